@@ -1,0 +1,85 @@
+//! Chunk hashes. A chunk is a subtree of its blob's BLAKE3 tree, so chunks are hashed once, in any
+//! order and on any thread, and their hashes combine into the plain BLAKE3 hash of the blob.
+
+use std::io;
+
+use blake3::hazmat::{self, ChainingValue, HasherExt, Mode};
+use mergemesh_types::{CHUNK_SIZE, Hash, count_chunks, get_chunk_range};
+
+/// Reads the chunks of one blob.
+pub trait ChunkSource: Send + Sync {
+    fn get_size(&self) -> u64;
+
+    /// Returns chunk `index`, either borrowed from `self` or read into `buffer`. A source with
+    /// stored hashes verifies the bytes, and reports a mismatch as [`io::ErrorKind::InvalidData`].
+    fn read_chunk<'a>(&'a self, index: u32, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]>;
+}
+
+/// Receives each chunk of one blob once, in any order and from any thread.
+pub trait ChunkSink: Send + Sync {
+    /// `chunk_hash` is the result of [`hash_chunk`] for `bytes`.
+    fn write_chunk(&self, index: u32, bytes: &[u8], chunk_hash: &Hash) -> io::Result<()>;
+}
+
+impl ChunkSource for Vec<u8> {
+    fn get_size(&self) -> u64 {
+        self.len() as u64
+    }
+
+    fn read_chunk<'a>(&'a self, index: u32, _buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
+        let range = get_chunk_range(self.get_size(), index);
+        Ok(&self[range.start as usize..range.end as usize])
+    }
+}
+
+/// Returns the hash of chunk `index` of a blob of `blob_size` bytes. `bytes` must have the length
+/// that [`get_chunk_range`] gives. The hash of a blob's only chunk is the blob's hash.
+pub fn hash_chunk(blob_size: u64, index: u32, bytes: &[u8]) -> Hash {
+    if count_chunks(blob_size) == 1 {
+        return Hash::hash_bytes(bytes);
+    }
+    let mut hasher = blake3::Hasher::new();
+    hasher.set_input_offset(u64::from(index) * CHUNK_SIZE as u64);
+    Hash(hasher.update(bytes).finalize_non_root())
+}
+
+/// Returns the BLAKE3 hash of the blob whose chunks have `chunk_hashes`, which must not be empty.
+pub fn combine_chunk_hashes(chunk_hashes: &[Hash]) -> Hash {
+    if let [only] = chunk_hashes {
+        return *only;
+    }
+    let (left, right) = combine_children(chunk_hashes);
+    hazmat::merge_subtrees_root(&left, &right, Mode::Hash).into()
+}
+
+fn combine_children(chunk_hashes: &[Hash]) -> (ChainingValue, ChainingValue) {
+    let (left, right) = chunk_hashes.split_at(chunk_hashes.len().next_power_of_two() / 2);
+    (combine_subtree(left), combine_subtree(right))
+}
+
+fn combine_subtree(chunk_hashes: &[Hash]) -> ChainingValue {
+    if let [only] = chunk_hashes {
+        return only.0;
+    }
+    let (left, right) = combine_children(chunk_hashes);
+    hazmat::merge_subtrees_non_root(&left, &right, Mode::Hash)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn combined_chunk_hashes_equal_the_plain_hash() {
+        let sizes = [0, 1, CHUNK_SIZE, CHUNK_SIZE + 1, 2 * CHUNK_SIZE, 3 * CHUNK_SIZE - 1];
+        for size in sizes.into_iter().chain([4 * CHUNK_SIZE + 1, 7 * CHUNK_SIZE]) {
+            let blob: Vec<u8> = (0..size).map(|offset| (offset % 251) as u8).collect();
+            let chunk_hashes: Vec<Hash> = (0..count_chunks(size as u64))
+                .map(|index| {
+                    hash_chunk(size as u64, index, blob.read_chunk(index, &mut Vec::new()).unwrap())
+                })
+                .collect();
+            assert_eq!(combine_chunk_hashes(&chunk_hashes), Hash::hash_bytes(&blob), "size {size}");
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! Identifiers and values that the replicated set (layer 1) and the merge (layer 2) share.
+
+mod blob;
+mod contribution;
+mod hash;
+
+pub use blob::{BlobRef, CHUNK_SIZE, MAX_BLOB_SIZE, count_chunks, get_chunk_range};
+pub use contribution::{Contribution, Weight, WeightError, derive_contribution_id};
+pub use hash::{Hash, ParseHashError};
