@@ -1,0 +1,126 @@
+use mergemesh_types::{Hash, Weight};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::quote_text;
+
+pub const DEFAULT_PAGE_LIMIT: usize = 1000;
+pub const MAX_PAGE_LIMIT: usize = 10_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Revision {
+    Number(u32),
+    /// The lowest revision that the node has not seen retracted. Unlike a number it is not
+    /// idempotent: a retry that arrives after another retraction resubmits again.
+    Next,
+}
+
+impl TryFrom<String> for Revision {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        if text == "next" {
+            return Ok(Self::Next);
+        }
+        text.parse().map(Self::Number).map_err(|_| {
+            format!(
+                "expected \"next\" or an integer in 0..={}, got {}",
+                u32::MAX,
+                quote_text(&text)
+            )
+        })
+    }
+}
+
+impl From<Revision> for String {
+    fn from(revision: Revision) -> String {
+        match revision {
+            Revision::Number(number) => number.to_string(),
+            Revision::Next => "next".to_owned(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct PushParameters {
+    /// From 2^-10 to 2^20. Default 1.
+    #[param(value_type = Option<f32>)]
+    pub weight: Option<Weight>,
+    /// One line of text, at most 1,024 bytes.
+    pub label: Option<String>,
+    /// An integer or `next`, to resubmit retracted bytes. Default 0.
+    #[param(value_type = Option<String>)]
+    pub revision: Option<Revision>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PushResponse {
+    #[schema(value_type = String)]
+    pub contribution_id: Hash,
+    #[schema(value_type = String)]
+    pub payload_hash: Hash,
+    pub revision: u32,
+    /// True if the contribution existed. The status is then 200 instead of 201.
+    pub duplicate: bool,
+    /// The nodes on which the write is durable.
+    #[schema(value_type = Vec<String>)]
+    pub replicas: Vec<Hash>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RetractResponse {
+    #[schema(value_type = String)]
+    pub contribution_id: Hash,
+    #[schema(value_type = Vec<String>)]
+    pub replicas: Vec<Hash>,
+}
+
+/// Selects a page of contributions, which are ordered by id.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct PageParameters {
+    /// The `next_cursor` of the previous page. The page starts after this id.
+    #[param(value_type = Option<String>)]
+    pub cursor: Option<Hash>,
+    /// From 1 to 10,000. Default 1,000.
+    pub limit: Option<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ContributionPage {
+    pub contributions: Vec<ContributionEntry>,
+    /// Null on the last page.
+    #[schema(value_type = Option<String>)]
+    pub next_cursor: Option<Hash>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ContributionEntry {
+    #[schema(value_type = String)]
+    pub contribution_id: Hash,
+    #[schema(value_type = String)]
+    pub payload_hash: Hash,
+    pub revision: u32,
+    pub team: String,
+    #[schema(value_type = f32)]
+    pub weight: Weight,
+    /// Empty if the push had none.
+    pub label: String,
+    pub state: ContributionState,
+    /// True if concurrent pushes of this contribution had different weights.
+    pub conflict: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum ContributionState {
+    /// This node has no verified payload yet.
+    Pending,
+    Live,
+    Retracted,
+}

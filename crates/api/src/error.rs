@@ -1,0 +1,78 @@
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[derive(strum::Display, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum ErrorCode {
+    Unauthenticated,
+    Forbidden,
+    PoolNotFound,
+    VersionNotFound,
+    /// This node has not seen the contribution, even after asking its peers.
+    NotObserved,
+    /// No such route, or this node does not hold the payload.
+    NotFound,
+    MethodNotAllowed,
+    /// The request body arrived too slowly.
+    RequestTimeout,
+    Retracted,
+    Conflict,
+    VersionGone,
+    TooLarge,
+    RangeNotSatisfiable,
+    InvalidPayload,
+    InvalidParameter,
+    Overloaded,
+    /// A fault of this node, such as a read error.
+    Internal,
+    /// Fewer than 3 nodes are reachable. Nothing was changed.
+    Refused,
+    CatchingUp,
+    /// The write may or may not take effect. A retry is safe.
+    OutcomeUnknown,
+    DiskFull,
+}
+
+impl ErrorCode {
+    pub fn get_http_status(self) -> u16 {
+        match self {
+            Self::Unauthenticated => 401,
+            Self::Forbidden => 403,
+            Self::PoolNotFound | Self::VersionNotFound | Self::NotObserved | Self::NotFound => 404,
+            Self::MethodNotAllowed => 405,
+            Self::RequestTimeout => 408,
+            Self::Retracted | Self::Conflict => 409,
+            Self::VersionGone => 410,
+            Self::TooLarge => 413,
+            Self::RangeNotSatisfiable => 416,
+            Self::InvalidPayload | Self::InvalidParameter => 422,
+            Self::Overloaded => 429,
+            Self::Internal => 500,
+            Self::Refused | Self::CatchingUp => 503,
+            Self::OutcomeUnknown => 504,
+            Self::DiskFull => 507,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{code}: {message}")]
+pub struct ApiError {
+    pub code: ErrorCode,
+    /// Names the cause and the value.
+    pub message: String,
+}
+
+impl ApiError {
+    pub fn new(code: ErrorCode, message: impl ToString) -> Self {
+        Self { code, message: message.to_string() }
+    }
+}
+
+/// The body of every error response.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ErrorResponse {
+    pub error: ApiError,
+}

@@ -1,0 +1,25 @@
+//! Requests, responses and errors of the HTTP API, shared by the node, the server and the client.
+
+mod contribution;
+mod error;
+mod name;
+mod pool;
+mod principal;
+mod status;
+mod version;
+
+pub use contribution::{
+    ContributionEntry, ContributionPage, ContributionState, DEFAULT_PAGE_LIMIT, MAX_PAGE_LIMIT,
+    PageParameters, PushParameters, PushResponse, RetractResponse, Revision,
+};
+pub use error::{ApiError, ErrorCode, ErrorResponse};
+pub use name::{
+    MAX_LABEL_LENGTH, MAX_NAME_LENGTH, PoolAddress, parse_hash, quote_text, validate_label,
+    validate_pool_name, validate_region_name, validate_team_name,
+};
+pub use pool::{PoolCreated, PoolDeleted, PoolList, PoolParameters, PoolSummary};
+pub use principal::{Principal, Role};
+pub use status::{ByteCounts, NodeStatus};
+pub use version::{
+    MODEL_HASH_HEADER, Manifest, SET_DIGEST_HEADER, VersionEvent, VersionInfo, VersionParameters,
+};

@@ -1,0 +1,27 @@
+use mergemesh_types::Hash;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NodeStatus {
+    #[schema(value_type = String)]
+    pub node_id: Hash,
+    pub region: String,
+    /// True once the node has caught up.
+    pub ready: bool,
+    /// Members that are considered up, this node included.
+    pub member_count: u64,
+    pub record_count: u64,
+    /// Equal on nodes that hold the same records.
+    #[schema(value_type = String)]
+    pub record_root: Hash,
+    pub bytes_sent: ByteCounts,
+    pub bytes_received: ByteCounts,
+}
+
+/// Traffic between nodes, framing included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ByteCounts {
+    pub control: u64,
+    pub payload: u64,
+}
