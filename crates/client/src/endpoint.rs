@@ -1,0 +1,216 @@
+//! One attempt of a request, at one node.
+
+use std::{path::Path, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use mergemesh_api::{ErrorResponse, quote_text};
+use reqwest::{
+    Body, Certificate, Method, RequestBuilder, Response,
+    header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, HeaderValue},
+    redirect,
+};
+use serde::de::DeserializeOwned;
+use tokio::{fs::File, io::AsyncReadExt, sync::Notify, time::timeout};
+use tokio_util::io::ReaderStream;
+use url::{Host, Url};
+
+use crate::{ClientConfig, ClientError};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const UPLOAD_BUFFER_SIZE: usize = 512 * 1024;
+
+/// After the last byte of an upload, a node may still be replicating it. The timeout for the
+/// response grows with the upload's size at this rate, in bytes per second.
+const MIN_REPLICATION_RATE: u64 = 5_000_000;
+
+/// Below the server's timeout for idle connections, so that a request never races with its close.
+const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+
+#[derive(Clone)]
+pub(crate) struct Endpoint {
+    pub url: Url,
+    http_client: reqwest::Client,
+    authorization: HeaderValue,
+    idle_timeout: Duration,
+}
+
+fn parse_url(text: &str) -> Result<Url, ClientError> {
+    Url::parse(text.trim()).ok().filter(|url| matches!(url.scheme(), "http" | "https")).ok_or_else(
+        || {
+            let text = quote_text(text);
+            ClientError::Configuration(format!("expected a URL like http://HOST:PORT, got {text}"))
+        },
+    )
+}
+
+fn is_loopback(url: &Url) -> bool {
+    match url.host() {
+        Some(Host::Domain(name)) => name == "localhost",
+        Some(Host::Ipv4(address)) => address.is_loopback(),
+        Some(Host::Ipv6(address)) => address.is_loopback(),
+        None => false,
+    }
+}
+
+fn build_http_client(
+    config: &ClientConfig,
+    uses_tls: bool,
+    uses_proxy: bool,
+) -> reqwest::Result<reqwest::Client> {
+    let mut builder = reqwest::Client::builder()
+        .user_agent(concat!("mergemesh/", env!("CARGO_PKG_VERSION")))
+        .connect_timeout(CONNECT_TIMEOUT)
+        .pool_idle_timeout(POOL_IDLE_TIMEOUT)
+        .redirect(redirect::Policy::none());
+    if !uses_proxy {
+        builder = builder.no_proxy();
+    }
+    if let Some(pem) = &config.ca_certificates {
+        builder = builder.tls_certs_only(Certificate::from_pem_bundle(pem)?);
+    } else if !uses_tls {
+        // Loading the system's roots takes time, and fails on a machine that has none.
+        builder = builder.tls_certs_only([]);
+    }
+    builder.build()
+}
+
+impl Endpoint {
+    pub fn create_all(config: &ClientConfig) -> Result<Vec<Self>, ClientError> {
+        let urls = config.urls.iter().map(|url| parse_url(url)).collect::<Result<Vec<_>, _>>()?;
+        if urls.is_empty() {
+            return Err(ClientError::Configuration("at least one URL is required".to_owned()));
+        }
+        let mut authorization = HeaderValue::try_from(format!("Bearer {}", config.token.trim()))
+            .map_err(|_| ClientError::Configuration("the token has control characters".into()))?;
+        authorization.set_sensitive(true);
+
+        let uses_tls = urls.iter().any(|url| url.scheme() == "https");
+        let build = |uses_proxy| {
+            build_http_client(config, uses_tls, uses_proxy).map_err(|error| {
+                let error = anyhow::Error::from(error);
+                ClientError::Configuration(format!("cannot create the HTTP client: {error:#}"))
+            })
+        };
+        let (direct_client, proxy_client) = (build(false)?, build(true)?);
+        let create_endpoint = |url| Self {
+            http_client: if is_loopback(&url) { &direct_client } else { &proxy_client }.clone(),
+            url,
+            authorization: authorization.clone(),
+            idle_timeout: config.idle_timeout,
+        };
+        Ok(urls.into_iter().map(create_endpoint).collect())
+    }
+
+    /// Starts a request for `/v1/` followed by `segments`, each of which is percent-encoded.
+    pub fn build_request(&self, method: Method, segments: &[&str]) -> RequestBuilder {
+        let mut url = self.url.clone();
+        url.path_segments_mut()
+            .expect("an HTTP URL has a path")
+            .pop_if_empty()
+            .push("v1")
+            .extend(segments);
+        self.http_client.request(method, url).header(AUTHORIZATION, self.authorization.clone())
+    }
+
+    pub fn create_transport_error(&self, cause: impl ToString) -> ClientError {
+        ClientError::Transport { url: self.url.to_string(), cause: cause.to_string() }
+    }
+
+    fn create_timeout_error(&self, duration: Duration) -> ClientError {
+        self.create_transport_error(format!("timeout after {duration:.0?} without progress"))
+    }
+
+    fn convert_error(&self, error: reqwest::Error) -> ClientError {
+        let is_connect = error.is_connect();
+        let cause = anyhow::Error::from(error).root_cause().to_string();
+        if is_connect {
+            ClientError::Connect { url: self.url.to_string(), cause }
+        } else {
+            self.create_transport_error(cause)
+        }
+    }
+
+    /// Sends a request without a body, and returns the response if its status is a success.
+    pub async fn send_request(&self, request: RequestBuilder) -> Result<Response, ClientError> {
+        match timeout(self.idle_timeout, request.send()).await {
+            Ok(result) => self.check_status(result).await,
+            Err(_) => Err(self.create_timeout_error(self.idle_timeout)),
+        }
+    }
+
+    /// Like `send_request`, with the file at `path` streamed as the body.
+    pub async fn send_file(
+        &self,
+        request: RequestBuilder,
+        path: &Path,
+    ) -> Result<Response, ClientError> {
+        let (file, size) =
+            open_file(path).await.map_err(|error| ClientError::ReadFile(path.into(), error))?;
+
+        // reqwest's read timeout would cover the whole upload, so progress is tracked here.
+        let progress = Arc::new(Notify::new());
+        let body = ReaderStream::with_capacity(file.take(size), UPLOAD_BUFFER_SIZE).inspect({
+            let progress = progress.clone();
+            move |_| progress.notify_one()
+        });
+        let stall_timeout = self.idle_timeout + Duration::from_secs(size / MIN_REPLICATION_RATE);
+        let wait_for_stall =
+            async { while timeout(stall_timeout, progress.notified()).await.is_ok() {} };
+        let request = request
+            .header(CONTENT_TYPE, "application/octet-stream")
+            .header(CONTENT_LENGTH, size)
+            .body(Body::wrap_stream(body));
+        tokio::select! {
+            result = request.send() => self.check_status(result).await,
+            () = wait_for_stall => Err(self.create_timeout_error(stall_timeout)),
+        }
+    }
+
+    async fn check_status(
+        &self,
+        result: reqwest::Result<Response>,
+    ) -> Result<Response, ClientError> {
+        let response = result.map_err(|error| self.convert_error(error))?;
+        if response.status().is_success() {
+            return Ok(response);
+        }
+        Err(self.read_json::<ErrorResponse>(response).await?.error.into())
+    }
+
+    /// Returns the body's chunks, with the idle timeout applied to each.
+    pub fn stream_body(
+        &self,
+        response: Response,
+    ) -> impl Stream<Item = Result<Bytes, ClientError>> + use<> {
+        stream::try_unfold((self.clone(), response), async |(endpoint, mut response)| {
+            let chunk = timeout(endpoint.idle_timeout, response.chunk())
+                .await
+                .map_err(|_| endpoint.create_timeout_error(endpoint.idle_timeout))?
+                .map_err(|error| endpoint.convert_error(error))?;
+            Ok(chunk.map(|chunk| (chunk, (endpoint, response))))
+        })
+    }
+
+    pub async fn read_json<T: DeserializeOwned>(
+        &self,
+        response: Response,
+    ) -> Result<T, ClientError> {
+        let status = response.status();
+        let body = self.stream_body(response).try_collect::<Vec<_>>().await?.concat();
+        serde_json::from_slice(&body).map_err(|error| {
+            let body = quote_text(&String::from_utf8_lossy(&body));
+            self.create_transport_error(format!("unexpected response {status}, {body}: {error}"))
+        })
+    }
+}
+
+async fn open_file(path: &Path) -> std::io::Result<(File, u64)> {
+    // A retry reads the file again, which a pipe does not allow.
+    if !tokio::fs::metadata(path).await?.is_file() {
+        return Err(std::io::Error::other("not a regular file"));
+    }
+    let file = File::open(path).await?;
+    let size = file.metadata().await?.len();
+    Ok((file, size))
+}

@@ -1,0 +1,34 @@
+use std::{io, path::PathBuf};
+
+use mergemesh_api::{ApiError, ErrorCode};
+use mergemesh_types::Hash;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// A node's answer, or `outcome_unknown` if an attempt of a write may have taken effect.
+    #[error(transparent)]
+    Api(#[from] ApiError),
+    #[error("{0}")]
+    Configuration(String),
+    /// The request was not sent.
+    #[error("cannot connect to {url}: {cause}")]
+    Connect { url: String, cause: String },
+    /// The connection failed or timed out, or the response was malformed.
+    #[error("request to {url} failed: {cause}")]
+    Transport { url: String, cause: String },
+    #[error("the model from {url} has hash {actual}, expected {expected}")]
+    HashMismatch { url: String, expected: Hash, actual: Hash },
+    #[error("cannot read {0:?}: {1}")]
+    ReadFile(PathBuf, io::Error),
+    #[error("cannot write {0:?}: {1}")]
+    WriteFile(PathBuf, io::Error),
+}
+
+impl ClientError {
+    pub fn get_code(&self) -> Option<ErrorCode> {
+        match self {
+            Self::Api(error) => Some(error.code),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! The retry policy.
+
+use std::{
+    sync::atomic::Ordering,
+    time::{Duration, Instant},
+};
+
+use mergemesh_api::{ApiError, ErrorCode};
+
+use crate::{Client, ClientError, endpoint::Endpoint};
+
+const MIN_BACKOFF: Duration = Duration::from_millis(50);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Operation {
+    Read,
+    IdempotentWrite,
+    /// Retried only while no attempt can have taken effect.
+    NonIdempotentWrite,
+}
+
+/// Returns true if another node, or the same node later, may succeed.
+fn is_transient(error: &ClientError) -> bool {
+    use ErrorCode::*;
+    match error {
+        ClientError::Api(error) => matches!(
+            error.code,
+            Refused
+                | OutcomeUnknown
+                | CatchingUp
+                | Overloaded
+                | DiskFull
+                | Internal
+                | RequestTimeout
+        ),
+        ClientError::Connect { .. }
+        | ClientError::Transport { .. }
+        | ClientError::HashMismatch { .. } => true,
+        ClientError::Configuration(_) | ClientError::ReadFile(..) | ClientError::WriteFile(..) => {
+            false
+        }
+    }
+}
+
+fn is_outcome_unknown(error: &ClientError) -> bool {
+    matches!(error, ClientError::Transport { .. })
+        || matches!(error.get_code(), Some(ErrorCode::OutcomeUnknown | ErrorCode::Internal))
+}
+
+/// Returns true if `error` describes the request itself, and so holds for earlier attempts too.
+fn is_conclusive(error: &ClientError) -> bool {
+    use ErrorCode::*;
+    matches!(error.get_code(), Some(Retracted | InvalidPayload | InvalidParameter))
+}
+
+impl Client {
+    /// Runs `attempt` at each node in turn, with backoff between rounds, until it succeeds, fails
+    /// permanently or exceeds the retry timeout.
+    pub(crate) async fn run_with_failover<'a, T, F>(
+        &'a self,
+        operation: Operation,
+        attempt: impl Fn(&'a Endpoint) -> F,
+    ) -> Result<T, ClientError>
+    where
+        F: Future<Output = Result<T, ClientError>>,
+    {
+        let first_index = self.preferred_index.load(Ordering::Relaxed);
+        let mut first_failure_time = None;
+        let mut unknown_outcome_cause = None;
+        let mut reported_error = None;
+        let mut backoff = MIN_BACKOFF;
+        'rounds: loop {
+            for offset in 0..self.endpoints.len() {
+                let index = (first_index + offset) % self.endpoints.len();
+                let error = match attempt(&self.endpoints[index]).await {
+                    Ok(value) => {
+                        self.preferred_index.store(index, Ordering::Relaxed);
+                        return Ok(value);
+                    }
+                    Err(error) if is_conclusive(&error) => return Err(error),
+                    Err(error) => error,
+                };
+                first_failure_time.get_or_insert_with(Instant::now);
+                if operation != Operation::Read && is_outcome_unknown(&error) {
+                    unknown_outcome_cause = Some(error.to_string());
+                }
+                let is_final = !is_transient(&error)
+                    || operation == Operation::NonIdempotentWrite
+                        && unknown_outcome_cause.is_some();
+                // An answer from one node says more than a connection error from another.
+                if reported_error.is_none() || !matches!(error, ClientError::Connect { .. }) {
+                    reported_error = Some(error);
+                }
+                if is_final {
+                    break 'rounds;
+                }
+            }
+            // If no node ever accepted a connection, the URLs are probably wrong.
+            if matches!(reported_error, Some(ClientError::Connect { .. }))
+                || first_failure_time.is_some_and(|time| time.elapsed() >= self.retry_timeout)
+            {
+                break;
+            }
+            tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+            backoff = MAX_BACKOFF.min(backoff * 2);
+        }
+        let error = reported_error.expect("a client has at least one endpoint");
+        let Some(cause) = unknown_outcome_cause else { return Err(error) };
+        let mut message = format!("the write may or may not take effect: {cause}");
+        if !is_outcome_unknown(&error) {
+            message += &format!("; a later attempt failed with {error}");
+        }
+        Err(ApiError::new(ErrorCode::OutcomeUnknown, message).into())
+    }
+}

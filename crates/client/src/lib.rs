@@ -1,0 +1,63 @@
+//! An asynchronous client of the HTTP API.
+//!
+//! Every call fails over between the configured nodes and retries while a retry is safe. Uploads
+//! and downloads are streamed, and a download is verified before it replaces the output file.
+
+mod download;
+mod endpoint;
+mod error;
+mod failover;
+mod requests;
+
+use std::{
+    sync::{Arc, atomic::AtomicUsize},
+    time::Duration,
+};
+
+pub use download::{DownloadedModel, create_temporary_file};
+use endpoint::Endpoint;
+pub use error::ClientError;
+
+#[derive(Clone)]
+pub struct ClientConfig {
+    /// Base URLs of nodes, in order of preference.
+    pub urls: Vec<String>,
+    pub token: String,
+    /// PEM certificates to trust instead of the system's roots.
+    pub ca_certificates: Option<Vec<u8>>,
+    /// How long to keep retrying after the first failure. Every URL is tried at least once.
+    pub retry_timeout: Duration,
+    /// An attempt fails after this long without a byte sent or received.
+    pub idle_timeout: Duration,
+}
+
+impl ClientConfig {
+    pub fn new(urls: Vec<String>, token: String) -> Self {
+        Self {
+            urls,
+            token,
+            ca_certificates: None,
+            retry_timeout: Duration::from_secs(30),
+            idle_timeout: Duration::from_secs(30),
+        }
+    }
+}
+
+/// Clones share their connections and the preferred node.
+#[derive(Clone)]
+pub struct Client {
+    endpoints: Arc<[Endpoint]>,
+    /// The index of the endpoint that answered last, which the next call tries first.
+    preferred_index: Arc<AtomicUsize>,
+    retry_timeout: Duration,
+}
+
+impl Client {
+    pub fn new(config: &ClientConfig) -> Result<Self, ClientError> {
+        Ok(Self {
+            endpoints: Endpoint::create_all(config)?.into(),
+            preferred_index: Arc::default(),
+            retry_timeout: config.retry_timeout,
+        })
+    }
+}

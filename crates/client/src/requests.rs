@@ -1,0 +1,191 @@
+//! The requests whose responses are JSON.
+
+use std::path::Path;
+
+use futures::{StreamExt, TryStreamExt, future::ready, stream::BoxStream};
+use mergemesh_api::{
+    ContributionEntry, ContributionPage, ContributionState, ErrorCode, MAX_PAGE_LIMIT, Manifest,
+    NodeStatus, PageParameters, PoolAddress, PoolCreated, PoolDeleted, PoolList, PoolParameters,
+    PoolSummary, PushParameters, PushResponse, RetractResponse, Revision, VersionEvent,
+    VersionInfo, validate_pool_name,
+};
+use mergemesh_types::{Hash, derive_contribution_id};
+use reqwest::Method;
+use serde::{Serialize, de::DeserializeOwned};
+use sse_stream::SseStream;
+
+use crate::{Client, ClientError, failover::Operation};
+
+const NO_QUERY: &[(&str, &str)] = &[];
+
+impl Client {
+    async fn call_json<T: DeserializeOwned>(
+        &self,
+        operation: Operation,
+        method: Method,
+        segments: &[&str],
+        query: &(impl Serialize + ?Sized),
+        body_path: Option<&Path>,
+    ) -> Result<T, ClientError> {
+        self.run_with_failover(operation, |endpoint| {
+            let request = endpoint.build_request(method.clone(), segments).query(query);
+            async move {
+                let response = match body_path {
+                    Some(path) => endpoint.send_file(request, path).await?,
+                    None => endpoint.send_request(request).await?,
+                };
+                endpoint.read_json(response).await
+            }
+        })
+        .await
+    }
+
+    async fn get_json<T: DeserializeOwned>(&self, segments: &[&str]) -> Result<T, ClientError> {
+        self.call_json(Operation::Read, Method::GET, segments, NO_QUERY, None).await
+    }
+
+    async fn delete_json<T: DeserializeOwned>(&self, segments: &[&str]) -> Result<T, ClientError> {
+        self.call_json(Operation::IdempotentWrite, Method::DELETE, segments, NO_QUERY, None).await
+    }
+
+    pub async fn get_status(&self) -> Result<NodeStatus, ClientError> {
+        self.get_json(&["status"]).await
+    }
+
+    pub async fn create_pool(
+        &self,
+        name: &str,
+        parameters: &PoolParameters,
+        base_path: &Path,
+    ) -> Result<PoolCreated, ClientError> {
+        validate_pool_name(name)?;
+        let (operation, segments) = (Operation::IdempotentWrite, ["pools", name]);
+        self.call_json(operation, Method::PUT, &segments, parameters, Some(base_path)).await
+    }
+
+    pub async fn list_pools(&self) -> Result<PoolList, ClientError> {
+        self.get_json(&["pools"]).await
+    }
+
+    pub async fn get_pool(&self, pool: &PoolAddress) -> Result<PoolSummary, ClientError> {
+        self.get_json(&["pools", &pool.to_string()]).await
+    }
+
+    pub async fn delete_pool(&self, pool: &PoolAddress) -> Result<PoolDeleted, ClientError> {
+        // With the recipe hash, a retry cannot delete a newer pool that has taken the name.
+        let recipe_hash = match pool.recipe_hash {
+            Some(recipe_hash) => recipe_hash,
+            None => self.get_pool(pool).await?.recipe_hash,
+        };
+        let pool = PoolAddress { name: pool.name.clone(), recipe_hash: Some(recipe_hash) };
+        self.delete_json(&["pools", &pool.to_string()]).await
+    }
+
+    /// Pushes the delta at `delta_path`. With `Revision::Next`, an attempt with an unknown outcome
+    /// is not retried; a number from `find_next_revision` has no such restriction.
+    pub async fn push_contribution(
+        &self,
+        pool: &PoolAddress,
+        parameters: &PushParameters,
+        delta_path: &Path,
+    ) -> Result<PushResponse, ClientError> {
+        let operation = match parameters.revision {
+            Some(Revision::Next) => Operation::NonIdempotentWrite,
+            _ => Operation::IdempotentWrite,
+        };
+        let segments = ["pools", &pool.to_string(), "contributions"];
+        self.call_json(operation, Method::POST, &segments, parameters, Some(delta_path)).await
+    }
+
+    /// Returns the lowest revision of `payload_hash` that is not known to be retracted.
+    pub async fn find_next_revision(
+        &self,
+        pool: &PoolAddress,
+        payload_hash: &Hash,
+    ) -> Result<u32, ClientError> {
+        let mut revision = 0;
+        loop {
+            let contribution_id = derive_contribution_id(payload_hash, revision);
+            match self.get_contribution(pool, &contribution_id).await {
+                Ok(entry) if entry.state == ContributionState::Retracted => revision += 1,
+                Err(error) if error.get_code() != Some(ErrorCode::NotObserved) => {
+                    return Err(error);
+                }
+                _ => return Ok(revision),
+            }
+        }
+    }
+
+    pub async fn retract_contribution(
+        &self,
+        pool: &PoolAddress,
+        contribution_id: &Hash,
+    ) -> Result<RetractResponse, ClientError> {
+        let (pool, contribution_id) = (pool.to_string(), contribution_id.to_string());
+        self.delete_json(&["pools", &pool, "contributions", &contribution_id]).await
+    }
+
+    pub async fn get_contribution(
+        &self,
+        pool: &PoolAddress,
+        contribution_id: &Hash,
+    ) -> Result<ContributionEntry, ClientError> {
+        let (pool, contribution_id) = (pool.to_string(), contribution_id.to_string());
+        self.get_json(&["pools", &pool, "contributions", &contribution_id]).await
+    }
+
+    pub async fn get_contribution_page(
+        &self,
+        pool: &PoolAddress,
+        parameters: &PageParameters,
+    ) -> Result<ContributionPage, ClientError> {
+        let segments = ["pools", &pool.to_string(), "contributions"];
+        self.call_json(Operation::Read, Method::GET, &segments, parameters, None).await
+    }
+
+    /// Returns the entries of every page, ordered by id.
+    pub async fn list_contributions(
+        &self,
+        pool: &PoolAddress,
+    ) -> Result<Vec<ContributionEntry>, ClientError> {
+        let mut entries = Vec::new();
+        let mut parameters = PageParameters { cursor: None, limit: Some(MAX_PAGE_LIMIT) };
+        loop {
+            let page = self.get_contribution_page(pool, &parameters).await?;
+            entries.extend(page.contributions);
+            parameters.cursor = page.next_cursor;
+            if parameters.cursor.is_none() {
+                return Ok(entries);
+            }
+        }
+    }
+
+    pub async fn get_version(&self, pool: &PoolAddress) -> Result<VersionInfo, ClientError> {
+        self.get_json(&["pools", &pool.to_string(), "version"]).await
+    }
+
+    pub async fn get_manifest(&self, pool: &PoolAddress) -> Result<Manifest, ClientError> {
+        self.get_json(&["pools", &pool.to_string(), "manifest"]).await
+    }
+
+    /// Returns one node's published versions, starting with the one that it serves. The stream
+    /// ends with its connection, since another node's events would not continue this sequence.
+    pub async fn subscribe_events(
+        &self,
+        pool: &PoolAddress,
+    ) -> Result<BoxStream<'static, Result<VersionEvent, ClientError>>, ClientError> {
+        let segments = ["pools", &pool.to_string(), "events"];
+        let (endpoint, response) = self
+            .run_with_failover(Operation::Read, |endpoint| {
+                let request = endpoint.build_request(Method::GET, &segments);
+                async move { Ok((endpoint.clone(), endpoint.send_request(request).await?)) }
+            })
+            .await?;
+        let events = SseStream::from_bytes_stream(endpoint.stream_body(response))
+            .map_err(anyhow::Error::from)
+            .try_filter_map(|event| ready(Ok(event.data)))
+            .and_then(|data| ready(serde_json::from_str(&data).map_err(Into::into)))
+            .map_err(move |error| endpoint.create_transport_error(error));
+        Ok(events.boxed())
+    }
+}

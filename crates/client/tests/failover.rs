@@ -1,0 +1,194 @@
+//! The retry policy and download verification, against scripted servers on loopback.
+
+use std::{
+    fs,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use axum::{
+    Json, Router,
+    body::Bytes,
+    http::{StatusCode, Uri},
+    response::{IntoResponse, Response},
+};
+use futures::TryStreamExt;
+use mergemesh_api::{
+    ApiError, ErrorCode, ErrorResponse, Manifest, PoolAddress, PushParameters, PushResponse,
+    Revision, VersionEvent,
+};
+use mergemesh_client::{Client, ClientConfig, ClientError};
+use mergemesh_types::Hash;
+use tokio::net::{TcpListener, TcpSocket};
+
+struct ScriptedServer {
+    url: String,
+    requests: Arc<Mutex<Vec<(Uri, Bytes)>>>,
+}
+
+/// Answers with `responses` in order, and then never answers.
+async fn start_server(responses: impl IntoIterator<Item = Response>) -> ScriptedServer {
+    let responses = Arc::new(Mutex::new(Vec::from_iter(responses).into_iter()));
+    let requests = Arc::new(Mutex::new(Vec::new()));
+    let recorded_requests = requests.clone();
+    let router = Router::new().fallback(move |uri: Uri, body: Bytes| async move {
+        recorded_requests.lock().unwrap().push((uri, body));
+        let response = responses.lock().unwrap().next();
+        match response {
+            Some(response) => response,
+            None => std::future::pending().await,
+        }
+    });
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    ScriptedServer { url, requests }
+}
+
+/// Returns a URL that refuses connections, and the socket that reserves its port.
+fn reserve_closed_port() -> (String, TcpSocket) {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    (format!("http://{}", socket.local_addr().unwrap()), socket)
+}
+
+fn create_error_response(code: ErrorCode) -> Response {
+    let status = StatusCode::from_u16(code.get_http_status()).unwrap();
+    (status, Json(ErrorResponse { error: ApiError::new(code, "scripted") })).into_response()
+}
+
+fn create_push_response() -> Response {
+    let (contribution_id, payload_hash) = Default::default();
+    let replicas = Vec::new();
+    Json(PushResponse { contribution_id, payload_hash, revision: 0, duplicate: false, replicas })
+        .into_response()
+}
+
+fn create_model_response(advertised_bytes: &[u8], body: &'static [u8]) -> Response {
+    let hash = Hash::hash_bytes(advertised_bytes).to_string();
+    ([("x-set-digest", hash.clone()), ("x-model-hash", hash)], body).into_response()
+}
+
+fn create_client(urls: &[&String], retry_timeout: Duration) -> Client {
+    let urls = urls.iter().map(|url| url.to_string()).collect();
+    let idle_timeout = Duration::from_secs(2);
+    let defaults = ClientConfig::new(urls, "token".to_owned());
+    Client::new(&ClientConfig { retry_timeout, idle_timeout, ..defaults }).unwrap()
+}
+
+fn get_pool() -> PoolAddress {
+    "chat".parse().unwrap()
+}
+
+async fn push_delta(client: &Client, revision: Option<Revision>) -> Result<(), ClientError> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, b"delta").unwrap();
+    let parameters = PushParameters { revision, label: Some("a&b=c".into()), weight: None };
+    client.push_contribution(&get_pool(), &parameters, file.path()).await.map(drop)
+}
+
+#[tokio::test]
+async fn retries_transient_errors_with_the_whole_body() {
+    use ErrorCode::*;
+    let (closed_url, _socket) = reserve_closed_port();
+    let errors = [Refused, OutcomeUnknown, CatchingUp, Overloaded].map(create_error_response);
+    let server = start_server(errors.into_iter().chain([create_push_response()])).await;
+    let client = create_client(&[&closed_url, &server.url], Duration::from_secs(60));
+    push_delta(&client, None).await.unwrap();
+    let expected =
+        ("/v1/pools/chat/contributions?label=a%26b%3Dc".parse().unwrap(), "delta".into());
+    assert_eq!(*server.requests.lock().unwrap(), vec![expected; 5]);
+}
+
+#[tokio::test]
+async fn reports_refused_only_if_no_attempt_can_have_taken_effect() {
+    use ErrorCode::*;
+    let bad_gateway = (StatusCode::BAD_GATEWAY, "<html>").into_response();
+    for (first_response, second_code, expected) in [
+        (Some(create_error_response(Refused)), Refused, Refused),
+        (Some(create_error_response(OutcomeUnknown)), Refused, OutcomeUnknown),
+        (Some(create_error_response(OutcomeUnknown)), PoolNotFound, OutcomeUnknown),
+        (Some(create_error_response(OutcomeUnknown)), Retracted, Retracted),
+        (Some(bad_gateway), Refused, OutcomeUnknown),
+        (None, Refused, OutcomeUnknown),
+    ] {
+        let first = start_server(first_response).await;
+        let second = start_server([create_error_response(second_code)]).await;
+        let (closed_url, _socket) = reserve_closed_port();
+        let client = create_client(&[&first.url, &second.url, &closed_url], Duration::ZERO);
+        let error = push_delta(&client, None).await.unwrap_err();
+        assert_eq!(error.get_code(), Some(expected), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn does_not_retry_the_next_revision_after_an_unknown_outcome() {
+    let errors = [ErrorCode::Refused, ErrorCode::OutcomeUnknown].map(create_error_response);
+    let server = start_server(errors.into_iter().chain([create_push_response()])).await;
+    let client = create_client(&[&server.url], Duration::from_secs(60));
+    let error = push_delta(&client, Some(Revision::Next)).await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::OutcomeUnknown));
+    assert_eq!(server.requests.lock().unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn does_not_retry_when_no_node_accepts_a_connection() {
+    let (closed_url, _socket) = reserve_closed_port();
+    let error = create_client(&[&closed_url], Duration::MAX).get_status().await.unwrap_err();
+    assert!(matches!(error, ClientError::Connect { .. }), "{error}");
+}
+
+#[tokio::test]
+async fn replaces_the_output_file_only_with_verified_bytes() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("model.safetensors");
+    fs::write(&path, b"previous").unwrap();
+    let corrupt = start_server([(); 2].map(|()| create_model_response(b"model", b"mode1"))).await;
+    let healthy = start_server([create_model_response(b"model", b"model")]).await;
+
+    let client = create_client(&[&corrupt.url], Duration::ZERO);
+    let error = client.download_model(&get_pool(), &path).await.unwrap_err();
+    assert!(matches!(error, ClientError::HashMismatch { .. }), "{error}");
+    assert_eq!(fs::read(&path).unwrap(), b"previous");
+
+    let client = create_client(&[&corrupt.url, &healthy.url], Duration::ZERO);
+    let model = client.download_model(&get_pool(), &path).await.unwrap();
+    assert_eq!((model.model_hash, model.size), (Hash::hash_bytes(b"model"), 5));
+    assert_eq!(fs::read(&path).unwrap(), b"model");
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
+}
+
+#[tokio::test]
+async fn returns_the_manifest_of_the_downloaded_version() {
+    let create_manifest_response = |bytes| {
+        let (hash, recipe) = (Hash::hash_bytes(bytes), serde_json::json!({}));
+        Json(Manifest { set_digest: hash, model_hash: hash, recipe, contributions: Vec::new() })
+            .into_response()
+    };
+    let server = start_server([
+        create_manifest_response(b"old"),
+        create_error_response(ErrorCode::VersionNotFound),
+        create_manifest_response(b"new"),
+        create_model_response(b"new", b"new"),
+    ])
+    .await;
+    let directory = tempfile::tempdir().unwrap();
+    let (model, manifest) = create_client(&[&server.url], Duration::ZERO)
+        .download_model_with_manifest(&get_pool(), &directory.path().join("model"))
+        .await
+        .unwrap();
+    assert_eq!(manifest.model_hash, model.model_hash);
+    let last_uri = server.requests.lock().unwrap()[3].0.clone();
+    assert_eq!(last_uri.query().unwrap(), format!("version={}", manifest.set_digest));
+}
+
+#[tokio::test]
+async fn skips_keep_alives_in_the_event_stream() {
+    let (set_digest, model_hash, added, removed) = Default::default();
+    let event = VersionEvent { set_digest, model_hash, sequence: 7, added, removed };
+    let body = format!(":\n\ndata: {}\n\n:\n\n", serde_json::to_string(&event).unwrap());
+    let server = start_server([body.into_response()]).await;
+    let client = create_client(&[&server.url], Duration::ZERO);
+    let events = client.subscribe_events(&get_pool()).await.unwrap();
+    assert_eq!(events.try_collect::<Vec<_>>().await.unwrap(), [event]);
+}
