@@ -1,7 +1,7 @@
 //! Chunk hashes. A chunk is a subtree of its blob's BLAKE3 tree, so chunks are hashed once, in any
 //! order and on any thread, and their hashes combine into the plain BLAKE3 hash of the blob.
 
-use std::io;
+use std::{io, ops::Range};
 
 use blake3::hazmat::{self, ChainingValue, HasherExt, Mode};
 use mergemesh_types::{CHUNK_SIZE, Hash, count_chunks, get_chunk_range};
@@ -30,6 +30,51 @@ impl ChunkSource for Vec<u8> {
         let range = get_chunk_range(self.get_size(), index);
         Ok(&self[range.start as usize..range.end as usize])
     }
+}
+
+/// Reads chunk `index` of `source`, and reports a wrong length as [`io::ErrorKind::InvalidData`].
+pub fn read_whole_chunk<'a>(
+    source: &'a dyn ChunkSource,
+    index: u32,
+    buffer: &'a mut Vec<u8>,
+) -> io::Result<&'a [u8]> {
+    let range = get_chunk_range(source.get_size(), index);
+    let bytes = source.read_chunk(index, buffer)?;
+    if bytes.len() as u64 != range.end - range.start {
+        let message = format!("chunk {index} has {} bytes, expected range {range:?}", bytes.len());
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    Ok(bytes)
+}
+
+/// Calls `visit(tag, offset_in_range, bytes)` for each tagged byte range of `source`, in pieces that
+/// end at chunk boundaries. Ranges in ascending order read each chunk once.
+pub fn visit_ranges<T, E: From<io::Error>>(
+    source: &dyn ChunkSource,
+    ranges: impl IntoIterator<Item = (T, Range<u64>)>,
+    buffer: &mut Vec<u8>,
+    mut visit: impl FnMut(&T, u64, &[u8]) -> Result<(), E>,
+) -> Result<(), E> {
+    let (mut chunk_index, mut chunk) = (None, &[][..]);
+    for (tag, range) in ranges {
+        if range.end > source.get_size() {
+            let message = format!("range {range:?} exceeds the blob size {}", source.get_size());
+            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message).into());
+        }
+        let mut offset = range.start;
+        while offset < range.end {
+            let index = (offset / CHUNK_SIZE as u64) as u32;
+            if chunk_index != Some(index) {
+                chunk = read_whole_chunk(source, index, buffer)?;
+                chunk_index = Some(index);
+            }
+            let tail = &chunk[(offset % CHUNK_SIZE as u64) as usize..];
+            let length = (range.end - offset).min(tail.len() as u64);
+            visit(&tag, offset - range.start, &tail[..length as usize])?;
+            offset += length;
+        }
+    }
+    Ok(())
 }
 
 /// Returns the hash of chunk `index` of a blob of `blob_size` bytes. `bytes` must have the length
