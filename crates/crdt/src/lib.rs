@@ -1,0 +1,15 @@
+//! Layer 1: immutable records, and the observed-remove sets that are a pure function of them.
+//!
+//! A node's replicated state is a grow-only [`RecordSet`], so the join of two states is set union.
+//! [`Pools`] folds records into pools and their contributions. Every update in that fold is a
+//! minimum, a maximum or a union, so neither order nor repetition affects the result.
+
+mod or_set;
+mod pools;
+mod record;
+mod record_set;
+
+pub use or_set::{LiveContribution, OrSet, Tag};
+pub use pools::{Change, Pool, Pools};
+pub use record::{Add, MAX_RECORD_SIZE, Operation, PoolDefinition, Record};
+pub use record_set::{RecordRoot, RecordSet};

@@ -1,0 +1,147 @@
+use std::{borrow::Borrow, fmt, hash, sync::Arc};
+
+use mergemesh_types::{BlobRef, Hash, Weight};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+/// The largest encoded record that the wire and disk formats carry.
+pub const MAX_RECORD_SIZE: usize = 64 * 1024;
+
+/// The encoding is positional: append variants, and never change an existing one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    CreatePool(PoolDefinition),
+    DeletePool {
+        pool_id: Hash,
+    },
+    Add(Add),
+    /// Removes the tag with this `revision` and the element's earlier tags.
+    Retract {
+        pool_id: Hash,
+        payload_hash: Hash,
+        revision: u32,
+        team: String,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PoolDefinition {
+    pub name: String,
+    /// The canonical bytes of the recipe, which only layer 2 interprets.
+    #[serde(with = "serde_bytes")]
+    pub recipe: Vec<u8>,
+    pub base: BlobRef,
+    /// How often this name and recipe were deleted before, since a deletion is permanent.
+    pub generation: u32,
+}
+
+impl PoolDefinition {
+    pub fn compute_recipe_hash(&self) -> Hash {
+        Hash::hash_bytes(&self.recipe)
+    }
+
+    pub fn compute_pool_id(&self) -> Hash {
+        Hash::hash_parts(&[
+            b"mergemesh pool v1\0",
+            &self.compute_recipe_hash().0,
+            &self.generation.to_le_bytes(),
+            self.name.as_bytes(),
+        ])
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Add {
+    pub pool_id: Hash,
+    pub payload: BlobRef,
+    pub revision: u32,
+    pub weight: Weight,
+    pub team: String,
+    pub label: Option<String>,
+}
+
+/// An immutable, hash-addressed operation: a timestamp followed by an [`Operation`], in postcard.
+///
+/// Any bytes are a record. One that does not decode is stored and replicated but has no effect, so
+/// neither a newer release nor a defective record can stall replication.
+#[derive(Clone)]
+pub struct Record(Arc<Encoded>);
+
+struct Encoded {
+    id: Hash,
+    bytes: Box<[u8]>,
+}
+
+impl Record {
+    pub fn new(timestamp_ms: u64, operation: &Operation) -> Self {
+        let bytes = postcard::to_stdvec(&(timestamp_ms, operation));
+        Self::from_bytes(&bytes.expect("every operation is serializable"))
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        Self(Arc::new(Encoded { id: Hash::hash_bytes(bytes), bytes: bytes.into() }))
+    }
+
+    pub fn get_id(&self) -> &Hash {
+        &self.0.id
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0.bytes
+    }
+
+    /// Returns the writer's Unix time. It is capped, because reconciliation reserves `u64::MAX`.
+    pub fn get_timestamp_ms(&self) -> u64 {
+        postcard::from_bytes::<u64>(self.as_bytes()).map_or(0, |time| time.min(u64::MAX / 2))
+    }
+
+    /// Returns the key that orders conflicting records; the lowest prevails.
+    pub fn get_sort_key(&self) -> (u64, Hash) {
+        (self.get_timestamp_ms(), *self.get_id())
+    }
+
+    pub fn decode_operation(&self) -> Option<Operation> {
+        postcard::from_bytes::<(u64, Operation)>(self.as_bytes()).ok().map(|decoded| decoded.1)
+    }
+}
+
+impl PartialEq for Record {
+    fn eq(&self, other: &Self) -> bool {
+        self.get_id() == other.get_id()
+    }
+}
+
+impl Eq for Record {}
+
+impl hash::Hash for Record {
+    fn hash<H: hash::Hasher>(&self, state: &mut H) {
+        self.get_id().hash(state);
+    }
+}
+
+impl Borrow<Hash> for Record {
+    fn borrow(&self) -> &Hash {
+        self.get_id()
+    }
+}
+
+impl fmt::Debug for Record {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Record({:?}, {:?})", self.get_id(), self.decode_operation())
+    }
+}
+
+impl Serialize for Record {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.as_bytes())
+    }
+}
+
+impl<'de> Deserialize<'de> for Record {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes = <&[u8]>::deserialize(deserializer)?;
+        if bytes.len() > MAX_RECORD_SIZE {
+            return Err(de::Error::invalid_length(bytes.len(), &"at most MAX_RECORD_SIZE bytes"));
+        }
+        Ok(Self::from_bytes(bytes))
+    }
+}

@@ -1,0 +1,59 @@
+use std::collections::HashSet;
+
+use mergemesh_types::Hash;
+
+use crate::Record;
+
+/// The XOR of all record ids: it identifies a set and is updated in constant time. Nodes are
+/// honest, so it does not need to resist chosen collisions.
+pub type RecordRoot = Hash;
+
+/// A grow-only set of records.
+#[derive(Clone, Default)]
+pub struct RecordSet {
+    records: HashSet<Record>,
+    /// The sort key of every record. Sorting is deferred until a reconciliation reads it.
+    sort_keys: Vec<(u64, Hash)>,
+    is_unsorted: bool,
+    root: RecordRoot,
+}
+
+impl RecordSet {
+    /// Returns whether the record is new.
+    pub fn insert(&mut self, record: &Record) -> bool {
+        if !self.records.insert(record.clone()) {
+            return false;
+        }
+        let sort_key = record.get_sort_key();
+        self.is_unsorted |= self.sort_keys.last().is_some_and(|last| *last > sort_key);
+        self.sort_keys.push(sort_key);
+        self.root.0.iter_mut().zip(record.get_id().0).for_each(|(root, byte)| *root ^= byte);
+        true
+    }
+
+    pub fn get_record(&self, id: &Hash) -> Option<&Record> {
+        self.records.get(id)
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.records.len()
+    }
+
+    pub fn get_root(&self) -> RecordRoot {
+        self.root
+    }
+
+    /// Returns (timestamp, id) of every record, in ascending order.
+    pub fn get_sort_keys(&mut self) -> &[(u64, Hash)] {
+        if std::mem::take(&mut self.is_unsorted) {
+            // The stable sort is linear on a sorted prefix with a short tail.
+            self.sort_keys.sort();
+        }
+        &self.sort_keys
+    }
+
+    /// Iterates in an order that does not depend on the process's hash seed.
+    pub fn iter(&self) -> impl Iterator<Item = &Record> {
+        self.sort_keys.iter().filter_map(|(_, id)| self.records.get(id))
+    }
+}
