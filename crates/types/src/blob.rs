@@ -27,3 +27,11 @@ pub fn get_chunk_range(size: u64, index: u32) -> Range<u64> {
     let start = u64::from(index) * CHUNK_SIZE as u64;
     start.min(size)..(start + CHUNK_SIZE as u64).min(size)
 }
+
+/// One copy of a blob on a node's disk. A file id is never reused, so a late read, write or
+/// deletion of an earlier copy cannot affect a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct BlobFile {
+    pub blob: BlobRef,
+    pub file_id: u64,
+}

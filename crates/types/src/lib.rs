@@ -4,6 +4,6 @@ mod blob;
 mod contribution;
 mod hash;
 
-pub use blob::{BlobRef, CHUNK_SIZE, MAX_BLOB_SIZE, count_chunks, get_chunk_range};
+pub use blob::{BlobFile, BlobRef, CHUNK_SIZE, MAX_BLOB_SIZE, count_chunks, get_chunk_range};
 pub use contribution::{Contribution, Weight, WeightError, derive_contribution_id};
 pub use hash::{Hash, ParseHashError};

@@ -1,0 +1,55 @@
+//! Deletion of blobs that no record, write or merge needs.
+
+use std::time::Duration;
+
+use mergemesh_types::Hash;
+
+use crate::{Core, Effect};
+
+const COLLECTION_DELAY: Duration = Duration::from_millis(200);
+const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Core {
+    /// Notes that one use of the blob has ended.
+    pub(crate) fn release_blob(&mut self, hash: Hash) {
+        if self.pools.is_referenced(&hash) {
+            return;
+        }
+        if self.blobs.is_held(&hash) || self.is_leased(&hash) {
+            self.blobs.garbage.insert(hash, self.now + COLLECTION_DELAY);
+        } else {
+            self.delete_blob(&hash);
+        }
+    }
+
+    pub(crate) fn release_all_blobs(&mut self) {
+        let hashes = self.blobs.held.keys().chain(self.blobs.transfers.keys());
+        for hash in hashes.copied().collect::<Vec<_>>() {
+            self.release_blob(hash);
+        }
+    }
+
+    pub(super) fn collect_garbage(&mut self) {
+        if !self.is_caught_up() {
+            return;
+        }
+        let now = self.now;
+        let due: Vec<_> = self.blobs.garbage.extract_if(.., |_, due| *due <= now).collect();
+        for (hash, _) in due {
+            if self.pools.is_referenced(&hash) {
+                continue;
+            } else if self.is_leased(&hash) || self.is_needed_by_merge(&hash) {
+                self.blobs.garbage.insert(hash, now + RECHECK_INTERVAL);
+            } else {
+                self.delete_blob(&hash);
+            }
+        }
+    }
+
+    fn delete_blob(&mut self, hash: &Hash) {
+        let partial_file = self.remove_transfer(hash).and_then(|transfer| transfer.get_file());
+        if let Some(file) = self.blobs.held.remove(hash).map(|held| held.file).or(partial_file) {
+            self.emit(Effect::DeleteFile(file));
+        }
+    }
+}

@@ -1,0 +1,266 @@
+//! The blobs on this node: bases and payloads.
+//!
+//! A blob that the node needs is either being transferred or held. A held blob has been verified
+//! against its hash, and becomes durable with an fsync. One that fails a later verification becomes
+//! a transfer again and keeps its valid chunks, so two damaged copies can repair each other.
+
+mod garbage;
+mod scheduler;
+mod scrub;
+mod transfer;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use mergemesh_types::{BlobFile, Hash, count_chunks};
+
+use self::{
+    scheduler::Scheduler,
+    scrub::Scrub,
+    transfer::{Phase, Transfer},
+};
+use crate::{ChunkSet, Core, Effect, LinkId, Message, message::Availability};
+
+/// A blob that no write waits for is fsynced this much later, off the path to publication.
+const SYNC_DELAY: Duration = Duration::from_secs(1);
+const MAX_BACKGROUND_SYNCS: usize = 4;
+/// A blob without a record at the start is kept this long, in case its record is recovered.
+const ORPHAN_RETENTION: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(crate) struct Blobs {
+    held: BTreeMap<Hash, HeldBlob>,
+    transfers: BTreeMap<Hash, Transfer>,
+    scheduler: Scheduler,
+    sync_queue: VecDeque<(Duration, Hash)>,
+    running_sync_count: usize,
+    /// Blobs that may be unneeded, with the time at which to check.
+    garbage: BTreeMap<Hash, Duration>,
+    scrub: Scrub,
+    next_stall_check: Duration,
+}
+
+struct HeldBlob {
+    file: BlobFile,
+    durability: Durability,
+    is_scanning: bool,
+    /// When this process last verified all of the file.
+    verified_at: Option<Duration>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Durability {
+    Unsynced,
+    Syncing,
+    Durable,
+}
+
+impl Blobs {
+    pub fn is_busy(&self) -> bool {
+        self.scheduler.is_busy()
+    }
+
+    pub fn is_held(&self, hash: &Hash) -> bool {
+        self.held.contains_key(hash)
+    }
+
+    fn get_held(&mut self, file: BlobFile) -> Option<&mut HeldBlob> {
+        self.held.get_mut(&file.blob.hash).filter(|held| held.file == file)
+    }
+
+    fn get_transfer(&mut self, file: BlobFile) -> Option<&mut Transfer> {
+        self.transfers.get_mut(&file.blob.hash).filter(|transfer| transfer.get_file() == Some(file))
+    }
+}
+
+impl Core {
+    /// Returns the file of a blob that this node holds and has verified.
+    pub fn get_file(&self, blob_hash: &Hash) -> Option<BlobFile> {
+        self.blobs.held.get(blob_hash).map(|held| held.file)
+    }
+
+    /// Returns whether any file of the blob exists, complete or not.
+    pub fn has_any_file(&self, blob_hash: &Hash) -> bool {
+        let transfer = self.blobs.transfers.get(blob_hash);
+        self.blobs.is_held(blob_hash)
+            || transfer.is_some_and(|transfer| transfer.get_file().is_some())
+    }
+
+    /// Returns the number of blobs that are held, and the number being transferred.
+    pub fn count_blobs(&self) -> (usize, usize) {
+        (self.blobs.held.len(), self.blobs.transfers.len())
+    }
+
+    pub(crate) fn restore_files(
+        &mut self,
+        durable_files: Vec<BlobFile>,
+        partial_files: Vec<BlobFile>,
+    ) {
+        let durable = durable_files.into_iter().map(|file| (file, true));
+        for (file, is_durable) in durable.chain(partial_files.into_iter().map(|file| (file, false)))
+        {
+            let hash = file.blob.hash;
+            if self.has_any_file(&hash) {
+                self.emit(Effect::DeleteFile(file));
+                continue;
+            } else if is_durable {
+                let durability = Durability::Durable;
+                let held = HeldBlob { file, durability, is_scanning: false, verified_at: None };
+                self.blobs.held.insert(hash, held);
+            } else {
+                self.resume_transfer(file, false).phase = Phase::Verifying;
+                self.emit(Effect::ScanFile(file));
+            }
+            self.blobs.garbage.insert(hash, self.now + ORPHAN_RETENTION);
+        }
+    }
+
+    fn hold_blob(&mut self, file: BlobFile, is_durable: bool) {
+        let hash = file.blob.hash;
+        let durability = if is_durable { Durability::Durable } else { Durability::Unsynced };
+        let held = HeldBlob { file, durability, is_scanning: false, verified_at: Some(self.now) };
+        let replaced_transfer =
+            self.remove_transfer(&hash).and_then(|transfer| transfer.get_file());
+        let replaced_held = self.blobs.held.insert(hash, held).map(|held| held.file);
+        if let Some(replaced) = replaced_held.or(replaced_transfer).filter(|other| *other != file) {
+            self.emit(Effect::DeleteFile(replaced));
+        }
+        if !is_durable {
+            self.blobs.sync_queue.push_back((self.now + SYNC_DELAY, hash));
+        }
+        self.broadcast(LinkId::LOCAL, &Message::Have(vec![(hash, Availability::Complete)]));
+        self.handle_blob_held(hash);
+        self.advance_blob_leases(&hash);
+    }
+
+    pub(crate) fn handle_file_uploaded(&mut self, file: BlobFile, is_durable: bool) {
+        self.hold_blob(file, is_durable);
+        self.release_blob(file.blob.hash);
+    }
+
+    /// Turns a held blob back into a transfer.
+    fn demote_blob(&mut self, hash: Hash) {
+        let Some(held) = self.blobs.held.remove(&hash) else { return };
+        self.resume_transfer(held.file, held.durability == Durability::Durable);
+        self.handle_blob_lost(hash);
+        self.release_blob(hash);
+    }
+
+    pub(crate) fn handle_file_unreadable(&mut self, file: BlobFile) {
+        if self.blobs.get_held(file).is_some() {
+            self.demote_blob(file.blob.hash);
+        }
+        if self.blobs.get_transfer(file).is_some() {
+            self.scan_blob(file.blob.hash);
+        }
+    }
+
+    /// Verifies the blob's file again. A held blob stays available meanwhile.
+    pub(crate) fn scan_blob(&mut self, hash: Hash) {
+        if let Some(held) = self.blobs.held.get_mut(&hash) {
+            if !std::mem::replace(&mut held.is_scanning, true) {
+                self.effects.push_back(Effect::ScanFile(held.file));
+            }
+        } else if let Some(transfer) = self.blobs.transfers.get_mut(&hash)
+            && let (Phase::Receiving, Some(file)) = (transfer.phase, transfer.get_file())
+        {
+            transfer.phase = Phase::Verifying;
+            self.emit(Effect::ScanFile(file));
+        }
+    }
+
+    pub(crate) fn handle_file_scanned(&mut self, file: BlobFile, valid_chunks: Option<ChunkSet>) {
+        let (hash, now) = (file.blob.hash, self.now);
+        let valid_count = valid_chunks.as_ref().map_or(0, ChunkSet::len);
+        let is_intact = valid_count == u64::from(count_chunks(file.blob.size));
+        if let Some(held) = self.blobs.get_held(file) {
+            held.is_scanning = false;
+            if is_intact {
+                held.verified_at = Some(now);
+                self.advance_blob_leases(&hash);
+            } else {
+                self.demote_blob(hash);
+            }
+        }
+        if let Some(transfer) = self.blobs.get_transfer(file) {
+            let is_durable = transfer.is_file_durable;
+            if is_intact {
+                self.hold_blob(file, is_durable);
+            } else {
+                if valid_count < transfer.present.len() {
+                    tracing::warn!(blob = %hash, "payload file is corrupt; fetching the damaged chunks");
+                    self.counters.corrupt_files += 1;
+                }
+                self.restart_transfer(hash, valid_chunks);
+            }
+        }
+        self.advance_scrub();
+    }
+
+    /// Starts the work that makes the blob durable, and verified since `verified_after`. Returns
+    /// whether it is both.
+    pub(crate) fn secure_blob(&mut self, hash: Hash, verified_after: Option<Duration>) -> bool {
+        let Some(held) = self.blobs.held.get(&hash) else { return false };
+        let is_verified = held.verified_at >= verified_after;
+        let is_durable = held.durability == Durability::Durable;
+        if !is_verified {
+            self.scan_blob(hash);
+        }
+        self.sync_blob(hash);
+        is_verified && is_durable
+    }
+
+    fn sync_blob(&mut self, hash: Hash) {
+        let held = self.blobs.held.get_mut(&hash);
+        if let Some(held) = held.filter(|held| held.durability == Durability::Unsynced) {
+            held.durability = Durability::Syncing;
+            self.blobs.running_sync_count += 1;
+            self.effects.push_back(Effect::SyncFile(held.file));
+        }
+    }
+
+    fn start_background_syncs(&mut self) {
+        let now = self.now;
+        while self.blobs.running_sync_count < MAX_BACKGROUND_SYNCS
+            && let Some((_, hash)) = self.blobs.sync_queue.pop_front_if(|(due, _)| *due <= now)
+        {
+            self.sync_blob(hash);
+        }
+    }
+
+    pub(crate) fn handle_file_synced(&mut self, file: BlobFile, is_durable: bool) {
+        let hash = file.blob.hash;
+        self.blobs.running_sync_count -= 1;
+        if !is_durable {
+            // The kernel may have dropped the pages, and a second fsync would report success.
+            if self.blobs.get_held(file).is_some() {
+                self.demote_blob(hash);
+            }
+            if self.blobs.get_transfer(file).is_some() {
+                self.restart_transfer(hash, None);
+                self.suspend_transfer(hash);
+            }
+        } else if let Some(held) = self.blobs.get_held(file) {
+            // A repair during the fsync resets the state, since its chunks may not be covered.
+            if held.durability == Durability::Syncing {
+                held.durability = Durability::Durable;
+                self.advance_blob_leases(&hash);
+            }
+        }
+        self.start_background_syncs();
+    }
+
+    pub(crate) fn tick_blobs(&mut self) {
+        self.hedge_chunk_requests();
+        self.start_background_syncs();
+        if self.now >= self.blobs.next_stall_check {
+            self.blobs.next_stall_check = self.now + Duration::from_millis(400);
+            self.retry_idle_transfers();
+            self.drop_stalled_awaited_blobs();
+            self.collect_garbage();
+            self.advance_scrub();
+        }
+    }
+}

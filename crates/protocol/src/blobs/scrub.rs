@@ -1,0 +1,53 @@
+//! The background scrub: verifies every held blob, one at a time and at a bounded rate.
+
+use std::{ops::Bound, time::Duration};
+
+use mergemesh_types::Hash;
+use rand::RngExt;
+
+use crate::Core;
+
+const BYTES_PER_SECOND: f64 = 64e6;
+/// What opening a file costs, in bytes of reading.
+const FILE_OVERHEAD: u64 = 64 * 1024;
+/// Unused rate carries over this long, since the timer is coarse.
+const MAX_BURST: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Scrub {
+    /// The last blob that the current pass has started on.
+    cursor: Option<Hash>,
+    next_pass: Option<Duration>,
+    next_file: Duration,
+}
+
+impl Core {
+    pub(super) fn advance_scrub(&mut self) {
+        let (now, interval) = (self.now, self.config.scrub_interval);
+        let (scrub, held) = (&mut self.blobs.scrub, &self.blobs.held);
+        // Nodes that start together do not scrub together.
+        let next_pass = *scrub
+            .next_pass
+            .get_or_insert_with(|| now + interval.mul_f64(self.rng.random_range(0.1..1.0)));
+        let start = match scrub.cursor {
+            _ if now < scrub.next_file => return,
+            Some(cursor) if held.get(&cursor).is_some_and(|held| held.is_scanning) => return,
+            Some(cursor) => Bound::Excluded(cursor),
+            None if now < next_pass => return,
+            None => {
+                scrub.next_pass = Some(now + interval);
+                Bound::Unbounded
+            }
+        };
+        let next_blob =
+            held.range((start, Bound::Unbounded)).next().map(|(_, held)| held.file.blob);
+        scrub.cursor = next_blob.map(|blob| blob.hash);
+        if let Some(blob) = next_blob {
+            let cost =
+                Duration::from_secs_f64((blob.size + FILE_OVERHEAD) as f64 / BYTES_PER_SECOND);
+            scrub.next_file = scrub.next_file.max(now.saturating_sub(MAX_BURST)) + cost;
+            self.counters.scrubbed_bytes += blob.size;
+            self.scan_blob(blob.hash);
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Waiting for anti-entropy: after a start, because the disk may be old, and before telling a
+//! client that something does not exist.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use mergemesh_types::Hash;
+
+use crate::{Core, Effect, RequestId, links::HEARTBEAT_INTERVAL, write::REPLICA_COUNT};
+
+/// How long a catch-up waits for members that do not answer, once enough others have.
+const SILENT_PEER_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long a node with an empty disk waits for a sign of nodes that have caught up, before it
+/// relies on peers that have not. With records on disk it waits for `SILENT_PEER_TIMEOUT`, unless it
+/// has synced with every known member.
+const COLD_START_DELAY: Duration = Duration::from_millis(500);
+/// Older news of a node that has caught up is ignored, since that node may be gone.
+const MAX_CAUGHT_UP_AGE: Duration = Duration::from_secs(10);
+const REFRESH_TIMEOUT: Duration = Duration::from_millis(1500);
+
+#[derive(Default)]
+pub(crate) struct CatchUp {
+    is_complete: bool,
+    /// The nodes whose records this node has stored since its start.
+    synced_nodes: BTreeSet<Hash>,
+    has_synced_with_caught_up_node: bool,
+    /// When `synced_nodes` became large enough.
+    quorum_time: Option<Duration>,
+    /// Until when news of a node that has caught up is valid.
+    caught_up_news_end: Duration,
+    refreshes: Vec<Refresh>,
+}
+
+struct Refresh {
+    request_id: RequestId,
+    is_for_write: bool,
+    /// Probes with a higher number were sent after the request arrived.
+    previous_probe_number: u64,
+    deadline: Duration,
+}
+
+impl CatchUp {
+    pub fn is_busy(&self) -> bool {
+        !self.is_complete || !self.refreshes.is_empty()
+    }
+
+    pub fn get_caught_up_age_ms(&self, now: Duration) -> Option<u32> {
+        if self.is_complete {
+            return Some(0);
+        }
+        let validity = self.caught_up_news_end.checked_sub(now)?;
+        Some((MAX_CAUGHT_UP_AGE - validity).as_millis() as u32)
+    }
+
+    pub fn record_caught_up_age(&mut self, age_ms: Option<u32>, now: Duration) {
+        // Each hop adds to the age, so that news cannot circulate forever.
+        let age = age_ms.map(|age| Duration::from_millis(age.into()) + HEARTBEAT_INTERVAL / 4);
+        if let Some(validity) = age.and_then(|age| MAX_CAUGHT_UP_AGE.checked_sub(age)) {
+            self.caught_up_news_end = self.caught_up_news_end.max(now + validity);
+        }
+    }
+}
+
+impl Core {
+    /// Returns whether this node has reconciled its records since its start. Until then it is not a
+    /// replica, and publishes nothing.
+    pub fn is_caught_up(&self) -> bool {
+        self.catch_up.is_complete
+    }
+
+    pub(crate) fn tick_catch_up(&mut self) {
+        if !self.catch_up.is_complete && self.check_catch_up() {
+            tracing::info!(record_count = self.records.get_count(), "caught up with peers");
+            self.catch_up.is_complete = true;
+            self.broadcast_summary();
+            self.start_publishers();
+        }
+    }
+
+    fn check_catch_up(&mut self) -> bool {
+        let catch_up = &mut self.catch_up;
+        let mut are_all_links_synced = true;
+        for (id, link) in &self.links.open {
+            let coverage = self.anti_entropy.get_coverage(*id);
+            if coverage.probe_number == 0 || link.is_peer_caught_up && !coverage.was_caught_up {
+                are_all_links_synced = false;
+            } else if link.peer.node_id != self.config.identity.node_id {
+                catch_up.synced_nodes.insert(link.peer.node_id);
+                catch_up.has_synced_with_caught_up_node |= coverage.was_caught_up;
+            }
+        }
+        if catch_up.synced_nodes.len() < REPLICA_COUNT - 1 {
+            return false;
+        }
+        let wait = self.now - *catch_up.quorum_time.get_or_insert(self.now);
+        let catch_up = &self.catch_up;
+        let has_timed_out = wait >= SILENT_PEER_TIMEOUT && !self.anti_entropy.is_fetching(self.now);
+        let has_asked_all = are_all_links_synced && self.is_overlay_complete();
+        if catch_up.has_synced_with_caught_up_node {
+            return has_timed_out || has_asked_all && self.has_link_to_every_region();
+        }
+        // No peer has caught up. If some node has, its state reaches this one through them.
+        let is_cold_start = self.now >= catch_up.caught_up_news_end;
+        let is_new_cluster = self.records.get_count() == 0 && wait >= COLD_START_DELAY;
+        let has_synced_with_all = self.membership.iter_members().all(|(key, identity, _)| {
+            key == self.membership.own_key || catch_up.synced_nodes.contains(&identity.node_id)
+        });
+        is_cold_start && (has_timed_out || has_asked_all && (is_new_cluster || has_synced_with_all))
+    }
+
+    fn has_link_to_every_region(&self) -> bool {
+        let linked: BTreeSet<_> = self.links.open.values().map(|link| &link.peer.region).collect();
+        self.membership.iter_members().all(|(key, identity, _)| {
+            key == self.membership.own_key || linked.contains(&identity.region)
+        })
+    }
+
+    pub(crate) fn start_client_refresh(&mut self, request_id: RequestId) {
+        self.start_refresh(request_id, false);
+    }
+
+    /// Fetches the records that the linked peers have now.
+    pub(crate) fn start_refresh(&mut self, request_id: RequestId, is_for_write: bool) {
+        self.catch_up.refreshes.push(Refresh {
+            request_id,
+            is_for_write,
+            previous_probe_number: self.links.last_probe_number,
+            deadline: self.now + REFRESH_TIMEOUT,
+        });
+        for link in self.links.get_ids() {
+            self.send_probe(link);
+        }
+        self.advance_refreshes();
+    }
+
+    pub(crate) fn advance_refreshes(&mut self) {
+        for refresh in std::mem::take(&mut self.catch_up.refreshes) {
+            let answer_count = (self.links.open.keys())
+                .filter(|link| {
+                    self.anti_entropy.get_coverage(**link).probe_number
+                        > refresh.previous_probe_number
+                })
+                .count();
+            if answer_count < self.links.open.len() && self.now < refresh.deadline {
+                self.catch_up.refreshes.push(refresh);
+            } else if refresh.is_for_write {
+                self.resume_write(refresh.request_id, answer_count);
+            } else {
+                self.emit(Effect::RefreshFinished { request_id: refresh.request_id });
+            }
+        }
+    }
+}

@@ -1,0 +1,80 @@
+use std::sync::Arc;
+
+use mergemesh_crdt::{PoolDefinition, Record};
+use mergemesh_types::{BlobFile, Contribution, Hash};
+
+use crate::{LinkId, Member, Message, RequestId, WriteAck, WriteError};
+
+/// Work for the driver. Each effect names the [`Event`](crate::Event) that reports its result.
+#[derive(Debug)]
+pub enum Effect {
+    /// Open a link: `LinkOpened` or `DialFailed`, within a few seconds.
+    Dial {
+        address: Arc<str>,
+    },
+    /// Send the queued messages, then close the link. No `LinkClosed` is needed.
+    CloseLink {
+        link: LinkId,
+    },
+    Send {
+        link: LinkId,
+        message: Message,
+    },
+    /// Read a chunk and its stored hash, and send them on the bulk connection. `FileUnreadable` if
+    /// the read fails.
+    SendChunk {
+        link: LinkId,
+        file: BlobFile,
+        index: u32,
+    },
+
+    /// Append and fsync: `RecordsStored` or `RecordsNotStored`.
+    StoreRecords(Vec<Record>),
+    /// Replace the stored member list, which the next start reads.
+    SaveMembers(Vec<Arc<Member>>),
+
+    /// Create an empty partial file: `FileCreated` or `FileUnwritable`.
+    CreateFile(BlobFile),
+    /// Check that the stored chunk hashes combine into the blob's hash: `FileChecked`.
+    CheckFile(BlobFile),
+    /// Read and verify every chunk: `FileScanned`.
+    ScanFile(BlobFile),
+    /// Fsync the file and its directory: `FileSynced`.
+    SyncFile(BlobFile),
+    DeleteFile(BlobFile),
+
+    /// Merge without publishing: `MergeFinished`. At most one job per pool runs at a time.
+    Merge(MergeJob),
+    /// Serve the result of the pool's last merge, before any later effect is executed.
+    Publish {
+        pool_id: Hash,
+    },
+    /// Stop serving the pool until the next `Publish`.
+    Withdraw {
+        pool_id: Hash,
+    },
+    /// The pool was deleted: drop its versions and caches.
+    RemovePool {
+        pool_id: Hash,
+    },
+
+    WriteFinished {
+        request_id: RequestId,
+        result: Result<WriteAck, WriteError>,
+    },
+    RefreshFinished {
+        request_id: RequestId,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub struct MergeJob {
+    pub pool_id: Hash,
+    /// Counts the pool's jobs since the start of the process.
+    pub number: u64,
+    pub definition: PoolDefinition,
+    /// In contribution id order. [`Core::get_file`](crate::Core::get_file) locates the payloads.
+    pub contributions: Arc<[Contribution]>,
+    /// Discard all cached results and merge from verified payloads.
+    pub must_rebuild: bool,
+}

@@ -1,0 +1,114 @@
+use std::sync::Arc;
+
+use mergemesh_crdt::Record;
+use mergemesh_types::{BlobFile, Hash};
+
+use crate::{ChunkSet, Identity, LinkId, Message, RequestId, WriteRequest};
+
+/// An input to [`Core::handle_event`](crate::Core::handle_event).
+#[derive(Debug)]
+pub enum Event {
+    /// The time of [`Core::poll_timeout`](crate::Core::poll_timeout) has come.
+    Timeout,
+
+    /// `dialed_address` is the address of the `Dial`, or `None` for an accepted link.
+    LinkOpened {
+        link: LinkId,
+        peer: Identity,
+        dialed_address: Option<Arc<str>>,
+    },
+    DialFailed {
+        address: Arc<str>,
+    },
+    LinkClosed {
+        link: LinkId,
+    },
+    Message {
+        link: LinkId,
+        message: Message,
+    },
+
+    /// A chunk matched the hash that came with it, and was written to the file that
+    /// [`Core::get_chunk_target`](crate::Core::get_chunk_target) gave.
+    ChunkStored {
+        link: LinkId,
+        file: BlobFile,
+        index: u32,
+    },
+    /// A chunk did not match its hash, and was dropped.
+    ChunkCorrupt {
+        link: LinkId,
+        file: BlobFile,
+        index: u32,
+    },
+
+    RecordsStored(Vec<Record>),
+    RecordsNotStored(Vec<Record>),
+
+    FileCreated(BlobFile),
+    /// Creating the file or writing a chunk failed, for example on a full disk.
+    FileUnwritable(BlobFile),
+    /// A read failed, or its bytes did not match their hash.
+    FileUnreadable(BlobFile),
+    FileChecked {
+        file: BlobFile,
+        is_valid: bool,
+    },
+    /// `valid_chunks` is `None` if the file is missing. It lists every chunk only if the whole blob
+    /// matches its hash.
+    FileScanned {
+        file: BlobFile,
+        valid_chunks: Option<ChunkSet>,
+    },
+    FileSynced {
+        file: BlobFile,
+        is_durable: bool,
+    },
+    /// A client's upload is complete and hashed. If the node already has a file of this blob, the
+    /// upload must be durable, because it replaces that file. A `Write` must follow at once, or the
+    /// file is deleted as unreferenced.
+    FileUploaded {
+        file: BlobFile,
+        is_durable: bool,
+    },
+
+    MergeFinished {
+        pool_id: Hash,
+        result: Result<MergeOutput, MergeFailure>,
+    },
+    /// The merge no longer needs payloads that left the set before job `job_number` started.
+    MergeCheckpointed {
+        pool_id: Hash,
+        job_number: u64,
+    },
+    /// The served model file failed verification.
+    ModelCorrupt {
+        pool_id: Hash,
+    },
+
+    /// Answered by `WriteFinished`.
+    Write {
+        request_id: RequestId,
+        request: WriteRequest,
+    },
+    /// Asks the peers for records that this node lacks. Answered by `RefreshFinished`.
+    Refresh {
+        request_id: RequestId,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MergeOutput {
+    pub set_digest: Hash,
+    pub model_hash: Hash,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MergeFailure {
+    /// The local file of this blob is missing or corrupt.
+    UnreadableBlob(Hash),
+    /// This payload matches its hash, but is not a valid delta for the pool.
+    InvalidPayload(Hash),
+    /// Any other error, such as a full disk. The job is retried later.
+    Other,
+}

@@ -1,0 +1,44 @@
+//! Every decision that a node makes, as one deterministic state machine without I/O.
+//!
+//! A driver (the node runtime, or the simulation) passes [`Event`]s and the time to [`Core`], and
+//! executes the [`Effect`]s that it returns. Messages may be lost, duplicated or reordered, effects
+//! may complete in any order, and the process may stop between any two of them.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `membership` | The replicated directory of nodes |
+//! | `overlay`, `links` | Which nodes to connect to; heartbeats on those connections |
+//! | `gossip` | Eager broadcast and storage of records |
+//! | `sync`, `catch_up` | Anti-entropy; the wait for it after a start or before a negative answer |
+//! | `write` | Two-phase writes to three nodes |
+//! | `blobs` | Payload files: fetching, durability, scrubbing and deletion |
+//! | `publisher`, `divergence` | Which set to merge and serve; comparing results with peers |
+//!
+//! Hash maps are used for lookups only. Iterating over one would make a seed unrepeatable.
+
+mod blobs;
+mod catch_up;
+mod divergence;
+mod effect;
+mod event;
+mod gossip;
+mod links;
+mod machine;
+mod membership;
+mod message;
+mod overlay;
+mod publisher;
+mod sync;
+mod write;
+
+pub use effect::{Effect, MergeJob};
+pub use event::{Event, MergeFailure, MergeOutput};
+pub use links::LinkId;
+pub use machine::{Config, Core, Counters, Now, RestoredState};
+pub use membership::Member;
+pub use message::{Identity, MAX_MESSAGE_SIZE, Message, PROTOCOL_VERSION, Summary};
+pub use roaring::RoaringBitmap as ChunkSet;
+pub use write::{REPLICA_COUNT, Requester, WriteAck, WriteError, WriteRequest};
+
+/// Pairs a request to [`Core`] with the effect that answers it. The driver chooses it.
+pub type RequestId = u64;

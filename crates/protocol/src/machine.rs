@@ -1,0 +1,253 @@
+//! The state machine's root: its state, and the dispatch of events to the modules.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use mergemesh_crdt::{Pools, Record, RecordSet};
+use mergemesh_types::{BlobFile, Hash};
+use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
+
+use crate::{
+    Effect, Event, Identity, LinkId, Member, Message,
+    blobs::Blobs,
+    catch_up::CatchUp,
+    gossip::Gossip,
+    links::Links,
+    membership::Membership,
+    overlay::Overlay,
+    publisher::Publisher,
+    sync::AntiEntropy,
+    write::{Lease, Write},
+};
+
+/// The timer period while writes, transfers or a catch-up are in progress.
+const BUSY_TICK: Duration = Duration::from_millis(50);
+const IDLE_TICK: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub identity: Identity,
+    pub seeds: Vec<Arc<str>>,
+    /// Must differ between starts, since file ids are drawn from it.
+    pub random_seed: u64,
+    /// The shortest time between two scrubs of one file.
+    pub scrub_interval: Duration,
+}
+
+/// What the data directory held at the start.
+#[derive(Clone, Debug, Default)]
+pub struct RestoredState {
+    pub records: Vec<Record>,
+    pub members: Vec<Arc<Member>>,
+    /// Files that were verified and fsynced.
+    pub durable_files: Vec<BlobFile>,
+    /// Files of interrupted transfers, with unknown content.
+    pub partial_files: Vec<BlobFile>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Now {
+    /// Time since the start of the process. It drives every timeout.
+    pub elapsed: Duration,
+    /// The wall clock, which may be wrong. It only timestamps records and members.
+    pub unix_ms: u64,
+}
+
+/// Totals since the start, for metrics.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counters {
+    pub sync_sessions: u64,
+    pub hedged_replicas: u64,
+    pub hedged_chunks: u64,
+    pub corrupt_files: u64,
+    pub scrubbed_bytes: u64,
+    pub discarded_merges: u64,
+    pub divergence_alarms: u64,
+    pub rebuilds: u64,
+}
+
+pub struct Core {
+    pub(crate) config: Config,
+    pub(crate) now: Duration,
+    pub(crate) unix_ms: u64,
+    pub(crate) rng: Xoshiro256PlusPlus,
+    pub(crate) counters: Counters,
+    pub(crate) effects: VecDeque<Effect>,
+    /// Messages between this node's own coordinator and replica.
+    pub(crate) local_messages: VecDeque<Message>,
+    last_tick: Duration,
+
+    pub(crate) records: RecordSet,
+    pub(crate) pools: Pools,
+    pub(crate) membership: Membership,
+    pub(crate) overlay: Overlay,
+    pub(crate) links: Links,
+    pub(crate) gossip: Gossip,
+    pub(crate) anti_entropy: AntiEntropy,
+    pub(crate) catch_up: CatchUp,
+    pub(crate) writes: BTreeMap<u64, Write>,
+    pub(crate) leases: BTreeMap<(LinkId, u64), Lease>,
+    pub(crate) blobs: Blobs,
+    pub(crate) publishers: BTreeMap<Hash, Publisher>,
+}
+
+impl Core {
+    pub fn new(config: Config, restored: RestoredState, now: Now) -> Self {
+        let mut core = Self {
+            now: now.elapsed,
+            unix_ms: now.unix_ms,
+            rng: Xoshiro256PlusPlus::seed_from_u64(config.random_seed),
+            counters: Counters::default(),
+            effects: VecDeque::new(),
+            local_messages: VecDeque::new(),
+            last_tick: now.elapsed,
+            records: RecordSet::default(),
+            pools: Pools::default(),
+            membership: Membership::new(&config.identity, restored.members, now),
+            overlay: Overlay::default(),
+            links: Links::default(),
+            gossip: Gossip::default(),
+            anti_entropy: AntiEntropy::default(),
+            catch_up: CatchUp::default(),
+            writes: BTreeMap::new(),
+            leases: BTreeMap::new(),
+            blobs: Blobs::default(),
+            publishers: BTreeMap::new(),
+            config,
+        };
+        core.restore_records(&restored.records);
+        core.restore_files(restored.durable_files, restored.partial_files);
+        core.handle_event(now, Event::Timeout);
+        core
+    }
+
+    pub fn poll_effect(&mut self) -> Option<Effect> {
+        self.effects.pop_front()
+    }
+
+    /// Returns the value of [`Now::elapsed`] at which [`Event::Timeout`] is due. Any event can
+    /// change it.
+    pub fn poll_timeout(&self) -> Duration {
+        let is_busy = !self.writes.is_empty()
+            || self.catch_up.is_busy()
+            || self.blobs.is_busy()
+            || self.membership.has_updates();
+        self.last_tick + if is_busy { BUSY_TICK } else { IDLE_TICK }
+    }
+
+    pub fn handle_event(&mut self, now: Now, event: Event) {
+        self.now = now.elapsed.max(self.now);
+        self.unix_ms = now.unix_ms;
+        self.dispatch_event(event);
+        while let Some(message) = self.local_messages.pop_front() {
+            self.handle_message(LinkId::LOCAL, message);
+        }
+        // Scheduling once per event lets a batch of records share requests and merges.
+        self.schedule_transfers();
+        self.schedule_merges();
+    }
+
+    fn dispatch_event(&mut self, event: Event) {
+        match event {
+            Event::Timeout => self.handle_tick(),
+            Event::LinkOpened { link, peer, dialed_address } => {
+                self.handle_link_opened(link, peer, dialed_address);
+            }
+            Event::DialFailed { address } => self.handle_dial_failed(&address),
+            Event::LinkClosed { link } => self.remove_link(link),
+            Event::Message { link, message } => {
+                if self.links.record_activity(link, self.now) {
+                    self.handle_message(link, message);
+                }
+            }
+            Event::ChunkStored { link, file, index } => self.handle_chunk_stored(link, file, index),
+            Event::ChunkCorrupt { link, file, index } => {
+                self.handle_chunk_corrupt(link, file, index);
+            }
+            Event::RecordsStored(records) => self.handle_records_stored(&records),
+            Event::RecordsNotStored(records) => self.handle_records_not_stored(&records),
+            Event::FileCreated(file) => self.handle_file_created(file),
+            Event::FileUnwritable(file) => self.handle_file_unwritable(file),
+            Event::FileUnreadable(file) => self.handle_file_unreadable(file),
+            Event::FileChecked { file, is_valid } => self.handle_file_checked(file, is_valid),
+            Event::FileScanned { file, valid_chunks } => {
+                self.handle_file_scanned(file, valid_chunks)
+            }
+            Event::FileSynced { file, is_durable } => self.handle_file_synced(file, is_durable),
+            Event::FileUploaded { file, is_durable } => self.handle_file_uploaded(file, is_durable),
+            Event::MergeFinished { pool_id, result } => self.handle_merge_finished(pool_id, result),
+            Event::MergeCheckpointed { pool_id, job_number } => {
+                self.handle_merge_checkpointed(pool_id, job_number);
+            }
+            Event::ModelCorrupt { pool_id } => self.handle_model_corrupt(pool_id),
+            Event::Write { request_id, request } => self.start_write(request_id, request),
+            Event::Refresh { request_id } => self.start_client_refresh(request_id),
+        }
+    }
+
+    fn handle_message(&mut self, link: LinkId, message: Message) {
+        match message {
+            Message::Summary(summary) => self.handle_summary(link, summary),
+            Message::Probe { number } => self.send_summary(link, number),
+            Message::Members(members) => self.handle_members(link, members),
+            Message::MemberBuckets(hashes) => self.handle_member_buckets(link, &hashes),
+            Message::Records(records) => self.receive_records(link, records),
+            Message::SyncRequest { step, query, record_ids } => {
+                self.handle_sync_request(link, step, &query, &record_ids);
+            }
+            Message::SyncResponse { step, answer, records } => {
+                self.handle_sync_response(link, step, &answer, records);
+            }
+            Message::Prepare { write_id, blobs } => self.handle_prepare(link, write_id, blobs),
+            Message::Commit { write_id, records } => self.handle_commit(link, write_id, records),
+            Message::Release { write_id } => self.release_lease((link, write_id)),
+            Message::ReplicaStatus { write_id, status } => {
+                self.handle_replica_status(link, write_id, status);
+            }
+            Message::Want(hashes) => self.handle_want(link, &hashes),
+            Message::Have(entries) => self.handle_have(link, entries),
+            Message::RequestChunks { blob_hash, indexes } => {
+                self.handle_chunk_request(link, blob_hash, &indexes);
+            }
+            Message::CorruptChunk { blob_hash } => self.scan_blob(blob_hash),
+        }
+    }
+
+    fn handle_tick(&mut self) {
+        let tick_gap = self.now - self.last_tick;
+        self.last_tick = self.now;
+        self.tick_links(tick_gap.saturating_sub(IDLE_TICK));
+        self.tick_membership();
+        self.tick_overlay();
+        self.tick_sync();
+        self.tick_catch_up();
+        self.tick_writes();
+        self.tick_leases();
+        self.tick_blobs();
+        self.tick_divergence();
+    }
+
+    pub(crate) fn emit(&mut self, effect: Effect) {
+        self.effects.push_back(effect);
+    }
+
+    pub fn get_identity(&self) -> &Identity {
+        &self.config.identity
+    }
+
+    /// Returns the stored records.
+    pub fn get_records(&self) -> &RecordSet {
+        &self.records
+    }
+
+    pub fn get_pools(&self) -> &Pools {
+        &self.pools
+    }
+
+    pub fn get_counters(&self) -> Counters {
+        self.counters
+    }
+}

@@ -1,0 +1,135 @@
+//! The messages of a link's control connection. The encoding (postcard) is positional, so any
+//! change other than an appended variant needs a new [`PROTOCOL_VERSION`].
+
+use std::sync::Arc;
+
+use mergemesh_crdt::{Record, RecordRoot};
+use mergemesh_types::{BlobRef, Hash};
+use serde::{Deserialize, Serialize};
+
+use crate::{ChunkSet, Member, RequestId};
+
+pub const PROTOCOL_VERSION: u32 = 1;
+
+/// The largest encoded message that a node accepts.
+pub const MAX_MESSAGE_SIZE: usize = 4 << 20;
+
+/// What a node tells a peer about itself when a link opens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// Stored in the data directory, so clones of a directory share it.
+    pub node_id: Hash,
+    /// The advertised `HOST:PORT`.
+    pub address: Arc<str>,
+    pub region: Arc<str>,
+}
+
+/// A constant-size description of a node's state. It doubles as the heartbeat.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Summary {
+    /// The [`Message::Probe`] that this answers, or 0.
+    pub probe_number: u64,
+    pub record_root: RecordRoot,
+    pub member_root: u64,
+    pub is_caught_up: bool,
+    /// Milliseconds since the sender last heard, directly or not, of a node that has caught up.
+    pub caught_up_age_ms: Option<u32>,
+    /// Prefixes of (set digest, model hash) of the latest versions of a few pools.
+    pub versions: Vec<(u64, u64)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Availability {
+    Complete,
+    Partial(ChunkSet),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplicaStatus {
+    /// `progress` grows while the replica receives payload chunks.
+    Preparing {
+        progress: u64,
+    },
+    Prepared,
+    Committed,
+    /// The replica holds no lease for the write, or cannot store it.
+    Failed,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Message {
+    Summary(Summary),
+    /// Asks for a [`Summary`] now.
+    Probe {
+        number: u64,
+    },
+
+    Members(Vec<Arc<Member>>),
+    /// Asks for the members of the buckets whose hashes differ from these.
+    MemberBuckets(Vec<u64>),
+
+    /// New records, which the receiver forwards.
+    Records(Vec<Record>),
+    /// One step of a reconciliation: a negentropy query (unless empty), and records to return.
+    SyncRequest {
+        step: u64,
+        #[serde(with = "serde_bytes")]
+        query: Vec<u8>,
+        record_ids: Vec<Hash>,
+    },
+    SyncResponse {
+        step: u64,
+        #[serde(with = "serde_bytes")]
+        answer: Vec<u8>,
+        records: Vec<Record>,
+    },
+
+    /// Phase one: hold `blobs` durably. It is repeated to renew the lease and to poll.
+    Prepare {
+        write_id: RequestId,
+        blobs: Vec<LeasedBlob>,
+    },
+    /// Phase two: store `records` durably.
+    Commit {
+        write_id: RequestId,
+        records: Vec<Record>,
+    },
+    Release {
+        write_id: RequestId,
+    },
+    ReplicaStatus {
+        write_id: RequestId,
+        status: ReplicaStatus,
+    },
+
+    /// Asks for a [`Message::Have`] about these blobs.
+    Want(Vec<Hash>),
+    Have(Vec<(Hash, Availability)>),
+    /// The chunks arrive on the link's bulk connection.
+    RequestChunks {
+        blob_hash: Hash,
+        indexes: Vec<u32>,
+    },
+    /// A chunk that the receiver of this message sent did not match its hash.
+    CorruptChunk {
+        blob_hash: Hash,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeasedBlob {
+    pub blob: BlobRef,
+    /// Whether a copy that the replica already holds must be read back and verified again.
+    pub must_reverify: bool,
+}
+
+impl Message {
+    /// Appends the encoding to `buffer`.
+    pub fn encode(&self, buffer: &mut Vec<u8>) {
+        postcard::to_io(self, buffer).expect("writing to a Vec cannot fail");
+    }
+
+    pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
+        postcard::from_bytes(bytes)
+    }
+}

@@ -1,0 +1,244 @@
+//! Chooses the links to open.
+//!
+//! Within its region, a node dials its successor on each of a few rings that order the members by
+//! independent hashes. The union is a connected random regular graph, which needs no negotiation
+//! and closes around a failed member. Across regions, it dials the member of the same rank.
+//!
+//! Seeds, silent regions and members marked down are probed as well, so every partition heals.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use rand::{RngExt, seq::IteratorRandom};
+
+use crate::{Core, Effect, Identity, Now, links::Link, membership::mix_bits};
+
+const RING_COUNT: u64 = 4;
+/// Two, so that a write still spans regions when one remote peer is slow.
+const MIN_REMOTE_LINKS: usize = 2;
+const MAX_REMOTE_REGIONS: usize = 8;
+const MAX_CONCURRENT_DIALS: usize = 16;
+const UPDATE_INTERVAL: Duration = Duration::from_millis(200);
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+const MIN_BACKOFF: Duration = Duration::from_millis(100);
+const MAX_BACKOFF: Duration = Duration::from_secs(4);
+
+#[derive(Default)]
+pub(crate) struct Overlay {
+    neighbors: BTreeSet<Arc<str>>,
+    dialing: BTreeSet<Arc<str>>,
+    /// Addresses that recently failed or turned this node away.
+    backoffs: BTreeMap<Arc<str>, Backoff>,
+    /// The advertised address behind each seed that has answered.
+    seed_members: BTreeMap<Arc<str>, Arc<str>>,
+    /// The membership view that `neighbors` reflects; 0 forces an update.
+    view_number: u64,
+    next_update: Duration,
+    next_probe: Duration,
+}
+
+struct Backoff {
+    delay: Duration,
+    end: Duration,
+    is_active: bool,
+}
+
+impl Overlay {
+    fn back_off(&mut self, address: &Arc<str>, now: Duration) {
+        let previous_delay = self.backoffs.get(address).map(|backoff| backoff.delay);
+        let delay = previous_delay.map_or(MIN_BACKOFF, |delay| (delay * 2).min(MAX_BACKOFF));
+        self.backoffs.insert(address.clone(), Backoff { delay, end: now + delay, is_active: true });
+        self.view_number = 0;
+    }
+
+    fn is_backing_off(&self, address: &str) -> bool {
+        self.backoffs.get(address).is_some_and(|backoff| backoff.is_active)
+    }
+
+    pub fn handle_link_removed(&mut self, link: &Link, now: Duration) {
+        // A peer that is at its link limit closes the link without answering the first probe.
+        if link.is_dialer && link.answered_probe == 0 {
+            self.back_off(&link.peer.address, now);
+        }
+    }
+}
+
+impl Core {
+    pub(crate) fn handle_dial_succeeded(&mut self, dialed: &Arc<str>, advertised: &Arc<str>) {
+        self.overlay.dialing.remove(dialed);
+        if self.config.seeds.contains(dialed) {
+            self.overlay.seed_members.insert(dialed.clone(), advertised.clone());
+        }
+        if dialed != advertised {
+            // Another node answers at this address now, so a member listed under it is gone.
+            self.handle_dial_failed(dialed);
+        }
+    }
+
+    pub(crate) fn handle_dial_failed(&mut self, address: &Arc<str>) {
+        self.overlay.dialing.remove(address);
+        self.overlay.back_off(address, self.now);
+        if !self.is_linked(address) {
+            self.membership.mark_down(address, Now { elapsed: self.now, unix_ms: self.unix_ms });
+        }
+    }
+
+    fn is_linked(&self, address: &str) -> bool {
+        self.links.open.values().any(|link| &*link.peer.address == address)
+    }
+
+    /// Returns whether every overlay neighbor is linked, given all members known so far.
+    pub(crate) fn is_overlay_complete(&self) -> bool {
+        self.overlay.view_number == self.membership.view_number
+            && self.overlay.neighbors.iter().all(|address| self.is_linked(address))
+    }
+
+    fn dial(&mut self, address: &Arc<str>) {
+        let is_allowed = self.overlay.dialing.len() < MAX_CONCURRENT_DIALS
+            && !self.overlay.is_backing_off(address)
+            && *address != self.config.identity.address
+            && !self.is_linked(address);
+        if is_allowed && self.overlay.dialing.insert(address.clone()) {
+            self.emit(Effect::Dial { address: address.clone() });
+        }
+    }
+
+    /// Opens a temporary link to a random member that satisfies `filter(identity, is_live)`.
+    pub(crate) fn dial_random_member(&mut self, filter: impl Fn(&Identity, bool) -> bool) {
+        let linked: BTreeSet<&str> =
+            self.links.open.values().map(|link| &*link.peer.address).collect();
+        let candidates = self.membership.iter_members().filter(|(key, identity, is_live)| {
+            *key != self.membership.own_key
+                && filter(identity, *is_live)
+                && !linked.contains(&*identity.address)
+        });
+        if let Some((_, identity, _)) = candidates.choose(&mut self.rng) {
+            self.dial(&identity.address.clone());
+        }
+    }
+
+    pub(crate) fn tick_overlay(&mut self) {
+        let (now, overlay) = (self.now, &mut self.overlay);
+        overlay.backoffs.retain(|_, backoff| now < backoff.end + 2 * MAX_BACKOFF);
+        for backoff in overlay.backoffs.values_mut().filter(|backoff| backoff.end <= now) {
+            if std::mem::take(&mut backoff.is_active) {
+                overlay.view_number = 0;
+            }
+        }
+        if overlay.view_number != self.membership.view_number && now >= overlay.next_update {
+            overlay.view_number = self.membership.view_number;
+            overlay.next_update = now + UPDATE_INTERVAL;
+            self.overlay.neighbors = self.select_neighbors();
+        }
+        for address in self.overlay.neighbors.clone() {
+            self.dial(&address);
+        }
+        self.close_unneeded_links();
+        let is_probe_due = now >= self.overlay.next_probe;
+        if is_probe_due || self.links.open.is_empty() {
+            self.dial_seeds();
+        }
+        if is_probe_due {
+            self.overlay.next_probe = now + PROBE_INTERVAL.mul_f64(self.rng.random_range(0.5..1.5));
+            self.probe_down_members();
+        }
+    }
+
+    fn select_neighbors(&self) -> BTreeSet<Arc<str>> {
+        let own_key = self.membership.own_key;
+        let mut regions: BTreeMap<&str, Vec<(u64, &Arc<str>)>> = BTreeMap::new();
+        for (key, identity, _) in self.membership.iter_members().filter(|member| member.2) {
+            regions.entry(&identity.region).or_default().push((key, &identity.address));
+        }
+        let own_region = &*self.config.identity.region;
+        let local_members = regions.remove(own_region).unwrap_or_default();
+        let mut neighbors = BTreeSet::new();
+        let is_candidate = |neighbors: &BTreeSet<Arc<str>>, key: u64, address: &Arc<str>| {
+            key != own_key && !neighbors.contains(address) && !self.overlay.is_backing_off(address)
+        };
+
+        for ring in 0..RING_COUNT {
+            let get_position = |key: u64| mix_bits(key ^ mix_bits(ring + 1));
+            let successor = local_members
+                .iter()
+                .filter(|(key, address)| is_candidate(&neighbors, *key, address))
+                .min_by_key(|(key, _)| get_position(*key).wrapping_sub(get_position(own_key)));
+            neighbors.extend(successor.map(|(_, address)| Arc::clone(address)));
+        }
+
+        let own_rank = local_members.partition_point(|(key, _)| *key < own_key);
+        let links_per_region = MIN_REMOTE_LINKS.div_ceil(regions.len().max(1));
+        // Starting after the own region keeps the regions connected when there are too many.
+        let (earlier, later): (Vec<_>, Vec<_>) =
+            regions.iter().partition(|(name, _)| **name < own_region);
+        for (_, members) in later.into_iter().chain(earlier).take(MAX_REMOTE_REGIONS) {
+            let rank = own_rank * members.len() / local_members.len().max(1);
+            let selected: Vec<_> = members[rank..]
+                .iter()
+                .chain(&members[..rank])
+                .filter(|(key, address)| is_candidate(&neighbors, *key, address))
+                .take(links_per_region)
+                .map(|(_, address)| Arc::clone(address))
+                .collect();
+            neighbors.extend(selected);
+        }
+        neighbors
+    }
+
+    fn close_unneeded_links(&mut self) {
+        let own_address = &self.config.identity.address;
+        let is_overlay_complete = self.is_overlay_complete();
+        let links = &self.links.open;
+        let unneeded = links.iter().filter(|(id, link)| {
+            let address = &link.peer.address;
+            // Of two links that were dialed at once, the one from the lower address stays.
+            let is_duplicate = address < own_address
+                && links
+                    .iter()
+                    .any(|(other_id, other)| other_id != *id && other.peer.address == *address);
+            let is_replaced = is_overlay_complete || self.now > link.retained_until + MAX_BACKOFF;
+            link.is_dialer
+                && self.now >= link.retained_until
+                && (is_duplicate || is_replaced && !self.overlay.neighbors.contains(address))
+        });
+        for link in unneeded.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.close_link(link);
+        }
+    }
+
+    fn dial_seeds(&mut self) {
+        let is_isolated = self.links.open.is_empty();
+        let seeds = self.config.seeds.iter().filter(|seed| {
+            let member = self.overlay.seed_members.get(*seed);
+            let is_self = member == Some(&self.config.identity.address);
+            let is_live = self.membership.is_address_live(member.unwrap_or(seed));
+            !is_self && (is_isolated || !is_live) && !self.overlay.is_backing_off(seed)
+        });
+        if let Some(seed) = seeds.choose(&mut self.rng).cloned() {
+            self.dial(&seed);
+        }
+    }
+
+    fn probe_down_members(&mut self) {
+        let (mut live_count, mut down_count) = (0, 0);
+        let mut unlinked_regions = BTreeSet::new();
+        for (_, identity, is_live) in self.membership.iter_members() {
+            live_count += u32::from(is_live);
+            down_count += u32::from(!is_live);
+            if !is_live && !self.links.open.values().any(|link| link.peer.region == identity.region)
+            {
+                unlinked_regions.insert(identity.region.clone());
+            }
+        }
+        // The probability keeps the fleet's total rate of probes per down member constant.
+        if down_count > 0 && self.rng.random_ratio((4 * down_count).min(live_count), live_count) {
+            self.dial_random_member(|_, is_live| !is_live);
+        }
+        for region in unlinked_regions.into_iter().sample(&mut self.rng, MAX_REMOTE_REGIONS) {
+            self.dial_random_member(|identity, is_live| !is_live && identity.region == region);
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Two-phase writes.
+//!
+//! 1. Prepare: three distinct nodes hold the write's blobs verified and fsynced, under a lease that
+//!    protects them from deletion. No record exists yet, so a failure here leaves no trace.
+//! 2. Commit: those nodes fsync the records, which then spread by gossip. A failure here is retried
+//!    on other nodes, and otherwise leaves the outcome unknown.
+//!
+//! The node that the client called coordinates, and is also the first replica.
+
+mod coordinator;
+mod plan;
+mod replica;
+
+pub(crate) use coordinator::Write;
+use mergemesh_types::{BlobRef, Hash, Weight};
+pub(crate) use replica::Lease;
+
+pub const REPLICA_COUNT: usize = 3;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Requester {
+    pub team: String,
+    pub is_admin: bool,
+}
+
+/// A blob in a request must have been given to the core with `FileUploaded`.
+#[derive(Clone, Debug)]
+pub enum WriteRequest {
+    CreatePool {
+        name: String,
+        recipe: Vec<u8>,
+        base: BlobRef,
+    },
+    DeletePool {
+        pool_id: Hash,
+    },
+    Push {
+        pool_id: Hash,
+        payload: BlobRef,
+        /// `None` selects the lowest revision that has not been retracted.
+        revision: Option<u32>,
+        weight: Weight,
+        label: Option<String>,
+        requester: Requester,
+    },
+    Retract {
+        pool_id: Hash,
+        contribution_id: Hash,
+        requester: Requester,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WriteAck {
+    /// The distinct node ids that hold the write durably.
+    pub replicas: [Hash; REPLICA_COUNT],
+    /// The contribution id of a push or retraction, otherwise the pool id.
+    pub subject_id: Hash,
+    /// Whether this node already knew of an equal write.
+    pub is_duplicate: bool,
+}
+
+/// Only `OutcomeUnknown` may have changed anything.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WriteError {
+    #[error("this node has not caught up with 2 other nodes since it started")]
+    CatchingUp,
+    #[error(
+        "only {available_count} of the {REPLICA_COUNT} required nodes can store the write; nothing was changed"
+    )]
+    Refused { available_count: usize },
+    #[error(
+        "only {committed_count} of {REPLICA_COUNT} nodes confirmed the write, so it may or may not take effect; retry it"
+    )]
+    OutcomeUnknown { committed_count: usize },
+    #[error("the pool does not exist")]
+    PoolNotFound,
+    #[error("a pool of this name exists with another recipe, {recipe_hash}")]
+    RecipeConflict { recipe_hash: Hash },
+    #[error(
+        "contribution {contribution_id} exists with weight {weight}; retract it and resubmit to change the weight"
+    )]
+    WeightConflict { contribution_id: Hash, weight: Weight },
+    #[error(
+        "contribution {contribution_id} was retracted; to push these bytes again, resubmit them as revision {open_revision}"
+    )]
+    Retracted { contribution_id: Hash, open_revision: u32 },
+    #[error(
+        "revision {revision} needs the retraction of the previous revision, which has not been observed; the current revision is {open_revision}"
+    )]
+    RevisionNotObserved { revision: u32, open_revision: u32 },
+    #[error("neither this node nor its peers have seen contribution {contribution_id}")]
+    NotObserved { contribution_id: Hash },
+    #[error(
+        "contribution {contribution_id} belongs to team {owner:?}; only that team or an admin may retract it"
+    )]
+    Forbidden { contribution_id: Hash, owner: String },
+}

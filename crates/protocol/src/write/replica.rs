@@ -1,0 +1,169 @@
+//! A node's part in a write that some node coordinates.
+
+use std::time::Duration;
+
+use mergemesh_crdt::Record;
+use mergemesh_types::Hash;
+
+use crate::{
+    Core, LinkId, Message, RequestId,
+    message::{LeasedBlob, ReplicaStatus},
+};
+
+/// A lease ends this long after the coordinator's last message.
+const LEASE_TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_LEASES: usize = 8192;
+/// A blob that was verified this recently is not read back for a duplicate.
+const VERIFICATION_VALIDITY: Duration = Duration::from_millis(100);
+
+type LeaseKey = (LinkId, RequestId);
+
+pub(crate) struct Lease {
+    blobs: Vec<LeasedBlob>,
+    verified_after: Duration,
+    expiry: Duration,
+    is_prepared: bool,
+    /// The records of phase two, once it has started.
+    records: Option<Vec<Record>>,
+}
+
+impl Lease {
+    fn covers(&self, hash: &Hash) -> bool {
+        self.blobs.iter().any(|leased| leased.blob.hash == *hash)
+    }
+}
+
+impl Core {
+    pub(crate) fn is_leased(&self, hash: &Hash) -> bool {
+        let mut uploads =
+            self.writes.values().filter_map(|write| write.request.get_uploaded_blob());
+        uploads.any(|blob| blob.hash == *hash)
+            || self.leases.values().any(|lease| lease.covers(hash))
+    }
+
+    fn send_status(&mut self, (link, write_id): LeaseKey, status: ReplicaStatus) {
+        self.send(link, Message::ReplicaStatus { write_id, status });
+    }
+
+    fn end_lease(&mut self, key: LeaseKey, status: ReplicaStatus) {
+        self.send_status(key, status);
+        self.release_lease(key);
+    }
+
+    pub(crate) fn handle_prepare(
+        &mut self,
+        link: LinkId,
+        write_id: RequestId,
+        blobs: Vec<LeasedBlob>,
+    ) {
+        let key = (link, write_id);
+        if !self.is_caught_up() || self.leases.len() >= MAX_LEASES {
+            return self.end_lease(key, ReplicaStatus::Failed);
+        }
+        self.links.retain_link(link, self.now);
+        blobs.iter().for_each(|leased| self.fetch_blob(leased.blob, true));
+        let verified_after = self.now.saturating_sub(VERIFICATION_VALIDITY);
+        let expiry = self.now + LEASE_TIMEOUT;
+        let lease = Lease { blobs, verified_after, expiry, is_prepared: false, records: None };
+        self.leases.entry(key).or_insert(lease).expiry = expiry;
+        self.advance_lease(key, true);
+    }
+
+    pub(crate) fn handle_commit(
+        &mut self,
+        link: LinkId,
+        write_id: RequestId,
+        records: Vec<Record>,
+    ) {
+        let key = (link, write_id);
+        let Some(lease) = self.leases.get_mut(&key).filter(|lease| lease.is_prepared) else {
+            return self.end_lease(key, ReplicaStatus::Failed);
+        };
+        lease.expiry = self.now + LEASE_TIMEOUT;
+        let is_repeated = lease.records.is_some();
+        if !is_repeated {
+            lease.records = Some(records.clone());
+            self.commit_records(link, &records);
+        }
+        self.links.retain_link(link, self.now);
+        self.advance_lease(key, is_repeated);
+    }
+
+    /// Reports a change of the lease's status, or its status in any case if `is_polled`.
+    fn advance_lease(&mut self, key: LeaseKey, is_polled: bool) {
+        let Some(mut lease) = self.leases.remove(&key) else { return };
+        let mut is_secured = true;
+        for leased in &lease.blobs {
+            let verified_after = leased.must_reverify.then_some(lease.verified_after);
+            is_secured &= self.secure_blob(leased.blob.hash, verified_after);
+        }
+        let was_prepared = std::mem::replace(&mut lease.is_prepared, is_secured);
+        let status = if let Some(records) = &lease.records {
+            let mut unsynced = records
+                .iter()
+                .map(Record::get_id)
+                .filter(|id| !self.gossip.is_synced(id))
+                .peekable();
+            if is_secured && unsynced.peek().is_none() {
+                ReplicaStatus::Committed
+            } else if is_secured && unsynced.all(|id| self.gossip.is_storing(id)) {
+                ReplicaStatus::Prepared
+            } else {
+                ReplicaStatus::Failed
+            }
+        } else if is_secured {
+            ReplicaStatus::Prepared
+        } else {
+            let progress =
+                lease.blobs.iter().map(|leased| self.count_present_chunks(&leased.blob)).sum();
+            ReplicaStatus::Preparing { progress }
+        };
+        self.leases.insert(key, lease);
+        if matches!(status, ReplicaStatus::Committed | ReplicaStatus::Failed) {
+            self.end_lease(key, status);
+        } else if is_polled || was_prepared != is_secured {
+            self.send_status(key, status);
+        }
+    }
+
+    fn list_leases(&self, filter: impl Fn(&LeaseKey, &Lease) -> bool) -> Vec<LeaseKey> {
+        self.leases.iter().filter(|(key, lease)| filter(key, lease)).map(|(key, _)| *key).collect()
+    }
+
+    pub(crate) fn advance_blob_leases(&mut self, hash: &Hash) {
+        for key in self.list_leases(|_, lease| lease.covers(hash)) {
+            self.advance_lease(key, false);
+        }
+    }
+
+    pub(crate) fn advance_committing_leases(&mut self) {
+        for key in self.list_leases(|_, lease| lease.records.is_some()) {
+            self.advance_lease(key, false);
+        }
+    }
+
+    pub(crate) fn fail_blob_leases(&mut self, hash: &Hash) {
+        for key in self.list_leases(|_, lease| lease.covers(hash)) {
+            self.end_lease(key, ReplicaStatus::Failed);
+        }
+    }
+
+    pub(crate) fn release_lease(&mut self, key: LeaseKey) {
+        for leased in self.leases.remove(&key).map(|lease| lease.blobs).unwrap_or_default() {
+            self.release_blob(leased.blob.hash);
+        }
+    }
+
+    /// A lease in phase two stays: its records will be stored, and then need its blobs.
+    pub(crate) fn release_link_leases(&mut self, link: LinkId) {
+        for key in self.list_leases(|key, lease| key.0 == link && lease.records.is_none()) {
+            self.release_lease(key);
+        }
+    }
+
+    pub(crate) fn tick_leases(&mut self) {
+        for key in self.list_leases(|_, lease| self.now > lease.expiry) {
+            self.release_lease(key);
+        }
+    }
+}
