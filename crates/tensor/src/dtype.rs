@@ -53,6 +53,7 @@ impl Dtype {
     }
 
     /// Returns the size of one element in bytes.
+    #[inline]
     pub fn get_size(self) -> usize {
         match self {
             Self::U64 | Self::I64 => 8,
@@ -87,6 +88,7 @@ pub enum FloatDtype {
 }
 
 impl From<FloatDtype> for Dtype {
+    #[inline]
     fn from(dtype: FloatDtype) -> Self {
         match dtype {
             FloatDtype::F32 => Self::F32,
@@ -98,11 +100,13 @@ impl From<FloatDtype> for Dtype {
 
 impl FloatDtype {
     /// Returns the size of one element in bytes.
+    #[inline]
     pub fn get_size(self) -> usize {
         Dtype::from(self).get_size()
     }
 
     /// Returns the largest finite value.
+    #[inline]
     pub fn get_max(self) -> f32 {
         match self {
             Self::F32 => f32::MAX,
@@ -112,6 +116,7 @@ impl FloatDtype {
     }
 
     /// Decodes the little-endian element at the start of `bytes`.
+    #[inline]
     pub fn decode_element(self, bytes: &[u8]) -> f32 {
         match self {
             Self::F32 => f32::from_le_bytes(bytes.as_chunks().0[0]),

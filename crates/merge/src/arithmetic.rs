@@ -1,0 +1,80 @@
+//! The spec's conversions to integers (step 2) and back to floats (step 4).
+
+use mergemesh_tensor::FloatDtype;
+use mergemesh_types::{Contribution, Weight};
+
+use crate::{Recipe, Strategy};
+
+/// A term counts multiples of 2^-42.
+pub(crate) const TERM_SCALE: f64 = (1u64 << 42) as f64;
+/// Every valid weight is a multiple of 2^-33.
+const WEIGHT_SCALE: f64 = (1u64 << 33) as f64;
+
+/// Returns `weight * 2^33`, which is an integer of at most 2^53.
+pub(crate) fn compute_integer_weight(weight: Weight) -> i64 {
+    (f64::from(weight.to_f32()) * WEIGHT_SCALE) as i64
+}
+
+/// Returns `weight * value * 2^42`, rounded to the nearest integer.
+pub(crate) fn compute_term(weight: Weight, value: f32) -> i128 {
+    (f64::from(weight.to_f32()) * f64::from(value) * TERM_SCALE).round_ties_even() as i128
+}
+
+/// Rounds to the nearest f64. The i64 conversion is one instruction; the i128 one is a call.
+#[inline]
+fn convert_to_f64(value: i128) -> f64 {
+    #[cold]
+    #[inline(never)]
+    fn convert_wide(value: i128) -> f64 {
+        value as f64
+    }
+    i64::try_from(value).map_or_else(|_| convert_wide(value), |narrow| narrow as f64)
+}
+
+/// Turns an element's exact sums into the model's element.
+pub(crate) struct Finalizer {
+    scale: f64,
+    /// Whether the divisor is per element (normalized `ties`), and so is not part of `scale`.
+    pub uses_agreeing_weight: bool,
+}
+
+impl Finalizer {
+    pub fn new(recipe: &Recipe, contributions: &[Contribution]) -> Self {
+        let uses_agreeing_weight =
+            recipe.is_normalized() && recipe.get_strategy() == Strategy::Ties;
+        let mut scale = recipe.get_lambda() * (1.0 / TERM_SCALE);
+        if recipe.get_strategy().has_random_drop() {
+            scale /= recipe.get_density().to_f64();
+        }
+        if recipe.is_normalized() {
+            scale *= WEIGHT_SCALE;
+        }
+        if recipe.is_normalized() && !uses_agreeing_weight {
+            // The empty set divides by zero here, but all of its sums are zero and skip `scale`.
+            let weights = contributions.iter().map(|entry| compute_integer_weight(entry.weight));
+            scale /= convert_to_f64(weights.map(i128::from).sum());
+        }
+        Self { scale, uses_agreeing_weight }
+    }
+
+    /// Replaces the base's `element` with the model's.
+    #[inline(always)]
+    pub fn update_element(
+        &self,
+        dtype: FloatDtype,
+        element: &mut [u8],
+        sum: i128,
+        agreeing_weight: i128,
+    ) {
+        let base = dtype.decode_element(element);
+        if sum == 0 || !base.is_finite() {
+            return;
+        }
+        let mut update = convert_to_f64(sum) * self.scale;
+        if self.uses_agreeing_weight {
+            update /= convert_to_f64(agreeing_weight);
+        }
+        let largest = f64::from(dtype.get_max());
+        dtype.encode_element((f64::from(base) + update).clamp(-largest, largest) as f32, element);
+    }
+}

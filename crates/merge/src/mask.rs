@@ -1,0 +1,134 @@
+//! The masks of randomized drop. `journal/merge-arithmetic.md` records how the PRF was chosen.
+
+use std::ops::Range;
+
+use mergemesh_types::Hash;
+
+use crate::{Density, MaskMode, Recipe};
+
+/// The count of elements that share a key.
+pub(crate) const BLOCK_LENGTH: u64 = 1 << 16;
+
+const MULTIPLIERS: [u32; 4] = [0x9e37_79b1, 0x85eb_ca6b, 0xc2b2_ae35, 0x27d4_eb2f];
+
+/// A counter-based pseudorandom function that needs only 32-bit lane operations.
+#[derive(Clone, Copy)]
+pub(crate) struct Prf([u32; 4]);
+
+impl Prf {
+    fn new(key: Hash) -> Self {
+        Self(std::array::from_fn(|index| u32::from_le_bytes(key.0.as_chunks().0[index])))
+    }
+
+    #[inline(always)]
+    pub fn evaluate(self, counter: u32) -> u32 {
+        self.0.into_iter().zip(MULTIPLIERS).fold(counter, |state, (key, multiplier)| {
+            (state ^ (state >> 16)).wrapping_add(key).wrapping_mul(multiplier)
+        })
+    }
+}
+
+/// The masks of one set. `redraw` is the case without offsets.
+pub(crate) struct Masks {
+    set_digest: Hash,
+    threshold: u32,
+    /// `J` if the resolved mode is `rotate`.
+    rotation_count: Option<u32>,
+}
+
+/// The keys of one block of one tensor, which all contributions share.
+pub(crate) struct BlockMask {
+    position_key: Hash,
+    threshold: u32,
+    rotation: Option<Rotation>,
+}
+
+#[derive(Clone, Copy)]
+struct Rotation {
+    prf: Prf,
+    count: u32,
+    step: u32,
+}
+
+impl Masks {
+    /// Returns `None` if `recipe` drops nothing at random.
+    pub fn new(recipe: &Recipe, set_digest: Hash, contribution_count: usize) -> Option<Self> {
+        if !recipe.get_strategy().has_random_drop() || recipe.get_density() == Density::FULL {
+            return None;
+        }
+        let percent = u32::from(recipe.get_density().get_percent());
+        let rotation_count = 100u32.div_ceil(percent.min(100 - percent));
+        let is_rotating = match recipe.get_mask() {
+            MaskMode::Auto => contribution_count > 16 * rotation_count as usize,
+            MaskMode::Redraw => false,
+            MaskMode::Rotate => true,
+        };
+        Some(Self {
+            set_digest,
+            threshold: ((u64::from(percent) << 32) / 100) as u32,
+            rotation_count: is_rotating.then_some(rotation_count),
+        })
+    }
+
+    pub fn derive_block(&self, tensor_name: &str, block_index: u64) -> BlockMask {
+        let derive_key = |domain: &[u8], digest: &[u8]| {
+            Hash::hash_parts(&[domain, digest, &block_index.to_le_bytes(), tensor_name.as_bytes()])
+        };
+        let digest = &self.set_digest.0;
+        let position_key = match self.rotation_count {
+            None => derive_key(b"mergemesh redraw v1\0", digest),
+            Some(_) => derive_key(b"mergemesh position v1\0", &[]),
+        };
+        let rotation = self.rotation_count.map(|count| Rotation {
+            prf: Prf::new(derive_key(b"mergemesh offset v1\0", digest)),
+            count,
+            step: ((1u64 << 32) / u64::from(count)) as u32,
+        });
+        BlockMask { position_key, threshold: self.threshold, rotation }
+    }
+}
+
+impl BlockMask {
+    pub fn derive_position_prf(&self, contribution_id: &Hash) -> Prf {
+        Prf::new(Hash::hash_parts(&[&self.position_key.0, &contribution_id.0]))
+    }
+
+    #[inline(always)]
+    pub fn compute_offset(&self, counter: u32) -> u32 {
+        self.rotation.map_or(0, |Rotation { prf, count, step }| {
+            (((prf.evaluate(counter) >> 8) * count) >> 24) * step
+        })
+    }
+
+    #[inline(always)]
+    pub fn is_kept(&self, position: u32, offset: u32) -> bool {
+        position.wrapping_sub(offset) < self.threshold
+    }
+}
+
+/// The mask of a run of elements inside one block, with its offsets computed once.
+pub(crate) struct SpanMask {
+    block: BlockMask,
+    first_counter: u32,
+    offsets: Vec<u32>,
+}
+
+impl SpanMask {
+    pub fn new(masks: &Masks, tensor_name: &str, elements: Range<u64>) -> Self {
+        let block = masks.derive_block(tensor_name, elements.start / BLOCK_LENGTH);
+        let first_counter = (elements.start % BLOCK_LENGTH) as u32;
+        let counters = first_counter..first_counter + (elements.end - elements.start) as u32;
+        let offsets = counters.map(|counter| block.compute_offset(counter)).collect();
+        Self { block, first_counter, offsets }
+    }
+
+    /// Zeroes the dropped `values`, which start `start` elements into the span.
+    pub fn drop_values(&self, contribution_id: &Hash, start: usize, values: &mut [f32]) {
+        let prf = self.block.derive_position_prf(contribution_id);
+        let first_counter = self.first_counter + start as u32;
+        for (index, (value, &offset)) in values.iter_mut().zip(&self.offsets[start..]).enumerate() {
+            let position = prf.evaluate(first_counter.wrapping_add(index as u32));
+            *value = if self.block.is_kept(position, offset) { *value } else { 0.0 };
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! The spec as a plain scalar fold in contribution id order. It is the test oracle: single-threaded,
+//! with every sum in an i128, a full sort for each trim, and 64 bytes of memory per model element.
+
+use std::{cmp::Reverse, io};
+
+use mergemesh_tensor::{
+    ChunkSource, IngestError, Layout, PayloadError, TERM_LIMIT, chunk::visit_ranges,
+};
+use mergemesh_types::Contribution;
+
+use crate::{
+    MergeError, OpenPayload, Recipe, Strategy,
+    arithmetic::{compute_integer_weight, compute_term},
+    mask::BLOCK_LENGTH,
+    merge::MergePlan,
+    trim::{count_kept, get_magnitude},
+};
+
+#[derive(Clone, Copy, Default)]
+struct ElementSums {
+    positive_terms: i128,
+    positive_weight: i128,
+    negative_terms: i128,
+    negative_weight: i128,
+}
+
+/// Returns the model file that [`crate::merge_set`] must write for the same arguments.
+pub fn fold_set(
+    recipe: &Recipe,
+    base: &dyn ChunkSource,
+    contributions: &[Contribution],
+    open_payload: &OpenPayload<'_>,
+) -> Result<Vec<u8>, MergeError> {
+    let plan = MergePlan::new(recipe, base, contributions)?;
+    let tensors = plan.model_layout.get_tensors();
+    let mut sums: Vec<Vec<ElementSums>> = (tensors.iter())
+        .map(|tensor| vec![ElementSums::default(); tensor.count_elements() as usize])
+        .collect();
+    for contribution in &plan.contributions {
+        add_contribution(recipe, &plan, contribution, open_payload, &mut sums)
+            .map_err(|error| MergeError::for_payload(contribution.payload_hash, error))?;
+    }
+
+    let base_bytes = read_payload(base)
+        .map_err(|error| MergeError::for_payload(recipe.get_base_payload_hash(), error))?;
+    let base_data = &base_bytes[plan.base_layout.get_header().len()..];
+    let mut model = [plan.model_layout.get_header(), base_data].concat();
+    for (tensor, sums) in tensors.iter().zip(sums) {
+        let Some(dtype) = tensor.dtype.to_float() else { continue };
+        let data = &mut model[tensor.range.start as usize..tensor.range.end as usize];
+        for (element, sums) in data.chunks_mut(dtype.get_size()).zip(sums) {
+            let total = sums.positive_terms + sums.negative_terms;
+            let (sum, agreeing_weight) = if !recipe.get_strategy().has_sign_election() {
+                (total, 0)
+            } else if total >= 0 {
+                (sums.positive_terms, sums.positive_weight)
+            } else {
+                (sums.negative_terms, sums.negative_weight)
+            };
+            plan.finalizer.update_element(dtype, element, sum, agreeing_weight);
+        }
+    }
+    Ok(model)
+}
+
+fn add_contribution(
+    recipe: &Recipe,
+    plan: &MergePlan,
+    contribution: &Contribution,
+    open_payload: &OpenPayload<'_>,
+    sums: &mut [Vec<ElementSums>],
+) -> Result<(), IngestError> {
+    let payload = read_payload(&*open_payload(&contribution.payload_hash)?)?;
+    let weight = contribution.weight;
+    for tensor in Layout::read(&payload)?.get_tensors() {
+        let base_index = plan.base_layout.match_delta_tensor(tensor)?;
+        let base_dtype = plan.base_layout.get_tensors()[base_index].dtype;
+        let (Some(dtype), Some(_)) = (tensor.dtype.to_float(), base_dtype.to_float()) else {
+            continue;
+        };
+        let data = &payload[tensor.range.start as usize..tensor.range.end as usize];
+        let values: Vec<f32> =
+            data.chunks(dtype.get_size()).map(|element| dtype.decode_element(element)).collect();
+        let is_kept = select_elements(recipe, plan, contribution, &tensor.name, &values);
+        for (index, &value) in values.iter().enumerate() {
+            if value.is_nan() || f64::from(value.abs()) * f64::from(weight.to_f32()) >= TERM_LIMIT {
+                let (index, weight) = (index as u64, weight.to_f32());
+                return Err(
+                    PayloadError::for_refused_element(&tensor.name, index, value, weight).into()
+                );
+            }
+            let term = if is_kept[index] { compute_term(weight, value) } else { 0 };
+            let sums = &mut sums[base_index][index];
+            if term > 0 {
+                sums.positive_terms += term;
+                sums.positive_weight += i128::from(compute_integer_weight(weight));
+            } else if term < 0 {
+                sums.negative_terms += term;
+                sums.negative_weight += i128::from(compute_integer_weight(weight));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether each of `values` is kept.
+fn select_elements(
+    recipe: &Recipe,
+    plan: &MergePlan,
+    contribution: &Contribution,
+    tensor_name: &str,
+    values: &[f32],
+) -> Vec<bool> {
+    let mut is_kept = vec![true; values.len()];
+    if recipe.get_strategy() == Strategy::Ties {
+        let mut indexes: Vec<usize> = (0..values.len()).collect();
+        indexes.sort_unstable_by_key(|&index| (Reverse(get_magnitude(values[index])), index));
+        let kept_count = count_kept(recipe.get_density(), values.len() as u64);
+        for &index in indexes.iter().skip(kept_count as usize) {
+            is_kept[index] = false;
+        }
+    } else if let Some(masks) = &plan.masks {
+        for (block_index, is_kept) in (0..).zip(is_kept.chunks_mut(BLOCK_LENGTH as usize)) {
+            let block = masks.derive_block(tensor_name, block_index);
+            let prf = block.derive_position_prf(&contribution.contribution_id);
+            for (counter, is_kept) in (0..).zip(is_kept) {
+                *is_kept = block.is_kept(prf.evaluate(counter), block.compute_offset(counter));
+            }
+        }
+    }
+    is_kept
+}
+
+fn read_payload(source: &dyn ChunkSource) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    visit_ranges(source, [((), 0..source.get_size())], &mut Vec::new(), |_, _, piece| {
+        bytes.extend_from_slice(piece);
+        io::Result::Ok(())
+    })?;
+    Ok(bytes)
+}
