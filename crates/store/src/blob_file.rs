@@ -1,0 +1,174 @@
+//! The file of one blob: its bytes, then the hash of each chunk, then a trailer with the blob's hash
+//! and size. A chunk can thus be verified alone, also in a file that is incomplete.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use mergemesh_tensor::chunk::{ChunkSink, ChunkSource, combine_chunk_hashes, hash_chunk};
+use mergemesh_types::{BlobRef, Hash, MAX_BLOB_SIZE, count_chunks, get_chunk_range};
+
+use crate::reserve::allocate_file;
+
+const HASH_SIZE: u64 = 32;
+const TRAILER_SIZE: u64 = HASH_SIZE + 8;
+
+fn get_hash_offset(blob_size: u64, index: u32) -> u64 {
+    blob_size + u64::from(index) * HASH_SIZE
+}
+
+fn get_trailer_offset(blob_size: u64) -> u64 {
+    get_hash_offset(blob_size, count_chunks(blob_size))
+}
+
+fn describe_corruption(message: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message)
+}
+
+pub(crate) fn read_trailer(file: &File) -> io::Result<BlobRef> {
+    let (mut hash, mut size) = (Hash::default(), [0; 8]);
+    let offset = file.metadata()?.len().saturating_sub(TRAILER_SIZE);
+    file.read_exact_at(&mut hash.0, offset)?;
+    file.read_exact_at(&mut size, offset + HASH_SIZE)?;
+    let size = u64::from_le_bytes(size);
+    if size > MAX_BLOB_SIZE || get_trailer_offset(size) != offset || hash == Hash::default() {
+        return Err(describe_corruption("the file has no trailer".to_owned()));
+    }
+    Ok(BlobRef { hash, size })
+}
+
+pub(crate) fn read_chunk_hashes(file: &File, blob_size: u64) -> io::Result<Vec<Hash>> {
+    let mut table = vec![[0; HASH_SIZE as usize]; count_chunks(blob_size) as usize];
+    file.read_exact_at(table.as_flattened_mut(), blob_size)?;
+    Ok(table.into_iter().map(Hash).collect())
+}
+
+pub(crate) fn read_chunk_hash(file: &File, blob_size: u64, index: u32) -> io::Result<Hash> {
+    let mut hash = Hash::default();
+    file.read_exact_at(&mut hash.0, get_hash_offset(blob_size, index)).map(|()| hash)
+}
+
+/// Appends the unverified bytes of a chunk to `buffer`.
+pub(crate) fn append_chunk(file: &File, blob_size: u64, index: u32, buffer: &mut Vec<u8>) -> io::Result<()> {
+    let mut range = get_chunk_range(blob_size, index);
+    buffer.reserve((range.end - range.start) as usize);
+    // Reading into spare capacity avoids zeroing the buffer first.
+    while !range.is_empty() {
+        let spare = &mut buffer.spare_capacity_mut()[..(range.end - range.start) as usize];
+        let read_size = match rustix::io::pread(file, spare, range.start) {
+            Ok(([], _)) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Ok((initialized, _)) => initialized.len(),
+            Err(rustix::io::Errno::INTR) => continue,
+            Err(error) => return Err(error.into()),
+        };
+        // SAFETY: `pread` initialized the first `read_size` bytes of the spare capacity.
+        unsafe { buffer.set_len(buffer.len() + read_size) };
+        range.start += read_size as u64;
+    }
+    Ok(())
+}
+
+/// Removes its file when dropped.
+#[derive(Debug)]
+pub struct TemporaryPath(Option<PathBuf>);
+
+impl TemporaryPath {
+    pub fn new(path: PathBuf) -> Self {
+        Self(Some(path))
+    }
+
+    pub fn keep_file(mut self) {
+        self.0 = None;
+    }
+}
+
+impl Drop for TemporaryPath {
+    fn drop(&mut self) {
+        if let Some(path) = &self.0 {
+            let _ = fs::remove_file(path);
+        }
+    }
+}
+
+/// Writes chunks in any order.
+#[derive(Debug)]
+pub struct BlobWriter {
+    pub(crate) file: File,
+    pub(crate) blob_size: u64,
+}
+
+impl BlobWriter {
+    /// Creates a file that is removed unless its [`TemporaryPath`] is kept.
+    pub fn create(path: &Path, blob_size: u64) -> io::Result<(Self, TemporaryPath)> {
+        let file = File::options().read(true).write(true).create_new(true).open(path)?;
+        Ok((Self { file, blob_size }, TemporaryPath::new(path.to_owned())))
+    }
+
+    /// Allocates the whole file, so that later writes cannot find the disk full.
+    pub fn allocate(&self) -> io::Result<()> {
+        allocate_file(&self.file, get_trailer_offset(self.blob_size) + TRAILER_SIZE)
+    }
+
+    pub fn write_trailer(&self, blob_hash: &Hash) -> io::Result<()> {
+        let trailer = [&blob_hash.0[..], &self.blob_size.to_le_bytes()].concat();
+        self.file.write_all_at(&trailer, get_trailer_offset(self.blob_size))
+    }
+
+    pub fn into_reader(self, blob_hash: Hash) -> io::Result<BlobReader> {
+        BlobReader::new(self.file, BlobRef { hash: blob_hash, size: self.blob_size })
+    }
+}
+
+impl ChunkSink for BlobWriter {
+    fn write_chunk(&self, index: u32, bytes: &[u8], chunk_hash: &Hash) -> io::Result<()> {
+        self.file.write_all_at(bytes, get_chunk_range(self.blob_size, index).start)?;
+        self.file.write_all_at(&chunk_hash.0, get_hash_offset(self.blob_size, index))
+    }
+}
+
+/// Reads a complete blob. Every chunk that it returns matches the blob's hash.
+#[derive(Debug)]
+pub struct BlobReader {
+    file: File,
+    blob: BlobRef,
+    chunk_hashes: Vec<Hash>,
+}
+
+impl BlobReader {
+    pub(crate) fn new(file: File, blob: BlobRef) -> io::Result<Self> {
+        let chunk_hashes = read_chunk_hashes(&file, blob.size)?;
+        if combine_chunk_hashes(&chunk_hashes) != blob.hash {
+            return Err(describe_corruption(format!("the chunk hashes of blob {} are corrupt", blob.hash)));
+        }
+        Ok(Self { file, blob, chunk_hashes })
+    }
+
+    pub fn get_blob(&self) -> BlobRef {
+        self.blob
+    }
+
+    /// Reads every chunk, and fails at the first that is corrupt.
+    pub fn verify(&self) -> io::Result<()> {
+        let mut buffer = Vec::new();
+        (0..count_chunks(self.blob.size)).try_for_each(|index| self.read_chunk(index, &mut buffer).map(drop))
+    }
+}
+
+impl ChunkSource for BlobReader {
+    fn get_size(&self) -> u64 {
+        self.blob.size
+    }
+
+    fn read_chunk<'a>(&'a self, index: u32, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
+        let expected_hash = self.chunk_hashes.get(index as usize).ok_or(io::ErrorKind::InvalidInput)?;
+        buffer.clear();
+        append_chunk(&self.file, self.blob.size, index, buffer)?;
+        if hash_chunk(self.blob.size, index, buffer) != *expected_hash {
+            return Err(describe_corruption(format!("chunk {index} of blob {} is corrupt", self.blob.hash)));
+        }
+        Ok(buffer)
+    }
+}

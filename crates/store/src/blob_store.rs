@@ -1,0 +1,270 @@
+//! The directory of bases and payloads.
+//!
+//! A file is created as `FILE_ID.partial`. Once it is verified it is fsynced, renamed to
+//! `HASH.SIZE.FILE_ID`, and the directory is fsynced. So a final name proves complete, durable
+//! content. The store keeps no state: a [`BlobFile`] determines both names.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::PathBuf,
+    sync::Arc,
+};
+
+use mergemesh_tensor::chunk::{ChunkSink, combine_chunk_hashes, hash_chunk};
+use mergemesh_types::{BlobFile, BlobRef, Hash, MAX_BLOB_SIZE, count_chunks};
+
+use crate::{
+    BlobReader, BlobWriter, Reserve, TemporaryPath,
+    blob_file::{append_chunk, read_chunk_hash, read_chunk_hashes, read_trailer},
+    directory::sync_directory,
+};
+
+pub struct BlobStore {
+    directory: PathBuf,
+    reserve: Arc<Reserve>,
+}
+
+#[derive(Debug, Default)]
+pub struct StoredFiles {
+    pub durable: Vec<BlobFile>,
+    pub partial: Vec<BlobFile>,
+}
+
+/// The file of a client's upload, whose hash is not known yet. Dropping it removes the file.
+#[derive(Debug)]
+pub struct Upload {
+    writer: BlobWriter,
+    path: TemporaryPath,
+    file_id: u64,
+}
+
+impl Upload {
+    /// Returns the file, and the guard that still removes it.
+    pub fn finish(self, blob: BlobRef) -> io::Result<(BlobFile, TemporaryPath)> {
+        self.writer.write_trailer(&blob.hash)?;
+        Ok((BlobFile { blob, file_id: self.file_id }, self.path))
+    }
+}
+
+impl ChunkSink for Upload {
+    fn write_chunk(&self, index: u32, bytes: &[u8], chunk_hash: &Hash) -> io::Result<()> {
+        self.writer.write_chunk(index, bytes, chunk_hash)
+    }
+}
+
+fn parse_final_name(name: &str) -> Option<BlobFile> {
+    let mut parts = name.split('.');
+    let hash = parts.next()?.parse().ok()?;
+    let size = parts.next()?.parse().ok().filter(|size| *size <= MAX_BLOB_SIZE)?;
+    let file_id = u64::from_str_radix(parts.next()?, 16).ok()?;
+    parts.next().is_none().then_some(BlobFile { blob: BlobRef { hash, size }, file_id })
+}
+
+fn is_not_found<T>(result: &io::Result<T>) -> bool {
+    result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+}
+
+impl BlobStore {
+    /// Lists the files, and removes those of interrupted uploads.
+    pub fn open(directory: PathBuf, reserve: Arc<Reserve>) -> io::Result<(Self, StoredFiles)> {
+        let mut files = StoredFiles::default();
+        for entry in fs::read_dir(&directory)? {
+            let entry = entry?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if let Some(file) = parse_final_name(&name) {
+                files.durable.push(file);
+            } else if let Some(Ok(file_id)) = name.strip_suffix(".partial").map(|id| u64::from_str_radix(id, 16)) {
+                match File::open(entry.path()).and_then(|file| read_trailer(&file)) {
+                    Ok(blob) => files.partial.push(BlobFile { blob, file_id }),
+                    Err(_) => fs::remove_file(entry.path())?,
+                }
+            }
+        }
+        // The previous process may have been killed between a rename and this fsync.
+        sync_directory(&directory)?;
+        Ok((Self { directory, reserve }, files))
+    }
+
+    fn get_partial_path(&self, file_id: u64) -> PathBuf {
+        self.directory.join(format!("{file_id:016x}.partial"))
+    }
+
+    fn get_final_path(&self, BlobFile { blob, file_id }: BlobFile) -> PathBuf {
+        self.directory.join(format!("{}.{}.{file_id:016x}", blob.hash, blob.size))
+    }
+
+    /// Tries the names in the order of the rename, so a concurrent rename cannot hide the file.
+    fn open_file(&self, file: BlobFile, is_writable: bool) -> io::Result<File> {
+        let mut options = File::options();
+        options.read(true).write(is_writable);
+        let result = options.open(self.get_partial_path(file.file_id));
+        if is_not_found(&result) { options.open(self.get_final_path(file)) } else { result }
+    }
+
+    /// Its space is not allocated in advance, so a slow client holds only what it has sent.
+    pub fn create_upload(&self, blob_size: u64) -> io::Result<Upload> {
+        self.reserve.admit_payload(blob_size)?;
+        let file_id = rand::random();
+        let (writer, path) = BlobWriter::create(&self.get_partial_path(file_id), blob_size)?;
+        Ok(Upload { writer, path, file_id })
+    }
+
+    pub fn create_file(&self, file: BlobFile) -> io::Result<()> {
+        self.reserve.admit_payload(file.blob.size)?;
+        let (writer, path) = BlobWriter::create(&self.get_partial_path(file.file_id), file.blob.size)?;
+        writer.allocate()?;
+        writer.write_trailer(&file.blob.hash)?;
+        path.keep_file();
+        Ok(())
+    }
+
+    pub fn write_chunk(&self, file: BlobFile, index: u32, bytes: &[u8], chunk_hash: &Hash) -> io::Result<()> {
+        let writer = BlobWriter { file: self.open_file(file, true)?, blob_size: file.blob.size };
+        writer.write_chunk(index, bytes, chunk_hash)
+    }
+
+    /// Appends a chunk to `buffer`, and returns its stored hash. The receiver does the verification.
+    pub fn append_unverified_chunk(&self, file: BlobFile, index: u32, buffer: &mut Vec<u8>) -> io::Result<Hash> {
+        let handle = self.open_file(file, false)?;
+        append_chunk(&handle, file.blob.size, index, buffer)?;
+        read_chunk_hash(&handle, file.blob.size, index)
+    }
+
+    /// Fails unless the stored chunk hashes combine into the blob's hash.
+    pub fn open_reader(&self, file: BlobFile) -> io::Result<BlobReader> {
+        BlobReader::new(self.open_file(file, false)?, file.blob)
+    }
+
+    /// Returns the indexes of the valid chunks, or `None` if the file is missing. All chunks are
+    /// listed only if the blob matches its hash.
+    pub fn scan_file(&self, file: BlobFile) -> Option<Vec<u32>> {
+        let BlobRef { hash, size } = file.blob;
+        let handle = self.open_file(file, false);
+        if is_not_found(&handle) {
+            return None;
+        }
+        let Ok(handle) = handle else { return Some(Vec::new()) };
+        let mut buffer = Vec::new();
+        let mut compute_hash = |index| {
+            buffer.clear();
+            append_chunk(&handle, size, index, &mut buffer).ok().map(|()| hash_chunk(size, index, &buffer))
+        };
+        let stored_hashes = read_chunk_hashes(&handle, size).unwrap_or_default();
+        let actual_hashes: Vec<_> = (0..count_chunks(size)).map(&mut compute_hash).collect();
+        let complete_hashes: Option<Vec<Hash>> = actual_hashes.iter().copied().collect();
+        match complete_hashes {
+            // The bytes are intact, and may be the last copy: repair the table from them.
+            Some(hashes) if combine_chunk_hashes(&hashes) == hash => {
+                let is_usable = hashes == stored_hashes || self.write_chunk_hashes(file, &hashes).is_ok();
+                Some((0..hashes.len() as u32).filter(|_| is_usable).collect())
+            }
+            // Consistent chunks of some other blob.
+            Some(hashes) if hashes == stored_hashes => Some(Vec::new()),
+            _ => {
+                let pairs = actual_hashes.into_iter().zip(stored_hashes).zip(0..);
+                Some(pairs.filter(|((actual, stored), _)| *actual == Some(*stored)).map(|pair| pair.1).collect())
+            }
+        }
+    }
+
+    fn write_chunk_hashes(&self, file: BlobFile, chunk_hashes: &[Hash]) -> io::Result<()> {
+        tracing::warn!(blob = %file.blob.hash, "repairing the chunk hashes of a payload file");
+        let table: Vec<u8> = chunk_hashes.iter().flat_map(|hash| hash.0).collect();
+        let handle = self.open_file(file, true)?;
+        handle.write_all_at(&table, file.blob.size).and_then(|()| handle.sync_data())
+    }
+
+    /// Makes a verified file durable. After an error its content is unknown: delete it.
+    pub fn sync_file(&self, file: BlobFile) -> io::Result<()> {
+        self.open_file(file, false)?.sync_all()?;
+        let final_path = self.get_final_path(file);
+        let result = fs::rename(self.get_partial_path(file.file_id), &final_path);
+        // A repaired file has its final name already.
+        if !(is_not_found(&result) && final_path.exists()) {
+            result?;
+        }
+        sync_directory(&self.directory)
+    }
+
+    pub fn delete_file(&self, file: BlobFile) -> io::Result<()> {
+        for path in [self.get_partial_path(file.file_id), self.get_final_path(file)] {
+            let result = fs::remove_file(path);
+            if !is_not_found(&result) {
+                result?;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use mergemesh_tensor::ChunkSource;
+    use mergemesh_types::CHUNK_SIZE;
+
+    use super::*;
+
+    fn open_store(directory: &Path) -> (BlobStore, StoredFiles) {
+        let reserve = Arc::new(Reserve::open(&directory.join("reserve")).unwrap());
+        BlobStore::open(directory.to_owned(), reserve).unwrap()
+    }
+
+    /// Creates a blob of three chunks, and writes those in `indexes`.
+    fn write_blob(store: &BlobStore, indexes: &[u32]) -> BlobFile {
+        let bytes: Vec<u8> = (0..2 * CHUNK_SIZE + 1).map(|offset| (offset % 251) as u8).collect();
+        let blob = BlobRef { hash: Hash::hash_bytes(&bytes), size: bytes.len() as u64 };
+        let file = BlobFile { blob, file_id: 7 };
+        store.create_file(file).unwrap();
+        for &index in indexes {
+            let chunk = bytes.chunks(CHUNK_SIZE).nth(index as usize).unwrap();
+            store.write_chunk(file, index, chunk, &hash_chunk(blob.size, index, chunk)).unwrap();
+        }
+        file
+    }
+
+    #[test]
+    fn resumes_a_transfer_and_drops_an_interrupted_upload() {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, _) = open_store(directory.path());
+        let file = write_blob(&store, &[2, 0]);
+        store.create_upload(10).unwrap().path.keep_file();
+        let (store, files) = open_store(directory.path());
+        assert_eq!((files.durable, files.partial), (vec![], vec![file]));
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 2);
+        assert_eq!(store.scan_file(file), Some(vec![0, 2]));
+        assert!(store.open_reader(file).is_err());
+    }
+
+    #[test]
+    fn lists_a_synced_file_as_durable_until_it_is_deleted() {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, _) = open_store(directory.path());
+        let file = write_blob(&store, &[0, 1, 2]);
+        store.sync_file(file).unwrap();
+        assert_eq!(open_store(directory.path()).1.durable, [file]);
+        store.open_reader(file).unwrap().verify().unwrap();
+        store.delete_file(file).unwrap();
+        assert_eq!(store.scan_file(file), None);
+        assert!(store.sync_file(file).is_err());
+    }
+
+    #[test]
+    fn reports_a_corrupt_chunk_and_repairs_a_corrupt_table() {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, _) = open_store(directory.path());
+        let file = write_blob(&store, &[0, 1, 2]);
+        let handle = store.open_file(file, true).unwrap();
+        handle.write_all_at(&[0; 4], file.blob.size).unwrap();
+        assert!(store.open_reader(file).is_err());
+        assert_eq!(store.scan_file(file), Some(vec![0, 1, 2]));
+
+        handle.write_all_at(&[255], CHUNK_SIZE as u64).unwrap();
+        let reader = store.open_reader(file).unwrap();
+        assert_eq!(reader.read_chunk(1, &mut Vec::new()).unwrap_err().kind(), io::ErrorKind::InvalidData);
+        assert_eq!(store.scan_file(file), Some(vec![0, 2]));
+    }
+}

@@ -1,0 +1,156 @@
+use std::{
+    fs::{self, File, TryLockError},
+    io::{self, Write},
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+};
+
+use mergemesh_types::Hash;
+
+pub const FORMAT_VERSION: u32 = 1;
+
+const SUBDIRECTORIES: [&str; 3] = ["payloads", "models", "pools"];
+
+/// A data directory that this process has locked.
+pub struct DataDirectory {
+    path: PathBuf,
+    node_id: Hash,
+    _lock: File,
+}
+
+pub(crate) fn sync_directory(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+/// Replaces the file at `path` durably and atomically.
+pub(crate) fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let temporary_path = path.with_extension("new");
+    let result = File::create(&temporary_path).and_then(|mut file| {
+        file.write_all(bytes)?;
+        file.sync_all()?;
+        fs::rename(&temporary_path, path)
+    });
+    if result.is_err() {
+        let _ = fs::remove_file(&temporary_path);
+    }
+    result.and_then(|()| sync_directory(path.parent().unwrap_or(Path::new("."))))
+}
+
+pub(crate) fn read_optional_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+impl DataDirectory {
+    /// Opens the directory, or creates it with a new node id.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        let path = path.canonicalize()?;
+        let lock = File::open(&path)?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => io::Error::other("another node process is using it"),
+            TryLockError::Error(error) => error,
+        })?;
+        let mut directory = Self { path, node_id: Hash::default(), _lock: lock };
+        directory.check_format()?;
+        directory.node_id = directory.load_node_id()?;
+        // Models are recomputed, since a node catches up before it serves one.
+        match fs::remove_dir_all(directory.get_path("models")) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => {}
+        }
+        for name in SUBDIRECTORIES {
+            fs::create_dir_all(directory.get_path(name))?;
+        }
+        sync_directory(&directory.path)?;
+        Ok(directory)
+    }
+
+    fn check_format(&self) -> io::Result<()> {
+        let expected = format!("mergemesh data directory, format {FORMAT_VERSION}\n");
+        let path = self.get_path("format");
+        match read_optional_file(&path)? {
+            Some(found) if found == expected.as_bytes() => Ok(()),
+            Some(found) => Err(io::Error::other(format!(
+                "its file `format` holds {:?}, but this release reads {expected:?}",
+                String::from_utf8_lossy(&found[..found.len().min(100)])
+            ))),
+            None => {
+                let mut names = SUBDIRECTORIES.iter().chain(&["records.log", "reserve", "members"]);
+                if let Some(name) = names.find(|name| self.get_path(name).exists()) {
+                    return Err(io::Error::other(format!(
+                        "it contains `{name}` but no file `format`, so it is not a mergemesh data \
+                         directory; use an empty or new directory"
+                    )));
+                }
+                replace_file(&path, expected.as_bytes())?;
+                self.path.parent().map_or(Ok(()), sync_directory)
+            }
+        }
+    }
+
+    fn load_node_id(&self) -> io::Result<Hash> {
+        let stored = self.read_checked_file("node-id")?.and_then(|bytes| bytes.try_into().ok());
+        if let Some(bytes) = stored {
+            return Ok(Hash(bytes));
+        }
+        let node_id = Hash(rand::random());
+        self.write_checked_file("node-id", &node_id.0)?;
+        Ok(node_id)
+    }
+
+    pub fn get_node_id(&self) -> Hash {
+        self.node_id
+    }
+
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.path.join(name)
+    }
+
+    /// Replaces a small file durably, with a checksum after `bytes`.
+    pub fn write_checked_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        replace_file(&self.get_path(name), &[bytes, &Hash::hash_bytes(bytes).0].concat())
+    }
+
+    /// Returns `None` if the file is missing or does not match its checksum.
+    pub fn read_checked_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        let Some(content) = read_optional_file(&self.get_path(name))? else { return Ok(None) };
+        let checked = content.split_last_chunk().filter(|(bytes, sum)| Hash::hash_bytes(bytes).0 == **sum);
+        if checked.is_none() {
+            tracing::warn!(file = name, "ignoring a corrupt file in the data directory");
+        }
+        Ok(checked.map(|(bytes, _)| bytes.to_vec()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn get_open_error(path: &Path) -> String {
+        DataDirectory::open(path).err().expect("open must fail").to_string()
+    }
+
+    #[test]
+    fn keeps_the_node_id_and_excludes_a_second_process() {
+        let root = tempfile::tempdir().unwrap();
+        let path = root.path().join("a/b");
+        let first = DataDirectory::open(&path).unwrap();
+        assert!(get_open_error(&path).contains("another node process"));
+        let node_id = first.get_node_id();
+        drop(first);
+        assert_eq!(DataDirectory::open(&path).unwrap().get_node_id(), node_id);
+    }
+
+    #[test]
+    fn refuses_an_unknown_format_and_a_foreign_directory() {
+        let root = tempfile::tempdir().unwrap();
+        fs::create_dir(root.path().join("models")).unwrap();
+        assert!(get_open_error(root.path()).contains("not a mergemesh data directory"));
+        fs::write(root.path().join("format"), "mergemesh data directory, format 2\n").unwrap();
+        assert!(get_open_error(root.path()).contains("format 2"));
+        assert!(root.path().join("models").exists());
+    }
+}

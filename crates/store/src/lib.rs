@@ -1,0 +1,16 @@
+//! A node's data directory. `docs/disk-format.md` describes the files.
+//!
+//! All calls block. Everything that is read is verified against a hash, and nothing is reported as
+//! durable before its file and its directory entry are fsynced.
+
+mod blob_file;
+mod blob_store;
+mod directory;
+mod record_log;
+mod reserve;
+
+pub use blob_file::{BlobReader, BlobWriter, TemporaryPath};
+pub use blob_store::{BlobStore, StoredFiles, Upload};
+pub use directory::{DataDirectory, FORMAT_VERSION};
+pub use record_log::RecordLog;
+pub use reserve::{Reserve, is_disk_full};

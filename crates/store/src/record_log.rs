@@ -1,0 +1,202 @@
+//! The append-only file of records.
+//!
+//! Each frame carries its own checksum and starts with a marker, so a flipped bit or a torn write
+//! loses only the frames that it touches. The file grows in steps of written zeros: an append then
+//! changes no metadata, and its `fdatasync` does not wait for the file system's journal.
+
+use std::{
+    fs::File,
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use mergemesh_crdt::{MAX_RECORD_SIZE, Record};
+
+use crate::{
+    Reserve,
+    directory::{read_optional_file, replace_file},
+};
+
+/// Invalid UTF-8, so no text inside a record can imitate a frame.
+const MARKER: [u8; 4] = [0xff, b'R', b'E', b'C'];
+const HEADER_SIZE: usize = 16;
+const GROWTH_STEP: u64 = 256 * 1024;
+
+pub struct RecordLog {
+    path: PathBuf,
+    /// `None` after a failed write or fsync, which may have lost earlier frames of the same page.
+    file: Option<File>,
+    end: u64,
+    file_size: u64,
+    frame_count: usize,
+    is_damaged: bool,
+}
+
+fn encode_frames<'a>(records: impl IntoIterator<Item = &'a Record>) -> (Vec<u8>, usize) {
+    let (mut bytes, mut frame_count) = (Vec::new(), 0);
+    for record in records {
+        bytes.extend(MARKER);
+        bytes.extend((record.as_bytes().len() as u32).to_le_bytes());
+        bytes.extend(record.get_id().get_prefix().to_le_bytes());
+        bytes.extend(record.as_bytes());
+        frame_count += 1;
+    }
+    (bytes, frame_count)
+}
+
+fn decode_frame(bytes: &[u8]) -> Option<Record> {
+    let (size, rest) = bytes.strip_prefix(&MARKER)?.split_first_chunk()?;
+    let (checksum, rest) = rest.split_first_chunk()?;
+    let size = Some(u32::from_le_bytes(*size) as usize).filter(|size| *size <= MAX_RECORD_SIZE)?;
+    let record = Record::from_bytes(rest.get(..size)?);
+    (record.get_id().get_prefix() == u64::from_le_bytes(*checksum)).then_some(record)
+}
+
+/// Visits the valid frames. Returns the end of the last one, and whether other nonzero bytes exist.
+fn decode_frames(bytes: &[u8], mut visit: impl FnMut(Record)) -> (usize, bool) {
+    let (mut offset, mut end, mut is_damaged) = (0, 0, false);
+    while offset < bytes.len() {
+        if let Some(record) = decode_frame(&bytes[offset..]) {
+            offset += HEADER_SIZE + record.as_bytes().len();
+            end = offset;
+            visit(record);
+        } else {
+            is_damaged |= bytes[offset] != 0;
+            offset += 1;
+        }
+    }
+    (end, is_damaged)
+}
+
+impl RecordLog {
+    /// Returns the log and its valid records, some of which may be repeated.
+    pub fn open(path: &Path) -> io::Result<(Self, Vec<Record>)> {
+        let bytes = match read_optional_file(path)? {
+            Some(bytes) => bytes,
+            None => replace_file(path, &[]).map(|()| Vec::new())?,
+        };
+        let mut records = Vec::new();
+        let (end, is_damaged) = decode_frames(&bytes, |record| records.push(record));
+        if is_damaged {
+            tracing::warn!("the record log has damaged frames; anti-entropy will restore their records");
+        }
+        // The previous process may have been killed before its last fsync.
+        let file = File::options().write(true).open(path)?;
+        let log = Self {
+            path: path.to_owned(),
+            file: file.sync_data().is_ok().then_some(file),
+            end: end as u64,
+            file_size: bytes.len() as u64,
+            frame_count: records.len(),
+            is_damaged,
+        };
+        Ok((log, records))
+    }
+
+    /// Returns whether [`Self::append`] fails until [`Self::rewrite`] has succeeded.
+    pub fn has_failed(&self) -> bool {
+        self.file.is_none()
+    }
+
+    /// Appends `records` and makes them durable.
+    pub fn append(&mut self, records: &[Record], reserve: &Reserve) -> io::Result<()> {
+        let file = self.file.as_ref().ok_or_else(|| io::Error::other("the record log must be rewritten"))?;
+        let (bytes, frame_count) = encode_frames(records);
+        let end = self.end + bytes.len() as u64;
+        if end > self.file_size {
+            let zeros = vec![0; (end.next_multiple_of(GROWTH_STEP) - self.file_size) as usize];
+            reserve.spend(|| file.write_all_at(&zeros, self.file_size))?;
+            self.file_size += zeros.len() as u64;
+        }
+        if let Err(error) = file.write_all_at(&bytes, self.end).and_then(|()| file.sync_data()) {
+            self.file = None;
+            return Err(error);
+        }
+        self.end = end;
+        self.frame_count += frame_count;
+        Ok(())
+    }
+
+    /// Reads the file back, and returns whether every frame is valid.
+    pub fn verify(&mut self) -> bool {
+        let mut frame_count = 0;
+        let bytes = std::fs::read(&self.path).unwrap_or_default();
+        let (_, is_damaged) = decode_frames(&bytes, |_| frame_count += 1);
+        self.is_damaged = is_damaged || frame_count != self.frame_count;
+        !self.is_damaged
+    }
+
+    /// Returns whether the last read found damage.
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged
+    }
+
+    /// Replaces the file with a new one that holds `records`.
+    pub fn rewrite(&mut self, records: &[Record], reserve: &Reserve) -> io::Result<()> {
+        let (bytes, frame_count) = encode_frames(records);
+        let result = reserve.spend(|| replace_file(&self.path, &bytes));
+        // A full disk fails before the rename, so the old file is still the log.
+        if !result.as_ref().is_err_and(crate::is_disk_full) {
+            self.file = None;
+        }
+        result?;
+        self.file = Some(File::options().write(true).open(&self.path)?);
+        (self.end, self.file_size) = (bytes.len() as u64, bytes.len() as u64);
+        (self.frame_count, self.is_damaged) = (frame_count, false);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    fn create_log(directory: &Path, record_count: u8) -> (RecordLog, Vec<Record>, Reserve) {
+        let reserve = Reserve::open(&directory.join("reserve")).unwrap();
+        let (mut log, _) = RecordLog::open(&directory.join("log")).unwrap();
+        let records: Vec<_> = (0..record_count).map(|index| Record::from_bytes(&[index + 1; 20])).collect();
+        records.chunks(2).for_each(|batch| log.append(batch, &reserve).unwrap());
+        (log, records, reserve)
+    }
+
+    #[test]
+    fn any_flipped_bit_loses_exactly_one_record() {
+        let directory = tempfile::tempdir().unwrap();
+        let (log, records, _) = create_log(directory.path(), 3);
+        let original = fs::read(&log.path).unwrap()[..log.end as usize + 50].to_vec();
+        for bit in 0..log.end as usize * 8 {
+            let mut bytes = original.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            let (mut found, mut expected) = (Vec::new(), records.clone());
+            expected.remove(bit / 8 / (HEADER_SIZE + 20));
+            assert!(decode_frames(&bytes, |record| found.push(record)).1);
+            assert_eq!(found, expected, "bit {bit}");
+        }
+    }
+
+    #[test]
+    fn appends_after_a_torn_frame() {
+        let directory = tempfile::tempdir().unwrap();
+        let (log, records, reserve) = create_log(directory.path(), 3);
+        log.file.unwrap().set_len(log.end - 5).unwrap();
+        let (mut reopened, found) = RecordLog::open(&log.path).unwrap();
+        assert_eq!(found, records[..2]);
+        reopened.append(&records[2..], &reserve).unwrap();
+        assert_eq!(RecordLog::open(&log.path).unwrap().1, records);
+    }
+
+    #[test]
+    fn a_rewrite_repairs_what_verification_finds() {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut log, records, reserve) = create_log(directory.path(), 5);
+        assert!(log.verify());
+        log.file.as_ref().unwrap().write_all_at(&[0; HEADER_SIZE + 20], 0).unwrap();
+        assert!(!log.verify());
+        log.rewrite(&records, &reserve).unwrap();
+        assert!(log.verify());
+        assert_eq!(RecordLog::open(&log.path).unwrap().1, records);
+    }
+}
