@@ -1,0 +1,222 @@
+//! Checks a history against `docs/promises.md`.
+
+mod convergence;
+mod retractions;
+#[cfg(test)]
+pub(crate) mod tests;
+mod versions;
+mod writes;
+
+use std::{
+    collections::HashMap,
+    fmt,
+    sync::atomic::{AtomicU64, Ordering},
+};
+
+use anyhow::Result;
+use clap::ValueEnum;
+use mergemesh_types::Contribution;
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use crate::{
+    clock::{FOREVER, Micros, SECOND},
+    deltas::DeltaKey,
+    faults::FaultIndex,
+    history::History,
+    oracle::Oracle,
+    record::{ShortHash, WriteKind},
+    timeline::{Timeline, build_timelines},
+};
+
+pub const CONVERGENCE_LIMIT: Micros = 60 * SECOND;
+const EXAMPLE_LIMIT: usize = 5;
+
+/// `docs/promises.md` maps each promise to these checks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Check {
+    NoLostWrite,
+    ThreeReplicas,
+    TwoRegions,
+    ReplicaHoldsPayload,
+    RefusedWriteInvisible,
+    PromptRefusal,
+    DocumentedResponse,
+    OneModelPerDigest,
+    DownloadMatchesHash,
+    DigestMatchesSet,
+    ReferenceFold,
+    PublishedWithPayload,
+    OrderedVersions,
+    RetractionIsFinal,
+    RemovalNeedsRetraction,
+    Convergence,
+    NoCrash,
+    CompleteHistory,
+}
+
+#[derive(Debug, Serialize)]
+pub struct CheckResult {
+    pub check: Check,
+    /// How many cases the history gave this check.
+    pub case_count: u64,
+    pub violation_count: u64,
+    pub examples: Vec<String>,
+}
+
+#[derive(Debug, Serialize)]
+#[serde(transparent)]
+pub struct Verdict(pub Vec<CheckResult>);
+
+impl Verdict {
+    pub fn count_violations(&self) -> u64 {
+        self.0.iter().map(|result| result.violation_count).sum()
+    }
+
+    pub fn list_failed_checks(&self) -> Vec<Check> {
+        let failed = self.0.iter().filter(|result| result.violation_count > 0);
+        failed.map(|result| result.check).collect()
+    }
+
+    pub fn count_cases(&self, check: Check) -> u64 {
+        self.0[check as usize].case_count
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for CheckResult { check, case_count, violation_count, examples } in &self.0 {
+            let name = check.to_possible_value().expect("no check is skipped");
+            let name = name.get_name();
+            writeln!(formatter, "{name:<26}{case_count:>9} cases {violation_count:>6} violations")?;
+            examples.iter().try_for_each(|example| writeln!(formatter, "    {example}"))?;
+        }
+        Ok(())
+    }
+}
+
+/// The earliest requests of one kind for one contribution. A time is [`FOREVER`] if there is none.
+#[derive(Clone, Copy)]
+struct WriteTimes {
+    /// The start of the first request that may have taken effect.
+    first_start: Micros,
+    first_acknowledgement: Micros,
+}
+
+struct ContributionHistory {
+    contribution: Contribution,
+    delta: DeltaKey,
+    push: WriteTimes,
+    retraction: WriteTimes,
+}
+
+#[derive(Default)]
+struct Tally {
+    case_count: AtomicU64,
+    violations: Mutex<(u64, Vec<String>)>,
+}
+
+struct Checker<'a> {
+    history: &'a History,
+    oracle: Oracle,
+    faults: FaultIndex,
+    timelines: Vec<Timeline>,
+    contributions: HashMap<ShortHash, ContributionHistory>,
+    node_by_id: HashMap<ShortHash, usize>,
+    /// The largest error of a comparison between the times of two machines.
+    tolerance: Micros,
+    tallies: Vec<Tally>,
+}
+
+/// Runs every check. An error means that the checks could not run, not that one failed.
+pub fn check_history(history: &History) -> Result<Verdict> {
+    let node_ids =
+        history.nodes.iter().enumerate().flat_map(|(index, node)| {
+            node.samples.iter().map(move |sample| (sample.node_id, index))
+        });
+    let checker = Checker {
+        history,
+        oracle: Oracle::new(&history.run.workload)?,
+        faults: history.build_fault_index(),
+        timelines: build_timelines(history),
+        contributions: index_contributions(history),
+        node_by_id: node_ids.collect(),
+        tolerance: 2 * history.clock_error,
+        tallies: Check::value_variants().iter().map(|_| Tally::default()).collect(),
+    };
+    checker.check_writes();
+    checker.check_versions();
+    checker.check_retractions();
+    checker.check_final_state()?;
+    let results =
+        checker.tallies.into_iter().zip(Check::value_variants()).map(|(tally, &check)| {
+            let (violation_count, examples) = tally.violations.into_inner();
+            CheckResult {
+                check,
+                case_count: tally.case_count.into_inner(),
+                violation_count,
+                examples,
+            }
+        });
+    Ok(Verdict(results.collect()))
+}
+
+fn index_contributions(history: &History) -> HashMap<ShortHash, ContributionHistory> {
+    let mut contributions = HashMap::new();
+    for write in &history.writes {
+        let (contribution_id, payload_hash) = (write.get_contribution_id(), write.payload_hash);
+        let none = WriteTimes { first_start: FOREVER, first_acknowledgement: FOREVER };
+        let entry = contributions.entry(contribution_id.into()).or_insert(ContributionHistory {
+            contribution: Contribution {
+                contribution_id,
+                payload_hash,
+                weight: write.delta.get_weight(),
+            },
+            delta: write.delta,
+            push: none,
+            retraction: none,
+        });
+        let times =
+            if write.kind == WriteKind::Push { &mut entry.push } else { &mut entry.retraction };
+        if write.may_take_effect() {
+            times.first_start = times.first_start.min(write.time);
+        }
+        if write.is_acknowledged() {
+            times.first_acknowledgement = times.first_acknowledgement.min(write.get_end());
+        }
+    }
+    contributions
+}
+
+impl Checker<'_> {
+    /// Counts one case of `check`, which is a violation unless `is_satisfied`.
+    fn require(&self, check: Check, is_satisfied: bool, describe: impl FnOnce() -> String) {
+        let tally = &self.tallies[check as usize];
+        tally.case_count.fetch_add(1, Ordering::Relaxed);
+        if !is_satisfied {
+            let (count, examples) = &mut *tally.violations.lock();
+            *count += 1;
+            if examples.len() < EXAMPLE_LIMIT {
+                examples.push(describe());
+            }
+        }
+    }
+
+    /// Returns true if a request of `kind` that may have taken effect started before `time`.
+    fn was_requested(&self, kind: WriteKind, contribution_id: ShortHash, time: Micros) -> bool {
+        self.contributions.get(&contribution_id).is_some_and(|entry| {
+            let times = if kind == WriteKind::Push { entry.push } else { entry.retraction };
+            times.first_start <= time + self.tolerance
+        })
+    }
+
+    fn list_survivors(&self) -> impl Iterator<Item = usize> {
+        (0..self.history.nodes.len()).filter(|&node| self.faults.is_survivor(node))
+    }
+}
+
+/// Formats a time as Unix seconds, to be compared with logs.
+fn format_time(time: Micros) -> String {
+    format!("{:.3}", crate::clock::to_seconds(time))
+}

@@ -1,0 +1,137 @@
+//! Checks that contributions leave a node's versions by retraction only, and for good.
+
+use rayon::prelude::*;
+
+use super::{Check, Checker, format_time};
+use crate::{
+    clock::{FOREVER, Micros},
+    faults::DownCause,
+    record::{Response, ShortHash, WriteKind},
+    timeline::Change,
+};
+
+impl Checker<'_> {
+    pub(super) fn check_retractions(&self) {
+        (0..self.history.nodes.len()).into_par_iter().for_each(|node| {
+            self.check_removals(node);
+            self.check_restarts(node);
+        });
+        self.check_replica_versions();
+    }
+
+    /// After losing its disk, a node may serve a set without payloads whose fetch has stalled.
+    fn follows_disk_loss(&self, node: usize, change: &Change) -> bool {
+        let versions = &self.history.nodes[node].versions;
+        let index = change.version_index as usize;
+        versions[index].is_snapshot
+            && self.faults.has_lost_disk(node, versions[index - 1].time, change.time)
+    }
+
+    fn check_removals(&self, node: usize) {
+        let changes = &self.timelines[node].changes;
+        for (index, removal) in changes.iter().enumerate().filter(|(_, change)| !change.is_added) {
+            if self.follows_disk_loss(node, removal) {
+                continue;
+            }
+            let (id, time) = (removal.contribution_id, removal.time);
+            let is_retracted = self.was_requested(WriteKind::Retraction, id, time);
+            self.require(Check::RemovalNeedsRetraction, is_retracted, || {
+                format!("node {node} dropped {id:?} at {} without a retraction", format_time(time))
+            });
+            if is_retracted {
+                let addition = changes.get(index + 1).filter(|next| next.contribution_id == id);
+                self.require(Check::RetractionIsFinal, addition.is_none(), || {
+                    let again = format_time(addition.map_or(0, |addition| addition.time));
+                    format!(
+                        "node {node} dropped {id:?} at {} and served it again at {again}",
+                        format_time(time)
+                    )
+                });
+            }
+        }
+    }
+
+    /// A replica has stored the retraction, so nothing that it publishes after the
+    /// acknowledgement, or serves after a restart on the same disk, has the contribution.
+    fn check_replica_versions(&self) {
+        let require_absent_from = |node: usize, id: ShortHash, start: Micros, min_sequence: u64| {
+            let versions = &self.history.nodes[node].versions;
+            let first_index =
+                versions.partition_point(|version| version.time < start + self.tolerance);
+            let index =
+                (first_index..versions.len()).find(|&i| versions[i].sequence >= min_sequence);
+            let is_served =
+                index.is_some_and(|index| self.timelines[node].is_served_from(id, index));
+            self.require(Check::RetractionIsFinal, !is_served, || {
+                format!(
+                    "replica {node} stored the retraction of {id:?} and published it after {}",
+                    format_time(start)
+                )
+            });
+        };
+        for probe in &self.history.sequence_probes {
+            if !self.faults.has_lost_disk(probe.node, probe.time, FOREVER) {
+                require_absent_from(
+                    probe.node,
+                    probe.contribution_id,
+                    probe.time,
+                    probe.sequence + 1,
+                );
+            }
+        }
+        for write in self.history.writes.iter().filter(|write| write.kind == WriteKind::Retraction)
+        {
+            let Response::Acknowledged { replicas, .. } = &write.response else { continue };
+            for &node in replicas.iter().filter_map(|id| self.node_by_id.get(id)) {
+                let mut outages = self.faults.get_outages(node, write.get_end(), FOREVER);
+                if let Some(outage) = outages.find(|outage| outage.cause == DownCause::Killed)
+                    && !self.faults.has_lost_disk(node, write.get_end(), FOREVER)
+                {
+                    require_absent_from(node, write.get_contribution_id().into(), outage.end, 0);
+                }
+            }
+        }
+    }
+
+    /// A node catches up after every start. If all of its running peers had dropped a contribution
+    /// by then, whichever of them it reconciled with had the retraction.
+    fn check_restarts(&self, node: usize) {
+        let versions = &self.history.nodes[node].versions;
+        let restarts =
+            self.faults.get_outages(node, 0, FOREVER).filter(|o| o.cause != DownCause::Paused);
+        for restart in restarts.map(|outage| outage.end) {
+            let index = versions.partition_point(|version| version.time < restart);
+            let Some(version) = versions.get(index).filter(|version| version.is_snapshot) else {
+                continue;
+            };
+            for &id in &version.added {
+                if self
+                    .contributions
+                    .get(&id)
+                    .is_none_or(|c| c.retraction.first_acknowledgement > restart)
+                {
+                    continue;
+                }
+                let is_running = |&peer: &usize| {
+                    let mut outages = self.faults.get_outages(peer, restart, restart);
+                    peer != node && outages.all(|outage| outage.end <= version.time)
+                };
+                let has_dropped = |peer: usize| {
+                    self.timelines[peer].get_changes(id).last().is_some_and(|last| {
+                        !last.is_added
+                            && last.time + self.tolerance < restart
+                            && !self.faults.has_lost_disk(peer, last.time, version.time)
+                    })
+                };
+                let mut peers = (0..self.history.nodes.len()).filter(is_running).peekable();
+                let is_known_to_peers = peers.peek().is_some() && peers.all(has_dropped);
+                self.require(Check::RetractionIsFinal, !is_known_to_peers, || {
+                    format!(
+                        "node {node} started at {} and served {id:?}, which all peers had dropped",
+                        format_time(restart)
+                    )
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,439 @@
+//! Each test adds one violation to a correct history, and requires exactly the expected checks to fail.
+
+use mergemesh_types::{Hash, derive_contribution_id};
+
+use super::{Check::*, *};
+use crate::{
+    config::Workload,
+    deltas::DeltaGenerator,
+    faults::{DownCause, Fault, FaultKind},
+    history::Timed,
+    oracle::hash_payload,
+    record::*,
+};
+
+pub const START: Micros = 1000 * SECOND;
+
+/// Builds histories of 4 nodes in 2 regions. Times are in seconds from [`START`].
+pub struct Builder {
+    pub history: History,
+    oracle: Oracle,
+    contributions: Vec<Contribution>,
+    sets: Vec<Vec<u32>>,
+}
+
+fn convert_time(seconds: f64) -> Micros {
+    START + (seconds * 1e6).round() as Micros
+}
+
+fn get_node_id(node: usize) -> ShortHash {
+    ShortHash((node as u64).to_be_bytes())
+}
+
+pub fn build_acknowledgement(nodes: &[usize]) -> Response {
+    Response::Acknowledged {
+        replicas: nodes.iter().map(|&node| get_node_id(node)).collect(),
+        is_duplicate: false,
+    }
+}
+
+pub fn build_error(status: u16, code: &str) -> Response {
+    Response::Error { status, code: code.into(), message: String::new() }
+}
+
+fn insert_in_order<T>(list: &mut Vec<Timed<T>>, seconds: f64, value: T) {
+    list.push(Timed { time: convert_time(seconds), value });
+    list.sort_by_key(|entry| entry.time);
+}
+
+impl Builder {
+    /// Deltas 0 and 1 are pushed at 1 s and 2 s, and delta 0 is retracted at 10 s. Node n serves
+    /// each write after 0.2 + n / 10 s.
+    pub fn new() -> Self {
+        let workload =
+            Workload { seed: 1, delta_size: 1024, tensor_count: 4, ..Workload::default() };
+        let generator = DeltaGenerator::new(&workload).unwrap();
+        let contributions = (0..3).map(DeltaKey::Full).map(|delta| {
+            let payload_hash = hash_payload(&generator.generate_delta(delta)).unwrap();
+            let contribution_id = derive_contribution_id(&payload_hash, 0);
+            Contribution { contribution_id, payload_hash, weight: delta.get_weight() }
+        });
+        let regions = ["east", "west", "east", "west"].map(String::from).to_vec();
+        let mut builder = Self {
+            oracle: Oracle::new(&workload).unwrap(),
+            history: History::new(RunInfo { workload, regions, nodes_per_machine: 1 }),
+            contributions: contributions.collect(),
+            sets: vec![Vec::new(); 4],
+        };
+        builder.history.load_start = Some(START);
+        for node in 0..4 {
+            builder.publish_snapshot(node, 0.0, &[]);
+            for seconds in [0.0, 200.0] {
+                let sample = Sample { node_id: get_node_id(node), ..Sample::default() };
+                insert_in_order(&mut builder.history.nodes[node].samples, seconds, sample);
+            }
+        }
+        for (kind, delta, seconds, set) in [
+            (WriteKind::Push, 0, 1.0, &[0][..]),
+            (WriteKind::Push, 1, 2.0, &[0, 1]),
+            (WriteKind::Retraction, 0, 10.0, &[1]),
+        ] {
+            builder.add_write(kind, delta, seconds, build_acknowledgement(&[0, 1, 2]));
+            (0..4).for_each(|node| builder.publish(node, seconds + 0.2 + node as f64 / 10.0, set));
+        }
+        builder
+    }
+
+    fn get_id(&self, delta: u32) -> ShortHash {
+        self.contributions[delta as usize].contribution_id.into()
+    }
+
+    fn compute_hashes(&self, set: &[u32]) -> (Hash, Hash) {
+        let members =
+            set.iter().map(|&delta| (self.contributions[delta as usize], DeltaKey::Full(delta)));
+        let digest =
+            self.oracle.compute_set_digest(members.clone().map(|member| member.0).collect());
+        (digest, self.oracle.compute_model_hash(members.collect()).unwrap())
+    }
+
+    /// Adds a request through node 0 that takes 0.1 s.
+    pub fn add_write(&mut self, kind: WriteKind, delta: u32, seconds: f64, response: Response) {
+        let write = Write {
+            kind,
+            operation: self.history.writes.len() as u32,
+            node: 0,
+            delta: DeltaKey::Full(delta),
+            payload_hash: self.contributions[delta as usize].payload_hash,
+            revision: 0,
+            body_size: if kind == WriteKind::Push { 1024 } else { 0 },
+            lag: 0,
+            send_duration: 0,
+            duration: SECOND / 10,
+            response,
+        };
+        insert_in_order(&mut self.history.writes, seconds, write);
+    }
+
+    pub fn publish(&mut self, node: usize, seconds: f64, set: &[u32]) {
+        let previous = std::mem::replace(&mut self.sets[node], set.to_vec());
+        let subtract = |left: &[u32], right: &[u32]| {
+            left.iter()
+                .filter(|delta| !right.contains(delta))
+                .map(|&delta| self.get_id(delta))
+                .collect()
+        };
+        let (set_digest, model_hash) = self.compute_hashes(set);
+        let version = Version {
+            set_digest: set_digest.into(),
+            model_hash: model_hash.into(),
+            sequence: self.history.nodes[node].versions.len() as u64,
+            is_snapshot: false,
+            added: subtract(set, &previous),
+            removed: subtract(&previous, set),
+        };
+        insert_in_order(&mut self.history.nodes[node].versions, seconds, version);
+    }
+
+    pub fn publish_everywhere(&mut self, seconds: f64, set: &[u32]) {
+        (0..4).for_each(|node| self.publish(node, seconds, set));
+    }
+
+    fn publish_snapshot(&mut self, node: usize, seconds: f64, set: &[u32]) {
+        self.sets[node].clear();
+        self.publish(node, seconds, set);
+        self.get_last_version(node).is_snapshot = true;
+    }
+
+    fn get_last_version(&mut self, node: usize) -> &mut Version {
+        &mut self.history.nodes[node].versions.last_mut().unwrap().value
+    }
+
+    /// Makes `node` keep serving the retracted delta 0.
+    pub fn remove_last_version(&mut self, node: usize) {
+        self.history.nodes[node].versions.pop();
+        self.sets[node] = vec![0, 1];
+    }
+
+    pub fn add_fault(&mut self, start: f64, end: f64, kind: FaultKind) {
+        let end = if end.is_finite() { convert_time(end) } else { FOREVER };
+        self.history.faults.push(Fault { start: convert_time(start), end, kind });
+    }
+
+    fn add_download(&mut self, node: usize, seconds: f64, set: &[u32]) {
+        let (set_digest, hash) = self.compute_hashes(set);
+        let download =
+            Download { node, duration: 0, set_digest, announced_hash: hash, computed_hash: hash };
+        insert_in_order(&mut self.history.downloads, seconds, download);
+    }
+
+    fn add_payload_probe(
+        &mut self,
+        delta: u32,
+        seconds: f64,
+        reason: ProbeReason,
+        is_present: bool,
+    ) {
+        let probe = PayloadProbe {
+            node: 1,
+            contribution_id: self.get_id(delta),
+            reason,
+            duration: 0,
+            is_present,
+        };
+        insert_in_order(&mut self.history.payload_probes, seconds, probe);
+    }
+
+    fn add_sequence_probe(&mut self, node: usize, sequence: u64) {
+        let probe = SequenceProbe { node, contribution_id: self.get_id(0), sequence };
+        insert_in_order(&mut self.history.sequence_probes, 10.1, probe);
+    }
+
+    /// Adds each node's final download.
+    pub fn finish(mut self) -> History {
+        (0..4).for_each(|node| self.add_download(node, 200.0, &self.sets[node].clone()));
+        self.history
+    }
+}
+
+fn build_history(change: impl FnOnce(&mut Builder)) -> History {
+    let mut builder = Builder::new();
+    change(&mut builder);
+    builder.finish()
+}
+
+#[track_caller]
+fn assert_history_fails(history: &History, expected: &[Check]) {
+    let verdict = check_history(history).unwrap();
+    assert_eq!(verdict.list_failed_checks(), expected, "\n{verdict}");
+}
+
+#[track_caller]
+fn assert_failures(expected: &[Check], change: impl FnOnce(&mut Builder)) {
+    assert_history_fails(&build_history(change), expected);
+}
+
+#[test]
+fn correct_history_passes_and_gives_every_check_a_case() {
+    let history = build_history(|builder| {
+        builder.add_write(WriteKind::Push, 2, 5.0, build_error(503, "refused"));
+        builder.add_write(WriteKind::Push, 0, 12.0, build_error(409, "retracted"));
+        builder.add_payload_probe(1, 3.0, ProbeReason::Replica, true);
+        builder.add_payload_probe(1, 3.0, ProbeReason::Published, true);
+        builder.add_payload_probe(0, 11.0, ProbeReason::Published, false);
+        builder.add_sequence_probe(1, 2);
+        builder.add_download(3, 2.4, &[0, 1]);
+    });
+    let verdict = check_history(&history).unwrap();
+    assert!(verdict.0.iter().all(|r| r.case_count > 0 && r.violation_count == 0), "\n{verdict}");
+}
+
+#[test]
+fn detects_a_lost_push_unless_all_its_replicas_were_destroyed() {
+    let add_push =
+        |b: &mut Builder| b.add_write(WriteKind::Push, 2, 20.0, build_acknowledgement(&[0, 1, 2]));
+    for (destroyed_count, expected) in [(0, &[NoLostWrite][..]), (2, &[NoLostWrite]), (3, &[])] {
+        assert_failures(expected, |builder| {
+            add_push(builder);
+            for node in 0..destroyed_count {
+                builder.add_fault(20.2, f64::INFINITY, FaultKind::Down(node, DownCause::DiskLost));
+            }
+        });
+    }
+}
+
+#[test]
+fn detects_a_lost_retraction() {
+    assert_failures(&[NoLostWrite], |b| (0..4).for_each(|node| b.remove_last_version(node)));
+}
+
+#[test]
+fn detects_too_few_repeated_unknown_and_unreachable_replicas() {
+    for nodes in [&[0, 1][..], &[0, 1, 1], &[0, 1, 9]] {
+        assert_failures(&[ThreeReplicas], |b| {
+            b.history.writes[1].value.response = build_acknowledgement(nodes)
+        });
+    }
+    let partition = FaultKind::Partition(vec![vec![0, 1], vec![2, 3]]);
+    assert_failures(&[ThreeReplicas], |b| b.add_fault(5.0, 15.0, partition));
+}
+
+#[test]
+fn detects_replicas_in_one_region_only_while_another_is_reachable() {
+    let move_node = |b: &mut Builder| b.history.run.regions[1] = "east".into();
+    assert_failures(&[TwoRegions], move_node);
+    assert_failures(&[], |builder| {
+        move_node(builder);
+        builder.add_fault(0.0, 11.0, FaultKind::Partition(vec![vec![0, 1, 2], vec![3]]));
+    });
+}
+
+#[test]
+fn detects_missing_payloads() {
+    assert_failures(&[ReplicaHoldsPayload], |b| {
+        b.add_payload_probe(1, 2.1, ProbeReason::Replica, false)
+    });
+    assert_failures(&[PublishedWithPayload], |b| {
+        b.add_payload_probe(0, 5.0, ProbeReason::Published, false)
+    });
+}
+
+#[test]
+fn detects_a_visible_refused_write_but_allows_an_unknown_outcome() {
+    for (kind, delta, set, check) in [
+        (WriteKind::Push, 2, &[1, 2][..], RefusedWriteInvisible),
+        (WriteKind::Retraction, 1, &[], RemovalNeedsRetraction),
+    ] {
+        let list_failures = |response| {
+            let history = build_history(|builder| {
+                builder.add_write(kind, delta, 20.0, response);
+                builder.publish_everywhere(21.0, set);
+            });
+            check_history(&history).unwrap().list_failed_checks()
+        };
+        assert!(list_failures(build_error(503, "refused")).contains(&check));
+        assert!(list_failures(build_error(504, "outcome_unknown")).is_empty());
+    }
+}
+
+#[test]
+fn detects_a_slow_refusal() {
+    assert_failures(&[PromptRefusal], |builder| {
+        builder.add_write(WriteKind::Push, 2, 20.0, build_error(503, "refused"));
+        builder.history.writes[3].value.duration = 7 * SECOND;
+    });
+}
+
+#[test]
+fn detects_undocumented_responses() {
+    for response in [
+        build_error(409, "retracted"),
+        build_error(500, "internal"),
+        Response::Malformed("".into()),
+    ] {
+        assert_failures(&[DocumentedResponse], |b| b.add_write(WriteKind::Push, 1, 20.0, response));
+    }
+    assert_failures(&[DocumentedResponse], |builder| {
+        let replicas = [0, 1, 2].map(get_node_id).to_vec();
+        builder.history.writes[1].value.response =
+            Response::Acknowledged { replicas, is_duplicate: true };
+    });
+}
+
+#[test]
+fn detects_two_models_for_one_digest() {
+    assert_failures(&[OneModelPerDigest], |b| {
+        b.history.nodes[2].versions[1].value.model_hash.0[0] ^= 1
+    });
+}
+
+#[test]
+fn detects_a_download_that_differs_from_its_label() {
+    let mut history = build_history(|_| {});
+    history.downloads[2].value.computed_hash.0[31] ^= 1;
+    assert_history_fails(&history, &[DownloadMatchesHash]);
+}
+
+#[test]
+fn detects_a_digest_of_another_set() {
+    assert_failures(&[DigestMatchesSet], |builder| {
+        let other = builder.history.nodes[2].versions[2].value.clone();
+        let version = &mut builder.history.nodes[2].versions[1].value;
+        (version.set_digest, version.model_hash) = (other.set_digest, other.model_hash);
+    });
+}
+
+#[test]
+fn detects_a_wrong_model_on_which_all_nodes_agree() {
+    let wrong_hash = Hash([7; 32]);
+    let mut history = build_history(|b| {
+        (0..4).for_each(|n| b.get_last_version(n).model_hash = wrong_hash.into())
+    });
+    for download in &mut history.downloads {
+        (download.value.announced_hash, download.value.computed_hash) = (wrong_hash, wrong_hash);
+    }
+    assert_history_fails(&history, &[ReferenceFold]);
+}
+
+#[test]
+fn detects_versions_out_of_order() {
+    assert_failures(&[OrderedVersions], |b| b.get_last_version(1).sequence = 2);
+    assert_failures(&[OrderedVersions], |b| b.add_download(1, 20.0, &[0, 1]));
+    assert_failures(&[OrderedVersions], |builder| {
+        let id = builder.get_id(1);
+        builder.get_last_version(1).added.push(id);
+    });
+}
+
+#[test]
+fn detects_a_retracted_contribution_that_returns_also_after_a_restart() {
+    for publish in [Builder::publish, Builder::publish_snapshot] {
+        assert_failures(&[RetractionIsFinal], |builder| {
+            publish(builder, 3, 20.0, &[0, 1]);
+            builder.publish(3, 21.0, &[1]);
+        });
+    }
+}
+
+#[test]
+fn detects_a_replica_that_publishes_a_contribution_after_its_retraction() {
+    // Version 3 has delta 0. It is a violation only if it followed the acknowledgement.
+    for (served_sequence, expected) in [(2, &[RetractionIsFinal][..]), (3, &[])] {
+        assert_failures(expected, |builder| {
+            builder.remove_last_version(1);
+            builder.publish(1, 10.2, &[0, 1]);
+            builder.publish(1, 10.3, &[1]);
+            builder.add_sequence_probe(1, served_sequence);
+        });
+    }
+}
+
+#[test]
+fn detects_a_node_that_serves_a_missed_retraction_after_a_restart() {
+    // Node 2 is a replica. Node 3 is not, and its peers have all dropped delta 0 by 10.4 s.
+    for (node, restart, expected) in
+        [(2, 10.2, &[RetractionIsFinal][..]), (3, 20.0, &[RetractionIsFinal]), (3, 10.2, &[])]
+    {
+        assert_failures(expected, |builder| {
+            builder.remove_last_version(node);
+            builder.add_fault(10.15, restart, FaultKind::Down(node, DownCause::Killed));
+            builder.publish_snapshot(node, 21.0, &[0, 1]);
+            builder.publish(node, 22.0, &[1]);
+        });
+    }
+}
+
+#[test]
+fn detects_a_contribution_that_leaves_without_a_retraction_unless_the_disk_was_lost() {
+    for (cause, expected) in
+        [(DownCause::Killed, &[RemovalNeedsRetraction][..]), (DownCause::DiskLost, &[])]
+    {
+        assert_failures(expected, |builder| {
+            builder.add_fault(15.0, 19.0, FaultKind::Down(3, cause));
+            builder.publish_snapshot(3, 20.0, &[]);
+            builder.publish(3, 21.0, &[1]);
+        });
+    }
+}
+
+#[test]
+fn detects_late_and_missing_convergence() {
+    for (seconds, expected) in [(70.0, &[][..]), (70.2, &[Convergence])] {
+        assert_failures(expected, |builder| {
+            builder.remove_last_version(3);
+            builder.publish(3, seconds, &[1]);
+        });
+    }
+    assert_failures(&[Convergence], |builder| {
+        builder.add_write(WriteKind::Push, 2, 20.0, build_error(504, "outcome_unknown"));
+        builder.publish(0, 21.0, &[1, 2]);
+    });
+}
+
+#[test]
+fn detects_a_crash_and_an_incomplete_history() {
+    assert_failures(&[NoCrash], |b| b.history.nodes[0].unexpected_exits.push("signal 6".into()));
+    assert_failures(&[CompleteHistory], |b| {
+        b.history.nodes[3].disconnects.push(convert_time(50.0))
+    });
+    assert_history_fails(&Builder::new().history, &[CompleteHistory]);
+}

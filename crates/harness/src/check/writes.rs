@@ -1,0 +1,125 @@
+//! Checks of acknowledgements, refusals and durability.
+
+use std::collections::{HashMap, HashSet};
+
+use super::{Check, Checker, format_time};
+use crate::{
+    clock::{FOREVER, Micros, SECOND},
+    history::Timed,
+    record::{Response, ShortHash, Write, WriteKind},
+};
+
+/// The documented 5 s, plus time for the end of the body to leave the socket buffers.
+const REFUSAL_LIMIT: Micros = 6 * SECOND;
+/// Time for nodes to notice that another region is reachable again.
+const RECOVERY_MARGIN: Micros = 10 * SECOND;
+/// How far a fault's recorded start and end may be from the real ones.
+const FAULT_MARGIN: Micros = SECOND;
+
+fn describe_write(write: &Timed<Write>) -> String {
+    let (id, time) = (write.get_contribution_id(), format_time(write.time));
+    format!("{:?} of {id:.16} through node {} at {time}", write.kind, write.node)
+}
+
+impl Checker<'_> {
+    pub(super) fn check_writes(&self) {
+        let mut push_starts: HashMap<ShortHash, Vec<Micros>> = HashMap::new();
+        for write in self.history.writes.iter().filter(|write| write.kind == WriteKind::Push) {
+            let starts = push_starts.entry(write.get_contribution_id().into()).or_default();
+            starts.extend(write.may_take_effect().then_some(write.time));
+        }
+        // Surviving nodes almost always end with the same set.
+        let final_sets: HashMap<_, _> =
+            self.list_survivors().map(|node| (&self.timelines[node].final_set, node)).collect();
+        for write in &self.history.writes {
+            let id = write.get_contribution_id().into();
+            self.check_response(write, push_starts.get(&id).map_or(&[], Vec::as_slice));
+            let Response::Acknowledged { replicas, .. } = &write.response else { continue };
+            self.check_replicas(write, replicas);
+            let is_intact = |replica| {
+                self.node_by_id.get(replica).is_none_or(|&node| {
+                    self.faults.is_survivor(node)
+                        && !self.faults.has_lost_disk(node, write.get_end(), FOREVER)
+                })
+            };
+            let is_push = write.kind == WriteKind::Push;
+            let may_be_undone = is_push && self.contributions[&id].retraction.first_start < FOREVER;
+            if !may_be_undone && replicas.iter().any(is_intact) {
+                let wrong = final_sets.iter().find(|(set, _)| set.contains(&id) != is_push);
+                self.require(Check::NoLostWrite, wrong.is_none(), || {
+                    let node = wrong.map_or(0, |(_, &node)| node);
+                    format!("node {node} ends without the acknowledged {}", describe_write(write))
+                });
+            }
+        }
+    }
+
+    fn check_response(&self, write: &Timed<Write>, push_starts: &[Micros]) {
+        let end = write.get_end();
+        let is_documented = match &write.response {
+            Response::Acknowledged { is_duplicate: true, .. } => {
+                push_starts.iter().filter(|&&start| start <= end + self.tolerance).count() > 1
+            }
+            Response::Error { status, code, .. } => match (status, code.as_str(), write.kind) {
+                (409, "retracted", WriteKind::Push) => self.was_requested(
+                    WriteKind::Retraction,
+                    write.get_contribution_id().into(),
+                    end,
+                ),
+                (404, "not_observed", WriteKind::Retraction)
+                | (404, "pool_not_found", _)
+                | (429, "overloaded", _)
+                | (503, "refused" | "catching_up", _)
+                | (504, "outcome_unknown", _)
+                | (507, "disk_full", _) => true,
+                _ => false,
+            },
+            Response::Malformed(_) => false,
+            Response::Acknowledged { .. } | Response::NotConnected | Response::Interrupted(_) => {
+                true
+            }
+        };
+        self.require(Check::DocumentedResponse, is_documented, || {
+            format!("{} got {:?}", describe_write(write), write.response)
+        });
+        if write.get_error_code() == Some("refused")
+            && !self.faults.is_down(write.node, write.time, end)
+        {
+            let delay = write.duration - write.send_duration;
+            self.require(Check::PromptRefusal, delay <= REFUSAL_LIMIT, || {
+                format!("{} was refused after {} s", describe_write(write), format_time(delay))
+            });
+        }
+    }
+
+    fn check_replicas(&self, write: &Timed<Write>, replicas: &[ShortHash]) {
+        let nodes: HashSet<usize> =
+            replicas.iter().filter_map(|id| self.node_by_id.get(id).copied()).collect();
+        let margin = FAULT_MARGIN + self.tolerance;
+        let was_unreachable = |&node: &usize| {
+            let mut intervals = self.faults.list_unreachable_intervals(write.node, node);
+            intervals.any(|interval| {
+                interval.start + margin < write.time && write.get_end() + margin < interval.end
+            })
+        };
+        let is_valid =
+            replicas.len() == 3 && nodes.len() == 3 && !nodes.iter().any(was_unreachable);
+        self.require(Check::ThreeReplicas, is_valid, || {
+            let write = describe_write(write);
+            format!("{write} names {replicas:?} (nodes {nodes:?}), not 3 distinct reachable nodes")
+        });
+
+        let regions = &self.history.run.regions;
+        let replica_regions: HashSet<&String> = nodes.iter().map(|&node| &regions[node]).collect();
+        let is_remote_and_reachable = |node: usize| {
+            regions[node] != regions[write.node]
+                && self.faults.get_reachable_until(write.node, node, write.time - RECOVERY_MARGIN)
+                    > write.get_end() + margin
+        };
+        if replica_regions.len() > 1 || (0..regions.len()).any(is_remote_and_reachable) {
+            self.require(Check::TwoRegions, replica_regions.len() > 1, || {
+                format!("{} has replicas only in {replica_regions:?}", describe_write(write))
+            });
+        }
+    }
+}

@@ -1,0 +1,397 @@
+//! Sends writes and downloads as a team's client would, and records each request and response.
+
+use std::{
+    collections::{HashMap, HashSet},
+    sync::{
+        Arc,
+        atomic::{AtomicI64, Ordering},
+    },
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use clap::Args;
+use futures::{StreamExt, future::join_all, stream};
+use mergemesh_types::{Hash, derive_contribution_id};
+use parking_lot::Mutex;
+use rand::{distr::Distribution, seq::IteratorRandom};
+use reqwest::{Method, RequestBuilder};
+use serde::Deserialize;
+
+use crate::{
+    clock::{Micros, get_time},
+    config::{Workload, parse_defaults},
+    deltas::{DeltaGenerator, DeltaKey, create_rng},
+    fleet::{Fleet, Manifest, attach_body, send_request},
+    oracle,
+    record::{
+        PayloadProbe, ProbeReason, Record, Response, SequenceProbe, ShortHash, Write, WriteKind,
+    },
+    recorder::Recorder,
+    schedule::build_zipf,
+};
+
+#[derive(Args, Clone, Debug)]
+pub struct ClientOptions {
+    /// Requests that a client sends for one write, each to another node of its region.
+    #[arg(long, default_value_t = 4)]
+    pub max_attempts: u32,
+    /// Timeout of a request. One second is added for each 5 MB of --delta-size.
+    #[arg(long, default_value = "20s", value_parser = humantime::parse_duration)]
+    pub request_timeout: Duration,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        parse_defaults()
+    }
+}
+
+/// A push or a retraction that is ready to be sent.
+#[derive(Clone)]
+pub struct PreparedWrite {
+    pub kind: WriteKind,
+    pub delta: DeltaKey,
+    pub payload_hash: Hash,
+    /// 0 unless the caller resubmits a retracted delta.
+    pub revision: u32,
+    pub body: Bytes,
+}
+
+impl PreparedWrite {
+    pub fn get_contribution_id(&self) -> Hash {
+        derive_contribution_id(&self.payload_hash, self.revision)
+    }
+
+    pub fn to_retraction(&self) -> Self {
+        Self { kind: WriteKind::Retraction, body: Bytes::new(), ..*self }
+    }
+}
+
+/// How one write is sent.
+#[derive(Clone, Copy)]
+pub struct Delivery {
+    pub node: usize,
+    /// A failed attempt is repeated on another node below this index, in the same region if any.
+    pub node_limit: usize,
+    pub max_attempts: u32,
+    pub scheduled_time: Micros,
+    /// Whether the replicas that the acknowledgement names are probed.
+    pub should_probe: bool,
+}
+
+#[derive(Deserialize)]
+struct Acknowledgement {
+    contribution_id: Hash,
+    payload_hash: Option<Hash>,
+    duplicate: Option<bool>,
+    replicas: Vec<Hash>,
+}
+
+#[derive(Deserialize)]
+struct ErrorBody {
+    error: ErrorDetail,
+}
+
+#[derive(Deserialize)]
+struct ErrorDetail {
+    code: String,
+    message: String,
+}
+
+#[derive(Default)]
+struct WriteState {
+    is_push_acknowledged: bool,
+    may_be_retracted: bool,
+    is_retraction_acknowledged: bool,
+}
+
+pub struct Client {
+    pub fleet: Arc<Fleet>,
+    pub recorder: Recorder,
+    pub workload: Workload,
+    options: ClientOptions,
+    generator: Arc<DeltaGenerator>,
+    node_by_id: Mutex<HashMap<ShortHash, usize>>,
+    states: Mutex<HashMap<Hash, WriteState>>,
+}
+
+impl Client {
+    pub fn new(
+        fleet: Arc<Fleet>,
+        recorder: Recorder,
+        workload: Workload,
+        options: ClientOptions,
+    ) -> Result<Self> {
+        let generator = Arc::new(DeltaGenerator::new(&workload)?);
+        let (node_by_id, states) = Default::default();
+        Ok(Self { fleet, recorder, workload, options, generator, node_by_id, states })
+    }
+
+    /// Learns the ids of the first `node_limit` nodes, so that named replicas can be probed.
+    /// Nodes that do not answer are skipped.
+    pub async fn discover_node_ids(&self, node_limit: usize) {
+        let discover = |node| async move {
+            if let Ok(status) = self.fleet.get_status(node).await {
+                self.node_by_id.lock().insert(status.node_id.into(), node);
+            }
+        };
+        stream::iter(0..node_limit).for_each_concurrent(64, discover).await;
+    }
+
+    /// Returns the indexes of the known nodes that an acknowledgement names.
+    pub fn find_replica_nodes(&self, response: &Response) -> Vec<usize> {
+        let Response::Acknowledged { replicas, .. } = response else { return Vec::new() };
+        let node_by_id = self.node_by_id.lock();
+        replicas.iter().filter_map(|id| node_by_id.get(id).copied()).collect()
+    }
+
+    fn get_timeout(&self) -> Duration {
+        self.options.request_timeout + Duration::from_secs(self.workload.delta_size / 5_000_000)
+    }
+
+    pub async fn create_pool(&self, node: usize) -> Result<()> {
+        let generator = self.generator.clone();
+        let base = tokio::task::spawn_blocking(move || generator.generate_base()).await?;
+        let path = self.fleet.format_pool_path("");
+        let request = self.fleet.build_request(Method::PUT, node, &path, None);
+        let request = request.query(&self.workload.recipe.build_query()).body(base);
+        let result = send_request(request.timeout(self.get_timeout())).await;
+        result.map(drop).with_context(|| format!("cannot create pool {}", self.fleet.pool))
+    }
+
+    /// Generates and hashes a delta on a blocking thread.
+    pub async fn prepare_push(&self, delta: DeltaKey) -> Result<PreparedWrite> {
+        let generator = self.generator.clone();
+        let prepare = move || {
+            let body = generator.generate_delta(delta);
+            let payload_hash = oracle::hash_payload(&body)?;
+            Ok(PreparedWrite { kind: WriteKind::Push, delta, payload_hash, revision: 0, body })
+        };
+        tokio::task::spawn_blocking(prepare).await?
+    }
+
+    /// Returns the default delivery through `node`, scheduled now.
+    pub fn build_delivery(&self, node: usize) -> Delivery {
+        Delivery {
+            node,
+            node_limit: self.fleet.nodes.len(),
+            max_attempts: self.options.max_attempts,
+            scheduled_time: get_time(),
+            should_probe: true,
+        }
+    }
+
+    /// Sends a write until it gets a final answer or runs out of attempts. Returns the last response.
+    pub async fn send_write(&self, write: &PreparedWrite, mut delivery: Delivery) -> Response {
+        let operation = rand::random();
+        let mut attempt_count = 0;
+        loop {
+            let response = self.send_attempt(write, operation, &delivery).await;
+            attempt_count += 1;
+            let is_retriable = match response {
+                Response::Error { status, .. } => matches!(status, 404 | 429 | 503 | 504 | 507),
+                Response::NotConnected | Response::Interrupted(_) => true,
+                Response::Acknowledged { .. } | Response::Malformed(_) => false,
+            };
+            if !is_retriable || attempt_count >= delivery.max_attempts {
+                if delivery.should_probe {
+                    let nodes = self.find_replica_nodes(&response);
+                    // An unreachable replica gives no evidence either way.
+                    join_all(nodes.into_iter().map(|node| self.probe_replica(write, node))).await;
+                }
+                return response;
+            }
+            let backoff = 100 * u64::from((attempt_count - 1).min(10));
+            tokio::time::sleep(Duration::from_millis(backoff)).await;
+            delivery.node = self.choose_other_node(delivery.node, delivery.node_limit);
+            delivery.scheduled_time = get_time();
+        }
+    }
+
+    fn choose_other_node(&self, node: usize, node_limit: usize) -> usize {
+        let nodes = &self.fleet.nodes;
+        let others = || (0..node_limit).filter(|&other| other != node);
+        let neighbors = others().filter(|&other| nodes[other].region == nodes[node].region);
+        let rng = &mut rand::rng();
+        neighbors.choose(rng).or_else(|| others().choose(rng)).unwrap_or(node)
+    }
+
+    fn build_write_request(&self, write: &PreparedWrite, node: usize) -> RequestBuilder {
+        let (DeltaKey::Full(index) | DeltaKey::Small(index)) = write.delta;
+        let teams = build_zipf(self.workload.team_count as usize);
+        let team = Some(teams.sample(&mut create_rng(self.workload.seed, "team", index)));
+        let path = self.fleet.format_pool_path("/contributions");
+        let request = match write.kind {
+            WriteKind::Push => self
+                .fleet
+                .build_request(Method::POST, node, &path, team)
+                .query(&[("weight", write.delta.get_weight().to_string())])
+                .query(&[("revision", (write.revision > 0).then_some(write.revision))]),
+            WriteKind::Retraction => {
+                let path = format!("{path}/{}", write.get_contribution_id());
+                self.fleet.build_request(Method::DELETE, node, &path, team)
+            }
+        };
+        request.timeout(self.get_timeout())
+    }
+
+    async fn send_attempt(
+        &self,
+        write: &PreparedWrite,
+        operation: u32,
+        delivery: &Delivery,
+    ) -> Response {
+        let mut request = self.build_write_request(write, delivery.node);
+        let start = get_time();
+        let send_time = Arc::new(AtomicI64::new(start));
+        if write.kind == WriteKind::Push {
+            request = attach_body(request, write.body.clone(), send_time.clone());
+        }
+        let response = match read_write_response(request, write).await {
+            Ok(response) => response,
+            Err(error) if error.is_connect() => Response::NotConnected,
+            Err(error) => {
+                Response::Interrupted(format!("{:#}", anyhow::Error::new(error.without_url())))
+            }
+        };
+        let record = Write {
+            kind: write.kind,
+            operation,
+            node: delivery.node,
+            delta: write.delta,
+            payload_hash: write.payload_hash,
+            revision: write.revision,
+            body_size: write.body.len() as u64,
+            lag: start - delivery.scheduled_time,
+            send_duration: send_time.load(Ordering::Relaxed) - start,
+            duration: get_time() - start,
+            response: response.clone(),
+        };
+        self.update_state(&record);
+        self.recorder.append_at(start, Record::Write(record));
+        response
+    }
+
+    fn update_state(&self, write: &Write) {
+        let mut states = self.states.lock();
+        let state = states.entry(write.get_contribution_id()).or_default();
+        match write.kind {
+            WriteKind::Push => state.is_push_acknowledged |= write.is_acknowledged(),
+            WriteKind::Retraction => {
+                state.may_be_retracted |= write.may_take_effect();
+                state.is_retraction_acknowledged |= write.is_acknowledged();
+            }
+        }
+    }
+
+    /// Returns true if `manifest` reflects every write that was acknowledged to this client.
+    pub fn is_reflected_by(&self, manifest: &Manifest) -> bool {
+        let ids = manifest.contributions.iter().map(|entry| entry.contribution_id);
+        let ids: HashSet<Hash> = ids.collect();
+        self.states.lock().iter().all(|(id, state)| match ids.contains(id) {
+            true => !state.is_retraction_acknowledged,
+            false => !state.is_push_acknowledged || state.may_be_retracted,
+        })
+    }
+
+    async fn probe_replica(&self, write: &PreparedWrite, node: usize) -> Result<()> {
+        let (start, contribution_id) = (get_time(), write.get_contribution_id().into());
+        let record = match write.kind {
+            WriteKind::Push => Record::PayloadProbe(PayloadProbe {
+                node,
+                contribution_id,
+                reason: ProbeReason::Replica,
+                is_present: self.fleet.has_payload(node, write.payload_hash).await?,
+                duration: get_time() - start,
+            }),
+            WriteKind::Retraction => {
+                let sequence = self.fleet.get_version(node).await?.sequence;
+                Record::SequenceProbe(SequenceProbe { node, contribution_id, sequence })
+            }
+        };
+        self.recorder.append_at(start, record);
+        Ok(())
+    }
+
+    /// Downloads and hashes the model that `node` serves, and records the outcome.
+    pub async fn download_model(&self, node: usize) {
+        let start = get_time();
+        let record = match self.fleet.download_model(node, self.get_timeout()).await {
+            Ok(download) => Record::Download(download),
+            Err(error) => Record::FailedDownload(node, format!("{error:#}")),
+        };
+        self.recorder.append_at(start, record);
+    }
+}
+
+async fn read_write_response(
+    request: RequestBuilder,
+    write: &PreparedWrite,
+) -> reqwest::Result<Response> {
+    let response = request.send().await?;
+    let status = response.status().as_u16();
+    Ok(parse_write_response(status, &response.bytes().await?, write))
+}
+
+fn parse_write_response(status: u16, body: &[u8], write: &PreparedWrite) -> Response {
+    let parsed = if status >= 400 {
+        let body = serde_json::from_slice::<ErrorBody>(body).ok();
+        body.map(|ErrorBody { error }| Response::Error {
+            status,
+            code: error.code,
+            message: error.message,
+        })
+    } else {
+        let is_documented = |body: &Acknowledgement| {
+            let has_expected_fields = match write.kind {
+                WriteKind::Push => {
+                    body.payload_hash == Some(write.payload_hash)
+                        && matches!(
+                            (status, body.duplicate),
+                            (201, Some(false)) | (200, Some(true))
+                        )
+                }
+                WriteKind::Retraction => status == 200,
+            };
+            has_expected_fields && body.contribution_id == write.get_contribution_id()
+        };
+        serde_json::from_slice(body).ok().filter(is_documented).map(|body| Response::Acknowledged {
+            replicas: body.replicas.into_iter().map(Into::into).collect(),
+            is_duplicate: body.duplicate == Some(true),
+        })
+    };
+    parsed.unwrap_or_else(|| {
+        let excerpt = String::from_utf8_lossy(&body[..body.len().min(500)]);
+        Response::Malformed(format!("status {status}, body {excerpt:?}"))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_acknowledgement_with_another_id_or_status_is_malformed() {
+        let (delta, payload_hash) = (DeltaKey::Full(0), Hash([1; 32]));
+        let push = PreparedWrite {
+            kind: WriteKind::Push,
+            delta,
+            payload_hash,
+            revision: 0,
+            body: Bytes::new(),
+        };
+        let parse = |status, contribution_id: Hash| {
+            let body = serde_json::json!({
+                "contribution_id": contribution_id, "payload_hash": payload_hash,
+                "duplicate": false, "replicas": [],
+            });
+            parse_write_response(status, body.to_string().as_bytes(), &push)
+        };
+        assert!(matches!(parse(201, push.get_contribution_id()), Response::Acknowledged { .. }));
+        assert!(matches!(parse(200, push.get_contribution_id()), Response::Malformed(_)));
+        assert!(matches!(parse(503, push.get_contribution_id()), Response::Malformed(_)));
+        assert!(matches!(parse(201, Hash([2; 32])), Response::Malformed(_)));
+    }
+}

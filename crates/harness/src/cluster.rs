@@ -1,0 +1,321 @@
+//! Runs node processes on this machine, and records the faults that it applies to them.
+
+use std::{
+    fs::{self, File},
+    net::{Ipv4Addr, SocketAddrV4, TcpListener},
+    os::{
+        linux::net::SocketAddrExt,
+        unix::{self, net::UnixListener, process::CommandExt},
+    },
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    sync::{LazyLock, mpsc},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use parking_lot::Mutex;
+use rustix::process::{self, Pid, Resource, Rlimit, Signal};
+use tempfile::TempDir;
+
+use crate::{
+    config::parse_defaults,
+    faults::{DownCause, FaultKind},
+    fleet::NodeAddress,
+    product,
+    record::Record,
+    recorder::{FaultId, Recorder},
+};
+
+const MAX_NODE_COUNT: usize = 1000;
+const HOSTS_PER_SUBNET: usize = 250;
+
+#[derive(Args, Clone, Debug)]
+pub struct ClusterOptions {
+    /// Node processes to start, at most 1,000.
+    #[arg(long = "nodes", default_value_t = 8)]
+    pub node_count: usize,
+    /// Node i is in region `region-(i mod REGIONS)`.
+    #[arg(long = "regions", default_value_t = 4)]
+    pub region_count: usize,
+    /// Parent of the run's temporary data directory [default: the system's temporary directory].
+    #[arg(long)]
+    pub scratch_directory: Option<PathBuf>,
+    /// An extra argument of `mergemesh node`. Repeatable.
+    #[arg(long = "node-arg", allow_hyphen_values = true)]
+    pub node_arguments: Vec<String>,
+    /// An environment variable of each node, as NAME=VALUE. Repeatable.
+    #[arg(long = "node-env", value_parser = parse_variable)]
+    pub node_environment: Vec<(String, String)>,
+}
+
+impl Default for ClusterOptions {
+    fn default() -> Self {
+        parse_defaults()
+    }
+}
+
+fn parse_variable(text: &str) -> Result<(String, String)> {
+    let (name, value) = text.split_once('=').context("expected NAME=VALUE")?;
+    Ok((name.to_owned(), value.to_owned()))
+}
+
+#[derive(Default)]
+struct NodeProcess {
+    child: Option<Child>,
+    /// The recorded faults that end when the node next runs.
+    open_faults: Vec<FaultId>,
+}
+
+/// Dropping the cluster kills its processes and deletes its directory.
+pub struct LocalCluster {
+    binary: PathBuf,
+    options: ClusterOptions,
+    recorder: Recorder,
+    processes: Vec<Mutex<NodeProcess>>,
+    addresses: AddressBlock,
+    directory: TempDir,
+}
+
+impl LocalCluster {
+    /// Reserves addresses and creates the cluster key. No node is started.
+    pub fn create(binary: &Path, options: ClusterOptions, recorder: Recorder) -> Result<Self> {
+        let &ClusterOptions { node_count, region_count, .. } = &options;
+        ensure!(
+            (1..=MAX_NODE_COUNT).contains(&node_count),
+            "--nodes must be 1 to {MAX_NODE_COUNT}, got {node_count}"
+        );
+        ensure!(region_count > 0, "--regions must be at least 1");
+        let parent = options.scratch_directory.clone().unwrap_or_else(std::env::temp_dir);
+        let directory = TempDir::with_prefix_in("mergemesh-harness-", &parent)
+            .with_context(|| format!("cannot create a directory in {}", parent.display()))?;
+        let processes = (0..node_count).map(|node| {
+            let fault = recorder.start_fault(FaultKind::Down(node, DownCause::DiskLost));
+            Mutex::new(NodeProcess { child: None, open_faults: vec![fault] })
+        });
+        let processes = processes.collect();
+        let addresses = AddressBlock::reserve()?;
+        let cluster =
+            Self { binary: binary.to_owned(), options, recorder, processes, addresses, directory };
+        product::generate_cluster_key(binary, &cluster.get_key_path())?;
+        Ok(cluster)
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        self.directory.path()
+    }
+
+    pub fn get_key_path(&self) -> PathBuf {
+        self.get_directory().join("cluster.key")
+    }
+
+    pub fn get_data_directory(&self, node: usize) -> PathBuf {
+        self.get_directory().join(format!("node-{node}"))
+    }
+
+    pub fn get_log_path(&self, node: usize) -> PathBuf {
+        self.get_directory().join(format!("node-{node}.log"))
+    }
+
+    /// Returns the address for traffic between nodes. Each node has its own IP address, from
+    /// which it also sends, so firewall rules can partition nodes.
+    pub fn get_peer_address(&self, node: usize) -> SocketAddrV4 {
+        SocketAddrV4::new(self.addresses.get_ip(node), self.addresses.peer_port)
+    }
+
+    fn get_http_address(&self, node: usize) -> SocketAddrV4 {
+        SocketAddrV4::new(self.addresses.get_ip(node), self.addresses.peer_port + 1)
+    }
+
+    fn get_region(&self, node: usize) -> String {
+        format!("region-{}", node % self.options.region_count)
+    }
+
+    pub fn list_nodes(&self) -> Vec<NodeAddress> {
+        let describe = |node| NodeAddress {
+            url: format!("http://{}", self.get_http_address(node)),
+            region: self.get_region(node),
+        };
+        (0..self.processes.len()).map(describe).collect()
+    }
+
+    pub fn get_pid(&self, node: usize) -> Option<u32> {
+        self.processes[node].lock().child.as_ref().map(Child::id)
+    }
+
+    /// Returns true if the node was started and is neither killed nor paused.
+    pub fn is_up(&self, node: usize) -> bool {
+        self.processes[node].lock().open_faults.is_empty()
+    }
+
+    /// Returns the command that [`Self::start_node`] runs.
+    pub fn build_node_command(&self, node: usize) -> Command {
+        let mut command = product::build_command(&self.binary);
+        command.args(["node", "--region", &self.get_region(node)]);
+        command.arg("--data-dir").arg(self.get_data_directory(node));
+        command.arg("--cluster-key-file").arg(self.get_key_path());
+        command.args(["--listen", &self.get_peer_address(node).to_string()]);
+        command.args(["--http-listen", &self.get_http_address(node).to_string()]);
+        // The first nodes are in different regions.
+        let seed_count = self.options.region_count.max(3).min(self.processes.len());
+        for seed in (0..seed_count).filter(|&seed| seed != node) {
+            command.args(["--seed", &self.get_peer_address(seed).to_string()]);
+        }
+        command.args(&self.options.node_arguments).envs(self.options.node_environment.clone());
+        command
+    }
+
+    /// Starts a node that is not running, on its existing data directory if it has one.
+    pub fn start_node(&self, node: usize) -> Result<()> {
+        self.start_node_with(node, self.build_node_command(node))
+    }
+
+    /// Starts a node with a modified result of [`Self::build_node_command`].
+    pub fn start_node_with(&self, node: usize, mut command: Command) -> Result<()> {
+        let mut process = self.processes[node].lock();
+        ensure!(process.child.is_none(), "node {node} is already running");
+        let log = File::options().create(true).append(true).open(self.get_log_path(node))?;
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        process.child =
+            Some(spawn_child(command).with_context(|| format!("cannot start node {node}"))?);
+        process.open_faults.drain(..).for_each(|fault| self.recorder.end_fault(fault));
+        Ok(())
+    }
+
+    /// Sends SIGKILL and waits for the process to exit.
+    pub fn kill_node(&self, node: usize) -> Result<()> {
+        self.record_unexpected_exit(node);
+        let mut process = self.processes[node].lock();
+        process
+            .open_faults
+            .push(self.recorder.start_fault(FaultKind::Down(node, DownCause::Killed)));
+        if let Some(mut child) = process.child.take() {
+            child.kill()?;
+            child.wait()?;
+        }
+        Ok(())
+    }
+
+    pub fn restart_node(&self, node: usize) -> Result<()> {
+        self.kill_node(node)?;
+        self.start_node(node)
+    }
+
+    /// Kills the node and calls `change` with its data directory, to wipe, damage or replace it.
+    pub fn change_disk(&self, node: usize, change: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
+        self.kill_node(node)?;
+        let fault = self.recorder.start_fault(FaultKind::Down(node, DownCause::DiskLost));
+        self.processes[node].lock().open_faults.push(fault);
+        change(&self.get_data_directory(node))
+    }
+
+    pub fn pause_node(&self, node: usize) -> Result<()> {
+        let mut process = self.processes[node].lock();
+        let child =
+            process.child.as_ref().with_context(|| format!("node {node} is not running"))?;
+        let pid = Pid::from_child(child);
+        process
+            .open_faults
+            .push(self.recorder.start_fault(FaultKind::Down(node, DownCause::Paused)));
+        Ok(process::kill_process(pid, Signal::STOP)?)
+    }
+
+    pub fn resume_node(&self, node: usize) -> Result<()> {
+        let mut process = self.processes[node].lock();
+        let child =
+            process.child.as_ref().with_context(|| format!("node {node} is not running"))?;
+        process::kill_process(Pid::from_child(child), Signal::CONT)?;
+        process.open_faults.drain(..).for_each(|fault| self.recorder.end_fault(fault));
+        Ok(())
+    }
+
+    /// If the node's process has exited by itself, records that and returns its status and the
+    /// end of its log.
+    pub fn record_unexpected_exit(&self, node: usize) -> Option<String> {
+        let mut process = self.processes[node].lock();
+        let status = process.child.as_mut()?.try_wait().ok()??;
+        process.child = None;
+        let log = fs::read(self.get_log_path(node)).unwrap_or_default();
+        let log_end = String::from_utf8_lossy(&log[log.len().saturating_sub(1000)..]);
+        let description = format!("{status}; its log ends with: {log_end}");
+        self.recorder.append(Record::UnexpectedExit(node, description.clone()));
+        Some(description)
+    }
+
+    /// Kills every node without recording a fault.
+    pub fn shut_down(&self) {
+        let children = self.processes.iter().filter_map(|process| process.lock().child.take());
+        let mut children: Vec<Child> = children.collect();
+        // An error means that the process has already exited.
+        children.iter_mut().for_each(|child| drop(child.kill()));
+        children.iter_mut().for_each(|child| drop(child.wait()));
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        self.shut_down();
+    }
+}
+
+/// Raises the soft limit on file descriptors, since the harness holds connections to every node.
+pub fn raise_file_limit() -> Result<()> {
+    let maximum = process::getrlimit(Resource::Nofile).maximum;
+    Ok(process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+}
+
+/// Starts a process that the kernel kills when the harness exits, even by SIGKILL.
+pub fn spawn_child(mut command: Command) -> std::io::Result<Child> {
+    type Request = (Command, mpsc::Sender<std::io::Result<Child>>);
+    // The parent-death signal is sent when the spawning thread exits, so that thread never does.
+    static SPAWNER: LazyLock<mpsc::Sender<Request>> = LazyLock::new(|| {
+        let (sender, requests) = mpsc::channel::<Request>();
+        std::thread::spawn(|| {
+            requests.into_iter().for_each(|(mut command, reply)| drop(reply.send(command.spawn())));
+        });
+        sender
+    });
+    // SAFETY: the closure makes one system call and neither allocates nor locks.
+    unsafe {
+        command.pre_exec(|| Ok(process::set_parent_process_death_signal(Some(Signal::KILL))?));
+    }
+    // In its own process group, a node does not receive the terminal's SIGINT.
+    command.process_group(0);
+    let (reply, result) = mpsc::channel();
+    SPAWNER.send((command, reply)).expect("the spawner thread never exits");
+    result.recv().expect("the spawner thread never exits")
+}
+
+/// Four /24 subnets of 127.0.0.0/8 and two ports, which no other harness run uses.
+struct AddressBlock {
+    first_subnet: u16,
+    peer_port: u16,
+    /// An abstract socket: the kernel releases it however the process ends.
+    _lock: UnixListener,
+}
+
+impl AddressBlock {
+    fn reserve() -> Result<Self> {
+        for _ in 0..100 {
+            let first_subnet = rand::random_range(0x4000..0xf000_u16) & !3;
+            let name = format!("mergemesh-harness-{first_subnet}");
+            let lock = UnixListener::bind_addr(&unix::net::SocketAddr::from_abstract_name(name)?);
+            let Ok(lock) = lock else { continue };
+            // Below the ephemeral range, so that no outgoing connection holds a restarted node's
+            // port. Binding detects a wildcard listener of another program.
+            let block =
+                Self { first_subnet, peer_port: rand::random_range(20_000..32_000), _lock: lock };
+            let is_free =
+                |port| TcpListener::bind((block.get_ip(MAX_NODE_COUNT - 1), port)).is_ok();
+            if is_free(block.peer_port) && is_free(block.peer_port + 1) {
+                return Ok(block);
+            }
+        }
+        bail!("found no free loopback address block in 100 attempts; is the loopback interface up?")
+    }
+
+    fn get_ip(&self, node: usize) -> Ipv4Addr {
+        let [second, third] = (self.first_subnet + (node / HOSTS_PER_SUBNET) as u16).to_be_bytes();
+        Ipv4Addr::new(127, second, third, (node % HOSTS_PER_SUBNET) as u8 + 1)
+    }
+}

@@ -1,0 +1,127 @@
+//! Parameters of a run. Every role of one run must receive the same [`Workload`].
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::{Args, FromArgMatches, ValueEnum};
+use serde::{Deserialize, Serialize};
+
+/// Returns the command-line defaults of `T`, so that they are defined once.
+pub(crate) fn parse_defaults<T: Args + FromArgMatches>() -> T {
+    let matches = T::augment_args(clap::Command::new("defaults")).get_matches_from(["defaults"]);
+    T::from_arg_matches(&matches).expect("every argument has a default")
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Dtype {
+    F32,
+    F16,
+    Bf16,
+}
+
+/// The pool's recipe, as the text that is sent to the product.
+#[derive(Args, Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RecipeOptions {
+    #[arg(long, default_value = "ties")]
+    pub strategy: String,
+    /// Sent only for `ties`, `dare_linear` and `dare_ties`.
+    #[arg(long, default_value = "0.2")]
+    pub density: String,
+    #[arg(long)]
+    pub lambda: Option<String>,
+    #[arg(long)]
+    pub mask: Option<String>,
+    #[arg(long)]
+    pub normalize: Option<bool>,
+}
+
+impl RecipeOptions {
+    pub fn get_density(&self) -> Option<&str> {
+        (self.strategy == "ties" || self.strategy.starts_with("dare")).then_some(&self.density)
+    }
+
+    pub fn build_query(&self) -> Vec<(&'static str, String)> {
+        let parameters = [
+            ("strategy", Some(self.strategy.clone())),
+            ("density", self.get_density().map(str::to_owned)),
+            ("lambda", self.lambda.clone()),
+            ("mask", self.mask.clone()),
+            ("normalize", self.normalize.map(|value| value.to_string())),
+        ];
+        parameters.into_iter().filter_map(|(name, value)| Some((name, value?))).collect()
+    }
+}
+
+/// Determines every byte that a run sends and the time at which it is sent.
+#[derive(Args, Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Workload {
+    /// Seed of the tensors and the schedule [default: random]. The pool is named `harness-SEED`.
+    #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
+    pub seed: u64,
+    #[command(flatten)]
+    pub recipe: RecipeOptions,
+    /// Size of the tensor data in the base and in each delta, such as 10MB or 256KiB.
+    #[arg(long, default_value = "10MB", value_parser = |text: &str| parse_size::parse_size(text))]
+    pub delta_size: u64,
+    #[arg(long, default_value_t = 200)]
+    pub tensor_count: usize,
+    #[arg(long, default_value = "f32")]
+    pub dtype: Dtype,
+    #[arg(long, default_value_t = 40)]
+    pub team_count: u32,
+    /// Length of the timed load, such as 2m.
+    #[arg(long, default_value = "2m", value_parser = humantime::parse_duration)]
+    pub duration: Duration,
+    /// New pushes and retractions. Repeated requests are sent in addition.
+    #[arg(long, default_value_t = 50.0)]
+    pub writes_per_minute: f64,
+    /// Model downloads, each hashed by the harness.
+    #[arg(long, default_value_t = 30.0)]
+    pub reads_per_minute: f64,
+    /// Share of pushes that are sent again through another node; a fifth of it for retractions.
+    #[arg(long, default_value_t = 0.3)]
+    pub repeat_fraction: f64,
+    /// Contributions pushed before the timed load, and the count that the load stays near.
+    #[arg(long, default_value_t = 80)]
+    pub live_count: u32,
+    /// Records written before the timed load, as small pushes and their retractions.
+    #[arg(long, default_value_t = 0)]
+    pub history_records: u32,
+    /// Least time from a push to its retraction.
+    #[arg(long, default_value = "15s", value_parser = humantime::parse_duration)]
+    pub min_lifetime: Duration,
+}
+
+impl Default for Workload {
+    fn default() -> Self {
+        parse_defaults()
+    }
+}
+
+impl Workload {
+    pub fn get_pool_name(&self) -> String {
+        format_pool_name(self.seed)
+    }
+
+    pub fn validate(&self) -> Result<()> {
+        ensure!(self.team_count > 0, "--team-count must be at least 1");
+        ensure!(self.tensor_count > 0, "--tensor-count must be at least 1");
+        for (name, rate) in [("writes", self.writes_per_minute), ("reads", self.reads_per_minute)] {
+            ensure!(
+                (0.0..=1e6).contains(&rate),
+                "--{name}-per-minute must be 0 to 1e6, got {rate}"
+            );
+        }
+        let fraction = self.repeat_fraction;
+        ensure!(
+            (0.0..=1.0).contains(&fraction),
+            "--repeat-fraction must be 0 to 1, got {fraction}"
+        );
+        Ok(())
+    }
+}
+
+pub fn format_pool_name(seed: u64) -> String {
+    format!("harness-{seed}")
+}

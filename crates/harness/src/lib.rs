@@ -1,0 +1,27 @@
+//! Black-box tests and benchmarks of mergemesh, through its command line and HTTP API only.
+//!
+//! [`run::Run`] starts a [`cluster::LocalCluster`], plays a seeded [`config::Workload`] through a
+//! [`client::Client`] and follows each node with an [`observer::Observer`]. Each appends to a
+//! [`recorder::Recorder`]. [`history::History`] merges the files, [`check::check_history`] checks
+//! the promises, and [`report::build_report`] computes time to fleet.
+
+pub mod check;
+pub mod client;
+pub mod clock;
+pub mod cluster;
+pub mod config;
+pub mod deltas;
+pub mod faults;
+pub mod fleet;
+pub mod history;
+pub mod load;
+pub mod observer;
+pub mod oracle;
+pub mod probe;
+pub mod product;
+pub mod record;
+pub mod recorder;
+pub mod report;
+pub mod run;
+pub mod schedule;
+pub mod timeline;

@@ -1,0 +1,161 @@
+//! Preloads a pool, and plays a share of the schedule.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Result, bail, ensure};
+use clap::Args;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::task::JoinSet;
+
+use crate::{
+    client::{Client, Delivery, PreparedWrite},
+    clock::{Micros, SECOND, get_time, sleep_until, to_micros},
+    config::parse_defaults,
+    deltas::DeltaKey,
+    probe::count_cores,
+    record::{Record, Response},
+    schedule::{Action, Operation},
+};
+
+/// Deltas up to this total size are generated before the load starts, and held in memory.
+const PREPARED_BYTE_LIMIT: u64 = 1 << 30;
+/// Later deltas are generated this long before they are sent.
+const PREPARATION_LEAD: Micros = 10 * SECOND;
+const PRELOAD_ATTEMPT_LIMIT: u32 = 60;
+
+#[derive(Args, Clone, Debug)]
+pub struct PreloadOptions {
+    /// Preload through the first N nodes only. `run` starts the other nodes afterwards.
+    #[arg(long)]
+    pub preload_nodes: Option<usize>,
+    /// Concurrent clients that write the history.
+    #[arg(long, default_value_t = 64)]
+    pub preload_clients: usize,
+}
+
+impl Default for PreloadOptions {
+    fn default() -> Self {
+        parse_defaults()
+    }
+}
+
+impl PreloadOptions {
+    pub fn get_node_limit(&self, node_count: usize) -> Result<usize> {
+        let limit = self.preload_nodes.unwrap_or(node_count).min(node_count);
+        ensure!(limit >= 3, "a write needs 3 nodes, but the preload would use {limit}");
+        Ok(limit)
+    }
+}
+
+/// Creates the pool, and writes the workload's history and live contributions.
+pub async fn preload_pool(client: &Arc<Client>, options: &PreloadOptions) -> Result<()> {
+    let node_limit = options.get_node_limit(client.fleet.nodes.len())?;
+    client.discover_node_ids(node_limit).await;
+    client.create_pool(0).await?;
+    let workload = &client.workload;
+    let history = (0..workload.history_records / 2).map(DeltaKey::Small);
+    preload_deltas(client, history, node_limit, options.preload_clients.max(1)).await?;
+    let live = (0..workload.live_count).map(DeltaKey::Full);
+    let client_count = (40_000_000 / workload.delta_size) as usize;
+    preload_deltas(client, live, node_limit, client_count.min(options.preload_clients).max(1)).await
+}
+
+/// Pushes each delta, and retracts it if it is small.
+async fn preload_deltas(
+    client: &Arc<Client>,
+    deltas: impl Iterator<Item = DeltaKey>,
+    node_limit: usize,
+    client_count: usize,
+) -> Result<()> {
+    let tasks = stream::iter(deltas.enumerate()).map(|(index, delta)| {
+        let client = client.clone();
+        tokio::spawn(async move {
+            let push = client.prepare_push(delta).await?;
+            let retraction = matches!(delta, DeltaKey::Small(_)).then(|| push.to_retraction());
+            let should_probe = retraction.is_none() || index % 16 == 0;
+            for write in [push].into_iter().chain(retraction) {
+                let delivery = client.build_delivery(index % node_limit);
+                let max_attempts = PRELOAD_ATTEMPT_LIMIT;
+                let delivery = Delivery { node_limit, max_attempts, should_probe, ..delivery };
+                match client.send_write(&write, delivery).await {
+                    Response::Acknowledged { .. } => {}
+                    response => bail!("preload {:?} of {delta:?} failed: {response:?}", write.kind),
+                }
+            }
+            Ok(())
+        })
+    });
+    tasks.buffer_unordered(client_count).map(|result| result?).try_collect().await
+}
+
+/// A share of the schedule, whose first writes are already generated.
+pub struct PreparedLoad(Vec<(Operation, Option<PreparedWrite>)>);
+
+impl PreparedLoad {
+    pub async fn prepare(client: &Client, operations: Vec<Operation>) -> Result<Self> {
+        let mut byte_count = 0;
+        let steps = stream::iter(operations).map(|operation| {
+            if matches!(operation.action, Action::Push(_)) {
+                byte_count += client.workload.delta_size;
+            }
+            let is_early = byte_count <= PREPARED_BYTE_LIMIT || operation.offset < PREPARATION_LEAD;
+            async move {
+                let write = if is_early { prepare_write(client, operation).await? } else { None };
+                anyhow::Ok((operation, write))
+            }
+        });
+        Ok(Self(steps.buffered(count_cores().min(8)).try_collect().await?))
+    }
+
+    /// Starts each operation at `start` plus its offset, however many are in flight. Returns when
+    /// all have ended and the workload's duration has passed.
+    pub async fn play(self, client: &Arc<Client>, start: Micros) -> Result<()> {
+        client.recorder.append_at(start, Record::LoadStart);
+        let mut tasks = JoinSet::new();
+        for (operation, write) in self.0 {
+            let (client, scheduled_time) = (client.clone(), start + operation.offset);
+            sleep_until(scheduled_time - PREPARATION_LEAD).await;
+            tasks.spawn(async move {
+                let write = match write {
+                    Some(write) => Some(write),
+                    None => prepare_write(&client, operation).await?,
+                };
+                sleep_until(scheduled_time).await;
+                let delivery = Delivery { scheduled_time, ..client.build_delivery(operation.node) };
+                match write {
+                    Some(write) => drop(client.send_write(&write, delivery).await),
+                    None => client.download_model(operation.node).await,
+                }
+                anyhow::Ok(())
+            });
+        }
+        tasks.join_all().await.into_iter().collect::<Result<()>>()?;
+        sleep_until(start + to_micros(client.workload.duration)).await;
+        Ok(())
+    }
+}
+
+async fn prepare_write(client: &Client, operation: Operation) -> Result<Option<PreparedWrite>> {
+    Ok(match operation.action {
+        Action::Push(delta) => Some(client.prepare_push(delta).await?),
+        Action::Retract(delta) => Some(client.prepare_push(delta).await?.to_retraction()),
+        Action::Download => None,
+    })
+}
+
+/// Polls `condition` until it succeeds. After `timeout`, returns its last error.
+pub async fn wait_until<T, F: Future<Output = Result<T>>>(
+    timeout: Duration,
+    mut condition: impl FnMut() -> F,
+) -> Result<T> {
+    let deadline = get_time() + to_micros(timeout);
+    loop {
+        match condition().await {
+            Err(error) if get_time() >= deadline => {
+                return Err(error.context(format!("timed out after {timeout:?}")));
+            }
+            Err(_) => tokio::time::sleep(Duration::from_millis(200)).await,
+            result => return result,
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! The `mergemesh-harness` command. It exits with 1 if a check fails and with 2 on an error.
+
+mod cli;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use cli::{evaluate, probes, roles, single};
+
+/// Black-box load generator, history checker and benchmark for mergemesh.
+#[derive(Parser)]
+#[command(version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start or attach to a cluster, play the workload, check the history and report.
+    Run(Box<single::RunArguments>),
+    /// Split mode: create the pool and preload it.
+    Setup(roles::SetupArguments),
+    /// Split mode: wait until every node serves the same complete version.
+    Wait(roles::WaitArguments),
+    /// Split mode: record one node, from its own machine, until SIGTERM or --until.
+    Observe(roles::ObserveArguments),
+    /// Split mode: play one region's share of the schedule.
+    Drive(roles::DriveArguments),
+    /// Split mode: answer link and clock probes.
+    ProbeServer(probes::ServerArguments),
+    /// Split mode: measure clock offsets, round trips, link rates and this machine's rates.
+    Probe(probes::ProbeArguments),
+    /// Check recorded history files against the promises.
+    Check(evaluate::HistoryArguments),
+    /// Check recorded history files, and report time to fleet beside its floor.
+    Report(evaluate::HistoryArguments),
+}
+
+#[tokio::main]
+async fn main() -> ExitCode {
+    let result = match Arguments::parse().command {
+        Command::Run(arguments) => single::run_workload(*arguments).await,
+        Command::Setup(arguments) => roles::set_up_pool(arguments).await,
+        Command::Wait(arguments) => roles::wait_for_fleet(arguments).await,
+        Command::Observe(arguments) => roles::observe_node(arguments).await,
+        Command::Drive(arguments) => roles::drive_region(arguments).await,
+        Command::ProbeServer(arguments) => probes::run_server(arguments),
+        Command::Probe(arguments) => probes::run_probes(arguments),
+        Command::Check(arguments) => evaluate::check_files(&arguments),
+        Command::Report(arguments) => evaluate::report_files(&arguments),
+    };
+    result.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(2)
+    })
+}

@@ -1,0 +1,198 @@
+//! Records one node's published versions, counters and resource usage.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use futures::TryStreamExt;
+use mergemesh_types::Hash;
+use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
+use reqwest::Method;
+use serde::Deserialize;
+use sse_stream::SseByteStream;
+use tokio::{
+    sync::{Notify, mpsc},
+    time::{sleep, timeout},
+};
+
+use crate::{
+    clock::get_time,
+    config::parse_defaults,
+    fleet::{Fleet, send_request},
+    record::{PayloadProbe, ProbeReason, ProcessUsage, Record, Sample, Version},
+    recorder::Recorder,
+};
+
+/// It bounds how late the first version after a restart is timed.
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
+const FINAL_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(300);
+
+#[derive(Args, Clone, Debug)]
+pub struct ObserverOptions {
+    /// Share of published versions for which a new payload is checked with HEAD. Each check
+    /// downloads the manifest.
+    #[arg(long, default_value_t = 0.1)]
+    pub payload_probe_fraction: f64,
+    /// Time between samples of a node's status, CPU time and memory.
+    #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
+    pub sample_interval: Duration,
+}
+
+impl Default for ObserverOptions {
+    fn default() -> Self {
+        parse_defaults()
+    }
+}
+
+#[derive(Deserialize)]
+struct Event {
+    set_digest: Hash,
+    model_hash: Hash,
+    sequence: u64,
+    added: Vec<Hash>,
+    removed: Vec<Hash>,
+}
+
+/// Returns the node's current process id, if it runs on this machine.
+pub type PidSource = Box<dyn Fn() -> Option<u32> + Send + Sync>;
+
+pub struct Observer {
+    fleet: Arc<Fleet>,
+    recorder: Recorder,
+    node: usize,
+    options: ObserverOptions,
+    get_pid: PidSource,
+    state: Mutex<Result<(Hash, Hash), String>>,
+    /// Triggers a sample.
+    connected: Notify,
+}
+
+impl Observer {
+    pub fn new(
+        fleet: Arc<Fleet>,
+        recorder: Recorder,
+        node: usize,
+        options: ObserverOptions,
+        get_pid: PidSource,
+    ) -> Self {
+        let state = Mutex::new(Err("no event has arrived".to_owned()));
+        Self { fleet, recorder, node, options, get_pid, state, connected: Notify::new() }
+    }
+
+    /// Returns the served set digest and model hash, or why the event stream is not connected.
+    pub fn get_served_version(&self) -> Result<(Hash, Hash), String> {
+        self.state.lock().clone()
+    }
+
+    /// Observes the node until the future is dropped.
+    pub async fn observe_node(&self) {
+        // A probe must not delay the next event's timestamp. While one runs, others are skipped.
+        let (probe_sender, mut probe_receiver) = mpsc::channel(1);
+        let follow = async {
+            loop {
+                let error = match self.follow_events(&probe_sender).await {
+                    Ok(()) => "the event stream ended".to_owned(),
+                    Err(error) => format!("{error:#}"),
+                };
+                if std::mem::replace(&mut *self.state.lock(), Err(error)).is_ok() {
+                    self.recorder.append(Record::Disconnect(self.node));
+                }
+                sleep(RECONNECT_INTERVAL).await;
+            }
+        };
+        let probe = async {
+            while let Some(contribution_id) = probe_receiver.recv().await {
+                // An unreachable node gives no evidence either way.
+                let _ = self.probe_payload(contribution_id).await;
+            }
+        };
+        let sample = async {
+            loop {
+                let _ = self.record_sample().await;
+                let _ = timeout(self.options.sample_interval, self.connected.notified()).await;
+            }
+        };
+        tokio::join!(follow, probe, sample);
+    }
+
+    async fn follow_events(&self, probe_sender: &mpsc::Sender<Hash>) -> Result<()> {
+        let path = self.fleet.format_pool_path("/events");
+        let request = self.fleet.build_request(Method::GET, self.node, &path, None);
+        let mut events = SseByteStream::new(send_request(request).await?.bytes_stream());
+        let mut is_snapshot = true;
+        while let Some(event) = events.try_next().await? {
+            let time = get_time();
+            let Some(data) = event.data else { continue };
+            let event: Event = serde_json::from_str(&data).context("an event is malformed")?;
+            let version = Version {
+                set_digest: event.set_digest.into(),
+                model_hash: event.model_hash.into(),
+                sequence: event.sequence,
+                is_snapshot,
+                added: event.added.iter().map(|&id| id.into()).collect(),
+                removed: event.removed.iter().map(|&id| id.into()).collect(),
+            };
+            self.recorder.append_at(time, Record::Version(self.node, version));
+            *self.state.lock() = Ok((event.set_digest, event.model_hash));
+            let is_sampled = rand::random::<f64>() < self.options.payload_probe_fraction;
+            if let Some(&id) = event.added.choose(&mut rand::rng())
+                && (is_sampled || is_snapshot)
+            {
+                let _ = probe_sender.try_send(id);
+            }
+            if std::mem::take(&mut is_snapshot) {
+                // A node that restarts with an empty disk has a new node id.
+                self.connected.notify_one();
+            }
+        }
+        Ok(())
+    }
+
+    async fn probe_payload(&self, contribution_id: Hash) -> Result<()> {
+        let manifest = self.fleet.get_manifest(self.node).await?;
+        let entry = manifest.contributions.iter().find(|c| c.contribution_id == contribution_id);
+        let Some(entry) = entry else { return Ok(()) };
+        let start = get_time();
+        let is_present = self.fleet.has_payload(self.node, entry.payload_hash).await?;
+        let probe = PayloadProbe {
+            node: self.node,
+            contribution_id: contribution_id.into(),
+            reason: ProbeReason::Published,
+            duration: get_time() - start,
+            is_present,
+        };
+        self.recorder.append_at(start, Record::PayloadProbe(probe));
+        Ok(())
+    }
+
+    pub async fn record_sample(&self) -> Result<()> {
+        let status = self.fleet.get_status(self.node).await?;
+        let sample = Sample {
+            node_id: status.node_id.into(),
+            control_bytes_sent: status.bytes_sent.control,
+            payload_bytes_sent: status.bytes_sent.payload,
+            payload_bytes_received: status.bytes_received.payload,
+            usage: (self.get_pid)().and_then(read_process_usage),
+        };
+        self.recorder.append(Record::Sample(self.node, sample));
+        Ok(())
+    }
+
+    /// Downloads and hashes the served model. The checker requires this of every surviving node.
+    pub async fn record_final_download(&self) -> Result<()> {
+        let start = get_time();
+        let download = self.fleet.download_model(self.node, FINAL_DOWNLOAD_TIMEOUT).await?;
+        self.recorder.append_at(start, Record::Download(download));
+        Ok(())
+    }
+}
+
+fn read_process_usage(pid: u32) -> Option<ProcessUsage> {
+    let process = procfs::process::Process::new(pid as i32).ok()?;
+    let stat = process.stat().ok()?;
+    Some(ProcessUsage {
+        cpu_milliseconds: (stat.utime + stat.stime) * 1000 / procfs::ticks_per_second(),
+        private_kibibytes: process.status().ok()?.rssanon?,
+    })
+}

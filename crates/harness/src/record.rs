@@ -1,0 +1,198 @@
+//! The records of a history. A node is identified by its index in the run's node list.
+
+use std::fmt;
+
+use mergemesh_types::{Hash, derive_contribution_id};
+use serde::{Deserialize, Serialize};
+
+use crate::{clock::Micros, config::Workload, deltas::DeltaKey, faults::FaultKind, probe};
+
+/// The first 8 bytes of a hash. Published versions are most of a history, and a fault changes a
+/// hash without changing its prefix with probability 2^-64.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ShortHash(pub [u8; 8]);
+
+impl From<Hash> for ShortHash {
+    fn from(hash: Hash) -> Self {
+        Self(hash.0.as_chunks().0[0])
+    }
+}
+
+impl fmt::Debug for ShortHash {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", u64::from_be_bytes(self.0))
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Record {
+    /// The first record of a file: the machine whose clock the file's times come from.
+    Machine(String),
+    Run(Box<RunInfo>),
+    /// The start of the timed load.
+    LoadStart,
+    Write(Write),
+    Download(Download),
+    FailedDownload(usize, String),
+    PayloadProbe(PayloadProbe),
+    SequenceProbe(SequenceProbe),
+    Version(usize, Version),
+    /// The node's event stream ended or failed.
+    Disconnect(usize),
+    Sample(usize, Sample),
+    /// A node process that the harness started exited without being killed by it.
+    UnexpectedExit(usize, String),
+    FaultStart(u32, FaultKind),
+    FaultEnd(u32),
+    Link(probe::LinkMeasurement),
+    Rates(probe::MachineRates),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RunInfo {
+    pub workload: Workload,
+    /// The region of each node.
+    pub regions: Vec<String>,
+    /// The count of node processes that share one machine's cores, disk and link.
+    pub nodes_per_machine: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum WriteKind {
+    Push,
+    Retraction,
+}
+
+/// One HTTP request of a push or a retraction, and its response.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Write {
+    pub kind: WriteKind,
+    /// Equal in the requests that one client sends as it fails over between nodes.
+    pub operation: u32,
+    pub node: usize,
+    pub delta: DeltaKey,
+    /// Computed by the harness, so that it is known for a refused write too.
+    pub payload_hash: Hash,
+    pub revision: u32,
+    pub body_size: u64,
+    /// How long after its scheduled time the request started.
+    pub lag: Micros,
+    /// From the start until the last body byte was handed to the connection.
+    pub send_duration: Micros,
+    pub duration: Micros,
+    pub response: Response,
+}
+
+impl Write {
+    pub fn get_contribution_id(&self) -> Hash {
+        derive_contribution_id(&self.payload_hash, self.revision)
+    }
+
+    pub fn is_acknowledged(&self) -> bool {
+        matches!(self.response, Response::Acknowledged { .. })
+    }
+
+    /// Returns false if the product promises that this request changed nothing.
+    pub fn may_take_effect(&self) -> bool {
+        match self.response {
+            Response::Acknowledged { .. } | Response::Interrupted(_) | Response::Malformed(_) => {
+                true
+            }
+            Response::Error { status, .. } => status >= 500 && status != 503 && status != 507,
+            Response::NotConnected => false,
+        }
+    }
+
+    pub fn get_error_code(&self) -> Option<&str> {
+        match &self.response {
+            Response::Error { code, .. } => Some(code),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Response {
+    Acknowledged {
+        replicas: Vec<ShortHash>,
+        is_duplicate: bool,
+    },
+    Error {
+        status: u16,
+        code: String,
+        message: String,
+    },
+    /// No byte of the request was sent.
+    NotConnected,
+    /// The connection failed or timed out after it was established.
+    Interrupted(String),
+    /// The response does not have the documented form, or names another contribution.
+    Malformed(String),
+}
+
+/// A complete download of `latest`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Download {
+    pub node: usize,
+    pub duration: Micros,
+    pub set_digest: Hash,
+    pub announced_hash: Hash,
+    pub computed_hash: Hash,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ProbeReason {
+    /// An acknowledgement named the node as a replica.
+    Replica,
+    /// The node published a version with the contribution.
+    Published,
+}
+
+/// The answer to `HEAD /v1/payloads/{payload_hash}`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PayloadProbe {
+    pub node: usize,
+    pub contribution_id: ShortHash,
+    pub reason: ProbeReason,
+    pub duration: Micros,
+    pub is_present: bool,
+}
+
+/// The sequence number that a replica served after it acknowledged a retraction. Versions with a
+/// higher number were published after the acknowledgement, whatever the clocks and delays.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SequenceProbe {
+    pub node: usize,
+    pub contribution_id: ShortHash,
+    pub sequence: u64,
+}
+
+/// An event of `/events`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Version {
+    pub set_digest: ShortHash,
+    pub model_hash: ShortHash,
+    pub sequence: u64,
+    /// True for the first event of a connection, whose `added` is the whole set.
+    pub is_snapshot: bool,
+    pub added: Vec<ShortHash>,
+    pub removed: Vec<ShortHash>,
+}
+
+/// `/v1/status`, and the process's resource usage if its id is known.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sample {
+    pub node_id: ShortHash,
+    pub control_bytes_sent: u64,
+    pub payload_bytes_sent: u64,
+    pub payload_bytes_received: u64,
+    pub usage: Option<ProcessUsage>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ProcessUsage {
+    pub cpu_milliseconds: u64,
+    /// Resident anonymous memory.
+    pub private_kibibytes: u64,
+}

@@ -1,0 +1,149 @@
+//! Time to fleet: from the first byte of a request until the slowest reachable node serves a
+//! version that reflects the write.
+
+use std::collections::{BTreeMap, HashMap};
+
+use mergemesh_types::Hash;
+use rayon::prelude::*;
+use serde::Serialize;
+
+use crate::{
+    clock::{FOREVER, Micros, to_seconds},
+    faults::FaultIndex,
+    history::{History, Timed},
+    record::{Write, WriteKind},
+    timeline::Timeline,
+};
+
+/// Why a node's time ends.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Served,
+    /// The node never served the push. Its time ends when the retraction was acknowledged.
+    Retracted,
+    /// A fault made the node unreachable first. Its time is a lower bound.
+    BecameUnreachable,
+    /// Observation of the node ended first. Its time is a lower bound.
+    NeverServed,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct NodeTiming {
+    pub node: usize,
+    pub seconds: f64,
+    pub outcome: Outcome,
+}
+
+#[derive(Debug, Serialize)]
+pub struct RegionTiming {
+    pub node_count: usize,
+    pub first: NodeTiming,
+    pub median: NodeTiming,
+    pub slowest: NodeTiming,
+}
+
+#[derive(Debug, Serialize)]
+pub struct WriteTiming {
+    pub kind: WriteKind,
+    pub contribution_id: Hash,
+    pub size: u64,
+    pub entry_node: usize,
+    pub entry_region: String,
+    /// Since the start of the load. Every other time is since this start.
+    pub start_seconds: f64,
+    /// Time that the client lost before the start, on nodes that the fault schedule lists as down.
+    pub failover_seconds: f64,
+    pub acknowledgement_seconds: f64,
+    pub floor_seconds: Option<f64>,
+    pub slowest: NodeTiming,
+    pub regions: BTreeMap<String, RegionTiming>,
+}
+
+/// Times each acknowledged push and retraction that was first requested during the load, in
+/// order of their starts. Repeated requests give no sample of their own.
+pub fn measure_writes(
+    history: &History,
+    faults: &FaultIndex,
+    timelines: &[Timeline],
+) -> Vec<WriteTiming> {
+    let Some(load_start) = history.load_start else { return Vec::new() };
+    let mut requests: HashMap<(Hash, WriteKind), Vec<&Timed<Write>>> = HashMap::new();
+    for write in &history.writes {
+        requests.entry((write.get_contribution_id(), write.kind)).or_default().push(write);
+    }
+    let find_acknowledged = |key| {
+        let acknowledged = requests.get(&key)?.iter().filter(|write| write.is_acknowledged());
+        acknowledged.min_by_key(|write| write.get_end())
+    };
+    let measure = |(&(contribution_id, kind), attempts): (_, &Vec<&Timed<Write>>)| {
+        let acknowledged = find_acknowledged((contribution_id, kind))?;
+        // An earlier client that gave up after refusals only has changed nothing.
+        let operation = attempts.iter().find(|write| write.may_take_effect())?.operation;
+        let first = attempts.iter().find(|write| write.operation == operation)?;
+        let is_answerable = |write: &&&Timed<Write>| {
+            write.is_acknowledged() || !faults.is_down(write.node, write.time, write.time)
+        };
+        let start =
+            attempts.iter().filter(|write| write.time >= first.time).find(is_answerable)?.time;
+        if first.time < load_start {
+            return None;
+        }
+        let retraction = find_acknowledged((contribution_id, WriteKind::Retraction));
+        let mut by_region: BTreeMap<&String, Vec<NodeTiming>> = BTreeMap::new();
+        for (node, timeline) in timelines.iter().enumerate() {
+            let reachable_until = faults.get_reachable_until(acknowledged.node, node, start);
+            if reachable_until <= start {
+                continue;
+            }
+            let changes = timeline.get_changes(contribution_id.into());
+            let served = match (kind, changes.first().zip(changes.last())) {
+                (WriteKind::Push, Some((addition, _))) => Some((addition.time, Outcome::Served)),
+                (WriteKind::Push, None) => {
+                    retraction.map(|write| (write.get_end(), Outcome::Retracted))
+                }
+                (_, Some((_, last))) => (!last.is_added).then_some((last.time, Outcome::Served)),
+                (_, None) => Some((start, Outcome::Served)),
+            };
+            let observation_end = history.nodes[node].get_observation_end();
+            let (end, outcome): (Micros, _) = match served {
+                Some((end, outcome)) if end <= reachable_until => (end, outcome),
+                _ if reachable_until < FOREVER => (reachable_until, Outcome::BecameUnreachable),
+                _ => (observation_end, Outcome::NeverServed),
+            };
+            let timing = NodeTiming { node, seconds: to_seconds((end - start).max(0)), outcome };
+            by_region.entry(&history.run.regions[node]).or_default().push(timing);
+        }
+        let regions = by_region
+            .into_iter()
+            .map(|(region, timings)| (region.clone(), summarize_region(timings)));
+        let regions: BTreeMap<_, _> = regions.collect();
+        Some(WriteTiming {
+            kind,
+            contribution_id,
+            size: acknowledged.body_size,
+            entry_node: acknowledged.node,
+            entry_region: history.run.regions[acknowledged.node].clone(),
+            start_seconds: to_seconds(start - load_start),
+            failover_seconds: to_seconds(start - first.time),
+            acknowledgement_seconds: to_seconds(acknowledged.get_end() - start),
+            floor_seconds: None,
+            slowest: regions
+                .values()
+                .map(|region| region.slowest)
+                .max_by(|a, b| a.seconds.total_cmp(&b.seconds))?,
+            regions,
+        })
+    };
+    let mut timings: Vec<WriteTiming> = requests.par_iter().filter_map(measure).collect();
+    timings.sort_by(|a, b| a.start_seconds.total_cmp(&b.start_seconds));
+    timings
+}
+
+fn summarize_region(mut timings: Vec<NodeTiming>) -> RegionTiming {
+    timings.sort_by(|a, b| a.seconds.total_cmp(&b.seconds));
+    let node_count = timings.len();
+    let (first, median, slowest) =
+        (timings[0], timings[(node_count - 1) / 2], timings[node_count - 1]);
+    RegionTiming { node_count, first, median, slowest }
+}

@@ -1,0 +1,178 @@
+//! The figures of a run. Times are in seconds and sizes in bytes.
+
+mod floor;
+mod latency;
+mod resources;
+mod summary;
+#[cfg(test)]
+mod tests;
+mod text;
+
+use std::collections::BTreeMap;
+
+pub use floor::FloorModel;
+pub use latency::{NodeTiming, Outcome, RegionTiming, WriteTiming};
+pub use resources::NodeResources;
+use serde::Serialize;
+pub use summary::Summary;
+
+use crate::{
+    check::Verdict,
+    clock::{FOREVER, convert_seconds_to_micros, to_micros, to_seconds},
+    config::Workload,
+    faults::FaultIndex,
+    history::History,
+    record::{Response, WriteKind},
+    timeline::{Timeline, build_timelines},
+};
+
+#[derive(Debug, Serialize)]
+pub struct KindReport {
+    pub time_to_fleet: Summary,
+    /// Includes the time that clients lost on entry nodes that were down.
+    pub time_to_fleet_with_failover: Summary,
+    pub floor: Summary,
+    pub acknowledgement: Summary,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub workload: Workload,
+    pub node_count: usize,
+    pub pushes: KindReport,
+    pub retractions: KindReport,
+    /// From the end of the last write or fault until the last surviving node's last version.
+    pub convergence_seconds: f64,
+    /// Present if a fault ends after the last write started.
+    pub heal_floor_seconds: Option<f64>,
+    /// The least and the greatest size of the first surviving node's set during the load.
+    pub live_count_range: Option<(usize, usize)>,
+    /// The requests of the load by outcome: `acknowledged`, an error code and so on.
+    pub response_counts: BTreeMap<String, usize>,
+    /// How late the load's requests were sent. If it is large, the driver was overloaded.
+    pub driver_lag: Summary,
+    pub download: Summary,
+    pub failed_download_count: usize,
+    /// Acknowledged requests of the preload's history per second.
+    pub history_writes_per_second: Option<f64>,
+    pub clock_error_seconds: f64,
+    pub floor_model: Option<FloorModel>,
+    pub checks: Verdict,
+    pub nodes: Vec<NodeResources>,
+    pub writes: Vec<WriteTiming>,
+}
+
+/// Takes the history's verdict, so that no figure is shown without it.
+pub fn build_report(history: &History, checks: Verdict) -> Report {
+    let (faults, timelines) = (history.build_fault_index(), build_timelines(history));
+    let mut writes = latency::measure_writes(history, &faults, &timelines);
+    let floor_model = FloorModel::new(history);
+    if let Some(model) = &floor_model {
+        let floors = model.compute_floors(
+            writes.iter().map(|w| (w.start_seconds, w.kind, w.size, &*w.entry_region)),
+        );
+        writes.iter_mut().zip(floors).for_each(|(write, floor)| write.floor_seconds = Some(floor));
+    }
+    let summarize_kind = |kind| {
+        let writes = || writes.iter().filter(move |write| write.kind == kind);
+        KindReport {
+            time_to_fleet: writes().map(|write| write.slowest.seconds).collect(),
+            time_to_fleet_with_failover: writes()
+                .map(|w| w.slowest.seconds + w.failover_seconds)
+                .collect(),
+            floor: writes().filter_map(|write| write.floor_seconds).collect(),
+            acknowledgement: writes().map(|write| write.acknowledgement_seconds).collect(),
+        }
+    };
+
+    let load_start = history.load_start.unwrap_or(FOREVER);
+    let quiet_start = history.get_quiet_start();
+    let survivors = || (0..history.nodes.len()).filter(|&node| faults.is_survivor(node));
+    let last_change =
+        survivors().map(|node| history.nodes[node].get_last_change_time()).max().unwrap_or(0);
+    let load_end = last_change.max(load_start + to_micros(history.run.workload.duration));
+    let requests = || history.writes.iter().filter(|write| write.time >= load_start);
+    let mut response_counts = BTreeMap::new();
+    for write in requests() {
+        *response_counts.entry(name_response(&write.response).to_owned()).or_default() += 1;
+    }
+    let downloads = history.downloads.iter().filter(|d| (load_start..load_end).contains(&d.time));
+    let missing_size = compute_missing_size(history, &faults, &timelines, &writes);
+    Report {
+        workload: history.run.workload.clone(),
+        node_count: history.nodes.len(),
+        pushes: summarize_kind(WriteKind::Push),
+        retractions: summarize_kind(WriteKind::Retraction),
+        convergence_seconds: to_seconds((last_change - quiet_start).max(0)),
+        heal_floor_seconds: floor_model
+            .as_ref()
+            .zip(missing_size)
+            .map(|(m, size)| m.compute_heal_seconds(size)),
+        live_count_range: survivors()
+            .next()
+            .and_then(|node| compute_live_count_range(history, node)),
+        response_counts,
+        driver_lag: requests().map(|write| to_seconds(write.lag)).collect(),
+        download: downloads.map(|download| to_seconds(download.duration)).collect(),
+        failed_download_count: history.nodes.iter().map(|node| node.failed_downloads.len()).sum(),
+        history_writes_per_second: compute_history_rate(history),
+        clock_error_seconds: to_seconds(history.clock_error),
+        floor_model,
+        checks,
+        nodes: resources::measure_resources(history, load_start, load_end),
+        writes,
+    }
+}
+
+fn name_response(response: &Response) -> &str {
+    match response {
+        Response::Acknowledged { is_duplicate: false, .. } => "acknowledged",
+        Response::Acknowledged { is_duplicate: true, .. } => "duplicate",
+        Response::Error { code, .. } => code,
+        Response::NotConnected => "not_connected",
+        Response::Interrupted(_) => "interrupted",
+        Response::Malformed(_) => "malformed",
+    }
+}
+
+/// If a fault ends after the last write started, returns the most live bytes that one surviving
+/// node could not receive until then.
+fn compute_missing_size(
+    history: &History,
+    faults: &FaultIndex,
+    timelines: &[Timeline],
+    writes: &[WriteTiming],
+) -> Option<u64> {
+    let (load_start, last_write_start) = (history.load_start?, history.writes.last()?.time);
+    let is_late = |end| (last_write_start..FOREVER).contains(&end);
+    history.faults.iter().find(|fault| is_late(fault.end))?;
+    let sum_missing_sizes = |node: usize| {
+        let is_missing = |write: &&WriteTiming| {
+            let start = load_start + convert_seconds_to_micros(write.start_seconds);
+            let mut intervals = faults.list_unreachable_intervals(write.entry_node, node);
+            timelines[node].final_set.contains(&write.contribution_id.into())
+                && intervals.any(|interval| interval.contains(&start) && is_late(interval.end))
+        };
+        writes.iter().filter(is_missing).map(|write| write.size).sum()
+    };
+    (0..history.nodes.len()).filter(|&node| faults.is_survivor(node)).map(sum_missing_sizes).max()
+}
+
+fn compute_live_count_range(history: &History, node: usize) -> Option<(usize, usize)> {
+    let (load_start, mut set) = (history.load_start?, crate::timeline::ServedSet::default());
+    let mut range: Option<(usize, usize)> = None;
+    for version in &history.nodes[node].versions {
+        set.apply_version(version, |_, _| {});
+        let count = set.ids.len();
+        let (min, max) = range.filter(|_| version.time >= load_start).unwrap_or((count, count));
+        range = Some((min.min(count), max.max(count)));
+    }
+    range
+}
+
+fn compute_history_rate(history: &History) -> Option<f64> {
+    let is_small = |delta| matches!(delta, crate::deltas::DeltaKey::Small(_));
+    let writes = || history.writes.iter().filter(|w| is_small(w.delta) && w.is_acknowledged());
+    let duration = writes().map(|write| write.get_end()).max()? - writes().next()?.time;
+    Some(writes().count() as f64 / to_seconds(duration.max(1)))
+}

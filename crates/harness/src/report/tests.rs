@@ -1,0 +1,135 @@
+use super::*;
+use crate::{
+    check::tests::{Builder, START, build_acknowledgement, build_error},
+    clock::SECOND,
+    faults::{DownCause, FaultKind},
+    history::Timed,
+    probe::{LinkMeasurement, MachineRates},
+    record::{ProcessUsage, Sample},
+};
+
+fn build_changed_report(change: impl FnOnce(&mut Builder)) -> Report {
+    let mut builder = Builder::new();
+    change(&mut builder);
+    build_report(&builder.finish(), Verdict(Vec::new()))
+}
+
+fn get_slowest(report: &Report, index: usize) -> (usize, f64, Outcome) {
+    let NodeTiming { node, seconds, outcome } = report.writes[index].slowest;
+    (node, seconds, outcome)
+}
+
+#[test]
+fn times_each_write_once_until_its_slowest_node() {
+    let report = build_changed_report(|b| {
+        b.add_write(WriteKind::Push, 1, 5.0, build_acknowledgement(&[0, 1, 2]))
+    });
+    assert_eq!(report.pushes.time_to_fleet, Summary { count: 2, p50: 0.5, p99: 0.5, max: 0.5 });
+    assert_eq!(report.retractions.time_to_fleet.count, 1);
+    assert_eq!(report.pushes.acknowledgement.max, 0.1);
+    let east = &report.writes[0].regions["east"];
+    assert_eq!((east.first.seconds, east.slowest.seconds, east.slowest.node), (0.2, 0.4, 2));
+    assert_eq!(report.live_count_range, Some((0, 2)));
+    assert!(
+        report
+            .to_string()
+            .ends_with("retraction time to fleet (s): count 1 p50 0.500 p99 0.500 max 0.500\n")
+    );
+}
+
+#[test]
+fn counts_a_node_for_as_long_as_the_fault_schedule_makes_it_reachable() {
+    let partition = || FaultKind::Partition(vec![vec![0, 1, 2], vec![3]]);
+    let measure = |fault_start: Option<f64>| {
+        let report = build_changed_report(|builder| {
+            builder.remove_last_version(3);
+            fault_start.into_iter().for_each(|start| builder.add_fault(start, 30.0, partition()));
+        });
+        get_slowest(&report, 2)
+    };
+    assert_eq!(measure(Some(9.0)), (2, 0.4, Outcome::Served));
+    assert_eq!(measure(Some(14.0)), (3, 4.0, Outcome::BecameUnreachable));
+    assert_eq!(measure(None), (3, 190.0, Outcome::NeverServed));
+}
+
+#[test]
+fn a_push_that_a_node_never_serves_lasts_until_its_retraction() {
+    let report = build_changed_report(|builder| {
+        builder.add_write(WriteKind::Push, 2, 20.0, build_acknowledgement(&[0, 1, 2]));
+        builder.add_write(WriteKind::Retraction, 2, 40.0, build_acknowledgement(&[0, 1, 2]));
+    });
+    assert_eq!(
+        (report.writes[3].slowest.seconds, report.writes[3].slowest.outcome),
+        (20.1, Outcome::Retracted)
+    );
+}
+
+#[test]
+fn a_failed_attempt_counts_unless_its_node_was_down() {
+    for (is_down, expected) in [(false, (3.0, 0.0)), (true, (1.0, 2.0))] {
+        let report = build_changed_report(|builder| {
+            builder.add_write(WriteKind::Push, 2, 20.0, build_error(503, "refused"));
+            builder.add_write(WriteKind::Push, 2, 22.0, build_acknowledgement(&[0, 1, 2]));
+            builder.history.writes[3].value.operation = builder.history.writes[4].operation;
+            builder.publish_everywhere(23.0, &[1, 2]);
+            if is_down {
+                builder.add_fault(19.0, 21.0, FaultKind::Down(0, DownCause::Paused));
+            }
+        });
+        assert_eq!((report.writes[3].slowest.seconds, report.writes[3].failover_seconds), expected);
+    }
+}
+
+#[test]
+fn floor_queues_a_burst_and_adds_the_regional_delays() {
+    let report = build_changed_report(|builder| {
+        let build_link = |server_region: &str, round_trip, bytes_per_second| LinkMeasurement {
+            server_machine: String::new(),
+            regions: ["east".into(), server_region.into()],
+            round_trip,
+            clock_offset: 0,
+            bytes_per_second,
+        };
+        // A delta occupies the link for 2 s, and everything else is instantaneous.
+        builder.history.links =
+            vec![build_link("east", 0, Some(512.0)), build_link("west", SECOND / 2, None)];
+        builder.history.rates = vec![MachineRates {
+            core_count: 1,
+            memory_read: f64::INFINITY,
+            hash: f64::INFINITY,
+            page_cache_write: f64::INFINITY,
+            synced_write: f64::INFINITY,
+            fsync_seconds: 0.0,
+        }];
+        builder.add_fault(0.5, 30.0, FaultKind::Down(3, DownCause::Paused));
+    });
+    let floors: Vec<f64> = report.writes.iter().filter_map(|write| write.floor_seconds).collect();
+    assert_eq!(floors, [2.75, 3.75, 0.75]);
+    assert_eq!(report.heal_floor_seconds, Some(2.25));
+}
+
+#[test]
+fn sums_counters_across_a_restart() {
+    let report = build_changed_report(|builder| {
+        let samples = [(-9, 1), (-1, 100), (5, 300), (9, 50), (130, 70), (140, 900)].map(
+            |(seconds, count)| {
+                let usage =
+                    Some(ProcessUsage { cpu_milliseconds: count * 100, private_kibibytes: count });
+                let value = Sample { payload_bytes_sent: count, usage, ..Sample::default() };
+                Timed { time: START + seconds * SECOND, value }
+            },
+        );
+        builder.history.nodes[0].samples = samples.to_vec();
+    });
+    let node = &report.nodes[0];
+    assert_eq!(
+        (node.payload_bytes_sent, node.cpu_seconds, node.peak_private_bytes),
+        (270, Some(27.0), Some(300 << 10))
+    );
+}
+
+#[test]
+fn percentiles_use_the_nearest_rank() {
+    let summary: Summary = (1..=200).rev().map(f64::from).collect();
+    assert_eq!(summary, Summary { count: 200, p50: 100.0, p99: 198.0, max: 200.0 });
+}

@@ -1,0 +1,292 @@
+//! A whole run in one process: nodes, observers and clients, with one history file.
+
+use std::{
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use clap::Args;
+use futures::{StreamExt, TryStreamExt, stream};
+use mergemesh_types::Hash;
+use tokio::task::JoinSet;
+
+use crate::{
+    check::CONVERGENCE_LIMIT,
+    client::{Client, ClientOptions},
+    clock::get_time,
+    cluster::{ClusterOptions, LocalCluster, raise_file_limit},
+    config::Workload,
+    fleet::{Fleet, NodeAddress, Tokens, count_nodes_per_machine},
+    history::History,
+    load::{PreloadOptions, PreparedLoad, preload_pool, wait_until},
+    observer::{Observer, ObserverOptions},
+    oracle, probe, product,
+    record::{Record, RunInfo},
+    recorder::{Recorder, get_hostname},
+    schedule::build_schedule,
+};
+
+/// For nodes to join, and for the preload to reach all of them. No promise covers either.
+pub const SETUP_TIMEOUT: Duration = Duration::from_secs(600);
+
+#[derive(Args, Clone, Debug, Default)]
+pub struct RunOptions {
+    #[command(flatten)]
+    pub workload: Workload,
+    #[command(flatten)]
+    pub preload: PreloadOptions,
+    #[command(flatten)]
+    pub client: ClientOptions,
+    #[command(flatten)]
+    pub observer: ObserverOptions,
+}
+
+/// The steps are: `create_local` or `attach`, [`Run::set_up`], [`Run::play_load`] or calls of
+/// [`Run::client`], with any faults through [`Run::get_cluster`], and [`Run::finish`].
+pub struct Run {
+    pub client: Arc<Client>,
+    options: RunOptions,
+    observers: Vec<Arc<Observer>>,
+    observer_tasks: JoinSet<()>,
+    cluster: Option<Arc<LocalCluster>>,
+    output_directory: PathBuf,
+}
+
+impl Run {
+    /// Prepares a cluster of `binary` on this machine. [`Run::set_up`] starts its nodes.
+    pub fn create_local(
+        binary: &Path,
+        cluster_options: ClusterOptions,
+        options: RunOptions,
+        output_directory: &Path,
+    ) -> Result<Self> {
+        let recorder = Recorder::create(output_directory, "run", &get_hostname())?;
+        let cluster = LocalCluster::create(binary, cluster_options, recorder.clone())?;
+        let team_count = options.workload.team_count;
+        let tokens = product::create_tokens(binary, &cluster.get_key_path(), team_count)?;
+        let mut run = Self::new(cluster.list_nodes(), tokens, options, recorder, output_directory)?;
+        run.cluster = Some(Arc::new(cluster));
+        Ok(run)
+    }
+
+    /// Uses nodes that are already running. Their events are timed on arrival at this machine.
+    pub fn attach(
+        nodes: Vec<NodeAddress>,
+        tokens: Tokens,
+        options: RunOptions,
+        output_directory: &Path,
+    ) -> Result<Self> {
+        let recorder = Recorder::create(output_directory, "run", &get_hostname())?;
+        Self::new(nodes, tokens, options, recorder, output_directory)
+    }
+
+    fn new(
+        nodes: Vec<NodeAddress>,
+        tokens: Tokens,
+        options: RunOptions,
+        recorder: Recorder,
+        output_directory: &Path,
+    ) -> Result<Self> {
+        raise_file_limit()?;
+        let (workload, client_options) = (options.workload.clone(), options.client.clone());
+        let client = create_client(nodes, tokens, workload, client_options, recorder)?;
+        Ok(Self {
+            client,
+            options,
+            observers: Vec::new(),
+            observer_tasks: JoinSet::new(),
+            cluster: None,
+            output_directory: output_directory.to_owned(),
+        })
+    }
+
+    /// # Panics
+    /// If the run is attached to nodes that it did not start.
+    pub fn get_cluster(&self) -> &LocalCluster {
+        self.cluster.as_ref().expect("an attached run has no local cluster")
+    }
+
+    /// If all nodes are on this machine, measures its rates for the floor, for about `duration`
+    /// each. Call it before [`Run::set_up`], while the machine is idle.
+    pub fn measure_rates(&self, duration: Duration) -> Result<()> {
+        if self.client.fleet.nodes.iter().all(NodeAddress::is_loopback) {
+            let directory =
+                self.cluster.as_ref().map_or(&*self.output_directory, |c| c.get_directory());
+            let recorder = &self.client.recorder;
+            recorder.append(Record::Rates(probe::measure_machine(directory, duration)?));
+            recorder.append(Record::Link(probe::measure_loopback(&get_hostname(), duration)?));
+        }
+        Ok(())
+    }
+
+    /// Starts the nodes and their observers, preloads the pool, and waits until all nodes serve it.
+    pub async fn set_up(&mut self) -> Result<()> {
+        let node_count = self.client.fleet.nodes.len();
+        let preload_limit = self.options.preload.get_node_limit(node_count)?;
+        self.add_nodes(0..preload_limit).await?;
+        preload_pool(&self.client, &self.options.preload).await?;
+        self.add_nodes(preload_limit..node_count).await?;
+        self.client.discover_node_ids(node_count).await;
+        self.wait_until_converged(SETUP_TIMEOUT)
+            .await
+            .context("the preload did not reach all nodes")
+    }
+
+    async fn add_nodes(&mut self, nodes: Range<usize>) -> Result<()> {
+        if let Some(cluster) = &self.cluster {
+            nodes.clone().try_for_each(|node| cluster.start_node(node))?;
+        }
+        let watch_processes = async {
+            loop {
+                let find_exit =
+                    |node| Some((node, self.cluster.as_ref()?.record_unexpected_exit(node)?));
+                if let Some((node, description)) = (0..nodes.end).find_map(find_exit) {
+                    return anyhow!("node {node} exited with {description}");
+                }
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+        };
+        tokio::select! {
+            result = wait_until_ready(&self.client.fleet, nodes.end) => result?,
+            error = watch_processes => return Err(error),
+        }
+        for node in nodes {
+            // A weak reference, so that dropping the run ends the cluster at once.
+            let cluster = self.cluster.as_ref().map(Arc::downgrade).unwrap_or_default();
+            let observer = Arc::new(Observer::new(
+                self.client.fleet.clone(),
+                self.client.recorder.clone(),
+                node,
+                self.options.observer.clone(),
+                Box::new(move || cluster.upgrade()?.get_pid(node)),
+            ));
+            self.observers.push(observer.clone());
+            self.observer_tasks.spawn(async move { observer.observe_node().await });
+        }
+        Ok(())
+    }
+
+    fn list_up_observers(&self) -> impl Iterator<Item = (usize, &Arc<Observer>)> {
+        let is_up = |node| self.cluster.as_ref().is_none_or(|cluster| cluster.is_up(node));
+        self.observers.iter().enumerate().filter(move |&(node, _)| is_up(node))
+    }
+
+    /// Returns the set digest and model hash that `node` last announced, while it is connected.
+    pub fn get_served_version(&self, node: usize) -> Option<(Hash, Hash)> {
+        self.observers[node].get_served_version().ok()
+    }
+
+    /// Plays the workload's whole schedule.
+    pub async fn play_load(&self) -> Result<()> {
+        let schedule = build_schedule(&self.client.workload, self.client.fleet.nodes.len());
+        let load = PreparedLoad::prepare(&self.client, schedule).await?;
+        self.record_samples().await;
+        load.play(&self.client, get_time()).await
+    }
+
+    async fn record_samples(&self) {
+        let samples = stream::iter(self.list_up_observers()).map(|(_, o)| o.record_sample());
+        samples.buffer_unordered(32).count().await;
+    }
+
+    /// Waits until all nodes that are up serve one version, which reflects every acknowledged write.
+    pub async fn wait_until_converged(&self, timeout: Duration) -> Result<()> {
+        wait_until(timeout, || async {
+            let (node, version) = self.find_common_version()?;
+            let manifest = self.client.fleet.get_manifest(node).await?;
+            ensure!(
+                manifest.set_digest == version.0 && self.client.is_reflected_by(&manifest),
+                "the served set {} does not reflect every acknowledged write",
+                version.0
+            );
+            // A write with an unknown outcome may still be spreading.
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            ensure!(self.find_common_version()?.1 == version, "the served version is changing");
+            Ok(())
+        })
+        .await
+    }
+
+    fn find_common_version(&self) -> Result<(usize, (Hash, Hash))> {
+        let mut common = None;
+        for (node, observer) in self.list_up_observers() {
+            let version = observer.get_served_version().map_err(|e| anyhow!("node {node}: {e}"))?;
+            match common {
+                Some((other, expected)) if expected != version => {
+                    bail!("node {other} serves {expected:?}, and node {node} serves {version:?}")
+                }
+                _ => common = Some((node, version)),
+            }
+        }
+        common.context("no node is up")
+    }
+
+    /// Waits for convergence for a little longer than is promised, downloads every node's model,
+    /// ends the cluster and returns the history. Judging it is left to the checker.
+    pub async fn finish(mut self) -> Result<History> {
+        let timeout = Duration::from_micros(CONVERGENCE_LIMIT as u64) + Duration::from_secs(5);
+        if let Err(error) = self.wait_until_converged(timeout).await {
+            eprintln!("the nodes did not converge: {error:#}");
+        }
+        self.record_samples().await;
+        let downloads =
+            stream::iter(self.list_up_observers()).map(|(_, o)| o.record_final_download());
+        downloads.buffer_unordered(8).count().await;
+        self.observer_tasks.shutdown().await;
+        if let Some(cluster) = &self.cluster {
+            (0..self.observers.len()).for_each(|node| drop(cluster.record_unexpected_exit(node)));
+        }
+        let path = self.client.recorder.finish()?;
+        drop(self);
+        History::load(&[path])
+    }
+}
+
+impl Drop for Run {
+    /// Keeps the nodes' logs, which explain a failed run.
+    fn drop(&mut self) {
+        let Some(cluster) = &self.cluster else { return };
+        cluster.shut_down();
+        for node in 0..self.client.fleet.nodes.len() {
+            let destination = self.output_directory.join(format!("node-{node}.log"));
+            // A node that never started has no log.
+            let _ = std::fs::copy(cluster.get_log_path(node), destination);
+        }
+    }
+}
+
+/// Records the run's description and returns a client for the workload's pool.
+pub fn create_client(
+    nodes: Vec<NodeAddress>,
+    tokens: Tokens,
+    workload: Workload,
+    options: ClientOptions,
+    recorder: Recorder,
+) -> Result<Arc<Client>> {
+    oracle::build_recipe(Hash::default(), &workload.recipe)?;
+    let nodes_per_machine = count_nodes_per_machine(&nodes);
+    let regions = nodes.iter().map(|node| node.region.clone()).collect();
+    let run = RunInfo { workload: workload.clone(), regions, nodes_per_machine };
+    recorder.append(Record::Run(Box::new(run)));
+    let fleet = Arc::new(Fleet::new(nodes, workload.get_pool_name(), tokens)?);
+    Ok(Arc::new(Client::new(fleet, recorder, workload, options)?))
+}
+
+/// Waits until each of the first `node_count` nodes has caught up and knows that many members.
+pub async fn wait_until_ready(fleet: &Fleet, node_count: usize) -> Result<()> {
+    let wait_for_node = |node: usize| async move {
+        let status = wait_until(SETUP_TIMEOUT, || async {
+            let status = fleet.get_status(node).await?;
+            ensure!(status.ready && status.member_count >= node_count, "its status is {status:?}");
+            Ok(status)
+        });
+        let region = status.await.with_context(|| format!("node {node} is not ready"))?.region;
+        let expected = &fleet.nodes[node].region;
+        ensure!(region == *expected, "node {node} is in region {region:?}, not {expected:?}");
+        Ok(())
+    };
+    stream::iter(0..node_count).map(wait_for_node).buffer_unordered(32).try_collect().await
+}
