@@ -147,6 +147,10 @@ impl OrSet {
             .filter_map(|tag| self.get_live(&tag.payload_hash))
     }
 
+    pub fn count_tags(&self) -> usize {
+        self.tags.len()
+    }
+
     pub fn get_live_count(&self) -> usize {
         self.live_count
     }

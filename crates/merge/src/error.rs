@@ -24,7 +24,7 @@ pub enum MergeError {
 }
 
 impl MergeError {
-    pub(crate) fn for_payload(payload_hash: Hash, error: impl Into<IngestError>) -> Self {
+    pub fn for_payload(payload_hash: Hash, error: impl Into<IngestError>) -> Self {
         match error.into() {
             IngestError::Io(cause) => Self::UnreadablePayload { payload_hash, cause },
             IngestError::Payload(cause) => Self::InvalidPayload { payload_hash, cause },

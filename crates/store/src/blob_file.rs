@@ -52,7 +52,12 @@ pub(crate) fn read_chunk_hash(file: &File, blob_size: u64, index: u32) -> io::Re
 }
 
 /// Appends the unverified bytes of a chunk to `buffer`.
-pub(crate) fn append_chunk(file: &File, blob_size: u64, index: u32, buffer: &mut Vec<u8>) -> io::Result<()> {
+pub(crate) fn append_chunk(
+    file: &File,
+    blob_size: u64,
+    index: u32,
+    buffer: &mut Vec<u8>,
+) -> io::Result<()> {
     let mut range = get_chunk_range(blob_size, index);
     buffer.reserve((range.end - range.start) as usize);
     // Reading into spare capacity avoids zeroing the buffer first.
@@ -141,7 +146,10 @@ impl BlobReader {
     pub(crate) fn new(file: File, blob: BlobRef) -> io::Result<Self> {
         let chunk_hashes = read_chunk_hashes(&file, blob.size)?;
         if combine_chunk_hashes(&chunk_hashes) != blob.hash {
-            return Err(describe_corruption(format!("the chunk hashes of blob {} are corrupt", blob.hash)));
+            return Err(describe_corruption(format!(
+                "the chunk hashes of blob {} are corrupt",
+                blob.hash
+            )));
         }
         Ok(Self { file, blob, chunk_hashes })
     }
@@ -153,7 +161,8 @@ impl BlobReader {
     /// Reads every chunk, and fails at the first that is corrupt.
     pub fn verify(&self) -> io::Result<()> {
         let mut buffer = Vec::new();
-        (0..count_chunks(self.blob.size)).try_for_each(|index| self.read_chunk(index, &mut buffer).map(drop))
+        (0..count_chunks(self.blob.size))
+            .try_for_each(|index| self.read_chunk(index, &mut buffer).map(drop))
     }
 }
 
@@ -163,11 +172,15 @@ impl ChunkSource for BlobReader {
     }
 
     fn read_chunk<'a>(&'a self, index: u32, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
-        let expected_hash = self.chunk_hashes.get(index as usize).ok_or(io::ErrorKind::InvalidInput)?;
+        let expected_hash =
+            self.chunk_hashes.get(index as usize).ok_or(io::ErrorKind::InvalidInput)?;
         buffer.clear();
         append_chunk(&self.file, self.blob.size, index, buffer)?;
         if hash_chunk(self.blob.size, index, buffer) != *expected_hash {
-            return Err(describe_corruption(format!("chunk {index} of blob {} is corrupt", self.blob.hash)));
+            return Err(describe_corruption(format!(
+                "chunk {index} of blob {} is corrupt",
+                self.blob.hash
+            )));
         }
         Ok(buffer)
     }

@@ -75,7 +75,9 @@ impl BlobStore {
             let name = entry.file_name().to_string_lossy().into_owned();
             if let Some(file) = parse_final_name(&name) {
                 files.durable.push(file);
-            } else if let Some(Ok(file_id)) = name.strip_suffix(".partial").map(|id| u64::from_str_radix(id, 16)) {
+            } else if let Some(Ok(file_id)) =
+                name.strip_suffix(".partial").map(|id| u64::from_str_radix(id, 16))
+            {
                 match File::open(entry.path()).and_then(|file| read_trailer(&file)) {
                     Ok(blob) => files.partial.push(BlobFile { blob, file_id }),
                     Err(_) => fs::remove_file(entry.path())?,
@@ -113,20 +115,32 @@ impl BlobStore {
 
     pub fn create_file(&self, file: BlobFile) -> io::Result<()> {
         self.reserve.admit_payload(file.blob.size)?;
-        let (writer, path) = BlobWriter::create(&self.get_partial_path(file.file_id), file.blob.size)?;
+        let (writer, path) =
+            BlobWriter::create(&self.get_partial_path(file.file_id), file.blob.size)?;
         writer.allocate()?;
         writer.write_trailer(&file.blob.hash)?;
         path.keep_file();
         Ok(())
     }
 
-    pub fn write_chunk(&self, file: BlobFile, index: u32, bytes: &[u8], chunk_hash: &Hash) -> io::Result<()> {
+    pub fn write_chunk(
+        &self,
+        file: BlobFile,
+        index: u32,
+        bytes: &[u8],
+        chunk_hash: &Hash,
+    ) -> io::Result<()> {
         let writer = BlobWriter { file: self.open_file(file, true)?, blob_size: file.blob.size };
         writer.write_chunk(index, bytes, chunk_hash)
     }
 
     /// Appends a chunk to `buffer`, and returns its stored hash. The receiver does the verification.
-    pub fn append_unverified_chunk(&self, file: BlobFile, index: u32, buffer: &mut Vec<u8>) -> io::Result<Hash> {
+    pub fn append_unverified_chunk(
+        &self,
+        file: BlobFile,
+        index: u32,
+        buffer: &mut Vec<u8>,
+    ) -> io::Result<Hash> {
         let handle = self.open_file(file, false)?;
         append_chunk(&handle, file.blob.size, index, buffer)?;
         read_chunk_hash(&handle, file.blob.size, index)
@@ -149,7 +163,9 @@ impl BlobStore {
         let mut buffer = Vec::new();
         let mut compute_hash = |index| {
             buffer.clear();
-            append_chunk(&handle, size, index, &mut buffer).ok().map(|()| hash_chunk(size, index, &buffer))
+            append_chunk(&handle, size, index, &mut buffer)
+                .ok()
+                .map(|()| hash_chunk(size, index, &buffer))
         };
         let stored_hashes = read_chunk_hashes(&handle, size).unwrap_or_default();
         let actual_hashes: Vec<_> = (0..count_chunks(size)).map(&mut compute_hash).collect();
@@ -157,14 +173,20 @@ impl BlobStore {
         match complete_hashes {
             // The bytes are intact, and may be the last copy: repair the table from them.
             Some(hashes) if combine_chunk_hashes(&hashes) == hash => {
-                let is_usable = hashes == stored_hashes || self.write_chunk_hashes(file, &hashes).is_ok();
+                let is_usable =
+                    hashes == stored_hashes || self.write_chunk_hashes(file, &hashes).is_ok();
                 Some((0..hashes.len() as u32).filter(|_| is_usable).collect())
             }
             // Consistent chunks of some other blob.
             Some(hashes) if hashes == stored_hashes => Some(Vec::new()),
             _ => {
                 let pairs = actual_hashes.into_iter().zip(stored_hashes).zip(0..);
-                Some(pairs.filter(|((actual, stored), _)| *actual == Some(*stored)).map(|pair| pair.1).collect())
+                Some(
+                    pairs
+                        .filter(|((actual, stored), _)| *actual == Some(*stored))
+                        .map(|pair| pair.1)
+                        .collect(),
+                )
             }
         }
     }
@@ -186,6 +208,16 @@ impl BlobStore {
             result?;
         }
         sync_directory(&self.directory)
+    }
+
+    /// Makes an upload durable, and returns the guard that removes it under its new name.
+    pub fn sync_upload(
+        &self,
+        file: BlobFile,
+        _partial_path: TemporaryPath,
+    ) -> io::Result<TemporaryPath> {
+        let final_path = TemporaryPath::new(self.get_final_path(file));
+        self.sync_file(file).map(|()| final_path)
     }
 
     pub fn delete_file(&self, file: BlobFile) -> io::Result<()> {
@@ -264,7 +296,10 @@ mod tests {
 
         handle.write_all_at(&[255], CHUNK_SIZE as u64).unwrap();
         let reader = store.open_reader(file).unwrap();
-        assert_eq!(reader.read_chunk(1, &mut Vec::new()).unwrap_err().kind(), io::ErrorKind::InvalidData);
+        assert_eq!(
+            reader.read_chunk(1, &mut Vec::new()).unwrap_err().kind(),
+            io::ErrorKind::InvalidData
+        );
         assert_eq!(store.scan_file(file), Some(vec![0, 2]));
     }
 }

@@ -117,7 +117,8 @@ impl DataDirectory {
     /// Returns `None` if the file is missing or does not match its checksum.
     pub fn read_checked_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         let Some(content) = read_optional_file(&self.get_path(name))? else { return Ok(None) };
-        let checked = content.split_last_chunk().filter(|(bytes, sum)| Hash::hash_bytes(bytes).0 == **sum);
+        let checked =
+            content.split_last_chunk().filter(|(bytes, sum)| Hash::hash_bytes(bytes).0 == **sum);
         if checked.is_none() {
             tracing::warn!(file = name, "ignoring a corrupt file in the data directory");
         }

@@ -79,7 +79,9 @@ impl RecordLog {
         let mut records = Vec::new();
         let (end, is_damaged) = decode_frames(&bytes, |record| records.push(record));
         if is_damaged {
-            tracing::warn!("the record log has damaged frames; anti-entropy will restore their records");
+            tracing::warn!(
+                "the record log has damaged frames; anti-entropy will restore their records"
+            );
         }
         // The previous process may have been killed before its last fsync.
         let file = File::options().write(true).open(path)?;
@@ -101,7 +103,10 @@ impl RecordLog {
 
     /// Appends `records` and makes them durable.
     pub fn append(&mut self, records: &[Record], reserve: &Reserve) -> io::Result<()> {
-        let file = self.file.as_ref().ok_or_else(|| io::Error::other("the record log must be rewritten"))?;
+        let file = self
+            .file
+            .as_ref()
+            .ok_or_else(|| io::Error::other("the record log must be rewritten"))?;
         let (bytes, frame_count) = encode_frames(records);
         let end = self.end + bytes.len() as u64;
         if end > self.file_size {
@@ -157,7 +162,8 @@ mod tests {
     fn create_log(directory: &Path, record_count: u8) -> (RecordLog, Vec<Record>, Reserve) {
         let reserve = Reserve::open(&directory.join("reserve")).unwrap();
         let (mut log, _) = RecordLog::open(&directory.join("log")).unwrap();
-        let records: Vec<_> = (0..record_count).map(|index| Record::from_bytes(&[index + 1; 20])).collect();
+        let records: Vec<_> =
+            (0..record_count).map(|index| Record::from_bytes(&[index + 1; 20])).collect();
         records.chunks(2).for_each(|batch| log.append(batch, &reserve).unwrap());
         (log, records, reserve)
     }

@@ -66,7 +66,8 @@ impl Reserve {
         let statistics = fstatvfs(&self.file)?;
         let free_size = statistics.f_bavail.saturating_mul(statistics.f_frsize);
         if free_size < size {
-            let message = format!("{size} bytes are needed, but the disk has {free_size} bytes free");
+            let message =
+                format!("{size} bytes are needed, but the disk has {free_size} bytes free");
             return Err(io::Error::new(io::ErrorKind::StorageFull, message));
         }
         Ok(())
@@ -76,7 +77,8 @@ impl Reserve {
     pub fn spend<T>(&self, mut operation: impl FnMut() -> io::Result<T>) -> io::Result<T> {
         match operation() {
             Err(error) if is_disk_full(&error) => {
-                let mut allocated_size = self.allocated_size.lock().unwrap_or_else(PoisonError::into_inner);
+                let mut allocated_size =
+                    self.allocated_size.lock().unwrap_or_else(PoisonError::into_inner);
                 *allocated_size = 0;
                 self.file.set_len(0)?;
                 // A journaling file system reuses freed blocks only after a commit.

@@ -93,6 +93,17 @@ impl Core {
         (self.blobs.held.len(), self.blobs.transfers.len())
     }
 
+    /// Returns the number of the pool's live contributions whose payloads are being fetched.
+    pub fn count_missing_payloads(&self, pool_id: &Hash) -> usize {
+        self.pools.get_pool(pool_id).map_or(0, |pool| {
+            self.blobs
+                .transfers
+                .keys()
+                .filter(|hash| pool.contributions.get_live(hash).is_some())
+                .count()
+        })
+    }
+
     pub(crate) fn restore_files(
         &mut self,
         durable_files: Vec<BlobFile>,

@@ -219,8 +219,8 @@ impl Core {
             if !spans_regions && self.is_remote_replica_likely(write, quorum_time) {
                 return None;
             } else if write.phase == Phase::Committing {
-                let Plan { subject_id, is_duplicate, .. } = write.plan;
-                return Some(Ok(WriteAck { replicas, subject_id, is_duplicate }));
+                let Plan { subject_id, revision, is_duplicate, .. } = write.plan;
+                return Some(Ok(WriteAck { replicas, subject_id, revision, is_duplicate }));
             }
             // Records that arrived during phase one may refuse the write, or make it a duplicate.
             write.plan = match self.plan_write(&write.request) {

@@ -11,9 +11,13 @@ mod coordinator;
 mod plan;
 mod replica;
 
+use std::collections::BTreeSet;
+
 pub(crate) use coordinator::Write;
 use mergemesh_types::{BlobRef, Hash, Weight};
 pub(crate) use replica::Lease;
+
+use crate::Core;
 
 pub const REPLICA_COUNT: usize = 3;
 
@@ -56,6 +60,8 @@ pub struct WriteAck {
     pub replicas: [Hash; REPLICA_COUNT],
     /// The contribution id of a push or retraction, otherwise the pool id.
     pub subject_id: Hash,
+    /// The revision of a push, otherwise 0.
+    pub revision: u32,
     /// Whether this node already knew of an equal write.
     pub is_duplicate: bool,
 }
@@ -95,4 +101,13 @@ pub enum WriteError {
         "contribution {contribution_id} belongs to team {owner:?}; only that team or an admin may retract it"
     )]
     Forbidden { contribution_id: Hash, owner: String },
+}
+
+impl Core {
+    /// Returns how many distinct nodes a write could use now, this one included.
+    pub fn count_available_replicas(&self) -> usize {
+        let peers = self.links.open.values().filter(|link| link.is_peer_caught_up);
+        let node_ids = peers.map(|link| link.peer.node_id).chain([self.config.identity.node_id]);
+        node_ids.collect::<BTreeSet<_>>().len()
+    }
 }

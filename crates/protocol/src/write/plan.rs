@@ -12,6 +12,7 @@ pub(super) struct Plan {
     /// An existing record is reused, so retries do not grow the record set.
     pub records: Vec<Record>,
     pub subject_id: Hash,
+    pub revision: u32,
     pub is_duplicate: bool,
 }
 
@@ -52,10 +53,10 @@ impl Core {
             WriteRequest::DeletePool { pool_id } => {
                 let pool = self.pools.get_pool(pool_id).ok_or(WriteError::PoolNotFound)?;
                 Plan {
-                    blobs: Vec::new(),
                     records: vec![self.create_record(&Operation::DeletePool { pool_id: *pool_id })],
                     subject_id: *pool_id,
                     is_duplicate: pool.is_deleted(),
+                    ..Plan::default()
                 }
             }
             WriteRequest::Push { pool_id, payload, revision, weight, label, requester } => {
@@ -107,10 +108,10 @@ impl Core {
             (None, None) => self.create_record(&Operation::CreatePool(definition)),
         };
         Ok(Plan {
-            blobs: Vec::new(),
             records: vec![record],
             subject_id,
             is_duplicate: existing.is_some(),
+            ..Plan::default()
         })
     }
 
@@ -142,7 +143,7 @@ impl Core {
         plan.records.push(
             own_add.map_or_else(|| self.create_record(&Operation::Add(add)), |own| own.0.clone()),
         );
-        Ok(Plan { subject_id: contribution_id, is_duplicate: !adds.is_empty(), ..plan })
+        Ok(Plan { subject_id: contribution_id, revision, is_duplicate: !adds.is_empty(), ..plan })
     }
 
     fn plan_retraction(

@@ -1,0 +1,246 @@
+//! Runs the state machine. Any task or thread locks it to deliver an event, and dispatches the
+//! resulting effects before it unlocks. Dispatching never blocks: it only queues or spawns.
+
+use std::{
+    collections::HashMap,
+    io,
+    sync::{Arc, Mutex, MutexGuard, mpsc},
+    time::{Duration, Instant, SystemTime},
+};
+
+use mergemesh_crdt::Record;
+use mergemesh_protocol::{
+    Config, Core, Effect, Event, Identity, LinkId, Now, RequestId, RestoredState, WriteAck,
+    WriteError,
+};
+use mergemesh_store::RecordLog;
+use mergemesh_types::Hash;
+use tokio::{
+    runtime::Handle,
+    sync::{Notify, oneshot},
+};
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+use crate::{
+    Disk, NodeConfig,
+    merger::Merger,
+    storage,
+    transport::{self, LinkHandle, Transport},
+    versions::PoolVersions,
+};
+
+pub(crate) struct Driver {
+    pub identity: Identity,
+    pub disk: Disk,
+    pub transport: Transport,
+    pub merger: Merger,
+    pub runtime: Handle,
+    state: Mutex<State>,
+    start: Instant,
+    timer_change: Notify,
+    record_queue: mpsc::Sender<Vec<Record>>,
+    tasks: TaskTracker,
+    pub shutdown: CancellationToken,
+}
+
+pub(crate) struct State {
+    pub core: Core,
+    pub links: HashMap<LinkId, LinkHandle>,
+    pub pools: HashMap<Hash, PoolVersions>,
+    pub write_waiters: HashMap<RequestId, oneshot::Sender<Result<WriteAck, WriteError>>>,
+    pub refresh_waiters: HashMap<RequestId, oneshot::Sender<()>>,
+    /// Numbers links and requests.
+    last_id: u64,
+    timer_deadline: Duration,
+}
+
+impl State {
+    pub fn allocate_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+}
+
+fn read_clocks(start: Instant) -> Now {
+    let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Now { elapsed: start.elapsed(), unix_ms: unix_time.as_millis() as u64 }
+}
+
+impl Driver {
+    pub fn start(
+        config: NodeConfig,
+        identity: Identity,
+        disk: Disk,
+        record_log: RecordLog,
+        restored: RestoredState,
+    ) -> io::Result<Arc<Self>> {
+        let start = Instant::now();
+        let core_config = Config {
+            identity: identity.clone(),
+            seeds: config.seeds.iter().map(|seed| seed.as_str().into()).collect(),
+            random_seed: rand::random(),
+            scrub_interval: config.scrub_interval,
+        };
+        let state = State {
+            core: Core::new(core_config, restored, read_clocks(start)),
+            links: HashMap::new(),
+            pools: HashMap::new(),
+            write_waiters: HashMap::new(),
+            refresh_waiters: HashMap::new(),
+            last_id: 0,
+            timer_deadline: Duration::ZERO,
+        };
+        let (record_queue, record_batches) = mpsc::channel();
+        let driver = Arc::new(Self {
+            identity,
+            disk,
+            transport: Transport::new(&config),
+            merger: Merger::new(config.merge_threads),
+            runtime: Handle::current(),
+            state: Mutex::new(state),
+            start,
+            timer_change: Notify::new(),
+            record_queue,
+            tasks: TaskTracker::new(),
+            shutdown: CancellationToken::new(),
+        });
+        let (log_driver, scrub_interval) = (driver.clone(), config.scrub_interval);
+        std::thread::Builder::new().name("record-log".to_owned()).spawn(move || {
+            storage::run_record_log(&log_driver, record_log, &record_batches, scrub_interval);
+        })?;
+        driver.spawn(driver.clone().run_timer());
+        driver.spawn(storage::scrub_models(driver.clone(), scrub_interval));
+        Ok(driver)
+    }
+
+    pub fn lock_state(&self) -> MutexGuard<'_, State> {
+        // A panic may have left the state inconsistent, and a restart recovers from the disk.
+        self.state.lock().unwrap_or_else(|_| std::process::abort())
+    }
+
+    pub fn handle_event(self: &Arc<Self>, event: Event) {
+        self.handle_locked_event(&mut self.lock_state(), event);
+    }
+
+    pub fn handle_locked_event(self: &Arc<Self>, state: &mut State, event: Event) {
+        if self.shutdown.is_cancelled() {
+            return;
+        }
+        state.core.handle_event(read_clocks(self.start), event);
+        while let Some(effect) = state.core.poll_effect() {
+            self.dispatch_effect(state, effect);
+        }
+        if state.core.poll_timeout() < state.timer_deadline {
+            state.timer_deadline = Duration::ZERO;
+            self.timer_change.notify_one();
+        }
+    }
+
+    fn dispatch_effect(self: &Arc<Self>, state: &mut State, effect: Effect) {
+        match effect {
+            Effect::Dial { address } => self.spawn(transport::dial_link(self.clone(), address)),
+            Effect::CloseLink { link } => drop(state.links.remove(&link)),
+            Effect::Send { link, message } => {
+                if let Some(handle) = state.links.get(&link) {
+                    handle.send_message(message);
+                }
+            }
+            Effect::SendChunk { link, file, index } => {
+                if let Some(handle) = state.links.get(&link) {
+                    handle.send_chunk(file, index);
+                }
+            }
+            Effect::StoreRecords(records) => drop(self.record_queue.send(records)),
+            Effect::SaveMembers(members) => {
+                self.run_blocking(move |driver| storage::save_members(driver, &members))
+            }
+            Effect::CreateFile(file) => {
+                self.run_blocking(move |driver| storage::create_file(driver, file))
+            }
+            Effect::CheckFile(file) => {
+                self.run_blocking(move |driver| storage::check_file(driver, file))
+            }
+            Effect::ScanFile(file) => {
+                self.run_blocking(move |driver| storage::scan_file(driver, file))
+            }
+            Effect::SyncFile(file) => {
+                self.run_blocking(move |driver| storage::sync_file(driver, file))
+            }
+            Effect::DeleteFile(file) => {
+                self.run_blocking(move |driver| storage::delete_file(driver, file))
+            }
+            Effect::Merge(job) => self.start_merge(state, job),
+            Effect::Publish { pool_id } => {
+                if let Some(replaced) =
+                    state.pools.get_mut(&pool_id).and_then(PoolVersions::publish)
+                {
+                    // Dropping a version deletes its file.
+                    self.run_blocking(move |driver| storage::drop_version(driver, replaced));
+                }
+            }
+            Effect::Withdraw { pool_id } => {
+                state.pools.get_mut(&pool_id).into_iter().for_each(PoolVersions::withdraw);
+            }
+            Effect::RemovePool { pool_id } => {
+                let removed = state.pools.remove(&pool_id);
+                self.run_blocking(move |_| drop(removed));
+            }
+            Effect::WriteFinished { request_id, result } => {
+                if let Some(waiter) = state.write_waiters.remove(&request_id) {
+                    let _ = waiter.send(result);
+                }
+            }
+            Effect::RefreshFinished { request_id } => {
+                drop(state.refresh_waiters.remove(&request_id))
+            }
+        }
+    }
+
+    async fn run_timer(self: Arc<Self>) {
+        loop {
+            let deadline = {
+                let mut state = self.lock_state();
+                if self.start.elapsed() >= state.core.poll_timeout() {
+                    self.handle_locked_event(&mut state, Event::Timeout);
+                }
+                state.timer_deadline = state.core.poll_timeout();
+                self.start + state.timer_deadline
+            };
+            let _ = tokio::time::timeout_at(deadline.into(), self.timer_change.notified()).await;
+        }
+    }
+
+    /// Spawns a task that ends at shutdown.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.tasks.spawn_on(self.shutdown.clone().run_until_cancelled_owned(task), &self.runtime);
+    }
+
+    pub fn run_blocking(self: &Arc<Self>, work: impl FnOnce(&Arc<Self>) + Send + 'static) {
+        let driver = self.clone();
+        self.runtime.spawn_blocking(move || work(&driver));
+    }
+
+    pub async fn shutdown(&self) {
+        self.shutdown.cancel();
+        self.tasks.close();
+        self.tasks.wait().await;
+        let mut state = self.lock_state();
+        state.pools.clear();
+        state.write_waiters.clear();
+        state.refresh_waiters.clear();
+        // An empty batch wakes the log's thread, which then sees the shutdown.
+        let _ = self.record_queue.send(Vec::new());
+    }
+}
+
+/// Runs blocking work off the runtime's threads, and returns its result.
+pub(crate) async fn run_and_wait<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+        Ok(value) => value,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and is about to drop this task.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,93 @@
+//! The runtime of a node. It feeds sockets, disk results and timers to the state machine of
+//! `mergemesh-protocol`, executes its effects, and offers [`Node`] to the HTTP server.
+
+mod driver;
+mod merger;
+mod service;
+mod storage;
+mod transport;
+mod versions;
+
+use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use mergemesh_auth::ClusterKey;
+pub use mergemesh_protocol::Counters;
+use mergemesh_protocol::{Identity, RestoredState};
+use mergemesh_store::{BlobStore, DataDirectory, RecordLog, Reserve};
+pub use service::{NodeMetrics, OpenBlob};
+pub use transport::bind_listener;
+pub use versions::{PublishedVersion, Subscription};
+
+use crate::driver::Driver;
+
+pub const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
+
+pub struct NodeConfig {
+    pub data_directory: PathBuf,
+    pub cluster_key: ClusterKey,
+    pub listen: SocketAddr,
+    /// The `HOST:PORT` that peers dial. It defaults to `listen`, unless that is a wildcard.
+    pub advertise: Option<String>,
+    pub region: String,
+    pub seeds: Vec<String>,
+    pub merge_threads: usize,
+    /// The shortest time between two verifications of each stored file.
+    pub scrub_interval: Duration,
+}
+
+/// A handle to a running node.
+#[derive(Clone)]
+pub struct Node(Arc<Driver>);
+
+impl Node {
+    /// Opens the data directory and starts the node on the current runtime. It returns before the
+    /// node has caught up.
+    pub async fn start(config: NodeConfig) -> Result<Self> {
+        let listener = transport::bind_listener(config.listen)
+            .with_context(|| format!("cannot listen on --listen {}", config.listen))?;
+        ensure!(
+            config.advertise.is_some() || !config.listen.ip().is_unspecified(),
+            "--listen {} is a wildcard, so --advertise must give the HOST:PORT that peers dial",
+            config.listen
+        );
+        let address = config.advertise.clone().unwrap_or(listener.local_addr()?.to_string());
+        let (disk, record_log, restored) = open_disk(&config).with_context(|| {
+            format!("cannot open --data-dir {}", config.data_directory.display())
+        })?;
+        let identity = Identity {
+            node_id: disk.directory.get_node_id(),
+            address: address.into(),
+            region: config.region.as_str().into(),
+        };
+        let driver = Driver::start(config, identity, disk, record_log, restored)?;
+        driver.spawn(transport::accept_links(driver.clone(), listener));
+        Ok(Self(driver))
+    }
+
+    /// Closes all links and event streams. Acknowledged writes are durable already.
+    pub async fn shutdown(&self) {
+        self.0.shutdown().await;
+    }
+}
+
+pub(crate) struct Disk {
+    pub directory: DataDirectory,
+    pub reserve: Arc<Reserve>,
+    pub blobs: BlobStore,
+}
+
+fn open_disk(config: &NodeConfig) -> Result<(Disk, RecordLog, RestoredState)> {
+    let directory = DataDirectory::open(&config.data_directory)?;
+    let reserve = Arc::new(Reserve::open(&directory.get_path("reserve"))?);
+    let (blobs, files) = BlobStore::open(directory.get_path("payloads"), reserve.clone())?;
+    let (record_log, records) = RecordLog::open(&directory.get_path("records.log"))?;
+    let members = directory.read_checked_file(storage::MEMBERS_FILE)?;
+    let restored = RestoredState {
+        records,
+        members: members.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default(),
+        durable_files: files.durable,
+        partial_files: files.partial,
+    };
+    Ok((Disk { directory, reserve, blobs }, record_log, restored))
+}

@@ -1,0 +1,119 @@
+//! Streams payloads and models to clients, verifying each chunk before it is sent.
+
+use std::{
+    io,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream};
+use mergemesh_api::{ApiError, ErrorCode};
+use mergemesh_protocol::Event;
+use mergemesh_store::{BlobReader, TemporaryPath};
+use mergemesh_tensor::ChunkSource;
+use mergemesh_types::{BlobFile, BlobRef, CHUNK_SIZE, Hash, get_chunk_range};
+
+use crate::{
+    Node,
+    driver::{Driver, run_and_wait},
+};
+
+/// A payload or model file. It stays readable while any clone exists.
+#[derive(Clone)]
+pub struct OpenBlob(Arc<OpenFile>);
+
+struct OpenFile {
+    reader: BlobReader,
+    origin: Origin,
+    is_corrupt: AtomicBool,
+}
+
+enum Origin {
+    Payload(BlobFile),
+    Model { pool_id: Hash, _path: TemporaryPath },
+}
+
+impl OpenBlob {
+    fn new(reader: BlobReader, origin: Origin) -> Self {
+        Self(Arc::new(OpenFile { reader, origin, is_corrupt: AtomicBool::new(false) }))
+    }
+
+    pub(crate) fn for_model(reader: BlobReader, pool_id: Hash, path: TemporaryPath) -> Self {
+        Self::new(reader, Origin::Model { pool_id, _path: path })
+    }
+
+    pub fn get_blob(&self) -> BlobRef {
+        self.0.reader.get_blob()
+    }
+
+    pub(crate) fn get_reader(&self) -> &BlobReader {
+        &self.0.reader
+    }
+
+    pub(crate) fn is_corrupt(&self) -> bool {
+        self.0.is_corrupt.load(Ordering::Relaxed)
+    }
+
+    /// Starts the repair of the file.
+    pub(crate) fn report_read_error(&self, driver: &Arc<Driver>, error: &io::Error) {
+        if !self.0.is_corrupt.swap(true, Ordering::Relaxed) {
+            tracing::warn!(%error, "a stored file failed verification; repairing it");
+            driver.handle_event(match self.0.origin {
+                Origin::Payload(file) => Event::FileUnreadable(file),
+                Origin::Model { pool_id, .. } => Event::ModelCorrupt { pool_id },
+            });
+        }
+    }
+
+    /// Returns the part of chunk `index` that lies in `range`.
+    fn read_part(&self, index: u32, range: &Range<u64>) -> io::Result<Bytes> {
+        let mut buffer = Vec::new();
+        self.0.reader.read_chunk(index, &mut buffer)?;
+        let chunk = get_chunk_range(self.get_blob().size, index);
+        let (start, end) = (range.start.max(chunk.start), range.end.min(chunk.end));
+        Ok(Bytes::from(buffer).slice((start - chunk.start) as usize..(end - chunk.start) as usize))
+    }
+}
+
+impl Node {
+    /// Opens a base or payload that this node holds and has verified.
+    pub async fn open_payload(&self, payload_hash: Hash) -> Result<OpenBlob, ApiError> {
+        let describe_absence = || {
+            ApiError::new(
+                ErrorCode::NotFound,
+                format!("this node holds no verified payload {payload_hash}"),
+            )
+        };
+        let file = self.0.lock_state().core.get_file(&payload_hash).ok_or_else(describe_absence)?;
+        let driver = self.0.clone();
+        let reader =
+            run_and_wait(move || driver.disk.blobs.open_reader(file)).await.map_err(|_| {
+                self.0.handle_event(Event::FileUnreadable(file));
+                describe_absence()
+            })?;
+        Ok(OpenBlob::new(reader, Origin::Payload(file)))
+    }
+
+    /// Streams `range` of the blob, which must lie within it. A corrupt chunk yields an error.
+    pub fn read_blob(
+        &self,
+        blob: OpenBlob,
+        range: Range<u64>,
+    ) -> impl Stream<Item = io::Result<Bytes>> + Send + use<> {
+        let driver = self.0.clone();
+        let indexes =
+            (range.start / CHUNK_SIZE as u64) as u32..range.end.div_ceil(CHUNK_SIZE as u64) as u32;
+        let read_part = move |index| {
+            let (driver, blob, range) = (driver.clone(), blob.clone(), range.clone());
+            run_and_wait(move || {
+                blob.read_part(index, &range)
+                    .inspect_err(|error| blob.report_read_error(&driver, error))
+            })
+        };
+        stream::iter(indexes).map(read_part).buffered(2)
+    }
+}

@@ -1,0 +1,165 @@
+//! Reads of the node's status, its pools and their contributions.
+
+use std::sync::atomic::Ordering;
+
+use mergemesh_api::{
+    ApiError, ByteCounts, ContributionEntry, ContributionPage, ContributionState,
+    DEFAULT_PAGE_LIMIT, NodeStatus, PageParameters, PoolAddress, PoolSummary,
+};
+use mergemesh_crdt::{OrSet, Pool, Tag};
+use mergemesh_merge::Recipe;
+use mergemesh_protocol::{Core, Counters, WriteError};
+use mergemesh_types::Hash;
+
+use super::{convert_write_error, describe_missing_pool, find_pool};
+use crate::Node;
+
+/// Internal state that the API's status leaves out.
+#[derive(Clone, Copy, Debug)]
+pub struct NodeMetrics {
+    pub counters: Counters,
+    pub link_count: usize,
+    pub held_blob_count: usize,
+    pub transfer_count: usize,
+    /// Pools that are not served because peers contradict this node's model.
+    pub withdrawn_pool_count: usize,
+}
+
+fn get_state(core: &Core, set: &OrSet, tag: &Tag) -> ContributionState {
+    if set.is_removed(&tag.payload_hash, tag.revision) {
+        ContributionState::Retracted
+    } else if core.get_file(&tag.payload_hash).is_some() {
+        ContributionState::Live
+    } else {
+        ContributionState::Pending
+    }
+}
+
+/// Returns `None` for a tag of which only the retraction has arrived.
+fn create_entry(
+    core: &Core,
+    set: &OrSet,
+    contribution_id: &Hash,
+    tag: &Tag,
+) -> Option<ContributionEntry> {
+    let mut adds = tag.decode_adds().map(|(_, add)| add);
+    let prevailing = adds.next()?;
+    Some(ContributionEntry {
+        contribution_id: *contribution_id,
+        payload_hash: tag.payload_hash,
+        revision: tag.revision,
+        conflict: adds.any(|add| add.weight != prevailing.weight),
+        team: prevailing.team,
+        weight: prevailing.weight,
+        label: prevailing.label.unwrap_or_default(),
+        state: get_state(core, set, tag),
+    })
+}
+
+fn create_summary(core: &Core, pool_id: &Hash, pool: &Pool) -> Option<PoolSummary> {
+    let definition = pool.get_definition()?;
+    let set = &pool.contributions;
+    let pending_count = core.count_missing_payloads(pool_id);
+    Some(PoolSummary {
+        pool: definition.name.clone(),
+        recipe_hash: definition.compute_recipe_hash(),
+        recipe: serde_json::json!(Recipe::from_bytes(&definition.recipe).ok()),
+        base_size: definition.base.size,
+        live_count: (set.get_live_count() - pending_count) as u64,
+        pending_count: pending_count as u64,
+        retracted_count: (set.count_tags() - set.get_live_count()) as u64,
+    })
+}
+
+fn get_pool<'a>(core: &'a Core, address: &PoolAddress) -> Result<(Hash, &'a Pool), ApiError> {
+    let pool_id = find_pool(core, address)?;
+    Ok((
+        pool_id,
+        core.get_pools().get_pool(&pool_id).ok_or_else(|| describe_missing_pool(address))?,
+    ))
+}
+
+impl Node {
+    pub fn get_status(&self) -> NodeStatus {
+        let (control, bulk) = (&self.0.transport.control_traffic, &self.0.transport.bulk_traffic);
+        let core = &self.0.lock_state().core;
+        NodeStatus {
+            node_id: self.0.identity.node_id,
+            region: self.0.identity.region.to_string(),
+            ready: core.is_ready(),
+            member_count: core.count_members() as u64,
+            record_count: core.get_records().get_count() as u64,
+            record_root: core.get_records().get_root(),
+            bytes_sent: ByteCounts {
+                control: control.sent.load(Ordering::Relaxed),
+                payload: bulk.sent.load(Ordering::Relaxed),
+            },
+            bytes_received: ByteCounts {
+                control: control.received.load(Ordering::Relaxed),
+                payload: bulk.received.load(Ordering::Relaxed),
+            },
+        }
+    }
+
+    pub fn get_metrics(&self) -> NodeMetrics {
+        let core = &self.0.lock_state().core;
+        let (held_blob_count, transfer_count) = core.count_blobs();
+        NodeMetrics {
+            counters: core.get_counters(),
+            link_count: core.count_links(),
+            held_blob_count,
+            transfer_count,
+            withdrawn_pool_count: core.list_withdrawn_pools().len(),
+        }
+    }
+
+    pub fn list_pools(&self) -> Vec<PoolSummary> {
+        let core = &self.0.lock_state().core;
+        let pools = core.get_pools().iter_existing();
+        let mut summaries: Vec<_> =
+            pools.filter_map(|(pool_id, _, pool)| create_summary(core, pool_id, pool)).collect();
+        summaries.sort_by(|left, right| left.pool.cmp(&right.pool));
+        summaries
+    }
+
+    pub async fn get_pool(&self, address: &PoolAddress) -> Result<PoolSummary, ApiError> {
+        self.look_up_with_refresh(|core| {
+            let (pool_id, pool) = get_pool(core, address)?;
+            create_summary(core, &pool_id, pool).ok_or_else(|| describe_missing_pool(address))
+        })
+        .await
+    }
+
+    pub async fn get_contribution(
+        &self,
+        address: &PoolAddress,
+        contribution_id: Hash,
+    ) -> Result<ContributionEntry, ApiError> {
+        self.look_up_with_refresh(|core| {
+            let set = &get_pool(core, address)?.1.contributions;
+            let entry = set
+                .get_tag(&contribution_id)
+                .and_then(|tag| create_entry(core, set, &contribution_id, tag));
+            entry.ok_or_else(|| convert_write_error(WriteError::NotObserved { contribution_id }))
+        })
+        .await
+    }
+
+    pub async fn list_contributions(
+        &self,
+        address: &PoolAddress,
+        page: PageParameters,
+    ) -> Result<ContributionPage, ApiError> {
+        let limit = page.limit.unwrap_or(DEFAULT_PAGE_LIMIT);
+        self.look_up_with_refresh(|core| {
+            let set = &get_pool(core, address)?.1.contributions;
+            let mut entries =
+                set.iter_tags(page.cursor).filter_map(|(id, tag)| create_entry(core, set, id, tag));
+            let contributions: Vec<_> = entries.by_ref().take(limit).collect();
+            let next_cursor =
+                entries.next().and(contributions.last()).map(|last| last.contribution_id);
+            Ok(ContributionPage { contributions, next_cursor })
+        })
+        .await
+    }
+}

@@ -1,0 +1,105 @@
+//! The operations that clients can ask of a node.
+
+mod blobs;
+mod listing;
+mod reads;
+mod upload;
+mod writes;
+
+use std::time::Duration;
+
+pub use blobs::OpenBlob;
+pub use listing::NodeMetrics;
+use mergemesh_api::{ApiError, ErrorCode, PoolAddress};
+use mergemesh_protocol::{Core, Event, WriteError};
+use mergemesh_types::Hash;
+use tokio::sync::oneshot;
+
+use crate::Node;
+
+/// The period at which a request checks a condition that is rarely false.
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+fn convert_write_error(error: WriteError) -> ApiError {
+    let code = match error {
+        WriteError::CatchingUp => ErrorCode::CatchingUp,
+        WriteError::Refused { .. } => ErrorCode::Refused,
+        WriteError::OutcomeUnknown { .. } => ErrorCode::OutcomeUnknown,
+        WriteError::PoolNotFound => ErrorCode::PoolNotFound,
+        WriteError::RecipeConflict { .. } | WriteError::WeightConflict { .. } => {
+            ErrorCode::Conflict
+        }
+        WriteError::Retracted { .. } => ErrorCode::Retracted,
+        WriteError::RevisionNotObserved { .. } | WriteError::NotObserved { .. } => {
+            ErrorCode::NotObserved
+        }
+        WriteError::Forbidden { .. } => ErrorCode::Forbidden,
+    };
+    ApiError::new(code, error)
+}
+
+fn check_caught_up(core: &Core) -> Result<(), ApiError> {
+    core.is_caught_up().then_some(()).ok_or_else(|| convert_write_error(WriteError::CatchingUp))
+}
+
+fn describe_missing_pool(address: &PoolAddress) -> ApiError {
+    ApiError::new(ErrorCode::PoolNotFound, format!("pool {address} does not exist"))
+}
+
+fn find_pool(core: &Core, address: &PoolAddress) -> Result<Hash, ApiError> {
+    check_caught_up(core)?;
+    let matches: Vec<_> = (core.get_pools().iter_existing())
+        .filter(|(_, definition, _)| definition.name == address.name)
+        .map(|(pool_id, definition, _)| (*pool_id, definition.compute_recipe_hash()))
+        .filter(|(_, recipe_hash)| {
+            address.recipe_hash.is_none_or(|expected| expected == *recipe_hash)
+        })
+        .collect();
+    match matches[..] {
+        [] => Err(describe_missing_pool(address)),
+        [(pool_id, _)] => Ok(pool_id),
+        _ => {
+            let names: Vec<_> =
+                matches.iter().map(|(_, hash)| format!("{}@{hash}", address.name)).collect();
+            let message = format!(
+                "several pools were created under this name; use or delete one of {}",
+                names.join(", ")
+            );
+            Err(ApiError::new(ErrorCode::Conflict, message))
+        }
+    }
+}
+
+impl Node {
+    /// Fetches the records that the peers have and this node lacks.
+    async fn refresh_records(&self) {
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut state = self.0.lock_state();
+            let request_id = state.allocate_id();
+            state.refresh_waiters.insert(request_id, sender);
+            self.0.handle_locked_event(&mut state, Event::Refresh { request_id });
+        }
+        let _ = receiver.await;
+    }
+
+    /// Runs `look_up`, and again after a refresh if it finds nothing, since the client may have
+    /// just written through another node.
+    async fn look_up_with_refresh<T>(
+        &self,
+        look_up: impl Fn(&Core) -> Result<T, ApiError>,
+    ) -> Result<T, ApiError> {
+        let result = look_up(&self.0.lock_state().core);
+        if !result.as_ref().is_err_and(|error| {
+            matches!(error.code, ErrorCode::PoolNotFound | ErrorCode::NotObserved)
+        }) {
+            return result;
+        }
+        self.refresh_records().await;
+        look_up(&self.0.lock_state().core)
+    }
+
+    async fn resolve_pool(&self, address: &PoolAddress) -> Result<Hash, ApiError> {
+        self.look_up_with_refresh(|core| find_pool(core, address)).await
+    }
+}

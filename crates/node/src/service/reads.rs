@@ -1,0 +1,81 @@
+//! Reads of the served version.
+
+use std::{sync::Arc, time::Duration};
+
+use mergemesh_api::{ApiError, ErrorCode, PoolAddress, VersionInfo};
+use tokio::time::Instant;
+
+use super::{POLL_INTERVAL, describe_missing_pool};
+use crate::{Node, PublishedVersion, Subscription, versions::PoolVersions};
+
+/// A read waits this long for the first version of a new pool, or for the repair of a model file.
+const VERSION_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Node {
+    /// Calls `read` with the served version and the live count, under the lock that publishing takes.
+    async fn read_served<T>(
+        &self,
+        address: &PoolAddress,
+        read: impl Fn(&Arc<PublishedVersion>, &PoolVersions, usize) -> T,
+    ) -> Result<T, ApiError> {
+        let pool_id = self.resolve_pool(address).await?;
+        let deadline = Instant::now() + VERSION_TIMEOUT;
+        loop {
+            {
+                let state = self.0.lock_state();
+                let pool =
+                    state.core.get_pools().get_pool(&pool_id).filter(|pool| !pool.is_deleted());
+                let live_count = pool
+                    .ok_or_else(|| describe_missing_pool(address))?
+                    .contributions
+                    .get_live_count();
+                let versions = state.pools.get(&pool_id);
+                let served =
+                    versions.and_then(|versions| versions.get_served().zip(Some(versions)));
+                let is_withdrawn = versions.is_some_and(|versions| versions.is_withdrawn);
+                let reason = match served {
+                    Some((version, versions)) if !version.model.is_corrupt() => {
+                        return Ok(read(version, versions, live_count));
+                    }
+                    Some(_) => "its model file is corrupt and is being merged again",
+                    None if is_withdrawn => {
+                        "its peers contradict its model, which is being rebuilt"
+                    }
+                    None => "it is still fetching or merging its first version",
+                };
+                if is_withdrawn
+                    || served.is_none() && !state.core.is_ready()
+                    || Instant::now() > deadline
+                {
+                    let message = format!("this node cannot serve pool {address} yet: {reason}");
+                    return Err(ApiError::new(ErrorCode::CatchingUp, message));
+                }
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    pub async fn get_version(&self, pool: &PoolAddress) -> Result<Arc<PublishedVersion>, ApiError> {
+        self.read_served(pool, |version, _, _| version.clone()).await
+    }
+
+    pub async fn get_version_info(&self, pool: &PoolAddress) -> Result<VersionInfo, ApiError> {
+        self.read_served(pool, |version, _, live_count| VersionInfo {
+            set_digest: version.set_digest,
+            model_hash: version.get_model_hash(),
+            sequence: version.sequence,
+            contribution_count: version.contributions.len() as u64,
+            pending_count: live_count.saturating_sub(version.contributions.len()) as u64,
+        })
+        .await
+    }
+
+    pub async fn subscribe(&self, pool: &PoolAddress) -> Result<Subscription, ApiError> {
+        let (version, later) = self
+            .read_served(pool, |version, versions, _| {
+                (version.clone(), versions.events.subscribe())
+            })
+            .await?;
+        Ok(Subscription::new(&version, later))
+    }
+}

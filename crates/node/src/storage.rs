@@ -1,0 +1,123 @@
+//! Executes the state machine's disk effects, on threads that may block.
+
+use std::{
+    io,
+    sync::{Arc, mpsc::Receiver},
+    time::{Duration, Instant},
+};
+
+use mergemesh_crdt::Record;
+use mergemesh_protocol::{ChunkSet, Event, Member};
+use mergemesh_store::RecordLog;
+use mergemesh_types::BlobFile;
+
+use crate::{
+    PublishedVersion,
+    driver::{Driver, run_and_wait},
+};
+
+pub const MEMBERS_FILE: &str = "members";
+
+/// Logs a failure, and returns whether there was none.
+fn report_result(action: &str, result: io::Result<()>) -> bool {
+    result.inspect_err(|error| tracing::warn!(%error, "cannot {action}")).is_ok()
+}
+
+/// Appends records with one fsync for all that are waiting, and scrubs the log.
+pub fn run_record_log(
+    driver: &Arc<Driver>,
+    mut log: RecordLog,
+    batches: &Receiver<Vec<Record>>,
+    scrub_interval: Duration,
+) {
+    // This thread also applies the records, so the state machine has every stored one.
+    let rewrite_log = |log: &mut RecordLog| {
+        let records: Vec<_> = driver.lock_state().core.get_records().iter().cloned().collect();
+        report_result("rewrite the record log", log.rewrite(&records, &driver.disk.reserve));
+    };
+    if log.is_damaged() {
+        rewrite_log(&mut log);
+    }
+    let mut last_scrub = Instant::now();
+    while !driver.shutdown.is_cancelled() {
+        let first_batch = batches.recv_timeout(scrub_interval.saturating_sub(last_scrub.elapsed()));
+        let records: Vec<_> = first_batch.into_iter().chain(batches.try_iter()).flatten().collect();
+        if !records.is_empty() {
+            if log.has_failed() {
+                rewrite_log(&mut log);
+            }
+            let is_stored =
+                report_result("store records", log.append(&records, &driver.disk.reserve));
+            let create_event =
+                if is_stored { Event::RecordsStored } else { Event::RecordsNotStored };
+            driver.handle_event(create_event(records));
+        }
+        if last_scrub.elapsed() >= scrub_interval {
+            if !log.verify() || log.has_failed() {
+                tracing::warn!("the record log is damaged; rewriting it");
+                rewrite_log(&mut log);
+            }
+            last_scrub = Instant::now();
+        }
+    }
+}
+
+pub async fn scrub_models(driver: Arc<Driver>, interval: Duration) {
+    loop {
+        tokio::time::sleep(interval).await;
+        let pool_ids: Vec<_> = driver.lock_state().pools.keys().copied().collect();
+        for pool_id in pool_ids {
+            let version =
+                driver.lock_state().pools.get(&pool_id).and_then(|pool| pool.get_served().cloned());
+            let (Some(version), driver) = (version, driver.clone()) else { continue };
+            run_and_wait(move || {
+                if let Err(error) = version.model.get_reader().verify() {
+                    version.model.report_read_error(&driver, &error);
+                }
+            })
+            .await;
+        }
+    }
+}
+
+pub fn drop_version(driver: &Driver, version: Arc<PublishedVersion>) {
+    drop(version);
+    // Takes back the space that the reserve lent to the new model, if the disk is full.
+    let _ = driver.disk.reserve.refill();
+}
+
+pub fn save_members(driver: &Driver, members: &[Arc<Member>]) {
+    let bytes = postcard::to_stdvec(members).map_err(io::Error::other);
+    let result =
+        bytes.and_then(|bytes| driver.disk.directory.write_checked_file(MEMBERS_FILE, &bytes));
+    report_result("save the member list", result);
+}
+
+pub fn create_file(driver: &Arc<Driver>, file: BlobFile) {
+    let is_created = report_result("create a payload file", driver.disk.blobs.create_file(file));
+    driver.handle_event(if is_created {
+        Event::FileCreated(file)
+    } else {
+        Event::FileUnwritable(file)
+    });
+}
+
+pub fn check_file(driver: &Arc<Driver>, file: BlobFile) {
+    let is_valid =
+        report_result("verify a payload file", driver.disk.blobs.open_reader(file).map(drop));
+    driver.handle_event(Event::FileChecked { file, is_valid });
+}
+
+pub fn scan_file(driver: &Arc<Driver>, file: BlobFile) {
+    let valid_chunks = driver.disk.blobs.scan_file(file).map(ChunkSet::from_iter);
+    driver.handle_event(Event::FileScanned { file, valid_chunks });
+}
+
+pub fn sync_file(driver: &Arc<Driver>, file: BlobFile) {
+    let is_durable = report_result("fsync a payload file", driver.disk.blobs.sync_file(file));
+    driver.handle_event(Event::FileSynced { file, is_durable });
+}
+
+pub fn delete_file(driver: &Driver, file: BlobFile) {
+    report_result("delete a payload file", driver.disk.blobs.delete_file(file));
+}

@@ -1,0 +1,110 @@
+//! The bulk connection: each frame is a [`ChunkHeader`] and the chunk's bytes.
+
+use std::{io, sync::Arc};
+
+use mergemesh_protocol::{Event, LinkId};
+use mergemesh_tensor::chunk::hash_chunk;
+use mergemesh_types::{BlobFile, CHUNK_SIZE, Hash, get_chunk_range};
+use serde::{Deserialize, Serialize};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    sync::mpsc::Receiver,
+};
+
+use super::connection::Stream;
+use crate::driver::{Driver, run_and_wait};
+
+const HEADER_SIZE: usize = 72;
+
+#[derive(Serialize, Deserialize)]
+struct ChunkHeader {
+    blob_hash: Hash,
+    /// The sender's stored hash. When a blob is complete, these must combine into `blob_hash`.
+    chunk_hash: Hash,
+    #[serde(with = "postcard::fixint::le")]
+    index: u32,
+    #[serde(with = "postcard::fixint::le")]
+    size: u32,
+}
+
+pub(super) async fn run_lane(
+    driver: Arc<Driver>,
+    link: LinkId,
+    stream: Stream,
+    queue: Receiver<(BlobFile, u32)>,
+) -> io::Result<()> {
+    let (reader, writer) = tokio::io::split(stream);
+    tokio::select! {
+        result = receive_chunks(&driver, link, reader) => result,
+        result = send_chunks(&driver, writer, queue) => result,
+    }
+}
+
+async fn send_chunks(
+    driver: &Arc<Driver>,
+    mut writer: impl AsyncWrite + Unpin,
+    mut queue: Receiver<(BlobFile, u32)>,
+) -> io::Result<()> {
+    while let Some((file, index)) = queue.recv().await {
+        let task_driver = driver.clone();
+        match run_and_wait(move || read_frame(&task_driver, file, index)).await {
+            Ok(frame) => {
+                writer.write_all(&frame).await?;
+                writer.flush().await?;
+            }
+            Err(_) => driver.handle_event(Event::FileUnreadable(file)),
+        }
+    }
+    Ok(())
+}
+
+fn read_frame(driver: &Driver, file: BlobFile, index: u32) -> io::Result<Vec<u8>> {
+    let mut frame = vec![0; HEADER_SIZE];
+    let chunk_hash = driver.disk.blobs.append_unverified_chunk(file, index, &mut frame)?;
+    let size = (frame.len() - HEADER_SIZE) as u32;
+    let header = ChunkHeader { blob_hash: file.blob.hash, chunk_hash, index, size };
+    postcard::to_slice(&header, &mut frame[..HEADER_SIZE]).map_err(io::Error::other)?;
+    Ok(frame)
+}
+
+async fn receive_chunks(
+    driver: &Arc<Driver>,
+    link: LinkId,
+    mut reader: impl AsyncRead + Unpin,
+) -> io::Result<()> {
+    loop {
+        let mut header = [0; HEADER_SIZE];
+        reader.read_exact(&mut header).await?;
+        let header: ChunkHeader = postcard::from_bytes(&header).map_err(io::Error::other)?;
+        if header.size as usize > CHUNK_SIZE {
+            return Err(io::Error::other(format!(
+                "a chunk of {} bytes exceeds the limit",
+                header.size
+            )));
+        }
+        let mut bytes = vec![0; header.size as usize];
+        reader.read_exact(&mut bytes).await?;
+        let task_driver = driver.clone();
+        run_and_wait(move || store_chunk(&task_driver, link, &header, &bytes)).await;
+    }
+}
+
+fn store_chunk(driver: &Arc<Driver>, link: LinkId, header: &ChunkHeader, bytes: &[u8]) {
+    let index = header.index;
+    let Some(file) = driver.lock_state().core.get_chunk_target(&header.blob_hash, index) else {
+        return;
+    };
+    let range = get_chunk_range(file.blob.size, index);
+    let is_valid = range.end - range.start == bytes.len() as u64
+        && hash_chunk(file.blob.size, index, bytes) == header.chunk_hash;
+    let event = if !is_valid {
+        Event::ChunkCorrupt { link, file, index }
+    } else if let Err(error) = driver.disk.blobs.write_chunk(file, index, bytes, &header.chunk_hash)
+    {
+        tracing::debug!(%error, "cannot write a chunk");
+        Event::FileUnwritable(file)
+    } else {
+        Event::ChunkStored { link, file, index }
+    };
+    driver.handle_event(event);
+}

@@ -1,0 +1,174 @@
+//! Opens one connection: TCP, TLS, then a greeting in each direction.
+//!
+//! A greeting is `MMSH`, the protocol version and the length of the rest, each 4 bytes, and then a
+//! [`Greeting`] in postcard. The first 8 bytes keep their meaning in every version.
+
+use std::{io, net::SocketAddr, time::Duration};
+
+use mergemesh_auth::is_cluster_key_mismatch;
+use mergemesh_protocol::{Identity, PROTOCOL_VERSION};
+use serde::{Deserialize, Serialize};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpSocket, TcpStream, lookup_host},
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use super::counted::CountedStream;
+use crate::driver::Driver;
+
+const MAGIC: [u8; 4] = *b"MMSH";
+const MAX_GREETING_SIZE: u32 = 1024;
+const LISTEN_BACKLOG: u32 = 4096;
+/// Heartbeats cover only the control connection, so the kernel watches the bulk connection.
+const KEEPALIVE_TIME: Duration = Duration::from_secs(20);
+
+pub(super) type Stream = Box<TlsStream<CountedStream>>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Lane {
+    Control,
+    Bulk,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Greeting {
+    identity: Identity,
+    /// The dialer's lane, and the nonce that pairs its two connections.
+    lane: Option<(Lane, u64)>,
+}
+
+pub(super) struct Connection {
+    pub stream: Stream,
+    pub peer: Identity,
+    pub lane: Lane,
+    pub nonce: u64,
+}
+
+fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
+}
+
+/// Binds with a backlog that fits a whole fleet connecting at once.
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = create_socket(address)?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+fn prepare_stream(driver: &Driver, stream: TcpStream) -> io::Result<CountedStream> {
+    stream.set_nodelay(true)?;
+    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_TIME).with_interval(KEEPALIVE_TIME / 4);
+    SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
+    Ok(CountedStream { stream, traffic: driver.transport.control_traffic.clone() })
+}
+
+async fn connect_socket(driver: &Driver, address: &str) -> io::Result<TcpStream> {
+    let mut result = Err(io::Error::other("the name has no address"));
+    for target in lookup_host(address).await? {
+        let socket = create_socket(target)?;
+        if let Some(ip) = driver.transport.source_ip.filter(|ip| ip.is_ipv4() == target.is_ipv4()) {
+            socket.bind(SocketAddr::new(ip, 0))?;
+        }
+        result = socket.connect(target).await;
+        if result.is_ok() {
+            break;
+        }
+    }
+    result
+}
+
+pub(super) async fn dial(
+    driver: &Driver,
+    address: &str,
+    lane: Lane,
+    nonce: u64,
+) -> io::Result<Connection> {
+    let tls = &driver.transport.tls;
+    let stream = prepare_stream(driver, connect_socket(driver, address).await?)?;
+    let handshake = async {
+        let stream =
+            TlsConnector::from(tls.client.clone()).connect(tls.server_name.clone(), stream).await?;
+        exchange_greetings(driver, Box::new(stream.into()), Some((lane, nonce))).await
+    };
+    handshake.await.map_err(describe_key_mismatch)
+}
+
+pub(super) async fn accept(driver: &Driver, stream: TcpStream) -> io::Result<Connection> {
+    let acceptor = TlsAcceptor::from(driver.transport.tls.server.clone());
+    let stream =
+        acceptor.accept(prepare_stream(driver, stream)?).await.map_err(describe_key_mismatch)?;
+    exchange_greetings(driver, Box::new(stream.into()), None).await
+}
+
+fn describe_rejection(message: String) -> io::Error {
+    io::Error::new(io::ErrorKind::PermissionDenied, message)
+}
+
+fn describe_key_mismatch(error: io::Error) -> io::Error {
+    if is_cluster_key_mismatch(&error) {
+        return describe_rejection(
+            "it has a different cluster key; compare the --cluster-key-file of both nodes"
+                .to_owned(),
+        );
+    }
+    error
+}
+
+fn encode_greeting(greeting: &Greeting, version: u32) -> io::Result<Vec<u8>> {
+    let body = postcard::to_stdvec(greeting).map_err(io::Error::other)?;
+    Ok([&MAGIC[..], &version.to_le_bytes(), &(body.len() as u32).to_le_bytes(), &body].concat())
+}
+
+async fn read_greeting(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Greeting> {
+    if stream.read_u32().await?.to_be_bytes() != MAGIC {
+        return Err(describe_rejection("it is not a mergemesh node".to_owned()));
+    }
+    let version = stream.read_u32_le().await?;
+    if version != PROTOCOL_VERSION {
+        return Err(describe_rejection(format!(
+            "it speaks wire protocol version {version}, and this node version {PROTOCOL_VERSION}"
+        )));
+    }
+    let mut body = vec![0; stream.read_u32_le().await?.min(MAX_GREETING_SIZE) as usize];
+    stream.read_exact(&mut body).await?;
+    postcard::from_bytes(&body).map_err(io::Error::other)
+}
+
+async fn exchange_greetings(
+    driver: &Driver,
+    mut stream: Stream,
+    lane: Option<(Lane, u64)>,
+) -> io::Result<Connection> {
+    let greeting = Greeting { identity: driver.identity.clone(), lane };
+    stream.write_all(&encode_greeting(&greeting, PROTOCOL_VERSION)?).await?;
+    stream.flush().await?;
+    let answer = read_greeting(&mut stream).await?;
+    let (lane, nonce) =
+        lane.or(answer.lane).ok_or_else(|| io::Error::other("the dialer named no lane"))?;
+    if lane == Lane::Bulk {
+        stream.get_mut().0.traffic = driver.transport.bulk_traffic.clone();
+    }
+    Ok(Connection { stream, peer: answer.identity, lane, nonce })
+}
+
+#[cfg(test)]
+mod tests {
+    use mergemesh_types::Hash;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn names_both_versions_when_they_differ() {
+        let identity =
+            Identity { node_id: Hash([1; 32]), address: "a:1".into(), region: "r".into() };
+        let greeting = Greeting { identity, lane: Some((Lane::Bulk, 7)) };
+        let current = encode_greeting(&greeting, PROTOCOL_VERSION).unwrap();
+        assert_eq!(read_greeting(&mut &current[..]).await.unwrap(), greeting);
+        let newer = encode_greeting(&greeting, 99).unwrap();
+        let message = read_greeting(&mut &newer[..]).await.unwrap_err().to_string();
+        assert!(message.contains(&format!("version 99, and this node version {PROTOCOL_VERSION}")));
+    }
+}

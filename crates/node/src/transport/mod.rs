@@ -1,0 +1,198 @@
+//! Links between nodes. A link is two TCP connections with mutual TLS, one for messages and one for
+//! chunks, so that bulk bytes never delay a record or a heartbeat.
+
+mod bulk;
+mod connection;
+mod control;
+mod counted;
+
+use std::{
+    collections::HashMap,
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::{Arc, Mutex, PoisonError},
+    time::{Duration, Instant},
+};
+
+pub use connection::bind_listener;
+use mergemesh_auth::{PeerTls, create_peer_tls};
+use mergemesh_protocol::{Event, Identity, LinkId, Message};
+use mergemesh_types::BlobFile;
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::{Semaphore, mpsc, oneshot},
+    time::timeout,
+};
+use tokio_util::sync::CancellationToken;
+
+use self::{
+    connection::{Connection, Lane},
+    counted::Traffic,
+};
+use crate::{NodeConfig, driver::Driver};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Bounds what unauthenticated connections can hold.
+const MAX_PENDING_HANDSHAKES: usize = 256;
+/// A link whose peer leaves this many messages unread is closed.
+const MESSAGE_QUEUE_SIZE: usize = 16_384;
+/// Further chunk requests are dropped, and their sender asks again.
+const CHUNK_QUEUE_SIZE: usize = 1024;
+const REJECTION_LOG_INTERVAL: Duration = Duration::from_secs(5);
+
+pub(crate) struct Transport {
+    tls: PeerTls,
+    /// The address to send from, so that firewall rules can tell nodes on one machine apart.
+    source_ip: Option<IpAddr>,
+    pub control_traffic: Arc<Traffic>,
+    pub bulk_traffic: Arc<Traffic>,
+    /// Accepted connections that wait for the other lane of their link, by link nonce.
+    half_links: Mutex<HashMap<u64, oneshot::Sender<Connection>>>,
+    last_rejection_log: Mutex<Option<Instant>>,
+}
+
+/// Dropping it closes the link after the queued messages.
+pub(crate) struct LinkHandle {
+    messages: mpsc::Sender<Message>,
+    chunks: mpsc::Sender<(BlobFile, u32)>,
+    abort: CancellationToken,
+}
+
+impl LinkHandle {
+    pub fn send_message(&self, message: Message) {
+        if self.messages.try_send(message).is_err() {
+            self.abort.cancel();
+        }
+    }
+
+    pub fn send_chunk(&self, file: BlobFile, index: u32) {
+        let _ = self.chunks.try_send((file, index));
+    }
+}
+
+impl Transport {
+    pub fn new(config: &NodeConfig) -> Self {
+        Self {
+            tls: create_peer_tls(&config.cluster_key),
+            source_ip: Some(config.listen.ip()).filter(|ip| !ip.is_unspecified()),
+            control_traffic: Arc::default(),
+            bulk_traffic: Arc::default(),
+            half_links: Mutex::default(),
+            last_rejection_log: Mutex::default(),
+        }
+    }
+
+    /// A misconfigured peer is worth a warning, but it retries forever.
+    fn log_handshake_error(&self, peer: &dyn std::fmt::Display, error: &io::Error) {
+        let mut last_log = self.last_rejection_log.lock().unwrap_or_else(PoisonError::into_inner);
+        if error.kind() == io::ErrorKind::PermissionDenied
+            && last_log.is_none_or(|time| time.elapsed() > REJECTION_LOG_INTERVAL)
+        {
+            *last_log = Some(Instant::now());
+            tracing::warn!(%peer, "cannot link with a peer: {error}");
+        } else {
+            tracing::debug!(%peer, %error, "handshake failed");
+        }
+    }
+}
+
+pub(crate) async fn dial_link(driver: Arc<Driver>, address: Arc<str>) {
+    let nonce = rand::random();
+    let dial_lane = |lane| connection::dial(&driver, &address, lane, nonce);
+    let dial_both = async { tokio::try_join!(dial_lane(Lane::Control), dial_lane(Lane::Bulk)) };
+    match timeout(HANDSHAKE_TIMEOUT, Box::pin(dial_both))
+        .await
+        .unwrap_or(Err(io::ErrorKind::TimedOut.into()))
+    {
+        Ok((control, bulk)) => run_link(&driver, control, bulk, Some(address)).await,
+        Err(error) => {
+            driver.transport.log_handshake_error(&address, &error);
+            driver.handle_event(Event::DialFailed { address });
+        }
+    }
+}
+
+pub(crate) async fn accept_links(driver: Arc<Driver>, listener: TcpListener) {
+    let permits = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
+    while let Ok(permit) = permits.clone().acquire_owned().await {
+        match listener.accept().await {
+            Ok((stream, address)) => {
+                let task_driver = driver.clone();
+                driver.spawn(async move {
+                    let lanes = Box::pin(accept_lane(&task_driver, stream, address)).await;
+                    drop(permit);
+                    if let Some((control, bulk)) = lanes {
+                        run_link(&task_driver, control, bulk, None).await;
+                    }
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a peer's connection");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+/// Returns the control and bulk connections to whichever of the two was accepted first.
+async fn accept_lane(
+    driver: &Driver,
+    stream: TcpStream,
+    address: SocketAddr,
+) -> Option<(Connection, Connection)> {
+    let transport = &driver.transport;
+    let first = timeout(HANDSHAKE_TIMEOUT, connection::accept(driver, stream)).await.ok()?;
+    let first = first.inspect_err(|error| transport.log_handshake_error(&address, error)).ok()?;
+    let lock_half_links = || transport.half_links.lock().unwrap_or_else(PoisonError::into_inner);
+    let (nonce, (sender, receiver)) = (first.nonce, oneshot::channel());
+    {
+        let mut half_links = lock_half_links();
+        if let Some(waiting) = half_links.remove(&nonce) {
+            let _ = waiting.send(first);
+            return None;
+        }
+        half_links.insert(nonce, sender);
+    }
+    let second = timeout(HANDSHAKE_TIMEOUT, receiver).await;
+    lock_half_links().remove(&nonce);
+    let second = second.ok()?.ok()?;
+    Some(if first.lane == Lane::Control { (first, second) } else { (second, first) })
+}
+
+async fn run_link(
+    driver: &Arc<Driver>,
+    control: Connection,
+    bulk: Connection,
+    dialed_address: Option<Arc<str>>,
+) {
+    let (messages, message_queue) = mpsc::channel(MESSAGE_QUEUE_SIZE);
+    let (chunks, chunk_queue) = mpsc::channel(CHUNK_QUEUE_SIZE);
+    let abort = CancellationToken::new();
+    let peer: Identity = control.peer.clone();
+    let link = {
+        let mut state = driver.lock_state();
+        let link = LinkId(state.allocate_id());
+        state.links.insert(link, LinkHandle { messages, chunks, abort: abort.clone() });
+        driver.handle_locked_event(&mut state, Event::LinkOpened { link, peer, dialed_address });
+        link
+    };
+    // A separate task, so that encrypting chunks does not delay messages.
+    let bulk_lane = bulk::run_lane(driver.clone(), link, bulk.stream, chunk_queue);
+    let bulk_abort = abort.clone();
+    driver.spawn(async move {
+        if let Some(result) = bulk_abort.run_until_cancelled(bulk_lane).await {
+            tracing::debug!(?link, ?result, "bulk connection ended");
+            // The control connection may still deliver the peer's last messages.
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            bulk_abort.cancel();
+        }
+    });
+    let result = abort
+        .run_until_cancelled(control::run_lane(driver, link, control.stream, message_queue))
+        .await;
+    tracing::debug!(?link, ?result, peer = %control.peer.address, "link ended");
+    abort.cancel();
+    let mut state = driver.lock_state();
+    state.links.remove(&link);
+    driver.handle_locked_event(&mut state, Event::LinkClosed { link });
+}

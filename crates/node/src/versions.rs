@@ -1,0 +1,126 @@
+//! The version that a pool serves, and the stream of its changes.
+
+use std::{cmp::Ordering, sync::Arc};
+
+use mergemesh_api::{Manifest, VersionEvent};
+use mergemesh_merge::Recipe;
+use mergemesh_tensor::Layout;
+use mergemesh_types::{Contribution, Hash};
+use tokio::sync::broadcast;
+
+use crate::OpenBlob;
+
+/// A subscriber that falls this many versions behind is disconnected.
+const EVENT_BACKLOG: usize = 256;
+
+/// A complete version. Holding it keeps its model file.
+pub struct PublishedVersion {
+    pub set_digest: Hash,
+    pub sequence: u64,
+    pub recipe: Recipe,
+    /// In contribution id order.
+    pub contributions: Arc<[Contribution]>,
+    pub model: OpenBlob,
+}
+
+impl PublishedVersion {
+    pub fn get_model_hash(&self) -> Hash {
+        self.model.get_blob().hash
+    }
+
+    pub fn create_manifest(&self) -> Manifest {
+        Manifest {
+            set_digest: self.set_digest,
+            model_hash: self.get_model_hash(),
+            recipe: serde_json::json!(self.recipe),
+            contributions: self.contributions.to_vec(),
+        }
+    }
+
+    pub(crate) fn create_event(&self, previous: &[Contribution]) -> VersionEvent {
+        let (mut added, mut removed) = (Vec::new(), Vec::new());
+        let (mut old, mut new) = (previous, &self.contributions[..]);
+        while let (Some(old_first), Some(new_first)) = (old.first(), new.first()) {
+            let order = old_first.contribution_id.cmp(&new_first.contribution_id);
+            match order {
+                Ordering::Less => removed.push(old_first.contribution_id),
+                Ordering::Greater => added.push(new_first.contribution_id),
+                Ordering::Equal => {}
+            }
+            old = &old[usize::from(order.is_le())..];
+            new = &new[usize::from(order.is_ge())..];
+        }
+        removed.extend(old.iter().map(|entry| entry.contribution_id));
+        added.extend(new.iter().map(|entry| entry.contribution_id));
+        let (set_digest, model_hash) = (self.set_digest, self.get_model_hash());
+        VersionEvent { set_digest, model_hash, sequence: self.sequence, added, removed }
+    }
+}
+
+/// The served version, then each later one.
+pub struct Subscription {
+    first: Option<Arc<VersionEvent>>,
+    later: broadcast::Receiver<Arc<VersionEvent>>,
+}
+
+impl Subscription {
+    pub(crate) fn new(
+        version: &PublishedVersion,
+        later: broadcast::Receiver<Arc<VersionEvent>>,
+    ) -> Self {
+        Self { first: Some(Arc::new(version.create_event(&[]))), later }
+    }
+
+    /// Returns `None` if the subscriber fell behind or the pool is no longer served. Cancel safe.
+    pub async fn receive_event(&mut self) -> Option<Arc<VersionEvent>> {
+        match self.first.take() {
+            None => self.later.recv().await.ok(),
+            first => first,
+        }
+    }
+}
+
+/// A merge result that waits for the state machine's decision.
+pub(crate) struct Candidate {
+    pub version: Arc<PublishedVersion>,
+    /// `None` if the candidate only replaces the file of the served version.
+    pub event: Option<VersionEvent>,
+}
+
+pub(crate) struct PoolVersions {
+    pub candidate: Option<Candidate>,
+    /// The last published version. It is served unless the pool is withdrawn.
+    pub latest: Option<Arc<PublishedVersion>>,
+    pub is_withdrawn: bool,
+    pub events: broadcast::Sender<Arc<VersionEvent>>,
+    pub base_layout: Option<Arc<Layout>>,
+}
+
+impl Default for PoolVersions {
+    fn default() -> Self {
+        let events = broadcast::Sender::new(EVENT_BACKLOG);
+        Self { candidate: None, latest: None, is_withdrawn: false, events, base_layout: None }
+    }
+}
+
+impl PoolVersions {
+    pub fn get_served(&self) -> Option<&Arc<PublishedVersion>> {
+        self.latest.as_ref().filter(|_| !self.is_withdrawn)
+    }
+
+    /// Serves the candidate, and returns the version that it replaces.
+    pub fn publish(&mut self) -> Option<Arc<PublishedVersion>> {
+        let Candidate { version, event } = self.candidate.take()?;
+        self.is_withdrawn = false;
+        if let Some(event) = event {
+            let _ = self.events.send(Arc::new(event));
+        }
+        self.latest.replace(version)
+    }
+
+    /// Also ends every subscription.
+    pub fn withdraw(&mut self) {
+        self.is_withdrawn = true;
+        self.events = broadcast::Sender::new(EVENT_BACKLOG);
+    }
+}
