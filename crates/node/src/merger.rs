@@ -37,7 +37,7 @@ impl Merger {
                 .num_threads(self.thread_count)
                 .thread_name(|index| format!("merge-{index}"))
                 // On Linux this changes only the calling thread.
-                .start_handler(|_| drop(rustix::process::nice(MERGE_THREAD_NICENESS)))
+                .start_handler(|_| _ = rustix::process::nice(MERGE_THREAD_NICENESS))
                 .build()
                 .expect("the process may create merge threads")
         })

@@ -1,0 +1,173 @@
+//! The replicated state is a join semilattice, and the live set follows the observed-remove rules.
+
+use mergemesh_crdt::{Add, Operation, PoolDefinition, Pools, Record, RecordSet};
+use mergemesh_merge::compute_set_digest;
+use mergemesh_types::{BlobRef, Contribution, Hash, Weight, derive_contribution_id};
+use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
+
+#[derive(Clone, Default)]
+struct Replica {
+    records: RecordSet,
+    pools: Pools,
+}
+
+impl Replica {
+    /// Applies every record, repeats included, so that the fold's idempotence is tested too.
+    fn receive<'a>(mut self, records: impl IntoIterator<Item = &'a Record>) -> Self {
+        for record in records {
+            self.records.insert(record);
+            self.pools.apply(record);
+        }
+        self
+    }
+
+    fn join(&self, other: &Self) -> Self {
+        self.clone().receive(other.records.iter())
+    }
+
+    fn list_live(&self) -> Vec<Contribution> {
+        let pool = self.pools.get_pool(&create_definition(0).compute_pool_id());
+        pool.iter()
+            .flat_map(|pool| pool.contributions.iter_live())
+            .map(|live| live.contribution)
+            .collect()
+    }
+
+    fn get_state(&self) -> (Hash, &Pools, Hash) {
+        (
+            self.records.get_root(),
+            &self.pools,
+            compute_set_digest(&Hash::default(), &self.list_live()),
+        )
+    }
+}
+
+fn create_definition(generation: u32) -> PoolDefinition {
+    let base = BlobRef { hash: Hash([9; 32]), size: 8 };
+    PoolDefinition { name: "pool".to_owned(), recipe: vec![1], base, generation }
+}
+
+fn create_add(payload: u8, revision: u32, weight: u8, team: u8) -> Operation {
+    Operation::Add(Add {
+        pool_id: create_definition(0).compute_pool_id(),
+        payload: BlobRef { hash: Hash([payload; 32]), size: 8 },
+        revision,
+        weight: Weight::try_from(f32::from(weight)).unwrap(),
+        team: team.to_string(),
+        label: None,
+    })
+}
+
+fn create_retraction(payload: u8, revision: u32) -> Operation {
+    let pool_id = create_definition(0).compute_pool_id();
+    Operation::Retract {
+        pool_id,
+        payload_hash: Hash([payload; 32]),
+        revision,
+        team: "0".to_owned(),
+    }
+}
+
+/// The ranges are small, so that records often concern the same tag and have equal timestamps.
+fn generate_records() -> impl Strategy<Value = Vec<Record>> {
+    let operation = prop_oneof![
+        8 => (0..4u8, 0..3u32, 1..3u8, 0..2u8).prop_map(|(payload, revision, weight, team)| create_add(payload, revision, weight, team)),
+        4 => (0..4u8, 0..3u32).prop_map(|(payload, revision)| create_retraction(payload, revision)),
+        2 => (0..2u32).prop_map(|generation| Operation::CreatePool(create_definition(generation))),
+        1 => Just(Operation::DeletePool { pool_id: create_definition(1).compute_pool_id() }),
+    ];
+    let record = prop_oneof![
+        10 => (0..4u64, operation).prop_map(|(timestamp, operation)| Record::new(timestamp, &operation)),
+        1 => vec(any::<u8>(), 0..80).prop_map(|bytes| Record::from_bytes(&bytes)),
+    ];
+    vec(record, 0..24)
+}
+
+fn create_replica(records: &[Record]) -> Replica {
+    Replica::default().receive(records)
+}
+
+/// The rules of the set, stated directly over all records.
+fn compute_expected_live(records: &[Record]) -> Vec<Contribution> {
+    let mut sorted = records.to_vec();
+    sorted.sort_by_key(Record::get_sort_key);
+    let operations: Vec<_> = sorted.iter().filter_map(Record::decode_operation).collect();
+    let mut live: Vec<Contribution> = Vec::new();
+    for operation in &operations {
+        let Operation::Add(add) = operation else { continue };
+        let is_removed = operations.iter().any(|other| match other {
+            Operation::Add(other) => other.payload == add.payload && other.revision > add.revision,
+            Operation::Retract { payload_hash, revision, .. } => {
+                *payload_hash == add.payload.hash && *revision >= add.revision
+            }
+            _ => false,
+        });
+        let contribution_id = derive_contribution_id(&add.payload.hash, add.revision);
+        if !is_removed && live.iter().all(|entry| entry.contribution_id != contribution_id) {
+            live.push(Contribution {
+                contribution_id,
+                payload_hash: add.payload.hash,
+                weight: add.weight,
+            });
+        }
+    }
+    live.sort_by_key(|entry| entry.contribution_id);
+    live
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::with_cases(512) })]
+
+    #[test]
+    fn join_is_commutative(left in generate_records(), right in generate_records()) {
+        let (left, right) = (create_replica(&left), create_replica(&right));
+        let (forward, backward) = (left.join(&right), right.join(&left));
+        prop_assert_eq!(forward.get_state(), backward.get_state());
+    }
+
+    #[test]
+    fn join_is_associative(first in generate_records(), second in generate_records(), third in generate_records()) {
+        let [first, second, third] = [first, second, third].map(|records| create_replica(&records));
+        let (left, right) = (first.join(&second).join(&third), first.join(&second.join(&third)));
+        prop_assert_eq!(left.get_state(), right.get_state());
+    }
+
+    #[test]
+    fn join_is_idempotent(records in generate_records()) {
+        let replica = create_replica(&records);
+        let joined = replica.join(&replica);
+        prop_assert_eq!(joined.get_state(), replica.get_state());
+    }
+
+    #[test]
+    fn any_order_with_duplicates_gives_one_digest(
+        (records, delivered) in generate_records().prop_flat_map(|records| {
+            let repeated = [&records[..], &records[records.len() / 3..], &records[records.len() / 2..]].concat();
+            (Just(records), Just(repeated).prop_shuffle())
+        })
+    ) {
+        let (ordered, shuffled) = (create_replica(&records), create_replica(&delivered));
+        prop_assert_eq!(shuffled.get_state(), ordered.get_state());
+        prop_assert_eq!(shuffled.list_live(), compute_expected_live(&records));
+    }
+}
+
+fn count_live(operations: &[Operation]) -> usize {
+    let records: Vec<_> =
+        operations.iter().zip(0..).map(|(operation, time)| Record::new(time, operation)).collect();
+    create_replica(&records).list_live().len()
+}
+
+#[test]
+fn a_retry_by_another_team_does_not_undo_a_retraction() {
+    assert_eq!(
+        count_live(&[create_add(1, 0, 1, 0), create_retraction(1, 0), create_add(1, 0, 1, 1)]),
+        0
+    );
+}
+
+#[test]
+fn a_delayed_retraction_does_not_undo_a_resubmission() {
+    let resubmitted = [create_add(1, 0, 1, 0), create_retraction(1, 0), create_add(1, 1, 1, 0)];
+    assert_eq!(count_live(&[&resubmitted[..], &[create_retraction(1, 0)]].concat()), 1);
+}
