@@ -1,0 +1,182 @@
+//! The accept loop and the life cycle of a connection.
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use axum::{Router, http::header::CONNECTION};
+use hyper::server::conn::http1;
+use hyper_util::{
+    rt::{TokioIo, TokioTimer},
+    service::TowerToHyperService,
+};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+use crate::{
+    error::HttpError,
+    limits::{ConcurrencyLimit, Limits},
+    write_timeout::WriteTimeoutStream,
+};
+
+/// Connections past `max_connections` that are accepted only to answer `overloaded`. Further ones
+/// wait in the listen backlog, where they hold no file descriptor.
+const MAX_REJECTED_CONNECTIONS: usize = 64;
+
+const MAX_HEADER_SIZE: usize = 16 * 1024;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const LINGER_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+const LINGER_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Clone)]
+pub(crate) struct ConnectionContext {
+    pub router: Router,
+    pub tls: Option<TlsAcceptor>,
+    pub limits: Limits,
+    pub shutdown: CancellationToken,
+}
+
+/// Spawns a task on `tasks` for each connection, until the shutdown.
+pub(crate) async fn accept_connections(
+    listener: TcpListener,
+    context: ConnectionContext,
+    tasks: &TaskTracker,
+) {
+    let max_connections = context.limits.max_connections;
+    let connection_limit = ConcurrencyLimit::new(max_connections, "connections");
+    let sockets = Arc::new(Semaphore::new(max_connections + MAX_REJECTED_CONNECTIONS));
+    let accept_loop = async {
+        while let Ok(socket_permit) = sockets.clone().acquire_owned().await {
+            let socket = match listener.accept().await {
+                Ok((socket, _)) => socket,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept an HTTP connection");
+                    sleep(ACCEPT_RETRY_DELAY).await;
+                    continue;
+                }
+            };
+            let mut context = context.clone();
+            let connection_permit = connection_limit.acquire_permit().map_err(|error| {
+                let response = async move || ([(CONNECTION, "close")], HttpError(error));
+                context.router = Router::new().fallback(response);
+            });
+            tasks.spawn(async move {
+                if let Err(error) = context.serve_socket(socket).await {
+                    tracing::debug!("HTTP connection failed: {error:#}");
+                }
+                drop((connection_permit, socket_permit));
+            });
+        }
+    };
+    context.shutdown.run_until_cancelled(accept_loop).await;
+}
+
+impl ConnectionContext {
+    async fn serve_socket(&self, socket: TcpStream) -> anyhow::Result<()> {
+        socket.set_nodelay(true)?;
+        let stream = WriteTimeoutStream::new(socket, &self.limits);
+        match &self.tls {
+            None => self.serve_stream(stream).await,
+            Some(acceptor) => {
+                let stream = timeout(self.limits.header_timeout, acceptor.accept(stream)).await??;
+                self.serve_stream(stream).await
+            }
+        }
+    }
+
+    async fn serve_stream(
+        &self,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    ) -> anyhow::Result<()> {
+        let result = {
+            let service = TowerToHyperService::new(self.router.clone());
+            let mut connection = pin!(
+                http1::Builder::new()
+                    .timer(TokioTimer::new())
+                    .header_read_timeout(self.limits.header_timeout)
+                    .max_header_size(MAX_HEADER_SIZE)
+                    .serve_connection(TokioIo::new(&mut stream), service)
+            );
+            match self.shutdown.run_until_cancelled(connection.as_mut()).await {
+                Some(result) => result,
+                None => {
+                    connection.as_mut().graceful_shutdown();
+                    connection.await
+                }
+            }
+        };
+        // hyper answers a malformed request itself, and that response must arrive too.
+        if result.as_ref().err().is_none_or(hyper::Error::is_parse) {
+            let linger = timeout(LINGER_TIMEOUT, discard_input(stream));
+            self.shutdown.run_until_cancelled(linger).await;
+        }
+        Ok(result?)
+    }
+}
+
+/// Reads until the client closes. Closing a socket with unread input sends a reset, and a client
+/// that is still uploading would see that instead of the error response.
+async fn discard_input(mut stream: impl AsyncRead + AsyncWrite + Unpin) {
+    if stream.shutdown().await.is_ok() {
+        let mut buffer = vec![0; 64 * 1024];
+        while let Ok(Ok(1..)) = timeout(LINGER_IDLE_TIMEOUT, stream.read(&mut buffer)).await {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use super::*;
+
+    async fn start_server(limits: Limits) -> SocketAddr {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let router = Router::new().fallback(async || "ok");
+        let context = ConnectionContext { router, tls: None, limits, shutdown: Default::default() };
+        tokio::spawn(async { accept_connections(listener, context, &TaskTracker::new()).await });
+        address
+    }
+
+    /// Sends `request`, and returns all that the server sends before it closes the connection.
+    async fn exchange_text(address: SocketAddr, request: &str) -> String {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream.write_all(request.as_bytes()).await.unwrap();
+        let mut response = String::new();
+        timeout(Duration::from_secs(20), stream.read_to_string(&mut response))
+            .await
+            .unwrap()
+            .unwrap();
+        response
+    }
+
+    #[tokio::test]
+    async fn answers_overloaded_past_the_connection_limit() {
+        let address = start_server(Limits { max_connections: 2, ..Limits::default() }).await;
+        let request = "GET / HTTP/1.1\r\nConnection: close\r\n\r\n";
+        let first_connection = TcpStream::connect(address).await.unwrap();
+        let _second_connection = TcpStream::connect(address).await.unwrap();
+        let response = exchange_text(address, request).await;
+        assert!(response.starts_with("HTTP/1.1 429") && response.contains("\"overloaded\""));
+
+        drop(first_connection);
+        let wait_for_success =
+            async { while !exchange_text(address, request).await.ends_with("ok") {} };
+        timeout(Duration::from_secs(20), wait_for_success).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn closes_idle_connections_and_incomplete_or_oversized_headers() {
+        let header_timeout = Duration::from_millis(300);
+        let address = start_server(Limits { header_timeout, ..Limits::default() }).await;
+        assert_eq!(exchange_text(address, "").await, "");
+        assert_eq!(exchange_text(address, "GET / HTTP/1.1\r\nHost: ").await, "");
+        assert!(exchange_text(address, "GET / HTTP/1.1\r\n\r\n").await.ends_with("ok"));
+        let request = format!("GET / HTTP/1.1\r\nCookie: {}\r\n\r\n", "x".repeat(1_000_000));
+        assert!(exchange_text(address, &request).await.starts_with("HTTP/1.1 431"));
+    }
+}

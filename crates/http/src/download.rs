@@ -1,0 +1,95 @@
+//! Responses that can be large. Each holds a download permit until it has been sent.
+
+use std::ops::Range;
+
+use axum::{
+    body::Body,
+    http::{
+        Method, StatusCode,
+        header::{ACCEPT_RANGES, CACHE_CONTROL, CONTENT_TYPE},
+        request::Parts,
+    },
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use futures::TryStreamExt;
+use headers::{ContentLength, ContentRange, ETag, HeaderMapExt};
+use mergemesh_api::{ApiError, ErrorCode};
+use mergemesh_node::OpenBlob;
+use serde::Serialize;
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::{
+    error::{HttpError, HttpResult},
+    range::{Selection, select_range},
+    state::ServerState,
+};
+
+/// Answers a GET or HEAD `request` for `file`.
+pub(crate) fn create_blob_response(
+    state: &ServerState,
+    request: &Parts,
+    file: OpenBlob,
+) -> HttpResult<Response> {
+    let blob = file.get_blob();
+    let create_body_response = |status: StatusCode, range: Range<u64>| {
+        let content_length = ContentLength(range.end - range.start);
+        let body = if request.method == Method::HEAD {
+            Body::empty()
+        } else {
+            let permit = state.download_limit.acquire_permit()?;
+            // An error aborts the connection, so the client sees a truncated body.
+            Body::from_stream(state.node.read_blob(file, range).inspect_err(move |error| {
+                let _permit = &permit;
+                tracing::error!(hash = %blob.hash, %error, "download aborted");
+            }))
+        };
+        let headers = [(CONTENT_TYPE, "application/octet-stream"), (ACCEPT_RANGES, "bytes")];
+        let mut response = (status, headers, body).into_response();
+        response.headers_mut().typed_insert(content_length);
+        Ok::<_, ApiError>(response)
+    };
+
+    let etag: ETag = format!("\"{}\"", blob.hash).parse().expect("hex is a valid entity tag");
+    let mut response = match select_range(&request.headers, &etag, blob.size) {
+        Selection::NotModified => StatusCode::NOT_MODIFIED.into_response(),
+        Selection::Complete => create_body_response(StatusCode::OK, 0..blob.size)?,
+        Selection::Partial(range) => {
+            let content_range = ContentRange::bytes(range.clone(), blob.size);
+            let mut response = create_body_response(StatusCode::PARTIAL_CONTENT, range)?;
+            response.headers_mut().typed_insert(content_range.expect("the range is not empty"));
+            response
+        }
+        Selection::Unsatisfiable => {
+            let message = format!("the Range header selects none of the {} bytes", blob.size);
+            let mut response =
+                HttpError::new(ErrorCode::RangeNotSatisfiable, message).into_response();
+            response.headers_mut().typed_insert(ContentRange::unsatisfied_bytes(blob.size));
+            response
+        }
+    };
+    response.headers_mut().typed_insert(etag);
+    // `latest` changes, so a cache must revalidate.
+    Ok(([(CACHE_CONTROL, "private, no-cache")], response).into_response())
+}
+
+struct PermittedBuffer {
+    buffer: Vec<u8>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for PermittedBuffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.buffer
+    }
+}
+
+/// Returns `value` as JSON, in a buffer that holds `permit` for as long as it exists.
+pub(crate) fn create_json_response(
+    value: &impl Serialize,
+    permit: OwnedSemaphorePermit,
+) -> Response {
+    let buffer = serde_json::to_vec(value).expect("API types serialize to JSON");
+    let body = Bytes::from_owner(PermittedBuffer { buffer, _permit: permit });
+    ([(CONTENT_TYPE, "application/json")], body).into_response()
+}

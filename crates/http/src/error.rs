@@ -1,0 +1,48 @@
+use axum::{
+    Json,
+    http::{
+        HeaderValue, StatusCode,
+        header::{RETRY_AFTER, WWW_AUTHENTICATE},
+    },
+    response::{IntoResponse, Response},
+};
+use mergemesh_api::{ApiError, ErrorCode, ErrorResponse};
+
+pub(crate) type HttpResult<T> = Result<T, HttpError>;
+
+/// An `ApiError` as a response.
+pub(crate) struct HttpError(pub ApiError);
+
+impl HttpError {
+    pub fn new(code: ErrorCode, message: impl ToString) -> Self {
+        Self(ApiError::new(code, message))
+    }
+}
+
+impl From<ApiError> for HttpError {
+    fn from(error: ApiError) -> Self {
+        Self(error)
+    }
+}
+
+impl IntoResponse for HttpError {
+    fn into_response(self) -> Response {
+        let code = self.0.code;
+        if code == ErrorCode::Internal {
+            tracing::error!(error = ?self.0.message, "request failed");
+        }
+        let status = StatusCode::from_u16(code.get_http_status()).expect("a valid status");
+        let mut response = (status, Json(ErrorResponse { error: self.0 })).into_response();
+        let headers = response.headers_mut();
+        match code {
+            ErrorCode::Unauthenticated => {
+                headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+            }
+            ErrorCode::Overloaded | ErrorCode::Refused | ErrorCode::CatchingUp => {
+                headers.insert(RETRY_AFTER, HeaderValue::from_static("1"));
+            }
+            _ => {}
+        }
+        response
+    }
+}

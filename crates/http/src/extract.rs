@@ -1,0 +1,138 @@
+//! Extractors whose rejections are in the API's error format.
+
+use axum::{
+    extract::{FromRequestParts, Path},
+    http::request::Parts,
+};
+use mergemesh_api::{ErrorCode, PoolAddress, parse_hash, quote_text};
+use mergemesh_types::Hash;
+use serde::{Deserialize, de::DeserializeOwned};
+use utoipa::IntoParams;
+
+use crate::error::{HttpError, HttpResult};
+
+fn create_parameter_error(message: impl ToString) -> HttpError {
+    HttpError::new(ErrorCode::InvalidParameter, message)
+}
+
+/// The percent-decoded path parameters, as a `String` or a tuple of them.
+pub(crate) struct PathParameters<T>(pub T);
+
+impl<S: Send + Sync, T: DeserializeOwned + Send> FromRequestParts<S> for PathParameters<T> {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> HttpResult<Self> {
+        let path = Path::from_request_parts(parts, state).await;
+        Ok(Self(path.map_err(|rejection| create_parameter_error(rejection.body_text()))?.0))
+    }
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Path)]
+pub(crate) struct PoolPath {
+    /// `name`, or `name@recipe_hash`.
+    #[param(value_type = String)]
+    pub pool: PoolAddress,
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for PoolPath {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> HttpResult<Self> {
+        let PathParameters::<String>(pool) =
+            PathParameters::from_request_parts(parts, state).await?;
+        Ok(Self { pool: pool.parse()? })
+    }
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Path)]
+pub(crate) struct ContributionPath {
+    /// `name`, or `name@recipe_hash`.
+    #[param(value_type = String)]
+    pub pool: PoolAddress,
+    #[param(value_type = String)]
+    pub contribution_id: Hash,
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for ContributionPath {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> HttpResult<Self> {
+        let PathParameters::<(String, String)>((pool, id)) =
+            PathParameters::from_request_parts(parts, state).await?;
+        Ok(Self { pool: pool.parse()?, contribution_id: parse_hash("contribution_id", &id)? })
+    }
+}
+
+/// The query parameters. An empty value selects the default.
+pub(crate) struct QueryParameters<T>(pub T);
+
+/// Rejects every query parameter, so that a misspelled or unsupported one is not ignored.
+pub(crate) type EmptyQuery = QueryParameters<NoParameters>;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct NoParameters {}
+
+impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for QueryParameters<T> {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> HttpResult<Self> {
+        parse_query(parts.uri.query().unwrap_or_default()).map(Self)
+    }
+}
+
+fn parse_query<T: DeserializeOwned>(query: &str) -> HttpResult<T> {
+    // `form_urlencoded` would replace invalid bytes silently.
+    if percent_encoding::percent_decode_str(query).decode_utf8().is_err() {
+        let query = quote_text(query);
+        return Err(create_parameter_error(format!("the query {query} is not UTF-8")));
+    }
+    let has_value = |pair: &&str| pair.split_once('=').is_none_or(|(_, value)| !value.is_empty());
+    let query = query.split('&').filter(has_value).collect::<Vec<_>>().join("&");
+    let mut pairs = form_urlencoded::parse(query.as_bytes());
+    serde_path_to_error::deserialize(serde_urlencoded::Deserializer::new(pairs)).map_err(|error| {
+        let path = error.path().to_string();
+        let subject = match pairs.find(|(name, _)| *name == path) {
+            Some((name, value)) => {
+                format!("query parameter {} with value {}", quote_text(&name), quote_text(&value))
+            }
+            None => "query".to_owned(),
+        };
+        let cause = error.inner().to_string().replace(char::is_control, " ");
+        create_parameter_error(format!("invalid {subject}: {cause}"))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use mergemesh_api::PushParameters;
+
+    use super::*;
+
+    fn parse_push_query(query: &str) -> Result<PushParameters, String> {
+        parse_query(query).map_err(|error| error.0.message)
+    }
+
+    #[test]
+    fn treats_an_empty_value_as_absent() {
+        assert_eq!(parse_push_query("weight=&label=&revision=&"), Ok(PushParameters::default()));
+        assert_eq!(parse_push_query("label=a+%26=").unwrap().label.unwrap(), "a &=");
+    }
+
+    #[test]
+    fn names_the_parameter_and_the_value() {
+        for (query, expected) in [
+            ("weight=1,5", r#""weight" with value "1,5""#),
+            ("weight=0", "2^-10"),
+            ("wieght=2", "unknown field `wieght`"),
+            ("weight=1&weight=2", "duplicate field `weight`"),
+            ("revision=-1", r#""revision" with value "-1""#),
+            ("label=caf%E9", "not UTF-8"),
+        ] {
+            let message = parse_push_query(query).unwrap_err();
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+}

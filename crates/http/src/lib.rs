@@ -1,0 +1,55 @@
+//! The HTTP API of a node: authentication, parameters, caching headers and resource limits.
+//! `docs/http-api.md` describes the requests.
+
+mod connection;
+mod download;
+mod error;
+mod extract;
+mod limits;
+mod metrics;
+mod middleware;
+mod openapi;
+mod range;
+mod routes;
+mod state;
+mod tls;
+mod upload;
+mod write_timeout;
+
+use std::{sync::Arc, time::Duration};
+
+use connection::{ConnectionContext, accept_connections};
+pub use limits::Limits;
+use mergemesh_auth::TokenAuthority;
+use mergemesh_node::Node;
+use state::ServerState;
+pub use tls::load_tls_config;
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+
+/// How long requests in progress may take after the shutdown has begun.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct HttpConfig {
+    pub token_authority: TokenAuthority,
+    pub tls: Option<Arc<rustls::ServerConfig>>,
+    pub limits: Limits,
+}
+
+/// Serves until `shutdown` is cancelled and the requests in progress have ended.
+pub async fn serve_http(
+    listener: TcpListener,
+    node: Node,
+    config: HttpConfig,
+    shutdown: CancellationToken,
+) {
+    let HttpConfig { token_authority, tls, limits } = config;
+    let state = Arc::new(ServerState::new(node, token_authority, limits, shutdown.clone()));
+    let router = routes::create_router(state.clone());
+    let context = ConnectionContext { router, tls: tls.map(Into::into), limits, shutdown };
+    accept_connections(listener, context, &state.tasks).await;
+    state.tasks.close();
+    if tokio::time::timeout(DRAIN_TIMEOUT, state.tasks.wait()).await.is_err() {
+        tracing::warn!("aborting requests that did not end within {DRAIN_TIMEOUT:?}");
+    }
+}

@@ -1,0 +1,64 @@
+use std::time::Instant;
+
+use axum::{
+    body::HttpBody,
+    extract::{MatchedPath, Request, State},
+    http::{
+        HeaderValue,
+        header::{CONNECTION, X_CONTENT_TYPE_OPTIONS},
+    },
+    middleware::Next,
+    response::Response,
+};
+use headers::{Authorization, HeaderMapExt, authorization::Bearer};
+use mergemesh_api::ErrorCode;
+
+use crate::{
+    error::{HttpError, HttpResult},
+    state::SharedState,
+};
+
+const PUBLIC_PATHS: [&str; 2] = ["/healthz", "/readyz"];
+
+/// Verifies the bearer token and adds its `Principal` to the request's extensions.
+pub(crate) async fn authenticate_request(
+    State(state): SharedState,
+    mut request: Request,
+    next: Next,
+) -> HttpResult<Response> {
+    if !PUBLIC_PATHS.contains(&request.uri().path()) {
+        let header = request.headers().typed_get::<Authorization<Bearer>>().ok_or_else(|| {
+            let message = "the header \"Authorization: Bearer TOKEN\" is required";
+            HttpError::new(ErrorCode::Unauthenticated, message)
+        })?;
+        request.extensions_mut().insert(state.token_authority.verify_token(header.token())?);
+    }
+    Ok(next.run(request).await)
+}
+
+/// Records metrics and a log line, and adds the headers that every route shares.
+pub(crate) async fn observe_request(
+    State(state): SharedState,
+    request: Request,
+    next: Next,
+) -> Response {
+    let start_time = Instant::now();
+    let (method, uri) = (request.method().clone(), request.uri().clone());
+    let route = request.extensions().get::<MatchedPath>().cloned();
+    let has_body = !request.body().is_end_stream();
+
+    let mut response = next.run(request).await;
+
+    let (status, duration) = (response.status(), start_time.elapsed());
+    let headers = response.headers_mut();
+    // Responses repeat users' text, which a browser must not interpret.
+    headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    if has_body && !status.is_success() {
+        // The body may be unread, which makes the connection unusable.
+        headers.insert(CONNECTION, HeaderValue::from_static("close"));
+    }
+    let route = route.as_ref().map_or("unmatched", MatchedPath::as_str);
+    state.metrics.record_request(&method, route, status, duration);
+    tracing::debug!(%method, path = ?uri.path(), status = status.as_u16(), ?duration, "request");
+    response
+}

@@ -1,0 +1,44 @@
+//! The parts of the OpenAPI document that all routes share.
+
+use mergemesh_api::ErrorResponse;
+use utoipa::{
+    OpenApi, ToSchema,
+    openapi::{
+        self, Content, Ref, ResponseBuilder,
+        security::{Http, HttpAuthScheme, SecurityScheme},
+    },
+};
+
+/// A safetensors file.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+pub(crate) struct SafetensorsFile(());
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "mergemesh", description = "The HTTP API of a mergemesh node."),
+    components(schemas(ErrorResponse)),
+    security(("team_token" = [])),
+)]
+struct SharedDefinitions;
+
+/// Adds the security scheme and the error response to the routes' own `paths`.
+pub(crate) fn complete_document(paths: openapi::OpenApi) -> openapi::OpenApi {
+    let mut document = SharedDefinitions::openapi().merge_from(paths);
+    document.info.license = None;
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("team_token", scheme);
+
+    let error_content = Content::new(Some(Ref::from_schema_name(ErrorResponse::name())));
+    let error_response = ResponseBuilder::new()
+        .description("An error")
+        .content("application/json", error_content)
+        .build();
+    for item in document.paths.paths.values_mut() {
+        let operations = [&mut item.get, &mut item.put, &mut item.post, &mut item.delete];
+        for operation in operations.into_iter().flatten() {
+            operation.responses.responses.insert("default".into(), error_response.clone().into());
+        }
+    }
+    document
+}

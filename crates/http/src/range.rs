@@ -1,0 +1,76 @@
+//! Conditional and range requests (RFC 9110, sections 13 and 14).
+
+use std::ops::Range;
+
+use axum::http::{
+    HeaderMap,
+    header::{IF_RANGE, RANGE},
+};
+use headers::{ETag, HeaderMapExt, IfNoneMatch, IfRange};
+use http_range_header::{RangeUnsatisfiableError, parse_range_header};
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Selection {
+    NotModified,
+    Complete,
+    Partial(Range<u64>),
+    Unsatisfiable,
+}
+
+/// Selects the part of a representation of `size` bytes that the request's `headers` ask for. A
+/// malformed `Range`, or one with several ranges, is ignored, as the RFC allows.
+pub(crate) fn select_range(headers: &HeaderMap, etag: &ETag, size: u64) -> Selection {
+    if headers.typed_get::<IfNoneMatch>().is_some_and(|tags| !tags.precondition_passes(etag)) {
+        return Selection::NotModified;
+    }
+    // A malformed `If-Range` must not pass, or a client could splice two versions.
+    let is_unmodified = |condition: IfRange| !condition.is_modified(Some(etag), None);
+    if headers.contains_key(IF_RANGE) && !headers.typed_get().is_some_and(is_unmodified) {
+        return Selection::Complete;
+    }
+    let ranges = headers.get(RANGE).and_then(|value| parse_range_header(value.to_str().ok()?).ok());
+    match ranges.map(|ranges| ranges.validate(size)).as_ref() {
+        Some(Ok(ranges)) if ranges.len() == 1 => {
+            Selection::Partial(*ranges[0].start()..ranges[0].end() + 1)
+        }
+        Some(Err(RangeUnsatisfiableError::Unsatisfiable)) => Selection::Unsatisfiable,
+        _ => Selection::Complete,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Selection::*, *};
+
+    #[test]
+    fn follows_the_range_and_its_preconditions() {
+        let cases: [(&[(&str, &str)], _); 15] = [
+            (&[], Complete),
+            (&[("range", "bytes=0-0")], Partial(0..1)),
+            (&[("range", "bytes=90-")], Partial(90..100)),
+            (&[("range", "bytes=90-18446744073709551615")], Partial(90..100)),
+            (&[("range", "bytes=-10")], Partial(90..100)),
+            (&[("range", "bytes=-200")], Partial(0..100)),
+            (&[("range", "bytes=100-")], Unsatisfiable),
+            (&[("range", "bytes=0-1,50-51")], Complete),
+            (&[("range", "lines=1-2")], Complete),
+            (&[("range", "bytes=1-2"), ("if-range", "\"new\"")], Partial(1..3)),
+            (&[("range", "bytes=1-2"), ("if-range", "\"old\"")], Complete),
+            (&[("range", "bytes=1-2"), ("if-range", "old")], Complete),
+            (&[("range", "bytes=1-2"), ("if-none-match", "\"old\", W/\"new\"")], NotModified),
+            (&[("if-none-match", "*")], NotModified),
+            (&[("if-none-match", "\"old\"")], Complete),
+        ];
+        for (pairs, expected) in cases {
+            let headers = pairs
+                .iter()
+                .map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()))
+                .collect();
+            assert_eq!(
+                select_range(&headers, &"\"new\"".parse().unwrap(), 100),
+                expected,
+                "{pairs:?}"
+            );
+        }
+    }
+}

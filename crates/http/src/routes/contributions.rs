@@ -1,0 +1,88 @@
+use axum::{Extension, Json, body::Body, extract::State, http::StatusCode, response::Response};
+use mergemesh_api::{
+    ContributionEntry, ContributionPage, ErrorCode, MAX_PAGE_LIMIT, PageParameters, Principal,
+    PushParameters, PushResponse, RetractResponse, Role, validate_label,
+};
+
+use super::get_creation_status;
+use crate::{
+    download::create_json_response,
+    error::{HttpError, HttpResult},
+    extract::{ContributionPath, EmptyQuery, PoolPath, QueryParameters},
+    openapi::SafetensorsFile,
+    state::SharedState,
+    upload::stream_upload,
+};
+
+/// Push a delta (write)
+#[utoipa::path(
+    post, path = "/v1/pools/{pool}/contributions", params(PoolPath, PushParameters),
+    request_body(content = SafetensorsFile, content_type = "application/octet-stream"),
+    responses(
+        (status = 201, description = "Durable on 3 nodes", body = PushResponse),
+        (status = 200, description = "A duplicate, durable on 3 nodes", body = PushResponse),
+    ),
+)]
+pub async fn push_contribution(
+    State(state): SharedState,
+    Extension(principal): Extension<Principal>,
+    PoolPath { pool }: PoolPath,
+    QueryParameters(parameters): QueryParameters<PushParameters>,
+    body: Body,
+) -> HttpResult<(StatusCode, Json<PushResponse>)> {
+    principal.require_role(Role::Write)?;
+    validate_label(parameters.label.as_deref().unwrap_or_default())?;
+    let body = stream_upload(body, state.limits);
+    let pushed = state
+        .run_write(async move |node| node.push(&pool, &principal, parameters, body).await)
+        .await?;
+    Ok((get_creation_status(pushed.duplicate), Json(pushed)))
+}
+
+/// List a pool's contributions, ordered by id
+#[utoipa::path(
+    get, path = "/v1/pools/{pool}/contributions", params(PoolPath, PageParameters),
+    responses((status = 200, description = "One page", body = ContributionPage)),
+)]
+pub async fn list_contributions(
+    State(state): SharedState,
+    PoolPath { pool }: PoolPath,
+    QueryParameters(parameters): QueryParameters<PageParameters>,
+) -> HttpResult<Response> {
+    if let Some(limit) = parameters.limit.filter(|limit| !(1..=MAX_PAGE_LIMIT).contains(limit)) {
+        let message = format!("limit must be 1 to {MAX_PAGE_LIMIT}, got {limit}");
+        return Err(HttpError::new(ErrorCode::InvalidParameter, message));
+    }
+    let permit = state.download_limit.acquire_permit()?;
+    Ok(create_json_response(&state.node.list_contributions(&pool, parameters).await?, permit))
+}
+
+/// Get one contribution
+#[utoipa::path(
+    get, path = "/v1/pools/{pool}/contributions/{contribution_id}", params(ContributionPath),
+    responses((status = 200, description = "The contribution", body = ContributionEntry)),
+)]
+pub async fn get_contribution(
+    State(state): SharedState,
+    ContributionPath { pool, contribution_id }: ContributionPath,
+    _: EmptyQuery,
+) -> HttpResult<Json<ContributionEntry>> {
+    Ok(Json(state.node.get_contribution(&pool, contribution_id).await?))
+}
+
+/// Retract a contribution (write for the team's own, otherwise admin)
+#[utoipa::path(
+    delete, path = "/v1/pools/{pool}/contributions/{contribution_id}", params(ContributionPath),
+    responses((status = 200, description = "Durable on 3 nodes", body = RetractResponse)),
+)]
+pub async fn retract_contribution(
+    State(state): SharedState,
+    Extension(principal): Extension<Principal>,
+    ContributionPath { pool, contribution_id }: ContributionPath,
+    _: EmptyQuery,
+) -> HttpResult<Json<RetractResponse>> {
+    principal.require_role(Role::Write)?;
+    let write =
+        state.run_write(async move |node| node.retract(&pool, contribution_id, &principal).await);
+    Ok(Json(write.await?))
+}

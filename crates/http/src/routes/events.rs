@@ -1,0 +1,45 @@
+use std::time::Duration;
+
+use axum::{
+    extract::State,
+    response::{
+        IntoResponse, Response, Sse,
+        sse::{Event, KeepAlive},
+    },
+};
+use futures::{StreamExt, stream};
+use mergemesh_api::VersionEvent;
+
+use crate::{
+    error::HttpResult,
+    extract::{EmptyQuery, PoolPath},
+    state::SharedState,
+};
+
+/// Below the idle timeouts of clients and proxies.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Watch the published versions
+#[utoipa::path(
+    get, path = "/v1/pools/{pool}/events", params(PoolPath),
+    responses((
+        status = 200, description = "Server-sent events, each with this JSON as its data",
+        body = VersionEvent, content_type = "text/event-stream",
+    )),
+)]
+pub async fn stream_events(
+    State(state): SharedState,
+    PoolPath { pool }: PoolPath,
+    _: EmptyQuery,
+) -> HttpResult<Response> {
+    let permit = state.event_stream_limit.acquire_permit()?;
+    let subscription = state.node.subscribe(&pool).await?;
+    let versions = stream::unfold(subscription, |mut subscription| async move {
+        Some((subscription.receive_event().await?, subscription))
+    });
+    let events = versions.take_until(state.shutdown.clone().cancelled_owned()).map(move |event| {
+        let _permit = &permit;
+        Event::default().json_data(event)
+    });
+    Ok(Sse::new(events).keep_alive(KeepAlive::new().interval(KEEP_ALIVE_INTERVAL)).into_response())
+}

@@ -1,0 +1,69 @@
+//! The routes. Each handler's `utoipa::path` attribute defines both its route and its OpenAPI
+//! operation. A handler without a role check requires `read`, which every token has.
+
+mod contributions;
+mod events;
+mod pools;
+mod status;
+mod versions;
+
+use std::sync::Arc;
+
+use axum::{
+    Json, Router,
+    http::{Method, StatusCode, Uri},
+    middleware::from_fn_with_state,
+    routing::get,
+};
+use mergemesh_api::{ErrorCode, quote_text};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use crate::{
+    error::HttpError,
+    middleware::{authenticate_request, observe_request},
+    openapi::complete_document,
+    state::ServerState,
+};
+
+fn define_routes() -> OpenApiRouter<Arc<ServerState>> {
+    OpenApiRouter::new()
+        .routes(routes!(pools::list_pools))
+        .routes(routes!(pools::create_pool, pools::get_pool, pools::delete_pool))
+        .routes(routes!(contributions::push_contribution, contributions::list_contributions))
+        .routes(routes!(contributions::get_contribution, contributions::retract_contribution))
+        .routes(routes!(versions::get_version))
+        .routes(routes!(versions::get_manifest))
+        .routes(routes!(versions::get_model))
+        .routes(routes!(versions::get_payload))
+        .routes(routes!(events::stream_events))
+        .routes(routes!(status::get_status))
+        .routes(routes!(status::get_health))
+        .routes(routes!(status::get_readiness))
+        .routes(routes!(status::get_metrics))
+}
+
+pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
+    // The document is rebuilt on request instead of occupying every node's memory.
+    let get_document = async || Json(complete_document(define_routes().into_openapi()));
+    Router::from(define_routes())
+        .route("/openapi.json", get(get_document))
+        .fallback(reject_path)
+        .method_not_allowed_fallback(reject_method)
+        .layer(from_fn_with_state(state.clone(), authenticate_request))
+        .layer(from_fn_with_state(state.clone(), observe_request))
+        .with_state(state)
+}
+
+async fn reject_path(uri: Uri) -> HttpError {
+    let path = quote_text(uri.path());
+    HttpError::new(ErrorCode::NotFound, format!("no route matches {path}; see /openapi.json"))
+}
+
+async fn reject_method(method: Method, uri: Uri) -> HttpError {
+    let (method, path) = (quote_text(method.as_str()), quote_text(uri.path()));
+    HttpError::new(ErrorCode::MethodNotAllowed, format!("method {method} is not allowed on {path}"))
+}
+
+fn get_creation_status(is_duplicate: bool) -> StatusCode {
+    if is_duplicate { StatusCode::OK } else { StatusCode::CREATED }
+}

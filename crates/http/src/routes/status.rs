@@ -1,0 +1,50 @@
+use axum::{Json, extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
+use mergemesh_api::{ErrorCode, NodeStatus};
+
+use crate::{
+    error::{HttpError, HttpResult},
+    extract::EmptyQuery,
+    state::SharedState,
+};
+
+/// Get this node's status
+#[utoipa::path(
+    get, path = "/v1/status", responses((status = 200, description = "The status", body = NodeStatus)),
+)]
+pub async fn get_status(State(state): SharedState, _: EmptyQuery) -> Json<NodeStatus> {
+    Json(state.node.get_status())
+}
+
+/// Check that the process is running
+#[utoipa::path(
+    get, path = "/healthz", security(()),
+    responses((status = 200, description = "The process is running", body = String)),
+)]
+pub async fn get_health() -> &'static str {
+    "ok\n"
+}
+
+/// Check that the node has caught up
+#[utoipa::path(
+    get, path = "/readyz", security(()),
+    responses((status = 200, description = "The node has caught up", body = String)),
+)]
+pub async fn get_readiness(State(state): SharedState) -> HttpResult<&'static str> {
+    if state.node.get_status().ready {
+        return Ok("ok\n");
+    }
+    Err(HttpError::new(ErrorCode::CatchingUp, "this node has not caught up with its peers"))
+}
+
+/// Get Prometheus metrics
+#[utoipa::path(
+    get, path = "/metrics",
+    responses((
+        status = 200, description = "The metrics", body = String,
+        content_type = "application/openmetrics-text",
+    )),
+)]
+pub async fn get_metrics(State(state): SharedState) -> impl IntoResponse {
+    let text = state.metrics.encode_text(&state.node);
+    ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
+}

@@ -1,0 +1,76 @@
+//! A request body as a stream that fails when the client is too slow or disconnects.
+
+use axum::body::Body;
+use bytes::Bytes;
+use futures::{StreamExt, stream, stream::BoxStream};
+use mergemesh_api::{ApiError, ErrorCode};
+use tokio::time::{Instant, timeout};
+
+use crate::limits::{Limits, TransferBudget};
+
+pub(crate) fn stream_upload(
+    body: Body,
+    limits: Limits,
+) -> BoxStream<'static, Result<Bytes, ApiError>> {
+    let initial_state = (body.into_data_stream(), TransferBudget::new(&limits), 0);
+    stream::try_unfold(initial_state, move |(mut body, mut budget, byte_count)| async move {
+        let wait_start = Instant::now();
+        match timeout(budget.get_remaining(), body.next()).await {
+            Ok(None) => Ok(None),
+            Ok(Some(Ok(chunk))) => {
+                budget.record_transfer(wait_start.elapsed(), chunk.len());
+                let byte_count = byte_count + chunk.len() as u64;
+                Ok(Some((chunk, (body, budget, byte_count))))
+            }
+            Ok(Some(Err(error))) => Err(ApiError::new(
+                ErrorCode::InvalidPayload,
+                format!("the upload is truncated after {byte_count} bytes: {error}"),
+            )),
+            Err(_) => Err(ApiError::new(
+                ErrorCode::RequestTimeout,
+                format!(
+                    "after {byte_count} bytes, the upload was {:?} behind the minimum rate of {} \
+                     bytes per second",
+                    limits.transfer_timeout, limits.min_transfer_rate
+                ),
+            )),
+        }
+    })
+    .fuse()
+    .boxed()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{convert::Infallible, time::Duration};
+
+    use futures::TryStreamExt;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// Uploads 200 chunks, where the client and the node each take the given seconds per chunk.
+    async fn run_upload(
+        chunk_size: usize,
+        client_delay: u64,
+        node_delay: u64,
+    ) -> Result<(), ErrorCode> {
+        let chunks = stream::iter(0..200).then(move |_| async move {
+            sleep(Duration::from_secs(client_delay)).await;
+            Ok::<_, Infallible>(vec![0; chunk_size])
+        });
+        let mut upload = stream_upload(Body::from_stream(chunks), Limits::default());
+        while upload.try_next().await.map_err(|error| error.code)?.is_some() {
+            sleep(Duration::from_secs(node_delay)).await;
+        }
+        Ok(())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn times_out_a_slow_or_idle_client_but_not_a_slow_node() {
+        assert_eq!(run_upload(17 * 1024, 1, 0).await, Ok(()));
+        assert_eq!(run_upload(1024, 0, 100).await, Ok(()));
+        assert_eq!(run_upload(1024, 1, 0).await, Err(ErrorCode::RequestTimeout));
+        assert_eq!(run_upload(1 << 24, 61, 0).await, Err(ErrorCode::RequestTimeout));
+    }
+}
