@@ -1,0 +1,95 @@
+//! `push`, `retract` and `list`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use mergemesh_api::{ContributionEntry, ContributionPage, PushParameters, Revision};
+use mergemesh_client::Client;
+use mergemesh_tensor::{CheckpointReader, ChunkSource};
+use mergemesh_types::{Hash, Weight, count_chunks};
+
+use super::prefix::{resolve_contribution, resolve_pool};
+use crate::output::{Output, format_fields, join_values};
+
+#[derive(Args)]
+pub struct PushArguments {
+    pool: String,
+    /// The delta, a safetensors file
+    path: PathBuf,
+    /// From 2^-10 to 2^20 [default: 1]
+    #[arg(long, value_name = "W", allow_negative_numbers = true)]
+    weight: Option<Weight>,
+    /// One line of text for the listing
+    #[arg(long, value_name = "TEXT")]
+    label: Option<String>,
+    /// Push retracted bytes again, as a new contribution
+    #[arg(long)]
+    resubmit: bool,
+}
+
+pub async fn push_delta(client: &Client, arguments: PushArguments, output: Output) -> Result<()> {
+    let PushArguments { pool, path, weight, label, resubmit } = arguments;
+    let pool = resolve_pool(client, &pool).await?;
+    let mut parameters = PushParameters { weight, label, revision: None };
+    if resubmit {
+        // The number is fixed before the first attempt, so a retry cannot undo a later retraction.
+        let payload_hash =
+            compute_payload_hash(&path).with_context(|| format!("cannot read {path:?}"))?;
+        let revision = client.find_next_revision(&pool, &payload_hash).await?;
+        parameters.revision = Some(Revision::Number(revision));
+    }
+    let pushed = client.push_contribution(&pool, &parameters, &path).await?;
+    let rows = format_fields!(
+        "contribution id" => pushed.contribution_id,
+        "payload hash" => pushed.payload_hash,
+        "revision" => pushed.revision,
+        "duplicate" => pushed.duplicate,
+        "replicas" => join_values(&pushed.replicas, " "),
+    );
+    output.print_result(&pushed, rows)
+}
+
+fn compute_payload_hash(path: &Path) -> Result<Hash> {
+    let reader = CheckpointReader::open(&[path])?;
+    let (mut hasher, mut buffer) = (blake3::Hasher::new(), Vec::new());
+    for index in 0..count_chunks(reader.get_size()) {
+        hasher.update(reader.read_chunk(index, &mut buffer)?);
+    }
+    Ok(hasher.finalize().into())
+}
+
+pub async fn retract_contribution(
+    client: &Client,
+    pool: &str,
+    id: &str,
+    output: Output,
+) -> Result<()> {
+    let pool = resolve_pool(client, pool).await?;
+    let contribution_id = resolve_contribution(client, &pool, id).await?;
+    let retracted = client.retract_contribution(&pool, &contribution_id).await?;
+    let rows = format_fields!(
+        "retracted" => retracted.contribution_id,
+        "replicas" => join_values(&retracted.replicas, " "),
+    );
+    output.print_result(&retracted, rows)
+}
+
+pub async fn list_contributions(client: &Client, pool: &str, output: Output) -> Result<()> {
+    let contributions = client.list_contributions(&resolve_pool(client, pool).await?).await?;
+    let header = ["ID", "STATE", "TEAM", "WEIGHT", "REVISION", "LABEL"];
+    let mut rows = vec![header.map(String::from).to_vec()];
+    rows.extend(contributions.iter().map(format_contribution_row));
+    output.print_result(&ContributionPage { contributions, next_cursor: None }, rows)
+}
+
+fn format_contribution_row(entry: &ContributionEntry) -> Vec<String> {
+    vec![
+        format!("{:.12}", entry.contribution_id),
+        entry.state.to_string(),
+        entry.team.clone(),
+        format!("{}{}", entry.weight, if entry.conflict { " (conflict)" } else { "" }),
+        entry.revision.to_string(),
+        entry.label.clone(),
+    ]
+}

@@ -1,0 +1,108 @@
+//! The commands that call a node's HTTP API.
+
+mod contributions;
+mod pool;
+mod prefix;
+mod pull;
+
+use std::{fs, path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use mergemesh_api::{ApiError, ByteCounts, ErrorCode};
+use mergemesh_client::{Client, ClientConfig};
+
+use crate::output::{Output, format_fields};
+
+#[derive(Args)]
+#[command(next_help_heading = "Options of pool, push, retract, pull, list and status")]
+pub struct ClientOptions {
+    /// Nodes' URLs, comma-separated for failover
+    #[arg(long, env = "MERGEMESH_URL", global = true, value_delimiter = ',')]
+    #[arg(default_value = "http://127.0.0.1:7480", hide_env_values = true)]
+    url: Vec<String>,
+    /// A team token
+    #[arg(long, env = "MERGEMESH_TOKEN", global = true, hide_env_values = true)]
+    token: Option<String>,
+    /// PEM certificates to trust instead of the system's roots
+    #[arg(long, env = "MERGEMESH_CA_FILE", global = true, value_name = "FILE")]
+    ca_file: Option<PathBuf>,
+    /// How long to retry after a transient failure
+    #[arg(long, env = "MERGEMESH_RETRY_TIMEOUT", global = true, value_name = "DURATION")]
+    #[arg(default_value = "30s", value_parser = humantime::parse_duration)]
+    retry_timeout: Duration,
+}
+
+#[derive(Subcommand)]
+pub enum ClientCommand {
+    /// Manage pools
+    #[command(subcommand)]
+    Pool(pool::PoolCommand),
+    /// Add a delta to a pool
+    Push(contributions::PushArguments),
+    /// Remove a contribution from a pool
+    Retract {
+        pool: String,
+        /// The contribution id, or a unique prefix of it
+        id: String,
+    },
+    /// Download and verify a pool's merged model
+    Pull(pull::PullArguments),
+    /// List a pool's contributions
+    List { pool: String },
+    /// Show a node's status
+    Status,
+}
+
+pub async fn run_command(
+    command: ClientCommand,
+    options: ClientOptions,
+    output: Output,
+) -> Result<()> {
+    let client = &create_client(options)?;
+    match command {
+        ClientCommand::Pool(command) => pool::run_command(client, command, output).await,
+        ClientCommand::Push(arguments) => {
+            contributions::push_delta(client, arguments, output).await
+        }
+        ClientCommand::Retract { pool, id } => {
+            contributions::retract_contribution(client, &pool, &id, output).await
+        }
+        ClientCommand::Pull(arguments) => pull::pull_model(client, arguments, output).await,
+        ClientCommand::List { pool } => {
+            contributions::list_contributions(client, &pool, output).await
+        }
+        ClientCommand::Status => show_status(client, output).await,
+    }
+}
+
+fn create_client(options: ClientOptions) -> Result<Client> {
+    let token = options.token.filter(|token| !token.trim().is_empty()).ok_or_else(|| {
+        let message = "a token is required: pass --token or set MERGEMESH_TOKEN";
+        ApiError::new(ErrorCode::Unauthenticated, message)
+    })?;
+    let read_file = |path| fs::read(&path).with_context(|| format!("cannot read {path:?}"));
+    let urls = options.url.into_iter().filter(|url| !url.trim().is_empty()).collect();
+    Ok(Client::new(&ClientConfig {
+        ca_certificates: options.ca_file.map(read_file).transpose()?,
+        retry_timeout: options.retry_timeout,
+        ..ClientConfig::new(urls, token)
+    })?)
+}
+
+async fn show_status(client: &Client, output: Output) -> Result<()> {
+    let status = client.get_status().await?;
+    let format_counts =
+        |counts: ByteCounts| format!("{} control, {} payload", counts.control, counts.payload);
+    let rows = format_fields!(
+        "node id" => status.node_id,
+        "region" => status.region,
+        "ready" => status.ready,
+        "members" => status.member_count,
+        "records" => status.record_count,
+        "record root" => status.record_root,
+        "bytes sent" => format_counts(status.bytes_sent),
+        "bytes received" => format_counts(status.bytes_received),
+    );
+    output.print_result(&status, rows)
+}

@@ -1,0 +1,111 @@
+//! `pool create`, `list`, `show` and `delete`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Subcommand;
+use mergemesh_api::{ErrorCode, PoolSummary};
+use mergemesh_client::Client;
+use serde_json::{Value, json};
+
+use super::prefix::resolve_pool;
+use crate::{
+    output::{Output, format_fields, join_values},
+    recipe::RecipeArguments,
+};
+
+#[derive(Subcommand)]
+pub enum PoolCommand {
+    /// Create a pool from a base model and a recipe (admin)
+    #[command(mut_arg("strategy", |argument| argument.required(true)))]
+    Create {
+        pool: String,
+        /// The base model, a safetensors file
+        #[arg(long, value_name = "PATH")]
+        base: PathBuf,
+        #[command(flatten)]
+        recipe: RecipeArguments,
+    },
+    /// List the pools
+    List,
+    /// Show a pool's recipe, counts and served version
+    Show { pool: String },
+    /// Delete a pool and its contributions from every node (admin)
+    Delete { pool: String },
+}
+
+pub async fn run_command(client: &Client, command: PoolCommand, output: Output) -> Result<()> {
+    match command {
+        PoolCommand::Create { pool, base, recipe } => {
+            let created = client.create_pool(&pool, &recipe.into(), &base).await?;
+            let rows = format_fields!(
+                "pool" => created.pool,
+                "recipe hash" => created.recipe_hash,
+                "duplicate" => created.duplicate,
+                "replicas" => join_values(&created.replicas, " "),
+            );
+            output.print_result(&created, rows)
+        }
+        PoolCommand::List => {
+            let list = client.list_pools().await?;
+            let header =
+                ["POOL", "RECIPE", "STRATEGY", "BASE BYTES", "LIVE", "PENDING", "RETRACTED"];
+            let mut rows = vec![header.map(String::from).to_vec()];
+            rows.extend(list.pools.iter().map(format_pool_row));
+            output.print_result(&list, rows)
+        }
+        PoolCommand::Show { pool } => show_pool(client, &pool, output).await,
+        PoolCommand::Delete { pool } => {
+            let deleted = client.delete_pool(&resolve_pool(client, &pool).await?).await?;
+            let rows = format_fields!(
+                "deleted" => format!("{}@{}", deleted.pool, deleted.recipe_hash),
+                "replicas" => join_values(&deleted.replicas, " "),
+            );
+            output.print_result(&deleted, rows)
+        }
+    }
+}
+
+fn format_value(value: &Value) -> String {
+    value.as_str().map_or_else(|| value.to_string(), str::to_owned)
+}
+
+fn format_pool_row(summary: &PoolSummary) -> Vec<String> {
+    vec![
+        summary.pool.clone(),
+        format!("{:.12}", summary.recipe_hash),
+        format_value(&summary.recipe["strategy"]),
+        summary.base_size.to_string(),
+        summary.live_count.to_string(),
+        summary.pending_count.to_string(),
+        summary.retracted_count.to_string(),
+    ]
+}
+
+async fn show_pool(client: &Client, pool: &str, output: Output) -> Result<()> {
+    let pool = resolve_pool(client, pool).await?;
+    let summary = client.get_pool(&pool).await?;
+    let version = match client.get_version(&pool).await {
+        Err(error) if error.get_code() == Some(ErrorCode::CatchingUp) => None,
+        result => Some(result?),
+    };
+    let mut rows = format_fields!("pool" => summary.pool, "recipe hash" => summary.recipe_hash);
+    for (name, value) in summary.recipe.as_object().into_iter().flatten() {
+        rows.push(vec![format!("{}:", name.replace('_', " ")), format_value(value)]);
+    }
+    rows.extend(format_fields!(
+        "base bytes" => summary.base_size,
+        "live" => summary.live_count,
+        "pending" => summary.pending_count,
+        "retracted" => summary.retracted_count,
+    ));
+    if let Some(version) = version {
+        rows.extend(format_fields!(
+            "set digest" => version.set_digest,
+            "model hash" => version.model_hash,
+        ));
+    }
+    let mut value = json!(summary);
+    value["version"] = json!(version);
+    output.print_result(&value, rows)
+}

@@ -1,0 +1,80 @@
+//! Resolution of unique prefixes of ids and hashes.
+
+use anyhow::Result;
+use mergemesh_api::{ApiError, ErrorCode, PoolAddress, quote_text};
+use mergemesh_client::Client;
+use mergemesh_types::Hash;
+
+use crate::output::join_values;
+
+/// A shorter prefix is more likely a mistake than a choice.
+const MIN_PREFIX_LENGTH: usize = 4;
+
+const MAX_LISTED_MATCHES: usize = 5;
+
+/// Parses `name`, `name@recipe_hash` or `name@prefix`.
+pub async fn resolve_pool(client: &Client, text: &str) -> Result<PoolAddress> {
+    let Some((name, prefix)) =
+        text.split_once('@').filter(|_| text.parse::<PoolAddress>().is_err())
+    else {
+        return Ok(text.parse()?);
+    };
+    let pools = client.list_pools().await?.pools;
+    let hashes = pools.iter().filter(|pool| pool.pool == name).map(|pool| pool.recipe_hash);
+    let recipe_hash = find_unique_match("recipe hash", prefix, hashes, ErrorCode::PoolNotFound)?;
+    Ok(PoolAddress { name: name.to_owned(), recipe_hash: Some(recipe_hash) })
+}
+
+pub async fn resolve_contribution(client: &Client, pool: &PoolAddress, text: &str) -> Result<Hash> {
+    if let Ok(contribution_id) = text.parse() {
+        return Ok(contribution_id);
+    }
+    let entries = client.list_contributions(pool).await?;
+    let ids = entries.iter().map(|entry| entry.contribution_id);
+    Ok(find_unique_match("contribution id", text, ids, ErrorCode::NotObserved)?)
+}
+
+fn find_unique_match(
+    kind: &str,
+    prefix: &str,
+    candidates: impl Iterator<Item = Hash>,
+    missing_code: ErrorCode,
+) -> Result<Hash, ApiError> {
+    if !(MIN_PREFIX_LENGTH..=64).contains(&prefix.len())
+        || !prefix.bytes().all(|byte| byte.is_ascii_hexdigit())
+    {
+        let prefix = quote_text(prefix);
+        let message = format!("a {kind} needs {MIN_PREFIX_LENGTH} to 64 hex digits, got {prefix}");
+        return Err(ApiError::new(ErrorCode::InvalidParameter, message));
+    }
+    let prefix = prefix.to_ascii_lowercase();
+    let matches = candidates.filter(|hash| hash.to_string().starts_with(&prefix));
+    match matches.take(MAX_LISTED_MATCHES).collect::<Vec<_>>()[..] {
+        [hash] => Ok(hash),
+        [] => Err(ApiError::new(missing_code, format!("no {kind} starts with {prefix}"))),
+        ref matches => Err(ApiError::new(
+            ErrorCode::InvalidParameter,
+            format!("{kind} prefix {prefix} is ambiguous: {}", join_values(matches, ", ")),
+        )),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accepts_only_a_unique_prefix() {
+        let hashes = ["abcd0", "abcd1"].map(|prefix| format!("{prefix:0<64}").parse().unwrap());
+        let find = |prefix| {
+            find_unique_match("id", prefix, hashes.into_iter(), ErrorCode::NotObserved)
+                .map_err(|error| error.message)
+        };
+        assert_eq!(find("ABCD1"), Ok(hashes[1]));
+        assert!(find("abcd").unwrap_err().contains("ambiguous"));
+        assert!(find("abce").unwrap_err().contains("no id starts with"));
+        for prefix in ["", "abc", "abcx"] {
+            assert!(find(prefix).unwrap_err().contains("hex digits"));
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! The `mergemesh` binary.
+
+mod client;
+mod cluster;
+mod credentials;
+mod demo;
+mod merge;
+mod node;
+mod output;
+mod process;
+mod recipe;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+use crate::{
+    client::{ClientCommand, ClientOptions},
+    output::Output,
+    process::run_async,
+};
+
+/// Pools model deltas across a fleet, so that every node serves the byte-identical merged model.
+#[derive(Parser)]
+#[command(name = "mergemesh", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// Print the result as JSON
+    #[arg(long, global = true, display_order = 100)]
+    json: bool,
+    #[command(flatten)]
+    client_options: ClientOptions,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a local cluster, push and retract deltas, and compare every node's model
+    Demo(demo::DemoArguments),
+    /// Run a local cluster
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
+    /// Create a cluster key
+    Keygen(credentials::KeygenArguments),
+    /// Manage team tokens
+    #[command(subcommand)]
+    Token(credentials::TokenCommand),
+    /// Run a node
+    Node(node::NodeArguments),
+    #[command(flatten)]
+    Client(ClientCommand),
+    /// Merge deltas offline, to the same bytes as a node
+    Merge(merge::MergeArguments),
+}
+
+fn main() -> ExitCode {
+    let Arguments { command, json, client_options } = Arguments::parse();
+    let output = Output { is_json: json };
+    let result = match command {
+        Command::Demo(arguments) => run_async(demo::run_demo(arguments, output)),
+        Command::Cluster(command) => run_async(cluster::run_command(command, output)),
+        Command::Keygen(arguments) => credentials::generate_key(arguments, output),
+        Command::Token(command) => credentials::run_token_command(command, output),
+        Command::Node(arguments) => node::run_node(arguments),
+        Command::Client(command) => run_async(client::run_command(command, client_options, output)),
+        Command::Merge(arguments) => merge::run_merge(arguments, output),
+    };
+    result.map_or_else(|error| output.report_error(&error), |()| ExitCode::SUCCESS)
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+
+    #[test]
+    fn defines_consistent_arguments() {
+        Arguments::command().debug_assert();
+    }
+}

@@ -1,0 +1,171 @@
+//! `node`.
+
+mod settings;
+
+use std::{
+    io::{self, IsTerminal},
+    net::{Ipv4Addr, SocketAddr, SocketAddrV4},
+    num::NonZeroUsize,
+    os::fd::AsFd,
+    path::PathBuf,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use mergemesh_api::{quote_text, validate_region_name};
+use mergemesh_auth::{ClusterKey, TokenAuthority};
+use mergemesh_http::{HttpConfig, Limits, load_tls_config, serve_http};
+use mergemesh_node::{DEFAULT_SCRUB_INTERVAL, Node, NodeConfig, bind_listener};
+use settings::{LogFormat, NodeSettings};
+use tokio::net::unix::pipe;
+use tokio_util::sync::CancellationToken;
+use tracing_subscriber::EnvFilter;
+
+use crate::process::{get_core_count, listen_for_termination, raise_open_file_limit};
+
+const DEFAULT_LISTEN: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 7400));
+const DEFAULT_HTTP_LISTEN: SocketAddr =
+    SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 7480));
+const MAX_DEFAULT_IO_THREADS: usize = 8;
+
+/// Clients' connections may take this share of the file descriptors, which leaves the rest for
+/// the files that they transfer, for peers and for the store.
+const FILE_LIMIT_DIVISOR: u64 = 4;
+
+#[derive(Args)]
+pub struct NodeArguments {
+    /// A TOML file whose keys are these flags' names, with underscores
+    #[arg(long, env = "MERGEMESH_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    settings: NodeSettings,
+    /// Shut down when the pipe on standard input is closed. For the children of `cluster up`
+    #[arg(long, hide = true)]
+    exit_with_stdin: bool,
+}
+
+pub fn run_node(arguments: NodeArguments) -> Result<()> {
+    let NodeArguments { config, mut settings, exit_with_stdin } = arguments;
+    if let Some(path) = config {
+        settings = settings.apply_file(&path)?;
+    }
+    let node_config = create_node_config(&settings)?;
+    let http_address = settings.http_listen.unwrap_or(DEFAULT_HTTP_LISTEN);
+    let http_config = create_http_config(&settings, http_address, &node_config.cluster_key)?;
+    initialize_logging(&settings)?;
+
+    let default_io_threads = get_core_count().min(MAX_DEFAULT_IO_THREADS);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(settings.io_threads.map_or(default_io_threads, NonZeroUsize::get))
+        .enable_all()
+        .build()?;
+    let result =
+        runtime.block_on(serve_node(node_config, http_address, http_config, exit_with_stdin));
+    // Every acknowledged write is durable, so nothing is worth waiting for.
+    runtime.shutdown_background();
+    result
+}
+
+async fn serve_node(
+    node_config: NodeConfig,
+    http_address: SocketAddr,
+    http_config: HttpConfig,
+    exit_with_stdin: bool,
+) -> Result<()> {
+    let shutdown = CancellationToken::new();
+    cancel_after(&shutdown, listen_for_termination()?);
+    if exit_with_stdin {
+        let stdin = pipe::Receiver::from_owned_fd(io::stdin().as_fd().try_clone_to_owned()?);
+        let mut stdin = stdin.context("--exit-with-stdin requires a pipe on standard input")?;
+        cancel_after(&shutdown, async move {
+            tokio::io::copy(&mut stdin, &mut tokio::io::sink()).await
+        });
+    }
+    let listener = bind_listener(http_address)
+        .with_context(|| format!("cannot listen on --http-listen {http_address}"))?;
+    let scheme = if http_config.tls.is_some() { "https" } else { "http" };
+    let url = format!("{scheme}://{}", listener.local_addr()?);
+
+    let node = Node::start(node_config).await?;
+    tracing::info!(node_id = %node.get_status().node_id, url, "serving the HTTP API");
+    serve_http(listener, node.clone(), http_config, shutdown).await;
+    node.shutdown().await;
+    tracing::info!("stopped");
+    Ok(())
+}
+
+fn cancel_after(token: &CancellationToken, event: impl Future + Send + 'static) {
+    let token = token.clone();
+    tokio::spawn(async move {
+        event.await;
+        token.cancel();
+    });
+}
+
+/// Returns `text` without surrounding whitespace. The host is resolved at each connection.
+fn parse_host_and_port(flag: &str, text: &str) -> Result<String> {
+    let is_valid = text.trim().rsplit_once(':').is_some_and(|(host, port)| {
+        !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok_and(|port| port != 0)
+    });
+    ensure!(is_valid, "{flag} must be HOST:PORT, got {}", quote_text(text));
+    Ok(text.trim().to_owned())
+}
+
+fn create_node_config(settings: &NodeSettings) -> Result<NodeConfig> {
+    let data_directory = settings.data_dir.clone().context("--data-dir is required")?;
+    let key_path = settings.cluster_key_file.as_ref().context("--cluster-key-file is required")?;
+    let listen = settings.listen.unwrap_or(DEFAULT_LISTEN);
+    let advertise = settings.advertise.as_ref();
+    let region = settings.region.clone().unwrap_or_else(|| "default".to_owned());
+    validate_region_name(&region)?;
+    let seeds = settings.seed.iter().filter(|seed| !seed.trim().is_empty());
+    Ok(NodeConfig {
+        data_directory,
+        cluster_key: ClusterKey::read_file(key_path)?,
+        listen,
+        advertise: advertise.map(|text| parse_host_and_port("--advertise", text)).transpose()?,
+        region,
+        seeds: seeds.map(|text| parse_host_and_port("--seed", text)).collect::<Result<_>>()?,
+        merge_threads: settings.merge_threads.map_or_else(get_core_count, NonZeroUsize::get),
+        scrub_interval: settings
+            .scrub_interval
+            .map_or(DEFAULT_SCRUB_INTERVAL, |seconds| Duration::from_secs(seconds.get().into())),
+    })
+}
+
+fn create_http_config(
+    settings: &NodeSettings,
+    address: SocketAddr,
+    cluster_key: &ClusterKey,
+) -> Result<HttpConfig> {
+    let tls = match (&settings.tls_cert, &settings.tls_key) {
+        (Some(certificate_path), Some(key_path)) => {
+            Some(load_tls_config(certificate_path, key_path)?)
+        }
+        (None, None) => None,
+        _ => bail!("--tls-cert and --tls-key must be given together"),
+    };
+    ensure!(
+        tls.is_some() || address.ip().is_loopback() || settings.allow_plaintext_http == Some(true),
+        "--http-listen {address} is outside loopback and would expose tokens: pass --tls-cert and \
+         --tls-key, or --allow-plaintext-http"
+    );
+    let mut limits = Limits::default();
+    let file_share = raise_open_file_limit() / FILE_LIMIT_DIVISOR;
+    limits.max_connections =
+        limits.max_connections.min(file_share.try_into().unwrap_or(usize::MAX));
+    Ok(HttpConfig { token_authority: TokenAuthority::new(cluster_key), tls, limits })
+}
+
+fn initialize_logging(settings: &NodeSettings) -> Result<()> {
+    let level = settings.log_level.as_deref().unwrap_or("info");
+    let filter = EnvFilter::try_new(level)
+        .with_context(|| format!("invalid --log-level {}", quote_text(level)))?;
+    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    match settings.log_format.unwrap_or_default() {
+        LogFormat::Text => builder.with_ansi(io::stderr().is_terminal()).init(),
+        LogFormat::Json => builder.json().flatten_event(true).init(),
+    }
+    Ok(())
+}

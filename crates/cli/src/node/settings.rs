@@ -1,0 +1,123 @@
+//! A node's settings. A flag overrides the environment, which overrides the TOML file.
+
+use std::{
+    fs,
+    net::SocketAddr,
+    num::{NonZeroU32, NonZeroUsize},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use clap::{Args, ValueEnum, builder::BoolishValueParser};
+use serde::Deserialize;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize, ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    Json,
+}
+
+#[derive(Args, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NodeSettings {
+    /// The node's state. Created if absent
+    #[arg(long, env = "MERGEMESH_DATA_DIR", value_name = "DIR")]
+    pub data_dir: Option<PathBuf>,
+    /// The file that `keygen` wrote
+    #[arg(long, env = "MERGEMESH_CLUSTER_KEY_FILE", value_name = "FILE")]
+    pub cluster_key_file: Option<PathBuf>,
+    /// The address for other nodes [default: 127.0.0.1:7400]
+    #[arg(long, env = "MERGEMESH_LISTEN", value_name = "IP:PORT")]
+    pub listen: Option<SocketAddr>,
+    /// The address for clients [default: 127.0.0.1:7480]
+    #[arg(long, env = "MERGEMESH_HTTP_LISTEN", value_name = "IP:PORT")]
+    pub http_listen: Option<SocketAddr>,
+    /// The address at which other nodes reach --listen. Required if that is a wildcard
+    #[arg(long, env = "MERGEMESH_ADVERTISE", value_name = "HOST:PORT")]
+    pub advertise: Option<String>,
+    /// [default: default]
+    #[arg(long, env = "MERGEMESH_REGION", value_name = "NAME")]
+    pub region: Option<String>,
+    /// Another node's --listen address. Repeatable, or comma-separated
+    #[arg(long, env = "MERGEMESH_SEED", value_name = "HOST:PORT", value_delimiter = ',')]
+    #[serde(alias = "seeds")]
+    pub seed: Vec<String>,
+    /// Threads that compute merges [default: the core count]
+    #[arg(long, env = "MERGEMESH_MERGE_THREADS", value_name = "N")]
+    pub merge_threads: Option<NonZeroUsize>,
+    /// Threads that serve sockets [default: the core count, at most 8]
+    #[arg(long, env = "MERGEMESH_IO_THREADS", value_name = "N")]
+    pub io_threads: Option<NonZeroUsize>,
+    /// The shortest time between two verifications of each stored file [default: 3600]
+    #[arg(long, env = "MERGEMESH_SCRUB_INTERVAL", value_name = "SECONDS")]
+    pub scrub_interval: Option<NonZeroU32>,
+    /// A PEM certificate chain, to serve HTTPS
+    #[arg(long, env = "MERGEMESH_TLS_CERT", value_name = "FILE")]
+    pub tls_cert: Option<PathBuf>,
+    /// The PEM private key of --tls-cert
+    #[arg(long, env = "MERGEMESH_TLS_KEY", value_name = "FILE")]
+    pub tls_key: Option<PathBuf>,
+    /// Serve HTTP without TLS outside loopback
+    #[arg(long, env = "MERGEMESH_ALLOW_PLAINTEXT_HTTP", value_name = "BOOL", num_args = 0..=1)]
+    #[arg(default_missing_value = "true", value_parser = BoolishValueParser::new())]
+    pub allow_plaintext_http: Option<bool>,
+    /// [default: text]
+    #[arg(long, env = "MERGEMESH_LOG_FORMAT")]
+    pub log_format: Option<LogFormat>,
+    /// A level, or a filter such as info,mergemesh_http=debug [default: info]
+    #[arg(long, env = "MERGEMESH_LOG_LEVEL", value_name = "FILTER")]
+    pub log_level: Option<String>,
+}
+
+impl NodeSettings {
+    /// Takes each unset value from the TOML file at `path`, whose paths are relative to itself.
+    pub fn apply_file(self, path: &Path) -> Result<Self> {
+        let read = || -> Result<Self> { Ok(toml::from_str(&fs::read_to_string(path)?)?) };
+        let file =
+            read().with_context(|| format!("cannot read the configuration file {path:?}"))?;
+        let resolve = |relative_path: PathBuf| path.with_file_name("").join(relative_path);
+        Ok(Self {
+            data_dir: self.data_dir.or(file.data_dir.map(resolve)),
+            cluster_key_file: self.cluster_key_file.or(file.cluster_key_file.map(resolve)),
+            listen: self.listen.or(file.listen),
+            http_listen: self.http_listen.or(file.http_listen),
+            advertise: self.advertise.or(file.advertise),
+            region: self.region.or(file.region),
+            seed: if self.seed.is_empty() { file.seed } else { self.seed },
+            merge_threads: self.merge_threads.or(file.merge_threads),
+            io_threads: self.io_threads.or(file.io_threads),
+            scrub_interval: self.scrub_interval.or(file.scrub_interval),
+            tls_cert: self.tls_cert.or(file.tls_cert.map(resolve)),
+            tls_key: self.tls_key.or(file.tls_key.map(resolve)),
+            allow_plaintext_http: self.allow_plaintext_http.or(file.allow_plaintext_http),
+            log_format: self.log_format.or(file.log_format),
+            log_level: self.log_level.or(file.log_level),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fills_unset_values_from_a_file_with_a_byte_order_mark_and_crlf() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("node.toml");
+        let text = "\u{feff}data_dir = 'data'\r\nregion = 'eu'\r\nseed = ['a:1']\r\n";
+        fs::write(&path, text).unwrap();
+        let create_flags = || NodeSettings { region: Some("us".into()), ..Default::default() };
+        let expected = NodeSettings {
+            data_dir: Some(directory.path().join("data")),
+            seed: vec!["a:1".into()],
+            ..create_flags()
+        };
+        assert_eq!(create_flags().apply_file(&path).unwrap(), expected);
+
+        fs::write(&path, "regoin = 'eu'").unwrap();
+        let error = create_flags().apply_file(&path).unwrap_err();
+        assert!(format!("{error:#}").contains("unknown field `regoin`"), "{error:#}");
+    }
+}

@@ -1,0 +1,116 @@
+//! Results on standard output, as text or JSON, and errors on standard error.
+
+use std::{
+    io::{self, Write},
+    path::Path,
+    process::ExitCode,
+};
+
+use anyhow::{Context, Result};
+use mergemesh_api::ErrorCode;
+use mergemesh_client::{ClientError, create_temporary_file};
+use serde::Serialize;
+use serde_json::json;
+use tabwriter::TabWriter;
+
+const OUTCOME_UNKNOWN_EXIT_CODE: u8 = 3;
+
+#[derive(Clone, Copy)]
+pub struct Output {
+    pub is_json: bool,
+}
+
+/// Formats `name: value` pairs as the rows of a table.
+macro_rules! format_fields {
+    ($($name:literal => $value:expr),* $(,)?) => {
+        vec![$(vec![concat!($name, ":").to_owned(), $value.to_string()]),*]
+    };
+}
+pub(crate) use format_fields;
+
+impl Output {
+    /// Prints `value` as one line of JSON, or else `rows` as aligned columns.
+    pub fn print_result(self, value: &impl Serialize, rows: Vec<Vec<String>>) -> Result<()> {
+        if self.is_json {
+            return write_stdout(format!("{}\n", serde_json::to_string(value)?).as_bytes());
+        }
+        let mut table = TabWriter::new(Vec::new());
+        for row in rows {
+            let cells: Vec<_> = row.iter().map(|cell| escape_controls(cell)).collect();
+            writeln!(table, "{}", cells.join("\t").trim_end())?;
+        }
+        write_stdout(&table.into_inner()?)
+    }
+
+    /// Prints a line of text, which is omitted from JSON output.
+    pub fn print_progress(self, line: &str) -> Result<()> {
+        if self.is_json { Ok(()) } else { write_stdout(format!("{line}\n").as_bytes()) }
+    }
+
+    pub fn report_error(self, error: &anyhow::Error) -> ExitCode {
+        let text = format!("{error:#}");
+        let lines: Vec<_> = text.lines().map(escape_controls).collect();
+        // There is nowhere to report a failure of these writes.
+        let _ = writeln!(io::stderr(), "error: {}", lines.join("\n  "));
+        let api_error = match error.downcast_ref() {
+            Some(ClientError::Api(api_error)) => Some(api_error),
+            _ => error.downcast_ref(),
+        };
+        let body = match api_error {
+            Some(api_error) => json!(api_error),
+            None => json!({"code": "client_error", "message": text}),
+        };
+        let _ = self.print_result(&json!({"error": body}), Vec::new());
+        match api_error.map(|api_error| api_error.code) {
+            Some(ErrorCode::OutcomeUnknown) => OUTCOME_UNKNOWN_EXIT_CODE.into(),
+            _ => ExitCode::FAILURE,
+        }
+    }
+}
+
+/// Keeps text from a node or a file from controlling the terminal.
+fn escape_controls(text: &str) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for character in text.chars() {
+        if character.is_control() {
+            escaped.extend(character.escape_default());
+        } else {
+            escaped.push(character);
+        }
+    }
+    escaped
+}
+
+fn write_stdout(bytes: &[u8]) -> Result<()> {
+    match io::stdout().write_all(bytes) {
+        // A reader such as `head` has all that it needs.
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        result => result.context("cannot write to standard output"),
+    }
+}
+
+pub fn join_values(values: &[impl ToString], separator: &str) -> String {
+    values.iter().map(ToString::to_string).collect::<Vec<_>>().join(separator)
+}
+
+/// Replaces the file at `path` atomically with `value` as indented JSON.
+pub fn write_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
+    let write = || -> Result<()> {
+        let mut file = create_temporary_file(path)?;
+        writeln!(file, "{}", serde_json::to_string_pretty(value)?)?;
+        file.as_file().sync_data()?;
+        file.persist(path).map_err(|error| error.error)?;
+        Ok(())
+    };
+    write().with_context(|| format!("cannot write {path:?}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn escapes_only_control_characters() {
+        assert_eq!(escape_controls("é \"a\"\t\u{1b}[2J\r"), "é \"a\"\\t\\u{1b}[2J\\r");
+    }
+}

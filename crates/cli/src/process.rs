@@ -1,0 +1,45 @@
+//! Process-wide set-up: the runtime, signals and resource limits.
+
+use std::{io, num::NonZeroUsize};
+
+use anyhow::{Result, bail};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+
+pub fn get_core_count() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
+}
+
+/// Runs a command on this thread.
+pub fn run_async(command: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}
+
+/// Installs handlers for SIGTERM and SIGINT at once, and returns a future of the first signal.
+pub fn listen_for_termination() -> io::Result<impl Future<Output = ()>> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+/// Drops `task` on SIGTERM or SIGINT, so that its destructors remove its temporary files.
+pub async fn run_until_terminated<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
+    let termination = listen_for_termination()?;
+    tokio::select! {
+        result = task => result,
+        () = termination => bail!("interrupted by a signal"),
+    }
+}
+
+/// Raises the soft limit on open files to the hard limit where the system allows that, and returns
+/// the limit in effect.
+pub fn raise_open_file_limit() -> u64 {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let result = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    if result.is_ok() { maximum } else { current }.unwrap_or(u64::MAX)
+}

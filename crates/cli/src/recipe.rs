@@ -1,0 +1,38 @@
+//! The recipe flags of `pool create` and `merge`.
+
+use clap::Args;
+use mergemesh_api::PoolParameters;
+use mergemesh_merge::RecipeOptions;
+
+#[derive(Args, Clone, Default)]
+pub struct RecipeArguments {
+    /// average, task_arithmetic, ties, dare_linear or dare_ties
+    #[arg(long, value_name = "S")]
+    pub strategy: Option<String>,
+    /// The fraction of elements to keep, in (0, 1]. Required for ties, dare_linear and dare_ties
+    #[arg(long, value_name = "D")]
+    pub density: Option<String>,
+    /// Scales the merged delta [default: 1]
+    #[arg(long, value_name = "L", allow_hyphen_values = true)]
+    pub lambda: Option<String>,
+    /// Divide by the weights [default: true, but false for task_arithmetic]
+    #[arg(long, value_name = "true|false")]
+    pub normalize: Option<String>,
+    /// auto, redraw or rotate [default: auto]
+    #[arg(long, value_name = "M")]
+    pub mask: Option<String>,
+}
+
+impl From<RecipeArguments> for PoolParameters {
+    fn from(arguments: RecipeArguments) -> Self {
+        let RecipeArguments { strategy, density, lambda, normalize, mask } = arguments;
+        Self { strategy, density, lambda, normalize, mask }
+    }
+}
+
+impl From<RecipeArguments> for RecipeOptions {
+    fn from(arguments: RecipeArguments) -> Self {
+        let RecipeArguments { strategy, density, lambda, normalize, mask } = arguments;
+        Self { strategy, density, lambda, normalize, mask }
+    }
+}
