@@ -1,0 +1,4 @@
+mod canonical;
+mod errors;
+mod fixture;
+mod fuzz;
