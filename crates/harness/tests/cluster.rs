@@ -1,0 +1,164 @@
+//! Runs the harness against real node processes: `MERGEMESH_BINARY`, or a build of this workspace.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    path::Path,
+    process::{Child, Command, Stdio},
+    time::Duration,
+};
+
+use anyhow::{Result, ensure};
+use mergemesh_harness::{
+    check::{Check, check_history},
+    clock::{get_time, to_seconds},
+    cluster::{ClusterOptions, LocalCluster, spawn_child},
+    config::Workload,
+    product::find_or_build_binary,
+    recorder::Recorder,
+    report::build_report,
+    run::{Run, RunOptions},
+};
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::time::sleep;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn promises_hold_under_load_with_a_restart_and_a_pause() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let workload = Workload {
+        seed: 1,
+        delta_size: 600_000,
+        duration: Duration::from_secs(4),
+        writes_per_minute: 450.0,
+        reads_per_minute: 300.0,
+        live_count: 8,
+        history_records: 40,
+        min_lifetime: Duration::from_secs(1),
+        ..Workload::default()
+    };
+    let mut options = RunOptions { workload, ..RunOptions::default() };
+    options.preload.preload_nodes = Some(4);
+    options.observer.payload_probe_fraction = 1.0;
+    let cluster_options = ClusterOptions { node_count: 6, region_count: 2, ..Default::default() };
+    let mut run =
+        Run::create_local(&find_or_build_binary()?, cluster_options, options, directory.path())?;
+    run.set_up().await?;
+    let cluster = run.get_cluster();
+    let cluster_directory = cluster.get_directory().to_owned();
+    let pid = cluster.get_pid(0).expect("node 0 runs");
+
+    let apply_faults = async {
+        sleep(Duration::from_secs(1)).await;
+        cluster.kill_node(1)?;
+        cluster.pause_node(2)?;
+        sleep(Duration::from_secs(1)).await;
+        cluster.start_node(1)?;
+        cluster.resume_node(2)
+    };
+    tokio::try_join!(run.play_load(), apply_faults)?;
+    let history = run.finish().await?;
+
+    let report = build_report(&history, check_history(&history)?);
+    assert_eq!(report.checks.count_violations(), 0, "\n{report}");
+    for check in [
+        Check::NoLostWrite,
+        Check::ReplicaHoldsPayload,
+        Check::PublishedWithPayload,
+        Check::RetractionIsFinal,
+        Check::ReferenceFold,
+    ] {
+        assert!(report.checks.count_cases(check) > 0, "{check:?} had no case");
+    }
+    assert!(report.pushes.time_to_fleet.count > 0 && report.retractions.time_to_fleet.count > 0);
+    assert_eq!(history.nodes[1].disconnects.len(), 1);
+    assert!(!cluster_directory.exists() && !Path::new(&format!("/proc/{pid}")).exists());
+    Ok(())
+}
+
+/// A harness process, which is killed on drop.
+struct Role(Child);
+
+impl Role {
+    fn wait_for_success(&mut self) -> Result<()> {
+        let status = self.0.wait()?;
+        ensure!(status.success(), "a harness process ended with {status}");
+        Ok(())
+    }
+}
+
+impl Drop for Role {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+#[test]
+fn split_mode_merges_the_files_of_separate_processes() -> Result<()> {
+    let (binary, directory) = (find_or_build_binary()?, tempfile::tempdir()?);
+    let directory = directory.path();
+    let options = ClusterOptions { node_count: 4, region_count: 2, ..Default::default() };
+    let cluster =
+        LocalCluster::create(&binary, options, Recorder::create(directory, "cluster", "")?)?;
+    (0..4).try_for_each(|node| cluster.start_node(node))?;
+    let lines =
+        cluster.list_nodes().into_iter().map(|node| format!("{} {}\n", node.url, node.region));
+    fs::write(directory.join("nodes.txt"), lines.collect::<String>())?;
+    fs::copy(cluster.get_key_path(), directory.join("key"))?;
+
+    let start_role = |arguments: String| -> Result<Role> {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_mergemesh-harness"));
+        command.args(arguments.split(' ')).current_dir(directory).env("MERGEMESH_BINARY", &binary);
+        command.stdout(if arguments.starts_with("probe") {
+            Stdio::piped()
+        } else {
+            Stdio::inherit()
+        });
+        Ok(Role(spawn_child(command)?))
+    };
+    let fleet = "--node-list nodes.txt --cluster-key-file key --seed 2";
+    let writer = format!(
+        "{fleet} --output-directory files --machine driver --strategy dare_ties --dtype bf16 \
+         --delta-size 100KB --duration 2s --writes-per-minute 600 --live-count 6 --min-lifetime 1s"
+    );
+    let mut server =
+        start_role("probe-server --listen 127.0.0.1:0 --machine driver --region region-0".into())?;
+    let mut address = String::new();
+    BufReader::new(server.0.stdout.as_mut().unwrap()).read_line(&mut address)?;
+    let probe =
+        "probe --output-directory files --machine fleet --region region-0 --disk-directory .";
+    start_role(format!("{probe} --link-duration 50ms --link {}", address.trim()))?
+        .wait_for_success()?;
+
+    start_role(format!("setup {writer}"))?.wait_for_success()?;
+    start_role(format!("wait {fleet}"))?.wait_for_success()?;
+    let observe = format!("observe {fleet} --output-directory files --machine fleet");
+    let observers = (0..4).map(|node| start_role(format!("{observe} --node-index {node}")));
+    let mut observers: Vec<Role> = observers.collect::<Result<_>>()?;
+    let drive = format!("drive {writer} --start-time {}", to_seconds(get_time()) + 4.0);
+    let drivers = (0..2).map(|region| start_role(format!("{drive} --region region-{region}")));
+    drivers.collect::<Result<Vec<_>>>()?.iter_mut().try_for_each(Role::wait_for_success)?;
+    start_role(format!("wait {fleet}"))?.wait_for_success()?;
+    for observer in &mut observers {
+        kill_process(Pid::from_child(&observer.0), Signal::TERM)?;
+        observer.wait_for_success()?;
+    }
+
+    start_role("report files --json report.json".into())?.wait_for_success()?;
+    let report: serde_json::Value =
+        serde_json::from_slice(&fs::read(directory.join("report.json"))?)?;
+    let writes = report["writes"].as_array().expect("the report lists writes");
+    assert_eq!(writes.len(), 20);
+    assert!(
+        writes.iter().all(|write| write["floor_seconds"].is_f64()
+            && write["regions"]["region-1"]["node_count"] == 2)
+    );
+
+    // Without one driver's file, its pushes are visible but were never requested.
+    let paths = fs::read_dir(directory.join("files"))?.map(|entry| entry.unwrap().path());
+    let mut paths =
+        paths.filter(|path| path.file_name().unwrap().to_string_lossy().starts_with("drive"));
+    fs::remove_file(paths.next().expect("the drivers wrote files"))?;
+    assert_eq!(start_role("check files".into())?.0.wait()?.code(), Some(1));
+    Ok(())
+}
