@@ -1,0 +1,8 @@
+//! Tests of the `mergemesh` binary and its HTTP API, on real processes, sockets and disks.
+
+mod bad_input;
+mod cluster;
+mod commands;
+mod http_api;
+mod node;
+mod support;
