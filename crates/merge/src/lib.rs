@@ -2,7 +2,7 @@
 //! `docs/merge-spec.md` defines every byte.
 //!
 //! [`merge_set`] recomputes a model from stored payloads, [`merge_files`] and
-//! [`merge_locked_files`] do the same from files, and [`reference`] is the test oracle.
+//! [`merge_locked_files`] do the same from files, and [`mod@reference`] is the test oracle.
 
 mod arithmetic;
 mod delta;
