@@ -1,0 +1,19 @@
+import shutil
+
+import pytest
+
+pytest.register_assert_rewrite("manifests", "product")
+
+from product import start_cluster  # noqa: E402
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    """Five nodes in two regions, shared by all tests, so each test needs its own pool name."""
+    data_directory = tmp_path_factory.mktemp("cluster")
+    with start_cluster(data_directory, node_count=5, region_count=2) as running_cluster:
+        yield running_cluster
+    # pytest retains temporary directories. The logs are small and help to diagnose a failure.
+    for path in data_directory.iterdir():
+        if path.is_dir():
+            shutil.rmtree(path)
