@@ -8,6 +8,7 @@ from generators import create_tensor, encode_noncanonical_file, get_values
 from golden import compute_case_hashes, load_golden_hashes
 from merge_cases import CASES, Parameters, get_reference_model
 from merge_datasets import build_edge_dataset
+from product import REPOSITORY_ROOT
 from reference.floats import parse_weight
 from reference.inputs import Contribution
 from reference.merge import merge_model
@@ -41,6 +42,27 @@ def test_reference_matches_worked_example(parameters, expected):
     ]
     model = merge_model(parameters.create_recipe(base), base, contributions)
     assert get_values(decode_payload(model.file_bytes)["w"]).tolist() == expected
+
+
+@pytest.mark.parametrize(
+    "parameters",
+    [
+        Parameters("average"),
+        Parameters("task_arithmetic"),
+        Parameters("ties", 50),
+        Parameters("dare_linear", 50, mask="redraw"),
+        Parameters("dare_ties", 30, mask="rotate"),
+    ],
+)
+def test_reference_reproduces_example_of_specification(parameters):
+    base = {"w": create_tensor("F32", [1, 2, 3, 4])}
+    contributions = [
+        Contribution({"w": create_tensor("F32", [0.5, -0.25, 0.25, 0])}, weight=1),
+        Contribution({"w": create_tensor("F32", [-1, 0.75, 0.125, 0.5])}, weight=2),
+    ]
+    model = merge_model(parameters.create_recipe(base), base, contributions)
+    specification = (REPOSITORY_ROOT / "docs/merge-spec.md").read_text(encoding="utf-8")
+    assert f"`{model.set_digest.hex()}` `{model.model_hash.hex()}`" in specification
 
 
 def test_weight_is_rounded_once():
