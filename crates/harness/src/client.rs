@@ -191,7 +191,9 @@ impl Client {
             let response = self.send_attempt(write, operation, &delivery).await;
             attempt_count += 1;
             let is_retriable = match response {
-                Response::Error { status, .. } => matches!(status, 404 | 429 | 503 | 504 | 507),
+                Response::Error { status, .. } => {
+                    matches!(status, 404 | 408 | 429 | 503 | 504 | 507)
+                }
                 Response::NotConnected | Response::Interrupted(_) => true,
                 Response::Acknowledged { .. } | Response::Malformed(_) => false,
             };

@@ -18,7 +18,8 @@ const FAULT_MARGIN: Micros = SECOND;
 
 fn describe_write(write: &Timed<Write>) -> String {
     let (id, time) = (write.get_contribution_id(), format_time(write.time));
-    format!("{:?} of {id:.16} through node {} at {time}", write.kind, write.node)
+    let duration = format_time(write.duration);
+    format!("{:?} of {id:.16} through node {} at {time} ({duration} s)", write.kind, write.node)
 }
 
 impl Checker<'_> {
@@ -68,6 +69,7 @@ impl Checker<'_> {
                 ),
                 (404, "not_observed", WriteKind::Retraction)
                 | (404, "pool_not_found", _)
+                | (408, "request_timeout", WriteKind::Push)
                 | (429, "overloaded", _)
                 | (503, "refused" | "catching_up", _)
                 | (504, "outcome_unknown", _)
@@ -106,7 +108,7 @@ impl Checker<'_> {
             replicas.len() == 3 && nodes.len() == 3 && !nodes.iter().any(was_unreachable);
         self.require(Check::ThreeReplicas, is_valid, || {
             let write = describe_write(write);
-            format!("{write} names {replicas:?} (nodes {nodes:?}), not 3 distinct reachable nodes")
+            format!("{write} names {replicas:?}, which in the node list are {nodes:?}, not 3 reachable nodes")
         });
 
         let regions = &self.history.run.regions;
@@ -118,7 +120,10 @@ impl Checker<'_> {
         };
         if replica_regions.len() > 1 || (0..regions.len()).any(is_remote_and_reachable) {
             self.require(Check::TwoRegions, replica_regions.len() > 1, || {
-                format!("{} has replicas only in {replica_regions:?}", describe_write(write))
+                format!(
+                    "{} has replicas {nodes:?}, all in {replica_regions:?}",
+                    describe_write(write)
+                )
             });
         }
     }
