@@ -25,7 +25,7 @@ use crate::{
     Disk, NodeConfig,
     merger::Merger,
     storage,
-    transport::{self, LinkHandle, Transport},
+    transport::{self, LinkHandle, OutgoingChunk, Transport},
     versions::PoolVersions,
 };
 
@@ -145,9 +145,9 @@ impl Driver {
                     handle.send_message(message);
                 }
             }
-            Effect::SendChunk { link, file, index } => {
+            Effect::SendChunk { link, file, index, requested_hash } => {
                 if let Some(handle) = state.links.get(&link) {
-                    handle.send_chunk(file, index);
+                    handle.send_chunk(OutgoingChunk { file, index, requested_hash });
                 }
             }
             Effect::StoreRecords(records) => drop(self.record_queue.send(records)),

@@ -26,6 +26,8 @@ pub enum Effect {
         link: LinkId,
         file: BlobFile,
         index: u32,
+        /// The name under which the peer knows the blob.
+        requested_hash: Hash,
     },
 
     /// Append and fsync: `RecordsStored` or `RecordsNotStored`.

@@ -64,12 +64,27 @@ pub enum Event {
         file: BlobFile,
         is_durable: bool,
     },
+    /// A client's upload has written its first chunk, of which `fingerprint` is a hash. The blob's
+    /// hash in `file` is a random key. The driver owns the file until `FileUploaded`.
+    UploadStarted {
+        file: BlobFile,
+        fingerprint: u64,
+    },
+    UploadProgress {
+        upload_key: Hash,
+        indexes: Vec<u32>,
+    },
+    UploadAborted {
+        upload_key: Hash,
+    },
     /// A client's upload is complete and hashed. If the node already has a file of this blob, the
     /// upload must be durable, because it replaces that file. A `Write` must follow at once, or the
     /// file is deleted as unreferenced.
     FileUploaded {
         file: BlobFile,
         is_durable: bool,
+        /// The key of its `UploadStarted`, if there was one.
+        upload_key: Option<Hash>,
     },
 
     MergeFinished {

@@ -21,6 +21,7 @@ mod catch_up;
 mod divergence;
 mod effect;
 mod event;
+mod experiment;
 mod gossip;
 mod links;
 mod machine;

@@ -62,6 +62,7 @@ pub struct Counters {
     pub sync_sessions: u64,
     pub hedged_replicas: u64,
     pub hedged_chunks: u64,
+    pub backup_imports: u64,
     pub corrupt_files: u64,
     pub scrubbed_bytes: u64,
     pub discarded_merges: u64,
@@ -177,7 +178,16 @@ impl Core {
                 self.handle_file_scanned(file, valid_chunks)
             }
             Event::FileSynced { file, is_durable } => self.handle_file_synced(file, is_durable),
-            Event::FileUploaded { file, is_durable } => self.handle_file_uploaded(file, is_durable),
+            Event::UploadStarted { file, fingerprint } => {
+                self.handle_upload_started(file, fingerprint)
+            }
+            Event::UploadProgress { upload_key, indexes } => {
+                self.handle_upload_progress(upload_key, &indexes)
+            }
+            Event::UploadAborted { upload_key } => self.finish_own_offers(upload_key, true),
+            Event::FileUploaded { file, is_durable, upload_key } => {
+                self.handle_file_uploaded(file, is_durable, upload_key)
+            }
             Event::MergeFinished { pool_id, result } => self.handle_merge_finished(pool_id, result),
             Event::MergeCheckpointed { pool_id, job_number } => {
                 self.handle_merge_checkpointed(pool_id, job_number);
@@ -209,8 +219,12 @@ impl Core {
             }
             Message::Want(hashes) => self.handle_want(link, &hashes),
             Message::Have(entries) => self.handle_have(link, entries),
-            Message::RequestChunks { blob_hash, indexes } => {
-                self.handle_chunk_request(link, blob_hash, &indexes);
+            Message::HaveChunks { blob_hash, indexes, is_seed } => {
+                self.handle_have_chunks(link, blob_hash, &indexes, is_seed)
+            }
+            Message::Offer(offer) => self.handle_offer(link, offer),
+            Message::RequestChunks { blob_hash, indexes, may_wait } => {
+                self.handle_chunk_request(link, blob_hash, &indexes, may_wait)
             }
             Message::CorruptChunk { blob_hash } => self.scan_blob(blob_hash),
         }

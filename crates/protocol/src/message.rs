@@ -105,10 +105,18 @@ pub enum Message {
     /// Asks for a [`Message::Have`] about these blobs.
     Want(Vec<Hash>),
     Have(Vec<(Hash, Availability)>),
-    /// The chunks arrive on the link's bulk connection.
+    /// Adds to the last `Have`. With `is_seed`, no other peer has been told of these chunks.
+    HaveChunks {
+        blob_hash: Hash,
+        indexes: Vec<u32>,
+        is_seed: bool,
+    },
+    Offer(Offer),
+    /// The chunks arrive on the link's bulk connection; with `may_wait`, whenever the peer has them.
     RequestChunks {
         blob_hash: Hash,
         indexes: Vec<u32>,
+        may_wait: bool,
     },
     /// A chunk that the receiver of this message sent did not match its hash.
     CorruptChunk {
@@ -121,6 +129,28 @@ pub struct LeasedBlob {
     pub blob: BlobRef,
     /// Whether a copy that the replica already holds must be read back and verified again.
     pub must_reverify: bool,
+}
+
+/// A payload that a client is writing. It is flooded, and a higher `sequence` replaces a lower.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    /// Random. It stands in for the blob's hash until the offer is sealed.
+    pub key: Hash,
+    pub size: u64,
+    /// A hash of the first chunk, by which a node recognizes a retry of this upload.
+    pub fingerprint: u64,
+    /// Where the upload arrives.
+    pub region: Arc<str>,
+    pub origin: u64,
+    pub sequence: u32,
+    pub state: OfferState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OfferState {
+    Uploading,
+    Sealed(Hash),
+    Withdrawn,
 }
 
 impl Message {

@@ -29,6 +29,9 @@ const MAX_BACKOFF: Duration = Duration::from_secs(4);
 #[derive(Default)]
 pub(crate) struct Overlay {
     neighbors: BTreeSet<Arc<str>>,
+    /// The live members of this node's region in key order, and this node's index among them.
+    local_members: Vec<(u64, Arc<str>)>,
+    own_rank: usize,
     dialing: BTreeSet<Arc<str>>,
     /// Addresses that recently failed or turned this node away.
     backoffs: BTreeMap<Arc<str>, Backoff>,
@@ -52,6 +55,31 @@ impl Overlay {
         let delay = previous_delay.map_or(MIN_BACKOFF, |delay| (delay * 2).min(MAX_BACKOFF));
         self.backoffs.insert(address.clone(), Backoff { delay, end: now + delay, is_active: true });
         self.view_number = 0;
+    }
+
+    /// Returns this node's rank among the live members of its region, and their count.
+    pub fn get_rank(&self) -> (usize, usize) {
+        (self.own_rank, self.local_members.len().max(1))
+    }
+
+    /// Returns the neighbor toward `origin` in one of 4 trees with disjoint interiors, or the parent.
+    pub fn find_tree_upstream(&self, tree: usize, origin: Option<u64>) -> Option<&Arc<str>> {
+        let (rank, count) = self.get_rank();
+        let get_position = |rank: usize| (rank + count - tree * count / 4) % count;
+        let get_address = |position: usize| {
+            self.local_members.get((position + tree * count / 4) % count).map(|member| &member.1)
+        };
+        let own_position = get_position(rank);
+        let origin_rank = origin
+            .and_then(|key| self.local_members.binary_search_by_key(&key, |member| member.0).ok());
+        let mut position = origin_rank.map_or(0, get_position);
+        while position > own_position {
+            if (position - 1) / 4 == own_position {
+                return get_address(position);
+            }
+            position = (position - 1) / 4;
+        }
+        get_address(own_position.checked_sub(1)? / 4)
     }
 
     fn is_backing_off(&self, address: &str) -> bool {
@@ -131,6 +159,15 @@ impl Core {
         if overlay.view_number != self.membership.view_number && now >= overlay.next_update {
             overlay.view_number = self.membership.view_number;
             overlay.next_update = now + UPDATE_INTERVAL;
+            let region = &self.config.identity.region;
+            let local = self
+                .membership
+                .iter_members()
+                .filter(|(_, identity, is_live)| *is_live && identity.region == *region);
+            overlay.local_members =
+                local.map(|(key, identity, _)| (key, identity.address.clone())).collect();
+            overlay.own_rank =
+                overlay.local_members.partition_point(|(key, _)| *key < self.membership.own_key);
             self.overlay.neighbors = self.select_neighbors();
         }
         for address in self.overlay.neighbors.clone() {
@@ -160,7 +197,16 @@ impl Core {
             key != own_key && !neighbors.contains(address) && !self.overlay.is_backing_off(address)
         };
 
-        for ring in 0..RING_COUNT {
+        let trees = crate::experiment::get("TREES", 0) == 1;
+        if trees {
+            neighbors.extend(
+                (0..4)
+                    .filter_map(|tree| self.overlay.find_tree_upstream(tree, None))
+                    .filter(|address| !self.overlay.is_backing_off(address))
+                    .cloned(),
+            );
+        }
+        for ring in 0..crate::experiment::get("RINGS", if trees { 1 } else { RING_COUNT }) {
             let get_position = |key: u64| mix_bits(key ^ mix_bits(ring + 1));
             let successor = local_members
                 .iter()

@@ -175,6 +175,7 @@ impl Core {
             if self.blobs.is_held(&payload_hash) || publisher.is_ready(&contribution_id) {
                 publisher.set_ready(contribution_id, Some(live.contribution));
             }
+            self.end_offer_protection(&payload_hash);
             self.fetch_blob(live.get_payload(), false);
         } else if let Some(live) = before {
             self.release_blob(live.contribution.payload_hash);

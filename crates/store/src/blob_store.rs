@@ -9,7 +9,7 @@ use std::{
     io,
     os::unix::fs::FileExt,
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, Mutex, PoisonError},
 };
 
 use mergemesh_tensor::chunk::{ChunkSink, combine_chunk_hashes, hash_chunk};
@@ -38,19 +38,33 @@ pub struct Upload {
     writer: BlobWriter,
     path: TemporaryPath,
     file_id: u64,
+    written_chunks: Mutex<Vec<(u32, Hash)>>,
 }
 
 impl Upload {
+    /// Describes the file under the provisional hash `key`.
+    pub fn get_file(&self, key: Hash) -> BlobFile {
+        BlobFile { blob: BlobRef { hash: key, size: self.writer.blob_size }, file_id: self.file_id }
+    }
+
+    /// Returns the index and hash of each chunk written since the last call.
+    pub fn take_written_chunks(&self) -> Vec<(u32, Hash)> {
+        std::mem::take(&mut self.written_chunks.lock().unwrap_or_else(PoisonError::into_inner))
+    }
     /// Returns the file, and the guard that still removes it.
-    pub fn finish(self, blob: BlobRef) -> io::Result<(BlobFile, TemporaryPath)> {
-        self.writer.write_trailer(&blob.hash)?;
-        Ok((BlobFile { blob, file_id: self.file_id }, self.path))
+    pub fn finish(self, blob: BlobRef) -> (BlobFile, TemporaryPath) {
+        (BlobFile { blob, file_id: self.file_id }, self.path)
     }
 }
 
 impl ChunkSink for Upload {
     fn write_chunk(&self, index: u32, bytes: &[u8], chunk_hash: &Hash) -> io::Result<()> {
-        self.writer.write_chunk(index, bytes, chunk_hash)
+        self.writer.write_chunk(index, bytes, chunk_hash)?;
+        self.written_chunks
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .push((index, *chunk_hash));
+        Ok(())
     }
 }
 
@@ -110,7 +124,7 @@ impl BlobStore {
         self.reserve.admit_payload(blob_size)?;
         let file_id = rand::random();
         let (writer, path) = BlobWriter::create(&self.get_partial_path(file_id), blob_size)?;
-        Ok(Upload { writer, path, file_id })
+        Ok(Upload { writer, path, file_id, written_chunks: Mutex::default() })
     }
 
     pub fn create_file(&self, file: BlobFile) -> io::Result<()> {
@@ -200,7 +214,10 @@ impl BlobStore {
 
     /// Makes a verified file durable. After an error its content is unknown: delete it.
     pub fn sync_file(&self, file: BlobFile) -> io::Result<()> {
-        self.open_file(file, false)?.sync_all()?;
+        // A file that was created under an upload's key has that key in its trailer.
+        let writer = BlobWriter { file: self.open_file(file, true)?, blob_size: file.blob.size };
+        writer.write_trailer(&file.blob.hash)?;
+        writer.file.sync_all()?;
         let final_path = self.get_final_path(file);
         let result = fs::rename(self.get_partial_path(file.file_id), &final_path);
         // A repaired file has its final name already.

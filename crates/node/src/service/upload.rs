@@ -5,10 +5,10 @@ use std::{io, pin::pin, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use mergemesh_api::{ApiError, ErrorCode};
-use mergemesh_protocol::{REPLICA_COUNT, WriteError};
+use mergemesh_protocol::{Event, REPLICA_COUNT, WriteError};
 use mergemesh_store::{TemporaryPath, Upload, is_disk_full};
 use mergemesh_tensor::{Ingest, IngestError, PayloadWriter, TemporarySpill};
-use mergemesh_types::BlobFile;
+use mergemesh_types::{BlobFile, Hash};
 
 use super::convert_write_error;
 use crate::{
@@ -28,6 +28,43 @@ type Writer = PayloadWriter<Upload, TemporarySpill>;
 pub(super) struct UploadedFile {
     pub file: BlobFile,
     pub path: TemporaryPath,
+    pub progress: Progress,
+}
+
+/// Reports an upload's chunks, so that they spread before it ends. Dropping it reports an abort.
+pub(super) struct Progress {
+    driver: Arc<Driver>,
+    upload_key: Option<Hash>,
+}
+
+impl Progress {
+    fn report_chunks(&mut self, upload: &Upload) {
+        let chunks = upload.take_written_chunks();
+        let Some((_, first_hash)) = chunks.first() else { return };
+        let upload_key = *self.upload_key.get_or_insert_with(|| {
+            let key = Hash(rand::random());
+            self.driver.handle_event(Event::UploadStarted {
+                file: upload.get_file(key),
+                fingerprint: first_hash.get_prefix(),
+            });
+            key
+        });
+        let indexes = chunks.iter().map(|(index, _)| *index).collect();
+        self.driver.handle_event(Event::UploadProgress { upload_key, indexes });
+    }
+
+    /// Returns the upload's key, if it was reported, and reports no abort.
+    pub fn finish(&mut self) -> Option<Hash> {
+        self.upload_key.take()
+    }
+}
+
+impl Drop for Progress {
+    fn drop(&mut self) {
+        if let Some(upload_key) = self.upload_key {
+            self.driver.handle_event(Event::UploadAborted { upload_key });
+        }
+    }
 }
 
 pub(super) fn convert_disk_error(error: io::Error) -> ApiError {
@@ -46,14 +83,20 @@ fn convert_ingest_error(error: IngestError) -> ApiError {
 }
 
 fn write_batch(
-    driver: &Driver,
-    mut writer: Writer,
+    progress: &mut Progress,
+    writer: &mut Writer,
     batch: Vec<Bytes>,
-) -> Result<Writer, IngestError> {
+    is_last: bool,
+) -> Result<(), IngestError> {
     for piece in batch {
-        writer.feed(&piece, |layout| driver.disk.blobs.create_upload(layout.get_size()))?;
+        writer
+            .feed(&piece, |layout| progress.driver.disk.blobs.create_upload(layout.get_size()))?;
     }
-    Ok(writer)
+    // An upload of one batch is offered under its hash.
+    if let Some(upload) = writer.get_sink().filter(|_| !is_last || progress.upload_key.is_some()) {
+        progress.report_chunks(upload);
+    }
+    Ok(())
 }
 
 /// Returns the next pieces, and whether they are the last.
@@ -76,20 +119,22 @@ async fn write_body(
     body: impl Stream<Item = Result<Bytes, ApiError>>,
 ) -> Result<UploadedFile, ApiError> {
     let mut body = pin!(body);
+    let mut progress = Progress { driver: driver.clone(), upload_key: None };
     let mut writer =
         PayloadWriter::new(ingest, TemporarySpill::new(driver.disk.directory.get_path("models")));
     let (mut batch, mut is_last) = read_batch(&mut body).await?;
     while !is_last {
-        let driver = driver.clone();
-        let write =
-            run_and_wait(move || write_batch(&driver, writer, batch).map_err(convert_ingest_error));
-        (writer, (batch, is_last)) = tokio::try_join!(write, read_batch(&mut body))?;
+        let write = run_and_wait(move || {
+            write_batch(&mut progress, &mut writer, batch, false).map_err(convert_ingest_error)?;
+            Ok((progress, writer))
+        });
+        ((progress, writer), (batch, is_last)) = tokio::try_join!(write, read_batch(&mut body))?;
     }
-    let driver = driver.clone();
     let finish = move || {
-        let stored = write_batch(&driver, writer, batch)?.finish()?;
-        let (file, path) = stored.sink.finish(stored.blob)?;
-        Ok(UploadedFile { file, path })
+        write_batch(&mut progress, &mut writer, batch, true)?;
+        let stored = writer.finish()?;
+        let (file, path) = stored.sink.finish(stored.blob);
+        Ok(UploadedFile { file, path, progress })
     };
     run_and_wait(finish).await.map_err(convert_ingest_error)
 }

@@ -60,15 +60,17 @@ impl Node {
         upload: UploadedFile,
         request: WriteRequest,
     ) -> Result<WriteAck, ApiError> {
-        let (UploadedFile { file, mut path }, mut is_durable) = (upload, false);
+        let (UploadedFile { file, mut path, mut progress }, mut is_durable) = (upload, false);
         let result = loop {
             {
                 let mut state = self.0.lock_state();
                 // An existing file may be one of the three copies of an acknowledged write.
                 if is_durable || !state.core.has_any_file(&file.blob.hash) {
                     path.keep_file();
-                    self.0
-                        .handle_locked_event(&mut state, Event::FileUploaded { file, is_durable });
+                    self.0.handle_locked_event(
+                        &mut state,
+                        Event::FileUploaded { file, is_durable, upload_key: progress.finish() },
+                    );
                     break self.start_write(&mut state, request);
                 }
             }

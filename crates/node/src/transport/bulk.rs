@@ -16,6 +16,13 @@ use crate::driver::{Driver, run_and_wait};
 
 const HEADER_SIZE: usize = 72;
 
+#[derive(Clone, Copy)]
+pub(crate) struct OutgoingChunk {
+    pub file: BlobFile,
+    pub index: u32,
+    pub requested_hash: Hash,
+}
+
 #[derive(Serialize, Deserialize)]
 struct ChunkHeader {
     blob_hash: Hash,
@@ -31,7 +38,7 @@ pub(super) async fn run_lane(
     driver: Arc<Driver>,
     link: LinkId,
     stream: Stream,
-    queue: Receiver<(BlobFile, u32)>,
+    queue: Receiver<OutgoingChunk>,
 ) -> io::Result<()> {
     let (reader, writer) = tokio::io::split(stream);
     tokio::select! {
@@ -43,26 +50,27 @@ pub(super) async fn run_lane(
 async fn send_chunks(
     driver: &Arc<Driver>,
     mut writer: impl AsyncWrite + Unpin,
-    mut queue: Receiver<(BlobFile, u32)>,
+    mut queue: Receiver<OutgoingChunk>,
 ) -> io::Result<()> {
-    while let Some((file, index)) = queue.recv().await {
+    while let Some(chunk) = queue.recv().await {
         let task_driver = driver.clone();
-        match run_and_wait(move || read_frame(&task_driver, file, index)).await {
+        match run_and_wait(move || read_frame(&task_driver, chunk)).await {
             Ok(frame) => {
                 writer.write_all(&frame).await?;
                 writer.flush().await?;
             }
-            Err(_) => driver.handle_event(Event::FileUnreadable(file)),
+            Err(_) => driver.handle_event(Event::FileUnreadable(chunk.file)),
         }
     }
     Ok(())
 }
 
-fn read_frame(driver: &Driver, file: BlobFile, index: u32) -> io::Result<Vec<u8>> {
+fn read_frame(driver: &Driver, chunk: OutgoingChunk) -> io::Result<Vec<u8>> {
+    let OutgoingChunk { file, index, requested_hash } = chunk;
     let mut frame = vec![0; HEADER_SIZE];
     let chunk_hash = driver.disk.blobs.append_unverified_chunk(file, index, &mut frame)?;
     let size = (frame.len() - HEADER_SIZE) as u32;
-    let header = ChunkHeader { blob_hash: file.blob.hash, chunk_hash, index, size };
+    let header = ChunkHeader { blob_hash: requested_hash, chunk_hash, index, size };
     postcard::to_slice(&header, &mut frame[..HEADER_SIZE]).map_err(io::Error::other)?;
     Ok(frame)
 }

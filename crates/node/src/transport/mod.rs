@@ -14,10 +14,11 @@ use std::{
     time::{Duration, Instant},
 };
 
+pub(crate) use bulk::OutgoingChunk;
 pub use connection::bind_listener;
 use mergemesh_auth::{PeerTls, create_peer_tls};
 use mergemesh_protocol::{Event, Identity, LinkId, Message};
-use mergemesh_types::BlobFile;
+
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{Semaphore, mpsc, oneshot},
@@ -54,7 +55,7 @@ pub(crate) struct Transport {
 /// Dropping it closes the link after the queued messages.
 pub(crate) struct LinkHandle {
     messages: mpsc::Sender<Message>,
-    chunks: mpsc::Sender<(BlobFile, u32)>,
+    chunks: mpsc::Sender<OutgoingChunk>,
     abort: CancellationToken,
 }
 
@@ -65,8 +66,8 @@ impl LinkHandle {
         }
     }
 
-    pub fn send_chunk(&self, file: BlobFile, index: u32) {
-        let _ = self.chunks.try_send((file, index));
+    pub fn send_chunk(&self, chunk: OutgoingChunk) {
+        let _ = self.chunks.try_send(chunk);
     }
 }
 

@@ -15,7 +15,7 @@ impl Core {
         if self.pools.is_referenced(&hash) {
             return;
         }
-        if self.blobs.is_held(&hash) || self.is_leased(&hash) {
+        if self.blobs.is_held(&hash) || self.is_leased(&hash) || self.is_offered(&hash) {
             self.blobs.garbage.insert(hash, self.now + COLLECTION_DELAY);
         } else {
             self.delete_blob(&hash);
@@ -38,7 +38,10 @@ impl Core {
         for (hash, _) in due {
             if self.pools.is_referenced(&hash) {
                 continue;
-            } else if self.is_leased(&hash) || self.is_needed_by_merge(&hash) {
+            } else if self.is_leased(&hash)
+                || self.is_offered(&hash)
+                || self.is_needed_by_merge(&hash)
+            {
                 self.blobs.garbage.insert(hash, now + RECHECK_INTERVAL);
             } else {
                 self.delete_blob(&hash);
@@ -47,6 +50,7 @@ impl Core {
     }
 
     fn delete_blob(&mut self, hash: &Hash) {
+        self.blobs.seedings.remove(hash);
         let partial_file = self.remove_transfer(hash).and_then(|transfer| transfer.get_file());
         if let Some(file) = self.blobs.held.remove(hash).map(|held| held.file).or(partial_file) {
             self.emit(Effect::DeleteFile(file));

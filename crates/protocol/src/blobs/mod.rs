@@ -4,24 +4,34 @@
 //! against its hash, and becomes durable with an fsync. One that fails a later verification becomes
 //! a transfer again and keeps its valid chunks, so two damaged copies can repair each other.
 
+mod exchange;
 mod garbage;
+mod offer;
+mod route;
 mod scheduler;
 mod scrub;
+mod seeding;
+mod selection;
 mod transfer;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
 use mergemesh_types::{BlobFile, Hash, count_chunks};
 
 use self::{
+    offer::Offers,
     scheduler::Scheduler,
     scrub::Scrub,
+    seeding::Seeding,
     transfer::{Phase, Transfer},
 };
-use crate::{ChunkSet, Core, Effect, LinkId, Message, message::Availability};
+use crate::{
+    ChunkSet, Core, Effect,
+    message::{Availability, OfferState},
+};
 
 /// A blob that no write waits for is fsynced this much later, off the path to publication.
 const SYNC_DELAY: Duration = Duration::from_secs(1);
@@ -34,6 +44,11 @@ pub(crate) struct Blobs {
     held: BTreeMap<Hash, HeldBlob>,
     transfers: BTreeMap<Hash, Transfer>,
     scheduler: Scheduler,
+    offers: Offers,
+    seedings: BTreeMap<Hash, Seeding>,
+    /// Transfers with chunks that peers in other regions have not been told of.
+    unannounced: BTreeSet<Hash>,
+    next_remote_announcement: Duration,
     sync_queue: VecDeque<(Duration, Hash)>,
     running_sync_count: usize,
     /// Blobs that may be unneeded, with the time at which to check.
@@ -59,7 +74,7 @@ enum Durability {
 
 impl Blobs {
     pub fn is_busy(&self) -> bool {
-        self.scheduler.is_busy()
+        self.scheduler.is_busy() || !self.seedings.is_empty() || !self.unannounced.is_empty()
     }
 
     pub fn is_held(&self, hash: &Hash) -> bool {
@@ -68,6 +83,12 @@ impl Blobs {
 
     fn get_held(&mut self, file: BlobFile) -> Option<&mut HeldBlob> {
         self.held.get_mut(&file.blob.hash).filter(|held| held.file == file)
+    }
+
+    /// Returns the current description of a file that was named before its offer was sealed.
+    fn resolve_file(&self, mut file: BlobFile) -> BlobFile {
+        file.blob.hash = self.offers.resolve_key(file.blob.hash);
+        file
     }
 
     fn get_transfer(&mut self, file: BlobFile) -> Option<&mut Transfer> {
@@ -132,8 +153,8 @@ impl Core {
         let hash = file.blob.hash;
         let durability = if is_durable { Durability::Durable } else { Durability::Unsynced };
         let held = HeldBlob { file, durability, is_scanning: false, verified_at: Some(self.now) };
-        let replaced_transfer =
-            self.remove_transfer(&hash).and_then(|transfer| transfer.get_file());
+        let transfer = self.remove_transfer(&hash);
+        let replaced_transfer = transfer.as_ref().and_then(Transfer::get_file);
         let replaced_held = self.blobs.held.insert(hash, held).map(|held| held.file);
         if let Some(replaced) = replaced_held.or(replaced_transfer).filter(|other| *other != file) {
             self.emit(Effect::DeleteFile(replaced));
@@ -141,14 +162,38 @@ impl Core {
         if !is_durable {
             self.blobs.sync_queue.push_back((self.now + SYNC_DELAY, hash));
         }
-        self.broadcast(LinkId::LOCAL, &Message::Have(vec![(hash, Availability::Complete)]));
+        if let Some(transfer) = transfer {
+            for (index, peers) in transfer.waiting_peers {
+                let sends = peers.into_iter().map(|(link, requested_hash)| Effect::SendChunk {
+                    link,
+                    file,
+                    index,
+                    requested_hash,
+                });
+                self.effects.extend(sends);
+            }
+            let complete = transfer
+                .holders
+                .iter()
+                .filter(|(_, availability)| **availability == Availability::Complete);
+            self.announce_blob(hash, &complete.map(|(link, _)| *link).collect::<Vec<_>>());
+        }
         self.handle_blob_held(hash);
         self.advance_blob_leases(&hash);
     }
 
-    pub(crate) fn handle_file_uploaded(&mut self, file: BlobFile, is_durable: bool) {
+    pub(crate) fn handle_file_uploaded(
+        &mut self,
+        file: BlobFile,
+        is_durable: bool,
+        upload_key: Option<Hash>,
+    ) {
+        let hash = file.blob.hash;
+        if let Some(key) = upload_key {
+            self.update_own_offer(key, OfferState::Sealed(hash));
+        }
         self.hold_blob(file, is_durable);
-        self.release_blob(file.blob.hash);
+        self.release_blob(hash);
     }
 
     /// Turns a held blob back into a transfer.
@@ -160,6 +205,7 @@ impl Core {
     }
 
     pub(crate) fn handle_file_unreadable(&mut self, file: BlobFile) {
+        let file = self.blobs.resolve_file(file);
         if self.blobs.get_held(file).is_some() {
             self.demote_blob(file.blob.hash);
         }
@@ -183,6 +229,10 @@ impl Core {
     }
 
     pub(crate) fn handle_file_scanned(&mut self, file: BlobFile, valid_chunks: Option<ChunkSet>) {
+        // A scan under an upload key compared the bytes with the wrong hash.
+        if self.blobs.resolve_file(file) != file {
+            return self.emit(Effect::ScanFile(self.blobs.resolve_file(file)));
+        }
         let (hash, now) = (file.blob.hash, self.now);
         let valid_count = valid_chunks.as_ref().map_or(0, ChunkSet::len);
         let is_intact = valid_count == u64::from(count_chunks(file.blob.size));
@@ -265,9 +315,14 @@ impl Core {
 
     pub(crate) fn tick_blobs(&mut self) {
         self.hedge_chunk_requests();
+        self.announce_to_remote_regions();
+        for hash in self.blobs.seedings.keys().copied().collect::<Vec<_>>() {
+            self.advance_seeding(hash, &[]);
+        }
         self.start_background_syncs();
         if self.now >= self.blobs.next_stall_check {
             self.blobs.next_stall_check = self.now + Duration::from_millis(400);
+            self.renew_and_expire_offers();
             self.retry_idle_transfers();
             self.drop_stalled_awaited_blobs();
             self.collect_garbage();

@@ -1,47 +1,39 @@
-//! Decides which chunk to request from which peer. Each link has a window of bytes in flight, so a
-//! fast peer serves more chunks. A request that is late is sent to another holder.
+//! The queue of transfers, and the chunk requests in flight on each link. A late request is withdrawn,
+//! so that another holder can be asked.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Bound,
     time::Duration,
 };
 
-use mergemesh_types::{BlobFile, CHUNK_SIZE, Hash, get_chunk_range};
-use rand::RngExt;
+use mergemesh_types::{Hash, get_chunk_range};
 
-use super::{
-    Blobs,
-    transfer::{Phase, Transfer},
-};
-use crate::{ChunkSet, Core, Effect, LinkId, Message, message::Availability};
+use super::{Blobs, transfer::Transfer};
+use crate::{Core, LinkId};
 
-const MAX_ACTIVE_TRANSFERS: usize = 64;
-const LOCAL_WINDOW: u64 = 8 * CHUNK_SIZE as u64;
-const REMOTE_WINDOW: u64 = 32 * CHUNK_SIZE as u64;
 /// What a request for a tiny chunk counts against a window.
 const MIN_REQUEST_COST: u64 = 32 * 1024;
-const MIN_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
+const MIN_REQUEST_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_TIMEOUT_DOUBLINGS: u32 = 6;
 
 #[derive(Default)]
 pub(super) struct Scheduler {
     /// The transfers that may have a useful holder, most urgent first.
-    queue: BTreeSet<(Duration, Hash)>,
-    sources: BTreeMap<LinkId, Source>,
+    pub queue: BTreeSet<(Duration, Hash)>,
+    pub sources: BTreeMap<LinkId, Source>,
     /// Blobs to ask the neighbors about.
     pub new_wants: Vec<Hash>,
     pub is_dirty: bool,
 }
 
 #[derive(Default)]
-struct Source {
+pub(super) struct Source {
     requests: BTreeMap<(Hash, u32), Request>,
-    bytes_in_flight: u64,
+    pub bytes_in_flight: u64,
     /// The smoothed time from a request to its chunk.
-    latency: Duration,
+    pub latency: Duration,
     timeout_count: u32,
-    avoided_until: Duration,
+    pub avoided_until: Duration,
 }
 
 struct Request {
@@ -53,6 +45,15 @@ impl Source {
     fn get_timeout(&self, round_trip: Duration) -> Duration {
         let timeout = (4 * self.latency).max(MIN_REQUEST_TIMEOUT + 4 * round_trip);
         timeout * (1 << self.timeout_count.min(MAX_TIMEOUT_DOUBLINGS))
+    }
+
+    pub fn add_request(&mut self, transfer: &mut Transfer, index: u32, now: Duration) -> u64 {
+        let range = get_chunk_range(transfer.blob.size, index);
+        let cost = (range.end - range.start).max(MIN_REQUEST_COST);
+        self.bytes_in_flight += cost;
+        self.requests.insert((transfer.blob.hash, index), Request { sent_at: now, cost });
+        transfer.requested.insert(index);
+        cost
     }
 
     fn remove_request(&mut self, key: &(Hash, u32)) -> Option<Request> {
@@ -74,6 +75,25 @@ impl Scheduler {
         self.queue.contains(&(transfer.deadline, transfer.blob.hash))
     }
 
+    pub fn set_deadline(&mut self, transfer: &mut Transfer, deadline: Duration) {
+        self.queue.remove(&(transfer.deadline, transfer.blob.hash));
+        transfer.deadline = deadline;
+        self.enqueue(transfer);
+    }
+
+    pub fn rename_transfer(&mut self, transfer: &mut Transfer, hash: Hash) {
+        let key = std::mem::replace(&mut transfer.blob.hash, hash);
+        self.queue.remove(&(transfer.deadline, key));
+        self.enqueue(transfer);
+        for source in self.sources.values_mut() {
+            let requests: Vec<_> =
+                source.requests.extract_if((key, 0)..=(key, u32::MAX), |_, _| true).collect();
+            source
+                .requests
+                .extend(requests.into_iter().map(|((_, index), request)| ((hash, index), request)));
+        }
+    }
+
     pub fn remove_transfer(&mut self, transfer: &Transfer) {
         self.queue.remove(&(transfer.deadline, transfer.blob.hash));
         for source in self.sources.values_mut() {
@@ -93,6 +113,9 @@ impl Blobs {
         }
         for transfer in self.transfers.values_mut() {
             transfer.holders.remove(&link);
+            for stripe in &mut transfer.route.stripes {
+                stripe.upstream.take_if(|upstream| *upstream == link);
+            }
         }
     }
 
@@ -133,91 +156,5 @@ impl Core {
             }
         }
         self.blobs.scheduler.is_dirty = true;
-    }
-
-    pub(crate) fn schedule_transfers(&mut self) {
-        self.broadcast_new_wants();
-        if !std::mem::take(&mut self.blobs.scheduler.is_dirty) {
-            return;
-        }
-        let mut cursor = (Duration::ZERO, Hash::default());
-        let mut active_count = 0;
-        while active_count < MAX_ACTIVE_TRANSFERS
-            && let Some(&key) =
-                self.blobs.scheduler.queue.range((Bound::Excluded(cursor), Bound::Unbounded)).next()
-        {
-            cursor = key;
-            if self.advance_transfer(key.1) {
-                active_count += 1;
-            } else {
-                self.blobs.scheduler.queue.remove(&key);
-            }
-        }
-    }
-
-    /// Returns whether the transfer stays in the queue.
-    fn advance_transfer(&mut self, hash: Hash) -> bool {
-        let Some(transfer) = self.blobs.transfers.get_mut(&hash) else { return false };
-        match transfer.phase {
-            _ if self.now < transfer.suspended_until || transfer.holders.is_empty() => false,
-            Phase::Unallocated => {
-                let file = BlobFile { blob: transfer.blob, file_id: self.rng.random() };
-                transfer.file_id = Some(file.file_id);
-                transfer.phase = Phase::Creating;
-                self.emit(Effect::CreateFile(file));
-                true
-            }
-            Phase::Creating => true,
-            Phase::Receiving => self.request_chunks(hash),
-            Phase::Verifying => false,
-        }
-    }
-
-    /// Returns whether a holder has a chunk that the transfer lacks.
-    fn request_chunks(&mut self, blob_hash: Hash) -> bool {
-        let Some(transfer) = self.blobs.transfers.get_mut(&blob_hash) else { return false };
-        let sources = &mut self.blobs.scheduler.sources;
-        let missing = transfer.get_all_chunks() - &transfer.present;
-        let mut candidates: Vec<(bool, LinkId, ChunkSet)> = Vec::new();
-        for (link, availability) in &transfer.holders {
-            let chunks = match availability {
-                Availability::Complete => missing.clone(),
-                Availability::Partial(chunks) => chunks & &missing,
-            };
-            if let Some(state) = self.links.open.get(link).filter(|_| !chunks.is_empty()) {
-                candidates.push((state.is_remote_region, *link, chunks));
-            }
-        }
-        let is_useful = !candidates.is_empty();
-        candidates
-            .retain(|(_, link, _)| self.now >= sources.entry(*link).or_default().avoided_until);
-        if candidates.iter().any(|(is_remote, ..)| !is_remote) {
-            candidates.retain(|(is_remote, ..)| !is_remote);
-        }
-        candidates.sort_by_key(|(_, link, _)| (sources[link].timeout_count, sources[link].latency));
-        for (is_remote, link, chunks) in candidates {
-            let source = sources.entry(link).or_default();
-            let window = if is_remote { REMOTE_WINDOW } else { LOCAL_WINDOW };
-            let mut indexes = Vec::new();
-            for index in chunks - &transfer.requested {
-                if source.bytes_in_flight >= window {
-                    break;
-                }
-                let range = get_chunk_range(transfer.blob.size, index);
-                let cost = (range.end - range.start).max(MIN_REQUEST_COST);
-                source.bytes_in_flight += cost;
-                source.requests.insert((blob_hash, index), Request { sent_at: self.now, cost });
-                transfer.requested.insert(index);
-                indexes.push(index);
-            }
-            if !indexes.is_empty() {
-                if transfer.holders.len() == 1 {
-                    self.links.retain_link(link, self.now);
-                }
-                let message = Message::RequestChunks { blob_hash, indexes };
-                self.effects.push_back(Effect::Send { link, message });
-            }
-        }
-        is_useful
     }
 }

@@ -1,12 +1,15 @@
-//! The life of one transfer, and the exchange of who has which chunks.
+//! The life of one transfer, from the need for a blob to its verification.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use mergemesh_types::{BlobFile, BlobRef, Hash, MAX_BLOB_SIZE, count_chunks};
 
-use crate::{ChunkSet, Core, Effect, LinkId, Message, message::Availability};
+use super::route::{Route, get_stripe_index};
+use crate::{
+    ChunkSet, Core, Effect, LinkId, Message,
+    message::{Availability, Offer, OfferState},
+};
 
-const MAX_HASHES_PER_MESSAGE: usize = 1024;
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
 /// How long a transfer pauses after the disk refused it.
@@ -18,6 +21,9 @@ const NOMINAL_BYTES_PER_SECOND: f64 = 100e6;
 /// A blob that a write waits for is this much more urgent than others.
 const LEASE_PRIORITY: Duration = Duration::from_secs(2);
 
+/// A replica waits at most this many backup delays before it imports a chunk itself.
+const MAX_REPLICA_TIER: u32 = 2;
+
 pub(super) struct Transfer {
     pub blob: BlobRef,
     pub file_id: Option<u64>,
@@ -27,6 +33,15 @@ pub(super) struct Transfer {
     pub present: ChunkSet,
     pub requested: ChunkSet,
     pub holders: BTreeMap<LinkId, Availability>,
+    /// The link to the node that is seeding the blob.
+    pub seed_link: Option<LinkId>,
+    /// By chunk, the peers that requested it before it arrived, and their names for the blob.
+    pub waiting_peers: BTreeMap<u32, Vec<(LinkId, Hash)>>,
+    pub route: Route,
+    /// False while `blob.hash` is the key of an upload.
+    pub is_sealed: bool,
+    /// Whether `deadline` includes [`LEASE_PRIORITY`].
+    is_urgent: bool,
     /// Transfers are served in ascending order of this time.
     pub deadline: Duration,
     pub last_progress: Duration,
@@ -39,6 +54,8 @@ pub(super) struct Transfer {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Phase {
+    /// A client of this node is writing the file.
+    Uploading,
     Unallocated,
     Creating,
     Receiving,
@@ -47,7 +64,7 @@ pub(super) enum Phase {
 }
 
 impl Transfer {
-    fn new(blob: BlobRef, now: Duration) -> Self {
+    fn new(blob: BlobRef, route: Route, now: Duration) -> Self {
         let duration = Duration::from_secs_f64(blob.size as f64 / NOMINAL_BYTES_PER_SECOND);
         Self {
             blob,
@@ -57,6 +74,11 @@ impl Transfer {
             present: ChunkSet::new(),
             requested: ChunkSet::new(),
             holders: BTreeMap::new(),
+            seed_link: None,
+            waiting_peers: BTreeMap::new(),
+            route,
+            is_sealed: true,
+            is_urgent: false,
             deadline: now + LEASE_PRIORITY + duration,
             last_progress: now,
             has_failed: false,
@@ -76,6 +98,20 @@ impl Transfer {
         chunks
     }
 
+    pub fn is_being_checked(&self) -> bool {
+        self.phase == Phase::Verifying
+    }
+
+    /// Returns the effect that verifies the blob, if it has just become complete.
+    fn start_check(&mut self) -> Option<Effect> {
+        let is_complete = self.present.len() == u64::from(count_chunks(self.blob.size));
+        let file = self
+            .get_file()
+            .filter(|_| is_complete && self.is_sealed && self.phase == Phase::Receiving)?;
+        self.phase = Phase::Verifying;
+        Some(Effect::CheckFile(file))
+    }
+
     pub fn record_progress(&mut self, now: Duration) {
         self.last_progress = now;
         self.has_failed = false;
@@ -85,21 +121,67 @@ impl Transfer {
 }
 
 impl Core {
+    fn is_fetch_needed(&self, blob: &BlobRef) -> bool {
+        blob.size <= MAX_BLOB_SIZE
+            && !self.blobs.is_held(&blob.hash)
+            && !self.blobs.transfers.contains_key(&blob.hash)
+    }
+
     /// Starts fetching the blob, unless it is held or being fetched.
     pub(crate) fn fetch_blob(&mut self, blob: BlobRef, is_leased: bool) {
-        let blobs = &mut self.blobs;
-        if blob.size > MAX_BLOB_SIZE
-            || blobs.is_held(&blob.hash)
-            || blobs.transfers.contains_key(&blob.hash)
-        {
-            return;
+        if self.is_fetch_needed(&blob) {
+            let transfer =
+                Transfer::new(blob, self.create_route(blob.hash.get_prefix(), None), self.now);
+            self.blobs.transfers.insert(blob.hash, transfer);
+            self.blobs.scheduler.new_wants.push(blob.hash);
         }
-        let mut transfer = Transfer::new(blob, self.now);
-        if is_leased {
-            transfer.deadline -= LEASE_PRIORITY;
+        // Without an offer, no other node of the region is importing a blob that has no record yet.
+        let max_tier = if self.is_offered(&blob.hash) { MAX_REPLICA_TIER } else { 0 };
+        if let Some(transfer) = self.blobs.transfers.get_mut(&blob.hash).filter(|_| is_leased) {
+            transfer.route.limit_tiers(max_tier);
+            if max_tier == 0 && !std::mem::replace(&mut transfer.is_urgent, true) {
+                self.blobs
+                    .scheduler
+                    .set_deadline(transfer, transfer.deadline.saturating_sub(LEASE_PRIORITY));
+            }
         }
-        blobs.transfers.insert(blob.hash, transfer);
-        blobs.scheduler.new_wants.push(blob.hash);
+    }
+
+    /// No `Want` is needed: every neighbor has the offer before it has a chunk, and announces them all.
+    pub(super) fn fetch_offered_blob(&mut self, blob: BlobRef, offer: &Offer) {
+        if self.is_fetch_needed(&blob) {
+            let route = self.create_route(offer.key.get_prefix(), Some(offer));
+            let is_sealed = offer.state != OfferState::Uploading;
+            let transfer = Transfer { is_sealed, ..Transfer::new(blob, route, self.now) };
+            self.blobs.scheduler.enqueue(&transfer);
+            self.blobs.transfers.insert(blob.hash, transfer);
+        }
+    }
+
+    /// Continues the transfer of an upload under its hash, unless that blob is already further along.
+    pub(super) fn rename_transfer(&mut self, key: Hash, hash: Hash) {
+        if let Some(seeding) = self.blobs.seedings.remove(&key) {
+            self.blobs.seedings.insert(hash, seeding);
+        }
+        let Some(transfer) = self.blobs.transfers.get(&key) else { return };
+        let (phase, present_count) = (transfer.phase, transfer.present.len());
+        let other = self.blobs.transfers.get(&hash);
+        let is_redundant = self.blobs.is_held(&hash)
+            || other
+                .is_some_and(|other| other.is_file_durable || other.present.len() >= present_count);
+        if is_redundant {
+            let file = self.remove_transfer(&key).and_then(|transfer| transfer.get_file());
+            return self
+                .effects
+                .extend(file.filter(|_| phase != Phase::Uploading).map(Effect::DeleteFile));
+        }
+        let replaced_file = self.remove_transfer(&hash).and_then(|other| other.get_file());
+        self.effects.extend(replaced_file.map(Effect::DeleteFile));
+        let Some(mut transfer) = self.blobs.transfers.remove(&key) else { return };
+        self.blobs.scheduler.rename_transfer(&mut transfer, hash);
+        transfer.is_sealed = true;
+        self.effects.extend(transfer.start_check());
+        self.blobs.transfers.insert(hash, transfer);
     }
 
     /// Creates a transfer for an existing file, which is presumed complete until it is scanned.
@@ -108,7 +190,7 @@ impl Core {
         file: BlobFile,
         is_file_durable: bool,
     ) -> &mut Transfer {
-        let mut transfer = Transfer::new(file.blob, self.now);
+        let mut transfer = Transfer::new(file.blob, Route::default(), self.now);
         transfer.file_id = Some(file.file_id);
         transfer.phase = Phase::Receiving;
         transfer.is_file_durable = is_file_durable;
@@ -148,6 +230,7 @@ impl Core {
     }
 
     pub(crate) fn handle_file_created(&mut self, file: BlobFile) {
+        let file = self.blobs.resolve_file(file);
         let Some(transfer) = self.blobs.get_transfer(file) else {
             return self.emit(Effect::DeleteFile(file));
         };
@@ -156,6 +239,7 @@ impl Core {
     }
 
     pub(crate) fn handle_file_unwritable(&mut self, file: BlobFile) {
+        let file = self.blobs.resolve_file(file);
         let Some(transfer) = self.blobs.get_transfer(file) else { return };
         if transfer.phase == Phase::Creating {
             self.restart_transfer(file.blob.hash, None);
@@ -168,7 +252,7 @@ impl Core {
 
     /// Returns the file to write a received chunk to, or `None` if the chunk is not needed.
     pub fn get_chunk_target(&self, blob_hash: &Hash, index: u32) -> Option<BlobFile> {
-        let transfer = self.blobs.transfers.get(blob_hash)?;
+        let transfer = self.blobs.transfers.get(&self.blobs.offers.resolve_key(*blob_hash))?;
         let is_needed = transfer.phase == Phase::Receiving
             && index < count_chunks(transfer.blob.size)
             && !transfer.present.contains(index);
@@ -176,20 +260,22 @@ impl Core {
     }
 
     pub(crate) fn handle_chunk_stored(&mut self, link: LinkId, file: BlobFile, index: u32) {
-        let now = self.now;
+        let (now, file) = (self.now, self.blobs.resolve_file(file));
         self.finish_chunk_request(link, file.blob.hash, index);
         let Some(transfer) = self.blobs.get_transfer(file) else { return };
         transfer.is_file_durable = false;
         if transfer.phase == Phase::Receiving && transfer.present.insert(index) {
             transfer.record_progress(now);
-            if transfer.present.len() == u64::from(count_chunks(file.blob.size)) {
-                transfer.phase = Phase::Verifying;
-                self.emit(Effect::CheckFile(file));
-            }
+            transfer.route.stripes[get_stripe_index(index)].blocked_since = None;
+            let check = transfer.start_check();
+            self.blobs.scheduler.is_dirty = true;
+            self.announce_chunks(file.blob.hash, &[index]);
+            self.effects.extend(check);
         }
     }
 
     pub(crate) fn handle_chunk_corrupt(&mut self, link: LinkId, file: BlobFile, index: u32) {
+        let file = self.blobs.resolve_file(file);
         self.finish_chunk_request(link, file.blob.hash, index);
         self.send(link, Message::CorruptChunk { blob_hash: file.blob.hash });
         let Some(transfer) = self.blobs.get_transfer(file) else { return };
@@ -215,75 +301,14 @@ impl Core {
         }
     }
 
-    fn get_availability(&self, hash: &Hash) -> Option<Availability> {
-        if self.blobs.is_held(hash) {
-            return Some(Availability::Complete);
-        }
-        let present = &self.blobs.transfers.get(hash)?.present;
-        (!present.is_empty()).then(|| Availability::Partial(present.clone()))
-    }
-
-    /// Also tells a replica, unasked, which of its leased blobs this node can provide.
-    pub(crate) fn handle_want(&mut self, link: LinkId, hashes: &[Hash]) {
-        let entries: Vec<_> =
-            hashes.iter().filter_map(|hash| Some((*hash, self.get_availability(hash)?))).collect();
-        if !entries.is_empty() {
-            self.send(link, Message::Have(entries));
-        }
-    }
-
-    pub(crate) fn handle_have(&mut self, link: LinkId, entries: Vec<(Hash, Availability)>) {
-        for (hash, availability) in entries.into_iter().filter(|_| link != LinkId::LOCAL) {
-            if let Some(transfer) = self.blobs.transfers.get_mut(&hash) {
-                transfer.holders.insert(link, availability);
-                self.blobs.scheduler.enqueue(transfer);
-            }
-        }
-    }
-
-    pub(crate) fn handle_chunk_request(&mut self, link: LinkId, blob_hash: Hash, indexes: &[u32]) {
-        let partial = self.blobs.transfers.get(&blob_hash);
-        let file = self.get_file(&blob_hash).or_else(|| partial?.get_file());
-        let mut is_any_missing = false;
-        for &index in indexes {
-            let is_present = |file: &BlobFile| {
-                index < count_chunks(file.blob.size)
-                    && partial.is_none_or(|transfer| transfer.present.contains(index))
-            };
-            match file.filter(is_present) {
-                Some(file) => self.effects.push_back(Effect::SendChunk { link, file, index }),
-                None => is_any_missing = true,
-            }
-        }
-        if is_any_missing {
-            let availability = self.get_availability(&blob_hash);
-            let availability = availability.unwrap_or(Availability::Partial(ChunkSet::new()));
-            self.send(link, Message::Have(vec![(blob_hash, availability)]));
-        }
-    }
-
-    /// Asks a new peer about every blob that is being fetched.
-    pub(crate) fn send_wants(&mut self, link: LinkId) {
-        let hashes: Vec<_> = self.blobs.transfers.keys().copied().collect();
-        for batch in hashes.chunks(MAX_HASHES_PER_MESSAGE) {
-            self.send(link, Message::Want(batch.to_vec()));
-        }
-    }
-
-    pub(super) fn broadcast_new_wants(&mut self) {
-        let mut hashes = std::mem::take(&mut self.blobs.scheduler.new_wants);
-        hashes.retain(|hash| self.blobs.transfers.contains_key(hash));
-        for batch in hashes.chunks(MAX_HASHES_PER_MESSAGE) {
-            self.broadcast(LinkId::LOCAL, &Message::Want(batch.to_vec()));
-        }
-    }
-
     /// Asks again about blobs without a useful holder, and then beyond the neighbors.
     pub(super) fn retry_idle_transfers(&mut self) {
         let (now, scheduler) = (self.now, &mut self.blobs.scheduler);
         let mut rescans = Vec::new();
         let mut needs_new_peer = false;
-        for transfer in self.blobs.transfers.values_mut() {
+        for transfer in
+            self.blobs.transfers.values_mut().filter(|transfer| transfer.phase != Phase::Uploading)
+        {
             if transfer.has_failed && now >= transfer.suspended_until {
                 scheduler.enqueue(transfer);
             }

@@ -151,6 +151,9 @@ impl Core {
     ) {
         match plan {
             Ok(plan) => {
+                if let Some(blob) = write.request.get_uploaded_blob() {
+                    self.offer_blob(blob);
+                }
                 self.writes.insert(request_id, Write { phase: Phase::Preparing, plan, ..write });
                 self.advance_write(request_id);
             }
@@ -403,6 +406,7 @@ impl Core {
             }
         }
         if let Some(blob) = write.request.get_uploaded_blob() {
+            self.finish_own_offers(blob.hash, result.is_err() && write.phase != Phase::Committing);
             self.release_blob(blob.hash);
         }
         self.emit(Effect::WriteFinished { request_id: write_id, result });

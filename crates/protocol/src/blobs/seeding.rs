@@ -1,0 +1,113 @@
+//! The node that received an upload tells only one neighbor of each chunk, and the neighbors pass the
+//! chunks on. If it told all of them, each would fetch the same chunks from it, and its uplink would
+//! carry the payload several times before the region had one copy.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use mergemesh_types::{BlobRef, Hash, count_chunks};
+
+use crate::{ChunkSet, Core, LinkId, Message, message::Availability};
+
+/// How many chunks a neighbor may have been told of without confirming them. A faster neighbor thus
+/// gets more chunks.
+const MAX_UNCONFIRMED_CHUNKS: u64 = 2;
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
+const MIN_CHUNK_COUNT: u32 = 3;
+
+pub(super) struct Seeding {
+    /// The chunks that this node has and that no neighbor has or was told of.
+    unassigned: ChunkSet,
+    /// The chunks that no neighbor has confirmed.
+    unconfirmed: ChunkSet,
+    neighbors: BTreeMap<LinkId, Neighbor>,
+}
+
+#[derive(Default)]
+struct Neighbor {
+    assigned: ChunkSet,
+    assigned_count: u32,
+    last_progress: Duration,
+}
+
+impl Core {
+    pub(super) fn start_seeding(&mut self, blob: BlobRef) {
+        let local_links = self
+            .links
+            .open
+            .iter()
+            .filter(|(_, link)| !link.is_remote_region && link.is_peer_caught_up);
+        let neighbors: BTreeMap<_, _> =
+            local_links.map(|(id, _)| (*id, Neighbor::default())).collect();
+        if neighbors.len() > 1
+            && count_chunks(blob.size) >= MIN_CHUNK_COUNT
+            && crate::experiment::get("SEED", 1) == 1
+        {
+            let unconfirmed: ChunkSet = (0..count_chunks(blob.size)).collect();
+            let unassigned =
+                if self.blobs.is_held(&blob.hash) { unconfirmed.clone() } else { ChunkSet::new() };
+            self.blobs.seedings.insert(blob.hash, Seeding { unassigned, unconfirmed, neighbors });
+        }
+        self.advance_seeding(blob.hash, &[]);
+        if !self.blobs.seedings.contains_key(&blob.hash) {
+            self.broadcast_availability(blob.hash, |_| true);
+        } else {
+            self.broadcast_availability(blob.hash, |is_remote_region| is_remote_region);
+        }
+    }
+
+    /// Assigns chunks to neighbors, after adding `new_indexes` to those that this node has.
+    pub(super) fn advance_seeding(&mut self, hash: Hash, new_indexes: &[u32]) {
+        let Some(mut seeding) = self.blobs.seedings.remove(&hash) else { return };
+        let now = self.now;
+        seeding.unassigned.extend(new_indexes);
+        let failed = seeding.neighbors.extract_if(.., |link, neighbor| {
+            let is_late = !neighbor.assigned.is_empty()
+                && now > neighbor.last_progress + CONFIRMATION_TIMEOUT;
+            is_late || !self.links.open.contains_key(link)
+        });
+        failed.for_each(|(_, neighbor)| seeding.unassigned |= neighbor.assigned);
+        if seeding.unconfirmed.is_empty() || seeding.neighbors.is_empty() {
+            return self.broadcast_availability(hash, |is_remote_region| !is_remote_region);
+        }
+        let mut assignments: BTreeMap<LinkId, Vec<u32>> = BTreeMap::new();
+        while let Some(index) = seeding.unassigned.min()
+            && let Some((link, neighbor)) = (seeding.neighbors.iter_mut())
+                .filter(|(_, neighbor)| {
+                    neighbor.assigned.len()
+                        < crate::experiment::get("SEEDWIN", MAX_UNCONFIRMED_CHUNKS)
+                })
+                .min_by_key(|(_, neighbor)| (neighbor.assigned.len(), neighbor.assigned_count))
+        {
+            if neighbor.assigned.is_empty() {
+                neighbor.last_progress = now;
+            }
+            seeding.unassigned.remove(index);
+            neighbor.assigned.insert(index);
+            neighbor.assigned_count += 1;
+            assignments.entry(*link).or_default().push(index);
+        }
+        for (link, indexes) in assignments {
+            self.send(link, Message::HaveChunks { blob_hash: hash, indexes, is_seed: true });
+        }
+        self.blobs.seedings.insert(hash, seeding);
+    }
+
+    pub(super) fn confirm_seeded_chunks(&mut self, hash: Hash, availability: &Availability) {
+        let Some(seeding) = self.blobs.seedings.get_mut(&hash) else { return };
+        let confirmed = match availability {
+            Availability::Complete => &seeding.unconfirmed.clone(),
+            Availability::Partial(chunks) => chunks,
+        };
+        seeding.unconfirmed -= confirmed;
+        seeding.unassigned -= confirmed;
+        for neighbor in seeding
+            .neighbors
+            .values_mut()
+            .filter(|neighbor| !neighbor.assigned.is_disjoint(confirmed))
+        {
+            neighbor.assigned -= confirmed;
+            neighbor.last_progress = self.now;
+        }
+        self.advance_seeding(hash, &[]);
+    }
+}
