@@ -20,7 +20,15 @@ pub const MEMBERS_FILE: &str = "members";
 
 /// Logs a failure, and returns whether there was none.
 fn report_result(action: &str, result: io::Result<()>) -> bool {
-    result.inspect_err(|error| tracing::warn!(%error, "cannot {action}")).is_ok()
+    match &result {
+        // A retraction deletes a payload file while other work on it is queued.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            tracing::debug!(%error, "cannot {action}")
+        }
+        Err(error) => tracing::warn!(%error, "cannot {action}"),
+        Ok(()) => {}
+    }
+    result.is_ok()
 }
 
 /// Appends records with one fsync for all that are waiting, and scrubs the log.

@@ -1,6 +1,6 @@
 //! Drives one write through its two phases, and replaces replicas that are slow or have failed.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use mergemesh_types::Hash;
 use rand::RngExt;
@@ -19,7 +19,7 @@ const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
 /// The write fails after this long, plus disk time, in which no replica made progress.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 /// A complete quorum in one region waits this long for a silent replica in another.
-const REMOTE_REGION_TIMEOUT: Duration = Duration::from_millis(1500);
+const SECOND_REGION_TIMEOUT: Duration = Duration::from_millis(1500);
 const DIAL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_REPLICAS: usize = 24;
 
@@ -47,6 +47,7 @@ enum Phase {
 struct Replica {
     link: LinkId,
     node_id: Hash,
+    region: Arc<str>,
     is_remote_region: bool,
     status: ReplicaStatus,
     has_commit: bool,
@@ -71,7 +72,8 @@ impl Write {
     /// Returns the distinct nodes that have finished the phase, and whether they span regions.
     fn list_finished_nodes(&self) -> (Vec<Hash>, bool) {
         let finished = || self.replicas.iter().filter(|replica| self.has_finished_phase(replica));
-        let remote = finished().find(|replica| replica.is_remote_region);
+        let first_region = finished().next().map(|replica| &replica.region);
+        let remote = finished().find(|replica| Some(&replica.region) != first_region);
         let mut node_ids = Vec::new();
         for replica in finished().take(1).chain(remote).chain(finished()) {
             if !node_ids.contains(&replica.node_id) {
@@ -219,7 +221,7 @@ impl Core {
         let (node_ids, spans_regions) = write.list_finished_nodes();
         if let Some(&replicas) = node_ids.first_chunk::<REPLICA_COUNT>() {
             let quorum_time = *write.quorum_time.get_or_insert(self.now);
-            if !spans_regions && self.is_remote_replica_likely(write, quorum_time) {
+            if !spans_regions && self.is_second_region_likely(write, quorum_time) {
                 return None;
             } else if write.phase == Phase::Committing {
                 let Plan { subject_id, revision, is_duplicate, .. } = write.plan;
@@ -245,24 +247,22 @@ impl Core {
         }))
     }
 
-    fn is_remote_replica_likely(&self, write: &Write, quorum_time: Duration) -> bool {
-        let remote = || write.replicas.iter().filter(|replica| replica.is_remote_region);
-        let is_working = remote().any(|replica| {
+    /// Returns whether a quorum within one region should wait for a replica in another.
+    fn is_second_region_likely(&self, write: &Write, quorum_time: Duration) -> bool {
+        let finished = write.replicas.iter().find(|replica| write.has_finished_phase(replica));
+        let Some(region) = finished.map(|replica| &replica.region) else { return false };
+        let others = || write.replicas.iter().filter(|replica| replica.region != *region);
+        let is_working = others().any(|replica| {
             replica.status != ReplicaStatus::Failed
-                && replica.last_answer.is_some_and(|time| self.now < time + REMOTE_REGION_TIMEOUT)
+                && replica.last_answer.is_some_and(|time| self.now < time + SECOND_REGION_TIMEOUT)
                 && self.now < replica.last_progress + QUORUM_TIMEOUT + 4 * write.get_disk_time()
         });
         // Phase two does not wait again for a region that phase one has given up on.
         let was_given_up =
-            write.phase == Phase::Committing && !remote().any(|replica| replica.has_commit);
-        let may_answer =
-            self.now < quorum_time + REMOTE_REGION_TIMEOUT && self.has_live_remote_member();
+            write.phase == Phase::Committing && !others().any(|replica| replica.has_commit);
+        let may_answer = self.now < quorum_time + SECOND_REGION_TIMEOUT
+            && self.iter_members().any(|(identity, is_live)| is_live && identity.region != *region);
         !was_given_up && (is_working || may_answer)
-    }
-
-    fn has_live_remote_member(&self) -> bool {
-        self.iter_members()
-            .any(|(identity, is_live)| is_live && identity.region != self.config.identity.region)
     }
 
     fn is_replica_on_schedule(&self, write: &Write, replica: &Replica) -> bool {
@@ -286,7 +286,7 @@ impl Core {
         }
     }
 
-    /// Keeps three distinct nodes on schedule, one of them in another region.
+    /// Keeps three distinct nodes in two regions on schedule.
     fn add_replicas(&mut self, write_id: RequestId, write: &mut Write) {
         let now = self.now;
         loop {
@@ -295,32 +295,38 @@ impl Core {
             };
             let node_count =
                 on_schedule().map(|replica| replica.node_id).collect::<BTreeSet<_>>().len();
-            let lacks_remote = !on_schedule().any(|replica| replica.is_remote_region);
+            let first_region = on_schedule().next().map(|replica| replica.region.clone());
+            let lacks_region =
+                on_schedule().all(|replica| Some(&replica.region) == first_region.as_ref());
             let is_short = node_count < REPLICA_COUNT;
-            if !is_short && !lacks_remote || write.replicas.len() >= MAX_REPLICAS {
+            if !is_short && !lacks_region || write.replicas.len() >= MAX_REPLICAS {
                 return;
             }
             let link = if write.replicas.is_empty() {
                 Some(LinkId::LOCAL)
             } else {
-                let remote = lacks_remote.then(|| self.select_replica(write, Some(true))).flatten();
-                remote.or_else(|| is_short.then(|| self.select_replica(write, None)).flatten())
+                let elsewhere = lacks_region
+                    .then(|| self.select_replica(write, first_region.as_ref()))
+                    .flatten();
+                elsewhere.or_else(|| is_short.then(|| self.select_replica(write, None)).flatten())
             };
             let Some(link) = link else {
                 if now >= write.next_dial {
                     write.next_dial = now + DIAL_INTERVAL;
-                    let own_region = self.config.identity.region.clone();
+
                     self.dial_random_member(|identity, is_live| {
-                        is_live && (is_short || identity.region != own_region)
+                        is_live && (is_short || Some(&identity.region) != first_region.as_ref())
                     });
                 }
                 return;
             };
             self.counters.hedged_replicas += u64::from(write.replicas.len() >= REPLICA_COUNT);
             let state = self.links.open.get(&link);
+            let identity = state.map_or(&self.config.identity, |state| &state.peer);
             write.replicas.push(Replica {
                 link,
-                node_id: state.map_or(self.config.identity.node_id, |state| state.peer.node_id),
+                node_id: identity.node_id,
+                region: identity.region.clone(),
                 is_remote_region: state.is_some_and(|state| state.is_remote_region),
                 status: ReplicaStatus::Preparing { progress: 0 },
                 has_commit: false,
@@ -334,7 +340,11 @@ impl Core {
     }
 
     /// Returns the best unused peer: in this region before others, and then the nearest.
-    fn select_replica(&mut self, write: &Write, is_remote_region: Option<bool>) -> Option<LinkId> {
+    fn select_replica(
+        &mut self,
+        write: &Write,
+        excluded_region: Option<&Arc<str>>,
+    ) -> Option<LinkId> {
         let mut best = None;
         for (id, link) in &self.links.open {
             // A node whose link failed may be asked again over a new link.
@@ -343,9 +353,8 @@ impl Core {
                     || replica.node_id == link.peer.node_id
                         && replica.status != ReplicaStatus::Failed
             });
-            let is_eligible = link.is_peer_caught_up
-                && is_remote_region.is_none_or(|is_remote| is_remote == link.is_remote_region)
-                && !is_used;
+            let is_eligible =
+                link.is_peer_caught_up && excluded_region != Some(&link.peer.region) && !is_used;
             let is_quiet = self.now > link.last_received + HEARTBEAT_INTERVAL * 3 / 2;
             // Round trips within 10 ms count as equal, so that the load spreads.
             let distance = link.round_trip.map_or(u128::MAX, |time| time.as_millis() / 10);
