@@ -104,6 +104,16 @@ pub enum WriteError {
 }
 
 impl Core {
+    /// Returns the number of writes that this node coordinates.
+    pub fn count_writes(&self) -> usize {
+        self.writes.len()
+    }
+
+    /// Returns the number of writes for which this node is a replica.
+    pub fn count_leases(&self) -> usize {
+        self.leases.len()
+    }
+
     /// Returns how many distinct nodes a write could use now, this one included.
     pub fn count_available_replicas(&self) -> usize {
         let peers = self.links.open.values().filter(|link| link.is_peer_caught_up);

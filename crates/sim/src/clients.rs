@@ -1,0 +1,130 @@
+//! A client's request: the upload, the write, and the retries.
+
+use std::time::Duration;
+
+use mergemesh_protocol::{Event, RequestId, WriteAck, WriteError, WriteRequest};
+use mergemesh_types::{BlobFile, BlobRef, count_chunks};
+use rand::RngExt;
+
+use crate::world::World;
+
+/// One try of a request through one node.
+#[derive(Clone)]
+pub(crate) struct Attempt {
+    pub node: usize,
+    pub request: WriteRequest,
+    /// How often the client tries again, through a random node, after an error that allows it.
+    pub retry_count: u32,
+    pub first_byte_time: Duration,
+}
+
+impl Attempt {
+    pub fn get_upload(&self) -> Option<BlobRef> {
+        match self.request {
+            WriteRequest::CreatePool { base: blob, .. }
+            | WriteRequest::Push { payload: blob, .. } => Some(blob),
+            WriteRequest::DeletePool { .. } | WriteRequest::Retract { .. } => None,
+        }
+    }
+}
+
+impl World {
+    pub fn send_request(&mut self, node: usize, request: WriteRequest, retry_count: u32) {
+        if self.workload.has_ended {
+            return;
+        }
+        self.write_trace(Some(node), format_args!("client sends {request:?}"));
+        let attempt = Attempt { node, request, retry_count, first_byte_time: self.now };
+        let Some(process) = self.get_process(node) else { return self.retry_attempt(attempt) };
+        // A push is validated against the base, so a node that lacks it answers `catching_up`.
+        let lacks_base = matches!(&attempt.request, WriteRequest::Push { pool_id, .. }
+            if (process.observation.ledger.get_base(pool_id))
+                .is_some_and(|base| process.core.get_file(&base.hash).is_none()));
+        if lacks_base {
+            return self.retry_attempt(attempt);
+        }
+        let size = attempt.get_upload().map_or(0, |blob| blob.size);
+        self.schedule_work(node, Duration::ZERO, move |world| world.upload_segment(attempt, size));
+    }
+
+    pub fn retry_attempt(&mut self, attempt: Attempt) {
+        let Some(retry_count) = attempt.retry_count.checked_sub(1) else { return };
+        let (node, delay) = (self.draw_node(), self.draw_duration(0.05..5.0));
+        self.schedule_task(delay, move |world| {
+            world.send_request(node, attempt.request, retry_count)
+        });
+    }
+
+    fn upload_segment(&mut self, attempt: Attempt, unsent_size: u64) {
+        let (node, size) = (attempt.node, unsent_size.min(self.scenario.segment_size));
+        if size == 0 {
+            return self.store_upload(attempt);
+        }
+        let delay = self.network.download_segment(self.now, node, size);
+        self.schedule_work(node, delay, move |world| {
+            world.upload_segment(attempt, unsent_size - size)
+        });
+    }
+
+    fn store_upload(&mut self, attempt: Attempt) {
+        let Some(blob) = attempt.get_upload() else { return self.start_write(attempt) };
+        let (node, file) = (attempt.node, BlobFile { blob, file_id: self.rng.random() });
+        let Some(state) = self.hosts[node].disk.create_file(file) else {
+            return self.retry_attempt(attempt);
+        };
+        (0..count_chunks(blob.size)).for_each(|index| state.write_chunk(index));
+        let submit = move |world: &mut Self, attempt, is_durable| {
+            world.deliver_event(node, Event::FileUploaded { file, is_durable });
+            world.start_write(attempt);
+        };
+        if !self.get_process(node).is_some_and(|process| process.core.has_any_file(&blob.hash)) {
+            return submit(self, attempt, false);
+        }
+        self.sync_file(node, file, move |world, is_durable| {
+            if is_durable {
+                return submit(world, attempt, true);
+            }
+            world.hosts[node].disk.delete_file(file);
+            world.retry_attempt(attempt);
+        });
+    }
+
+    fn start_write(&mut self, mut attempt: Attempt) {
+        let (node, request_id) = (attempt.node, self.allocate_id());
+        if self.hosts[node].process.is_none() {
+            return self.retry_attempt(attempt);
+        }
+        // The label tells the oracle which attempt created a record.
+        if let WriteRequest::Push { label, .. } = &mut attempt.request {
+            *label = Some(request_id.to_string());
+        }
+        let request = attempt.request.clone();
+        self.observe_write(request_id, attempt);
+        self.deliver_event(node, Event::Write { request_id, request });
+    }
+
+    pub fn finish_write(&mut self, request_id: RequestId, result: Result<WriteAck, WriteError>) {
+        let Some(attempt) = self.check_write_result(request_id, &result) else { return };
+        match result {
+            Ok(ack) => {
+                self.workload.record_ack(&attempt, &ack, self.now);
+                self.inject_fault_after_ack(&ack);
+            }
+            Err(
+                WriteError::Retracted { .. }
+                | WriteError::WeightConflict { .. }
+                | WriteError::RecipeConflict { .. }
+                | WriteError::Forbidden { .. },
+            ) => {}
+            Err(_) => self.retry_attempt(attempt),
+        }
+    }
+
+    pub fn send_refresh(&mut self, node: usize) {
+        self.schedule_work(node, Duration::ZERO, move |world| {
+            let request_id = world.allocate_id();
+            world.observe_refresh_start(node, request_id);
+            world.deliver_event(node, Event::Refresh { request_id });
+        });
+    }
+}

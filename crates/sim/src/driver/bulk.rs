@@ -1,0 +1,130 @@
+//! A link's bulk connection, which sends and stores one chunk at a time.
+
+use std::{collections::VecDeque, time::Duration};
+
+use mergemesh_protocol::{Event, LinkId};
+use mergemesh_types::{BlobFile, BlobRef, get_chunk_range};
+
+use super::transport::RETRANSMISSION_TIMEOUT;
+use crate::{Defect, world::World};
+
+const CHUNK_QUEUE_SIZE: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct BulkLane {
+    /// The first chunk of each queue is in progress.
+    outgoing: VecDeque<(BlobFile, u32)>,
+    incoming: VecDeque<Chunk>,
+}
+
+#[derive(Clone, Copy)]
+struct Chunk {
+    blob: BlobRef,
+    index: u32,
+    is_valid: bool,
+}
+
+impl Chunk {
+    fn get_size(&self) -> u64 {
+        let range = get_chunk_range(self.blob.size, self.index);
+        range.end - range.start
+    }
+}
+
+impl World {
+    pub(super) fn queue_chunk(&mut self, node: usize, link: LinkId, file: BlobFile, index: u32) {
+        if self.faults.withheld_blob == Some(file.blob.hash)
+            || self.draw_bool(self.faults.loss_probability)
+        {
+            return;
+        }
+        let Some(end) = self.get_link(node, link) else { return };
+        if end.bulk.outgoing.len() < CHUNK_QUEUE_SIZE {
+            end.bulk.outgoing.push_back((file, index));
+        }
+        if end.bulk.outgoing.len() == 1 {
+            self.schedule_work(node, Duration::ZERO, move |world| world.read_chunk(node, link));
+        }
+    }
+
+    fn read_chunk(&mut self, node: usize, link: LinkId) {
+        let next = self.get_link(node, link).and_then(|end| end.bulk.outgoing.front());
+        let Some(&(file, index)) = next else { return };
+        let has_failed = self.draw_io_error(node);
+        match self.hosts[node].disk.files.get(&file).filter(|_| !has_failed) {
+            Some(state) => {
+                let chunk = Chunk { blob: file.blob, index, is_valid: state.is_chunk_valid(index) };
+                self.send_segment(node, link, chunk, chunk.get_size());
+            }
+            None => {
+                self.deliver_event(node, Event::FileUnreadable(file));
+                self.send_next_chunk(node, link);
+            }
+        }
+    }
+
+    fn send_next_chunk(&mut self, node: usize, link: LinkId) {
+        self.get_link(node, link).map(|end| end.bulk.outgoing.pop_front());
+        self.read_chunk(node, link);
+    }
+
+    fn send_segment(&mut self, node: usize, link: LinkId, chunk: Chunk, unsent_size: u64) {
+        let Some(peer) = self.get_link(node, link).map(|end| end.peer) else { return };
+        if self.network.is_blocked_either_way(node, peer) {
+            return self.schedule_work(node, RETRANSMISSION_TIMEOUT, move |world| {
+                world.send_segment(node, link, chunk, unsent_size);
+            });
+        }
+        let size = unsent_size.min(self.scenario.segment_size);
+        let delay = self.network.transmit_segment(self.now, node, peer, size);
+        self.schedule_work(node, delay, move |world| {
+            if size < unsent_size {
+                return world.send_segment(node, link, chunk, unsent_size - size);
+            }
+            let latency = world.network.get_round_trip(node, peer) / 2;
+            world.schedule_work(peer, latency, move |world| world.receive_chunk(peer, link, chunk));
+            world.send_next_chunk(node, link);
+        });
+    }
+
+    fn receive_chunk(&mut self, node: usize, link: LinkId, chunk: Chunk) {
+        let Some(end) = self.get_link(node, link) else { return };
+        end.bulk.incoming.push_back(chunk);
+        if end.bulk.incoming.len() == 1 {
+            self.store_next_chunk(node, link);
+        }
+    }
+
+    fn store_next_chunk(&mut self, node: usize, link: LinkId) {
+        let (chunk, file) = loop {
+            let Some(process) = self.get_process(node) else { return };
+            let Some(end) = process.links.get_mut(&link) else { return };
+            let Some(&chunk) = end.bulk.incoming.front() else { return };
+            match process.core.get_chunk_target(&chunk.blob.hash, chunk.index) {
+                Some(file) => break (chunk, file),
+                None => end.bulk.incoming.pop_front(),
+            };
+        };
+        let index = chunk.index;
+        let write = move |world: &mut Self| {
+            if !chunk.is_valid || chunk.blob != file.blob {
+                return Event::ChunkCorrupt { link, file, index };
+            }
+            let has_failed = world.draw_io_error(node);
+            let is_dropped =
+                world.scenario.defect == Some(Defect::SkipVerification) && world.draw_bool(0.1);
+            match world.hosts[node].disk.files.get_mut(&file).filter(|_| !has_failed) {
+                Some(_) if is_dropped => {}
+                Some(state) => state.write_chunk(index),
+                None => return Event::FileUnwritable(file),
+            }
+            Event::ChunkStored { link, file, index }
+        };
+        let duration = self.draw_access_time(node, chunk.get_size());
+        self.run_disk_work(node, duration, write, move |world, event| {
+            world.deliver_event(node, event);
+            world.get_link(node, link).map(|end| end.bulk.incoming.pop_front());
+            world.store_next_chunk(node, link);
+        });
+    }
+}

@@ -1,0 +1,114 @@
+//! Merges and served versions. A merge takes time and reads files, but computes only hashes.
+
+use std::{sync::Arc, time::Duration};
+
+use mergemesh_merge::compute_set_digest;
+use mergemesh_protocol::{Event, MergeFailure, MergeJob, MergeOutput};
+use mergemesh_types::{Contribution, Hash};
+use rand::RngExt;
+
+use crate::{Defect, world::World};
+
+#[derive(Default)]
+pub(crate) struct PoolState {
+    /// The result of the last merge, until it is published.
+    candidate: Option<Version>,
+    /// The set of the last successful merge, which an incremental merge starts from.
+    cached_set: Option<Arc<[Contribution]>>,
+    pub latest: Option<Version>,
+    pub is_withdrawn: bool,
+    pub is_model_corrupt: bool,
+    pub version_count: u64,
+}
+
+#[derive(Clone)]
+pub(crate) struct Version {
+    pub output: MergeOutput,
+    pub contributions: Arc<[Contribution]>,
+    /// Whether a fault made the model wrong.
+    pub is_faulty: bool,
+}
+
+impl PoolState {
+    pub fn get_served(&self) -> Option<&Version> {
+        self.latest.as_ref().filter(|_| !self.is_withdrawn && !self.is_model_corrupt)
+    }
+}
+
+impl World {
+    fn get_pool(&mut self, node: usize, pool_id: &Hash) -> Option<&mut PoolState> {
+        self.get_process(node)?.pools.get_mut(pool_id)
+    }
+
+    pub(super) fn start_merge(&mut self, node: usize, job: MergeJob) {
+        self.observe_merge(node, &job);
+        let Some(process) = self.get_process(node) else { return };
+        process.has_corrupt_cache &= !job.must_rebuild;
+        let pool = process.pools.entry(job.pool_id).or_default();
+        pool.candidate = None;
+        pool.cached_set.take_if(|_| job.must_rebuild);
+        let (pool_id, job_number) = (job.pool_id, job.number);
+        let typical = self.scenario.merge_time + self.faults.get_condition(node).merge_delay;
+        let duration = typical.mul_f64(self.rng.random_range(0.5..1.5));
+        let merge = move |world: &mut Self| world.compute_version(node, &job);
+        self.run_disk_work(node, duration, merge, move |world, result| {
+            let Some(pool) = world.get_pool(node, &pool_id) else { return };
+            let result = result.map(|version: Version| {
+                pool.cached_set = Some(version.contributions.clone());
+                pool.candidate.insert(version).output
+            });
+            world.deliver_event(node, Event::MergeFinished { pool_id, result });
+            let delay: Duration = world.scenario.checkpoint_delay.mul_f64(world.rng.random());
+            world.schedule_work(node, delay, move |world| {
+                world.deliver_event(node, Event::MergeCheckpointed { pool_id, job_number });
+            });
+        });
+    }
+
+    fn compute_version(&mut self, node: usize, job: &MergeJob) -> Result<Version, MergeFailure> {
+        if self.draw_bool(self.faults.get_condition(node).merge_error_probability) {
+            return Err(MergeFailure::Other);
+        }
+        let is_incremental = self.scenario.is_merge_incremental;
+        let pool = self.get_pool(node, &job.pool_id).filter(|_| is_incremental);
+        let cached_set = pool.and_then(|pool| pool.cached_set.clone()).unwrap_or_default();
+        let new_entries = job.contributions.iter().filter(|entry| !cached_set.contains(entry));
+        for hash in new_entries.map(|entry| entry.payload_hash).chain([job.definition.base.hash]) {
+            let file = self.get_process(node).and_then(|process| process.core.get_file(&hash));
+            let files = &self.hosts[node].disk.files;
+            let is_intact = file
+                .is_some_and(|file| files.get(&file).is_some_and(|state| state.is_intact(&file)));
+            if !is_intact || self.draw_io_error(node) {
+                return Err(MergeFailure::UnreadableBlob(hash));
+            }
+        }
+        let recipe_hash = job.definition.compute_recipe_hash();
+        let set_digest = compute_set_digest(&recipe_hash, &job.contributions);
+        let is_faulty = self.faults.is_wrong_forever && self.faults.wrong_node == Some(node)
+            || self.get_process(node).is_some_and(|process| process.has_corrupt_cache);
+        let is_wrong = is_faulty || self.scenario.defect == Some(Defect::NondeterministicMerge);
+        let error = if is_wrong { node + 1 } else { 0 };
+        let model_hash = Hash::hash_parts(&[&set_digest.0, &error.to_le_bytes()]);
+        let (output, contributions) =
+            (MergeOutput { set_digest, model_hash }, job.contributions.clone());
+        Ok(Version { output, contributions, is_faulty })
+    }
+
+    pub(super) fn publish_candidate(&mut self, node: usize, pool_id: Hash) {
+        let is_defective = self.scenario.defect == Some(Defect::StopPublishing);
+        let Some(pool) = self.get_pool(node, &pool_id) else { return };
+        let candidate = pool.candidate.take().filter(|_| !is_defective || pool.version_count < 3);
+        let Some(version) = candidate else { return };
+        let previous = pool.latest.replace(version.clone());
+        (pool.is_withdrawn, pool.is_model_corrupt) = (false, false);
+        pool.version_count += 1;
+        self.check_version(node, pool_id, &version, previous.as_ref());
+    }
+
+    pub(super) fn withdraw_pool(&mut self, node: usize, pool_id: Hash) {
+        if let Some(pool) = self.get_pool(node, &pool_id) {
+            pool.is_withdrawn = true;
+        }
+        self.check_withdrawal(node);
+    }
+}

@@ -1,0 +1,214 @@
+//! Disk effects. Record appends run one at a time; all others complete in any order.
+
+use std::{sync::Arc, time::Duration};
+
+use mergemesh_crdt::Record;
+use mergemesh_protocol::{ChunkSet, Event, Member};
+use mergemesh_types::BlobFile;
+use rand::RngExt;
+
+use crate::{Defect, world::World};
+
+/// The time to hand work to a thread and make its system calls.
+const ACCESS_TIME: Duration = Duration::from_micros(100);
+/// Copying through the page cache and hashing.
+const CACHE_BYTES_PER_SECOND: f64 = 2e9;
+const DEVICE_BYTES_PER_SECOND: f64 = 500e6;
+
+impl World {
+    fn draw_disk_time(&mut self, node: usize, typical: Duration) -> Duration {
+        let is_stalled = self.draw_bool(self.scenario.disk_stall_probability);
+        let factor = if is_stalled { 100.0 } else { self.rng.random_range(0.5..1.5) };
+        // The limit keeps a stall of a large fsync from lasting minutes.
+        let duration = typical.mul_f64(factor).min(typical + Duration::from_secs(1));
+        duration + self.faults.get_condition(node).disk_delay.mul_f64(self.rng.random())
+    }
+
+    pub(super) fn draw_access_time(&mut self, node: usize, size: u64) -> Duration {
+        let copy_time = Duration::from_secs_f64(size as f64 / CACHE_BYTES_PER_SECOND);
+        self.draw_disk_time(node, ACCESS_TIME + copy_time)
+    }
+
+    fn draw_sync_time(&mut self, node: usize, size: u64) -> Duration {
+        let write_time = Duration::from_secs_f64(size as f64 / DEVICE_BYTES_PER_SECOND);
+        self.draw_disk_time(node, self.scenario.sync_time + write_time)
+    }
+
+    pub(super) fn draw_io_error(&mut self, node: usize) -> bool {
+        self.draw_bool(self.faults.get_condition(node).io_error_probability)
+    }
+
+    fn draw_sync_error(&mut self, node: usize) -> bool {
+        self.draw_bool(self.faults.get_condition(node).sync_error_probability)
+    }
+
+    /// Runs `work` at some point within `duration`, and reports its result at the end.
+    pub(super) fn run_disk_work<T: 'static>(
+        &mut self,
+        node: usize,
+        duration: Duration,
+        work: impl FnOnce(&mut Self) -> T + 'static,
+        report: impl FnOnce(&mut Self, T) + 'static,
+    ) {
+        let work_delay = duration.mul_f64(self.rng.random());
+        self.schedule_work(node, work_delay, move |world| {
+            let result = work(world);
+            world.schedule_work(node, duration - work_delay, move |world| report(world, result));
+        });
+    }
+
+    fn access_file(
+        &mut self,
+        node: usize,
+        size: u64,
+        work: impl FnOnce(&mut Self) -> Event + 'static,
+    ) {
+        let duration = self.draw_access_time(node, size);
+        self.run_disk_work(node, duration, work, move |world, event| {
+            world.deliver_event(node, event)
+        });
+    }
+
+    pub(super) fn queue_records(&mut self, node: usize, records: Vec<Record>) {
+        self.observe_records(node, &records);
+        let Some(process) = self.get_process(node) else { return };
+        match &mut process.record_queue {
+            Some(queue) => queue.extend(records),
+            None => {
+                process.record_queue = Some(records);
+                let delay = self.draw_access_time(node, 0);
+                self.schedule_work(node, delay, move |world| world.append_records(node));
+            }
+        }
+    }
+
+    fn append_records(&mut self, node: usize) {
+        let Some(process) = self.get_process(node) else { return };
+        let Some(records) = process.record_queue.take().filter(|queue| !queue.is_empty()) else {
+            return;
+        };
+        process.record_queue = Some(Vec::new());
+        let is_writable =
+            (!process.has_log_failed || self.rewrite_log(node)) && !self.draw_io_error(node);
+        if is_writable {
+            self.hosts[node].disk.log.write_records(&records);
+        }
+        let sync_log = move |world: &mut Self| {
+            let is_stored = is_writable && !world.draw_sync_error(node);
+            if world.scenario.defect != Some(Defect::SkipRecordSync) {
+                world.hosts[node].disk.log.sync_frames(|| is_stored);
+            }
+            is_stored
+        };
+        let duration = self.draw_sync_time(node, 0);
+        self.run_disk_work(node, duration, sync_log, move |world, is_stored| {
+            let Some(process) = world.get_process(node) else { return };
+            process.has_log_failed = !is_stored;
+            let create_event =
+                if is_stored { Event::RecordsStored } else { Event::RecordsNotStored };
+            world.deliver_event(node, create_event(records));
+            world.append_records(node);
+        });
+    }
+
+    /// Replaces the log with the state machine's records, and returns whether that succeeded.
+    fn rewrite_log(&mut self, node: usize) -> bool {
+        let is_rewritten = !self.draw_sync_error(node);
+        let host = &mut self.hosts[node];
+        let Some(process) = &mut host.process else { return false };
+        process.has_log_failed = !is_rewritten;
+        if is_rewritten {
+            let records: Vec<_> = process.core.get_records().iter().cloned().collect();
+            host.disk.log.replace_records(&records);
+        }
+        is_rewritten
+    }
+
+    pub(super) fn schedule_log_scrub(&mut self, node: usize) {
+        self.schedule_work(node, self.scenario.scrub_interval, move |world| {
+            let is_damaged = world.hosts[node].disk.log.has_corrupt_frame;
+            let idle = world.get_process(node).filter(|process| process.record_queue.is_none());
+            if idle.is_some_and(|process| is_damaged || process.has_log_failed) {
+                world.rewrite_log(node);
+            }
+            world.schedule_log_scrub(node);
+        });
+    }
+
+    pub(super) fn save_members(&mut self, node: usize, members: Vec<Arc<Member>>) {
+        let delay = self.draw_sync_time(node, 0);
+        self.schedule_work(node, delay, move |world| {
+            if !world.draw_sync_error(node) {
+                world.hosts[node].disk.members = members.into();
+            }
+        });
+    }
+
+    pub(super) fn create_file(&mut self, node: usize, file: BlobFile) {
+        self.access_file(node, 0, move |world| {
+            let is_created =
+                !world.draw_io_error(node) && world.hosts[node].disk.create_file(file).is_some();
+            if is_created { Event::FileCreated(file) } else { Event::FileUnwritable(file) }
+        });
+    }
+
+    pub(super) fn check_file(&mut self, node: usize, file: BlobFile) {
+        self.access_file(node, 0, move |world| {
+            let has_failed = world.draw_io_error(node);
+            let state = world.hosts[node].disk.files.get(&file).filter(|_| !has_failed);
+            let is_valid = state.is_some_and(|state| state.has_valid_hashes(&file))
+                || world.scenario.defect == Some(Defect::SkipVerification);
+            Event::FileChecked { file, is_valid }
+        });
+    }
+
+    pub(super) fn scan_file(&mut self, node: usize, file: BlobFile) {
+        self.access_file(node, file.blob.size, move |world| {
+            let has_failed = world.draw_io_error(node);
+            let state = world.hosts[node].disk.files.get_mut(&file);
+            let valid_chunks = state
+                .map(|state| if has_failed { ChunkSet::new() } else { state.scan_chunks(&file) });
+            Event::FileScanned { file, valid_chunks }
+        });
+    }
+
+    /// Fsyncs the file, renames it, and fsyncs the directory.
+    pub fn sync_file(
+        &mut self,
+        node: usize,
+        file: BlobFile,
+        report: impl FnOnce(&mut Self, bool) + 'static,
+    ) {
+        let sync_content = move |world: &mut Self| {
+            let is_synced = !world.draw_sync_error(node);
+            let is_written = is_synced && world.scenario.defect != Some(Defect::SkipFileSync);
+            let Some(state) = world.hosts[node].disk.files.get_mut(&file) else { return false };
+            state.sync_chunks(is_written);
+            state.has_final_name |= is_synced;
+            is_synced
+        };
+        let duration = self.draw_sync_time(node, file.blob.size);
+        self.run_disk_work(node, duration, sync_content, move |world, is_renamed| {
+            let sync_directory = move |world: &mut Self| {
+                let is_durable = is_renamed && !world.draw_sync_error(node);
+                if is_durable {
+                    world.hosts[node].disk.sync_directory();
+                }
+                is_durable
+            };
+            let duration = world.draw_sync_time(node, 0);
+            world.run_disk_work(node, duration, sync_directory, report);
+        });
+    }
+
+    pub(super) fn delete_file(&mut self, node: usize, file: BlobFile) {
+        if self.scenario.defect == Some(Defect::SkipDeletion) {
+            return;
+        }
+        let delay = self.draw_access_time(node, 0);
+        self.schedule_work(node, delay, move |world| {
+            world.hosts[node].disk.delete_file(file);
+            world.check_replica(node);
+        });
+    }
+}

@@ -1,0 +1,229 @@
+//! Measures the distribution of payloads in a fleet without faults. The oracle still runs.
+
+use std::{fmt, sync::Arc, time::Duration};
+
+use mergemesh_protocol::{Member, WriteRequest};
+use mergemesh_types::{BlobRef, Hash, Weight};
+use rand::RngExt;
+
+use crate::{
+    Check, Scenario, Trace, Violation,
+    network::Traffic,
+    workload::Push,
+    world::{START_UNIX_MS, World},
+};
+
+const TIMEOUT: Duration = Duration::from_secs(600);
+/// Lets duplicate and temporary links close before the measurement.
+const SETTLING_TIME: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct FleetSettings {
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(3..))]
+    pub nodes: u32,
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..=4))]
+    pub regions: u32,
+    #[arg(long, default_value = "10MB", value_parser = parse_size)]
+    pub delta_size: u64,
+    /// The number of deltas, which are pushed and then retracted
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..))]
+    pub pushes: u32,
+    /// The mean gap between writes, which arrive as a Poisson process
+    #[arg(long, default_value = "2s", value_parser = humantime::parse_duration)]
+    pub gap: Duration,
+    /// Each node's upload and download rates are drawn log-uniformly from here, per second
+    #[arg(long, default_value = "35MB", value_parser = parse_size)]
+    pub min_rate: u64,
+    /// The upper end of the rates
+    #[arg(long, default_value = "120MB", value_parser = parse_size)]
+    pub max_rate: u64,
+    /// Flows share a link in turns of this size; smaller is more exact and slower
+    #[arg(long, default_value = "64KiB", value_parser = parse_size)]
+    pub segment_size: u64,
+    #[arg(long, default_value = "20ms", value_parser = humantime::parse_duration)]
+    pub merge_time: Duration,
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+}
+
+fn parse_size(text: &str) -> Result<u64, String> {
+    let size = parse_size::parse_size(text).map_err(|error| error.to_string())?;
+    if size == 0 { Err("the size must be positive".to_owned()) } else { Ok(size) }
+}
+
+/// Times are sorted. Byte counts cover the pushes, and are in units of the bytes pushed.
+#[derive(Clone, Debug)]
+pub struct FleetReport {
+    pub push_ack_times: Vec<Duration>,
+    pub push_fleet_times: Vec<Duration>,
+    pub retraction_fleet_times: Vec<Duration>,
+    /// The time of one delta through the slowest downlink, without latency or queueing.
+    pub transfer_floor: Duration,
+    pub mean_received: f64,
+    pub max_received: f64,
+    pub max_sent: f64,
+    /// For each region, relative to the bytes pushed through other regions.
+    pub region_ingress: Vec<f64>,
+    pub control_bytes_per_node_and_push: u64,
+    pub max_link_count: usize,
+}
+
+pub fn measure_fleet(
+    settings: &FleetSettings,
+    trace: Option<Trace>,
+) -> Result<FleetReport, Violation> {
+    let scenario = Scenario {
+        region_count: settings.regions.min(settings.nodes) as usize,
+        link_rates: settings.min_rate as f64..settings.max_rate as f64,
+        segment_size: settings.segment_size,
+        is_decoding: false,
+        disk_stall_probability: 0.0,
+        merge_time: settings.merge_time,
+        ..Scenario::create_scale_test(settings.seed, settings.nodes as usize)
+    };
+    World::new(scenario, trace).catch_panic(|world| world.measure_writes(settings))
+}
+
+impl World {
+    /// Starts every node with the complete member list, which costs no quadratic flood of joins.
+    fn start_joined_fleet(&mut self) -> Result<(), Violation> {
+        let create_member =
+            |identity| Arc::new(Member { identity, incarnation: START_UNIX_MS, down_at_ms: None });
+        let members: Arc<[_]> =
+            self.hosts.iter().map(|host| create_member(host.get_identity())).collect();
+        for node in self.list_nodes() {
+            self.hosts[node].disk.members = members.clone();
+            self.start_process(node);
+        }
+        self.run_for(SETTLING_TIME)?;
+        self.wait_until(Check::Convergence, TIMEOUT, Self::check_readiness).map(drop)
+    }
+
+    /// Sends `requests` through random nodes, and waits until the fleet serves them all.
+    fn send_requests(
+        &mut self,
+        requests: Vec<WriteRequest>,
+        mean_gap: Duration,
+    ) -> Result<(), Violation> {
+        self.workload.has_ended = false;
+        self.workload.acks.clear();
+        let request_count = requests.len();
+        for request in requests {
+            let (node, gap) = (self.draw_node(), self.draw_gap(mean_gap));
+            self.run_for(gap)?;
+            self.send_request(node, request, 0);
+        }
+        self.wait_until(Check::Convergence, TIMEOUT, |world| match world.workload.acks.len() {
+            ack_count if ack_count == request_count => world.check_convergence(),
+            ack_count => Err(format!("{ack_count} of {request_count} writes are acknowledged")),
+        })?;
+        Ok(())
+    }
+
+    /// Returns the sorted times from each acknowledged write's first byte until `get_end`.
+    fn list_times(&self, get_end: impl Fn(&Hash, Duration) -> Duration) -> Vec<Duration> {
+        let acks = self.workload.acks.iter();
+        let mut times: Vec<_> = acks
+            .map(|ack| get_end(&ack.subject_id, ack.time) - ack.attempt.first_byte_time)
+            .collect();
+        times.sort_unstable();
+        times
+    }
+
+    fn measure_writes(&mut self, settings: &FleetSettings) -> Result<FleetReport, Violation> {
+        self.start_joined_fleet()?;
+        let pool_id = self.create_final_pool(1000)?;
+        let create_push = |_| {
+            let payload = BlobRef { hash: Hash(self.rng.random()), size: settings.delta_size };
+            Push { pool_id, payload, revision: 0, weight: Weight::ONE, team: 0 }
+        };
+        let pushes: Vec<_> = (0..settings.pushes).map(create_push).collect();
+        self.network.region_ingress.fill(0);
+        self.network
+            .interfaces
+            .iter_mut()
+            .for_each(|interface| interface.traffic = Traffic::default());
+        self.send_requests(
+            pushes.iter().map(|push| push.create_request(Some(0))).collect(),
+            settings.gap,
+        )?;
+        let mut report = self.summarize_pushes(settings);
+        self.send_requests(pushes.iter().map(Push::create_retraction).collect(), settings.gap)?;
+        report.retraction_fleet_times =
+            self.list_times(|id, _| self.oracle.versions.last_removal[id]);
+        Ok(report)
+    }
+
+    fn summarize_pushes(&self, settings: &FleetSettings) -> FleetReport {
+        let (interfaces, delta_size) = (&self.network.interfaces, settings.delta_size as f64);
+        let pushed_size = delta_size * f64::from(settings.pushes);
+        let list_counts = |select: fn(&Traffic) -> u64| {
+            interfaces.iter().map(move |interface| select(&interface.traffic))
+        };
+        let get_maximum = |select| list_counts(select).max().unwrap_or(0) as f64 / pushed_size;
+        let total_received: u64 = list_counts(|traffic| traffic.payload_received).sum();
+        let total_control: u64 = list_counts(|traffic| traffic.control_sent).sum();
+        let slowest_rate =
+            interfaces.iter().map(|interface| interface.download_rate).fold(f64::MAX, f64::min);
+        let get_ingress = |(region, size): (usize, &u64)| {
+            let acks = self.workload.acks.iter();
+            let remote_count =
+                acks.filter(|ack| self.network.get_region(ack.attempt.node) != region).count();
+            *size as f64 / (delta_size * remote_count.max(1) as f64)
+        };
+        FleetReport {
+            push_ack_times: self.list_times(|_, ack_time| ack_time),
+            push_fleet_times: self.list_times(|id, _| self.oracle.versions.last_addition[id]),
+            retraction_fleet_times: Vec::new(),
+            transfer_floor: Duration::from_secs_f64(delta_size / slowest_rate),
+            mean_received: total_received as f64 / pushed_size / f64::from(settings.nodes - 1),
+            max_received: get_maximum(|traffic| traffic.payload_received),
+            max_sent: get_maximum(|traffic| traffic.payload_sent),
+            region_ingress: self
+                .network
+                .region_ingress
+                .iter()
+                .enumerate()
+                .map(get_ingress)
+                .collect(),
+            control_bytes_per_node_and_push: total_control
+                / u64::from(settings.nodes)
+                / u64::from(settings.pushes),
+            max_link_count: self.report.max_link_count,
+        }
+    }
+}
+
+impl fmt::Display for FleetReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let rows = [
+            ("push acknowledgement", &self.push_ack_times),
+            ("push time to fleet", &self.push_fleet_times),
+            ("retraction time to fleet", &self.retraction_fleet_times),
+        ];
+        for (name, times) in rows {
+            let [p50, p99, max] = [50, 99, 100]
+                .map(|percent| times[(times.len() * percent).div_ceil(100) - 1].as_secs_f64());
+            let count = times.len();
+            writeln!(
+                formatter,
+                "{name:<26}p50 {p50:.3} s, p99 {p99:.3} s, max {max:.3} s, count {count}"
+            )?;
+        }
+        let Self { mean_received, max_received, max_sent, region_ingress, .. } = self;
+        let floor = self.transfer_floor.as_secs_f64();
+        writeln!(formatter, "delta on slowest downlink {floor:.3} s")?;
+        writeln!(
+            formatter,
+            "payload received per node mean {mean_received:.3}x, max {max_received:.3}x"
+        )?;
+        writeln!(formatter, "payload sent per node     max {max_sent:.3}x")?;
+        writeln!(formatter, "payload into each region  {region_ingress:.2?}x")?;
+        writeln!(
+            formatter,
+            "control bytes per node    {} per push",
+            self.control_bytes_per_node_and_push
+        )?;
+        write!(formatter, "links per node            max {}", self.max_link_count)
+    }
+}

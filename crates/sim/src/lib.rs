@@ -1,0 +1,34 @@
+//! A seeded, deterministic simulation of a fleet. Each node is the production state machine of
+//! `mergemesh-protocol`; time, the network, disks, merges and clients are simulated.
+//! `docs/simulation.md` describes the model and its limits.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `scenario` | The cluster, workload and fault mix that a seed stands for |
+//! | `world` | The clock, the task queue and the hosts |
+//! | `network`, `disk` | The models of the hardware |
+//! | `driver` | Executes effects as `mergemesh-node` does |
+//! | `clients`, `workload`, `faults` | What happens to the fleet |
+//! | `oracle` | The promises, checked against the simulated disks |
+//! | `run`, `fleet` | Complete runs: with faults, and for measurements |
+//!
+//! Hash maps are used for lookups only. Iterating over one would make a seed unrepeatable.
+
+mod clients;
+mod disk;
+mod driver;
+mod faults;
+mod fleet;
+mod network;
+mod oracle;
+mod run;
+mod scenario;
+mod workload;
+mod world;
+
+pub use faults::Fault;
+pub use fleet::{FleetReport, FleetSettings, measure_fleet};
+pub use oracle::{Check, Violation};
+pub use run::{Report, run_scenario};
+pub use scenario::{Defect, Scenario};
+pub use world::Trace;

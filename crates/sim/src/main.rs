@@ -1,0 +1,130 @@
+use std::{
+    collections::BTreeMap,
+    io::{BufWriter, stdout},
+    time::Duration,
+};
+
+use anyhow::{Result, ensure};
+use clap::{Args, Parser};
+use mergemesh_sim::{
+    Defect, Fault, FleetSettings, Report, Scenario, Trace, measure_fleet, run_scenario,
+};
+use rayon::prelude::*;
+
+/// Simulates a mergemesh fleet with the production state machine, and checks its promises
+#[derive(Parser)]
+enum Command {
+    /// Run a range of seeds, each with its own cluster, workload and faults
+    Run {
+        #[arg(long, default_value_t = 0)]
+        first_seed: u64,
+        #[arg(long, default_value_t = 1000)]
+        seeds: u64,
+        /// The number of threads [default: one per core]
+        #[arg(long)]
+        threads: Option<usize>,
+        #[command(flatten)]
+        overrides: Overrides,
+    },
+    /// Run one seed again, and print its scenario
+    Replay {
+        seed: u64,
+        /// Print every event, effect, fault and request
+        #[arg(long)]
+        trace: bool,
+        #[command(flatten)]
+        overrides: Overrides,
+    },
+    /// Measure time to fleet and traffic, without faults
+    Fleet {
+        #[command(flatten)]
+        settings: FleetSettings,
+        /// Print every event, effect and request
+        #[arg(long)]
+        trace: bool,
+    },
+}
+
+#[derive(Args)]
+struct Overrides {
+    /// Run the scale test with this many nodes: a mass join, a regional partition and 5% killed
+    #[arg(long, value_parser = clap::value_parser!(u32).range(3..))]
+    scale: Option<u32>,
+    /// Use these faults instead of the seed's own mix
+    #[arg(long, value_delimiter = ',')]
+    faults: Option<Vec<Fault>>,
+    /// Add a deliberate bug, which the oracle must report
+    #[arg(long)]
+    defect: Option<Defect>,
+}
+
+impl Overrides {
+    fn create_scenario(&self, seed: u64) -> Scenario {
+        let scenario = match self.scale {
+            Some(node_count) => Scenario::create_scale_test(seed, node_count as usize),
+            None => Scenario::draw(seed),
+        };
+        let faults = self.faults.clone().unwrap_or(scenario.faults);
+        Scenario { faults, defect: self.defect, ..scenario }
+    }
+}
+
+fn create_trace(is_enabled: bool) -> Option<Trace> {
+    is_enabled.then(|| Box::new(BufWriter::new(stdout())) as Trace)
+}
+
+fn print_summary(reports: &[Report]) {
+    let sum = |select: fn(&Report) -> u64| reports.iter().map(select).sum::<u64>();
+    let get_maximum = |select: fn(&Report) -> u64| reports.iter().map(select).max().unwrap_or(0);
+    let mut fault_counts = BTreeMap::<Fault, u64>::new();
+    for (fault, count) in reports.iter().flat_map(|report| &report.fault_counts) {
+        *fault_counts.entry(*fault).or_default() += count;
+    }
+    println!("simulated seconds: {}", sum(|report| report.simulated_time.as_secs()));
+    println!("events: {}", sum(|report| report.event_count));
+    println!("acknowledged writes: {}", sum(|report| report.ack_count));
+    println!("refused writes: {}", sum(|report| report.refusal_count));
+    println!("unknown outcomes: {}", sum(|report| report.unknown_outcome_count));
+    println!("published versions: {}", sum(|report| report.version_count));
+    println!("withdrawals: {}", sum(|report| report.withdrawal_count));
+    println!("faults: {} {fault_counts:?}", fault_counts.values().sum::<u64>());
+    println!("most links of a node: {}", get_maximum(|report| report.max_link_count as u64));
+    println!("most idle B/s per node: {}", get_maximum(|report| report.idle_bytes_per_second));
+    let join_time = reports.iter().map(|report| report.join_time).max();
+    if let Some(time) = join_time.filter(|time| !time.is_zero()) {
+        println!("longest join: {time:?}");
+    }
+    let mut times: Vec<Duration> = reports.iter().map(|report| report.convergence_time).collect();
+    times.sort_unstable();
+    if let Some(max) = times.last() {
+        let (p50, p99) = (times[times.len() / 2], times[times.len() * 99 / 100]);
+        println!("convergence: p50 {p50:?}, p99 {p99:?}, max {max:?}");
+    }
+}
+
+fn main() -> Result<()> {
+    match Command::parse() {
+        Command::Run { first_seed, seeds, threads, overrides } => {
+            rayon::ThreadPoolBuilder::new().num_threads(threads.unwrap_or(0)).build_global()?;
+            let run_seed = |seed| {
+                let result = run_scenario(overrides.create_scenario(seed), None);
+                result.inspect_err(|violation| println!("seed {seed}: {violation}")).ok()
+            };
+            let seed_range = first_seed..first_seed.saturating_add(seeds);
+            let reports: Vec<_> = seed_range.par_bridge().filter_map(run_seed).collect();
+            print_summary(&reports);
+            println!("{} of {seeds} seeds passed", reports.len());
+            ensure!(reports.len() as u64 == seeds, "inspect a failure with `replay SEED --trace`");
+        }
+        Command::Replay { seed, trace, overrides } => {
+            let scenario = overrides.create_scenario(seed);
+            println!("{scenario:?}");
+            print_summary(&[run_scenario(scenario, create_trace(trace))?]);
+        }
+        Command::Fleet { settings, trace } => {
+            ensure!(settings.min_rate <= settings.max_rate, "--min-rate exceeds --max-rate");
+            println!("{}", measure_fleet(&settings, create_trace(trace))?);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,170 @@
+//! P1: three disks hold a write when it is acknowledged, and each keeps it until it is damaged.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use mergemesh_protocol::{REPLICA_COUNT, WriteAck};
+use mergemesh_types::Hash;
+
+use super::{Ledger, ledger::Tag};
+use crate::{Check, disk::Disk, world::World};
+
+/// A payload that is corrupt at the acknowledgement still counts if it was intact this long before
+/// the write started, since its verification may already have been running.
+const VERIFICATION_TIME: Duration = Duration::from_secs(5);
+
+/// What an acknowledgement says is saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Subject {
+    Pool(Hash),
+    Deletion(Hash),
+    Push(Tag),
+    Retraction(Tag),
+}
+
+#[derive(Default)]
+pub(super) struct Durability {
+    pub saved_writes: Vec<SavedWrite>,
+    /// Disks as they were just before a fault damaged them: the node, the time and the disk.
+    snapshots: Vec<(usize, Duration, Disk)>,
+}
+
+pub(super) struct SavedWrite {
+    pub subject: Subject,
+    pub time: Duration,
+    /// The named replicas whose copies no fault has damaged.
+    replicas: Vec<usize>,
+}
+
+impl Subject {
+    /// Returns the base and the payload that the subject needs beside the records of `ledger`, or
+    /// the name of the record that is missing.
+    pub fn list_blobs(&self, ledger: &Ledger) -> Result<[Option<Hash>; 2], &'static str> {
+        let (Self::Pool(pool_id)
+        | Self::Deletion(pool_id)
+        | Self::Push(Tag { pool_id, .. })
+        | Self::Retraction(Tag { pool_id, .. })) = self;
+        if ledger.is_pool_deleted(pool_id) {
+            return Ok([None, None]);
+        }
+        let base_hash = Some(ledger.get_base(pool_id).ok_or("the pool's record")?.hash);
+        match self {
+            Self::Pool(_) => Ok([base_hash, None]),
+            Self::Push(tag) if ledger.is_removed(tag) => Ok([base_hash, None]),
+            Self::Push(tag) if ledger.is_live(tag) => Ok([base_hash, Some(tag.payload_hash)]),
+            Self::Retraction(tag) if ledger.is_retracted(tag) => Ok([base_hash, None]),
+            _ => Err("the record"),
+        }
+    }
+
+    /// Fails with the name of the part that a power loss would leave `disk` without. Undetected
+    /// corruption is allowed only in the parts that the write did not upload.
+    fn check_disk(&self, disk: &Disk) -> Result<(), &'static str> {
+        let [base_hash, payload_hash] = self.list_blobs(&disk.log.ledger)?;
+        let is_durable = |hash: Hash, may_be_corrupt: bool| {
+            let mut copies = disk.iter_copies(hash);
+            copies.any(|(file, state)| {
+                state.is_durable(file) && (may_be_corrupt || state.is_intact(file))
+            })
+        };
+        if !base_hash.is_none_or(|hash| is_durable(hash, !matches!(self, Self::Pool(_)))) {
+            return Err("the base");
+        }
+        payload_hash.is_none_or(|hash| is_durable(hash, false)).then_some(()).ok_or("the payload")
+    }
+
+    /// Returns whether `disk` alone could restore the subject.
+    fn is_intact_on(&self, disk: &Disk) -> bool {
+        let is_intact = |hash| {
+            disk.iter_copies(hash)
+                .any(|(file, state)| state.is_durable(file) && state.is_intact(file))
+        };
+        let blobs = self.list_blobs(&disk.log.ledger);
+        !disk.log.has_corrupt_frame
+            && blobs.is_ok_and(|blobs| blobs.into_iter().flatten().all(is_intact))
+    }
+}
+
+impl World {
+    /// Checks the disks of the replicas of a write that started at `start_time`.
+    pub(super) fn check_ack(&mut self, subject: Subject, ack: &WriteAck, start_time: Duration) {
+        if ack.replicas.iter().collect::<BTreeSet<_>>().len() < REPLICA_COUNT {
+            let message = format!("{subject:?} has the replicas {:?}", ack.replicas);
+            return self.report_violation(Check::ThreeReplicas, message);
+        }
+        let is_named = |node: &usize| ack.replicas.contains(&self.hosts[*node].disk.node_id);
+        let named_nodes: Vec<_> = self.list_nodes().filter(is_named).collect();
+        for node_id in ack.replicas {
+            // A replica may have been damaged since it answered.
+            let snapshots = self.oracle.durability.snapshots.iter();
+            let results: Vec<_> = (snapshots
+                .filter(|(_, time, _)| *time + VERIFICATION_TIME >= start_time))
+            .map(|(node, _, disk)| (*node, disk))
+            .chain(named_nodes.iter().map(|node| (*node, &self.hosts[*node].disk)))
+            .filter(|(_, disk)| disk.node_id == node_id)
+            .map(|(node, disk)| subject.check_disk(disk).map_err(|part| (node, part)))
+            .collect();
+            if !results.iter().any(Result::is_ok) {
+                let message =
+                    format!("replica {node_id:?} of {subject:?} lacks (node, part): {results:?}");
+                return self.report_violation(Check::ThreeReplicas, message);
+            }
+        }
+        let mut replicas = named_nodes;
+        replicas.retain(|node| subject.is_intact_on(&self.hosts[*node].disk));
+        // Of several clones, the acknowledgement does not say which one is the replica.
+        let count_clones = |node: usize| {
+            self.hosts
+                .iter()
+                .filter(|host| host.disk.node_id == self.hosts[node].disk.node_id)
+                .count()
+        };
+        let has_survivor = !replicas.is_empty();
+        replicas.retain(|node| count_clones(*node) == 1);
+        if has_survivor {
+            self.oracle.durability.saved_writes.push(SavedWrite {
+                subject,
+                time: self.now,
+                replicas,
+            });
+        }
+    }
+
+    /// Checks that the node still holds what it was named for. Any replica may be the last one.
+    pub fn check_replica(&mut self, node: usize) {
+        let saved_writes = self.oracle.durability.saved_writes.iter();
+        let lost = saved_writes.filter(|write| write.replicas.contains(&node)).find_map(|write| {
+            write.subject.check_disk(&self.hosts[node].disk).err().map(|part| (write.subject, part))
+        });
+        if let Some((subject, part)) = lost {
+            self.report_violation(
+                Check::NoLostWrite,
+                format!("node{node} lost {part} of {subject:?}"),
+            );
+        }
+    }
+
+    /// Applies a fault that destroys data on the node's disk.
+    pub fn damage_disk(&mut self, node: usize, damage: impl FnOnce(&mut Self)) {
+        self.oracle.durability.snapshots.push((node, self.now, self.hosts[node].disk.clone()));
+        damage(self);
+        let disk = &self.hosts[node].disk;
+        for write in &mut self.oracle.durability.saved_writes {
+            write.replicas.retain(|replica| *replica != node || write.subject.is_intact_on(disk));
+        }
+    }
+
+    /// Returns whether other disks could restore every saved write, and all else that this one could.
+    pub fn is_disk_expendable(&self, node: usize) -> bool {
+        let ledger = &self.hosts[node].disk.log.ledger;
+        let mut subjects: Vec<_> =
+            self.oracle.durability.saved_writes.iter().map(|write| write.subject).collect();
+        for (pool_id, _) in ledger.iter_pools() {
+            subjects.push(Subject::Pool(pool_id));
+            subjects.extend(ledger.iter_live(pool_id).map(|(tag, _)| Subject::Push(tag)));
+        }
+        subjects.iter().all(|subject| {
+            let mut others = self.list_nodes().filter(|other| *other != node);
+            others.any(|other| subject.is_intact_on(&self.hosts[other].disk))
+        })
+    }
+}

@@ -1,0 +1,187 @@
+//! The promises, as checks of what the simulated disks hold and what the nodes answer and serve.
+//!
+//! The oracle follows `docs/promises.md`. It interprets records with its own [`Ledger`], and reads
+//! the state machine's state only to find leaks and to learn that a node has caught up.
+
+mod durability;
+mod ledger;
+mod settlement;
+mod versions;
+mod writes;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    time::Duration,
+};
+
+use mergemesh_crdt::{Operation, Record};
+use mergemesh_protocol::{Event, Message, RequestId};
+use mergemesh_types::{Hash, derive_contribution_id};
+
+pub(crate) use self::ledger::Ledger;
+use self::{durability::Durability, ledger::Tag, versions::Versions, writes::Writes};
+use crate::world::World;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Check {
+    ThreeReplicas,
+    TwoRegions,
+    NoLostWrite,
+    RefusedWriteInvisible,
+    PromptRefusal,
+    CorrectResponse,
+    Availability,
+    OneModelPerDigest,
+    PublishedWithPayload,
+    RetractionIsFinal,
+    RemovalNeedsRetraction,
+    CatchUpBeforeServing,
+    NoStarvation,
+    Convergence,
+    NoLeak,
+    BoundedLinks,
+    BoundedIdleTraffic,
+    ValidMessage,
+    NoStall,
+    NoPanic,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{check:?} at {:.6} s: {message}", time.as_secs_f64())]
+pub struct Violation {
+    pub check: Check,
+    pub time: Duration,
+    pub message: String,
+}
+
+#[derive(Default)]
+pub(crate) struct Oracle {
+    /// Every record that any node has sent or tried to store.
+    ledger: Ledger,
+    /// The payload hash and revision behind each contribution id.
+    revisions: HashMap<Hash, (Hash, u32)>,
+    /// When a fault last began, changed or ended.
+    last_disturbance: Option<Duration>,
+    durability: Durability,
+    writes: Writes,
+    pub versions: Versions,
+}
+
+/// What the oracle has seen of one process.
+#[derive(Default)]
+pub(crate) struct Observation {
+    /// The records that the process has read at its start or stored since.
+    pub ledger: Ledger,
+    /// The end of the last pause or fault of this node.
+    last_impairment: Duration,
+    catch_up_time: Option<Duration>,
+    /// The contributions that were live at the catch-up.
+    initial_tags: Vec<Tag>,
+    /// The nodes that the process had a link to before its catch-up, with what they had retracted.
+    contacts: Vec<(usize, Ledger)>,
+    /// Since when each pool's served set differs from the ready set in a contribution id.
+    differences: BTreeMap<(Hash, Hash), Duration>,
+    refreshes: BTreeSet<RequestId>,
+}
+
+impl Oracle {
+    fn get_tag(&self, pool_id: Hash, contribution_id: &Hash) -> Option<Tag> {
+        let &(payload_hash, revision) = self.revisions.get(contribution_id)?;
+        Some(Tag { pool_id, payload_hash, revision })
+    }
+}
+
+impl World {
+    pub fn observe_start(&self, records: &[Record]) -> Observation {
+        let mut observation = Observation { last_impairment: self.now, ..Observation::default() };
+        for record in records {
+            observation.ledger.apply_record(record);
+        }
+        observation
+    }
+
+    pub fn observe_stop(&mut self, node: usize) {
+        self.observe_disturbance();
+        self.check_replica(node);
+        for attempt in self.oracle.writes.abandon_writes(node) {
+            self.retry_attempt(attempt);
+        }
+    }
+
+    pub fn observe_disturbance(&mut self) {
+        self.oracle.last_disturbance = Some(self.now);
+    }
+
+    pub fn observe_impairment(&mut self, node: usize) {
+        let now = self.now;
+        if let Some(process) = self.get_process(node) {
+            process.observation.last_impairment = now;
+        }
+    }
+
+    pub fn observe_event(&mut self, node: usize, event: &Event) {
+        if let Event::RecordsStored(records) = event
+            && let Some(process) = self.get_process(node)
+        {
+            for record in records {
+                process.observation.ledger.apply_record(record);
+            }
+        }
+    }
+
+    pub fn observe_message(&mut self, node: usize, message: &Message) {
+        if let Message::Records(records) | Message::Commit { records, .. } = message {
+            self.observe_records(node, records);
+        }
+    }
+
+    pub fn observe_records(&mut self, node: usize, records: &[Record]) {
+        for record in records {
+            if self.oracle.ledger.apply_record(record) {
+                if let Some(Operation::Add(add)) = record.decode_operation() {
+                    let contribution_id = derive_contribution_id(&add.payload.hash, add.revision);
+                    self.oracle.revisions.insert(contribution_id, (add.payload.hash, add.revision));
+                }
+                self.attribute_record(node, record);
+            }
+        }
+    }
+
+    /// Declares records that exist before the run starts.
+    pub fn observe_history(&mut self, records: &[Record]) {
+        for record in records {
+            self.oracle.ledger.apply_record(record);
+        }
+    }
+
+    pub fn observe_refresh_start(&mut self, node: usize, request_id: RequestId) {
+        self.get_process(node).map(|process| process.observation.refreshes.insert(request_id));
+    }
+
+    pub fn observe_refresh_end(&mut self, node: usize, request_id: RequestId) {
+        self.get_process(node).map(|process| process.observation.refreshes.remove(&request_id));
+    }
+
+    /// Runs the checks that depend on time.
+    pub fn check_progress(&mut self) {
+        self.check_pending_writes();
+        for node in self.list_nodes() {
+            self.check_publisher(node);
+            self.check_link_count(node);
+        }
+    }
+
+    /// Returns whether no fault other than a wrong clock is active on the node.
+    fn is_node_healthy(&self, node: usize) -> bool {
+        let host = &self.hosts[node];
+        host.process.as_ref().is_some_and(|process| process.paused_tasks.is_none())
+            && host.disk.capacity == u64::MAX
+            && self.faults.get_condition(node) == Default::default()
+    }
+
+    /// Returns whether every message and chunk arrives in order.
+    fn is_network_healthy(&self) -> bool {
+        self.network.partitions.is_empty()
+            && self.faults.loss_probability + self.faults.reordering_probability == 0.0
+    }
+}

@@ -1,0 +1,196 @@
+//! P5, and the state that a fleet must reach once faults and writes have ended.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use mergemesh_types::{Contribution, Hash};
+
+use super::Ledger;
+use crate::{Check, driver::Process, world::World};
+
+const MAX_LINKS_PER_NODE: usize = 128;
+const MAX_MEAN_IDLE_LINKS: usize = 20;
+
+/// What the surviving records and files allow every node to hold and serve.
+struct FinalState {
+    sets: BTreeMap<Hash, Vec<Contribution>>,
+    blobs: BTreeSet<Hash>,
+    /// Blobs of unacknowledged writes whose record has outlived every copy.
+    lost_blobs: BTreeSet<Hash>,
+}
+
+impl World {
+    pub(super) fn check_link_count(&mut self, node: usize) {
+        let link_count = self.get_process(node).map_or(0, |process| process.links.len());
+        self.report.max_link_count = self.report.max_link_count.max(link_count);
+        if link_count > MAX_LINKS_PER_NODE {
+            self.report_violation(
+                Check::BoundedLinks,
+                format!("node{node} has {link_count} links"),
+            );
+        }
+    }
+
+    fn compute_final_state(&self, ledger: &Ledger) -> FinalState {
+        let (mut blobs, mut lost_blobs) = (BTreeSet::new(), BTreeSet::new());
+        let mut is_available = |hash: Hash| {
+            let is_available = self.hosts.iter().any(|host| host.disk.has_intact_copy(hash));
+            if is_available { &mut blobs } else { &mut lost_blobs }.insert(hash);
+            is_available
+        };
+        let mut sets = BTreeMap::new();
+        for (pool_id, base) in ledger.iter_pools() {
+            let live = ledger.iter_live(pool_id).map(|(_, entry)| entry);
+            let mut set: Vec<_> = live.filter(|entry| is_available(entry.payload_hash)).collect();
+            set.sort_unstable_by_key(|entry| entry.contribution_id);
+            if is_available(base.hash) {
+                sets.insert(pool_id, set);
+            }
+        }
+        FinalState { sets, blobs, lost_blobs }
+    }
+
+    /// Returns the final state if all running nodes have the same records.
+    fn find_final_state(&self) -> Result<(&Ledger, FinalState), String> {
+        let (first_node, first) = self.iter_processes().next().ok_or("no node runs")?;
+        let ledger = &first.observation.ledger;
+        match self
+            .iter_processes()
+            .find(|(_, process)| !process.observation.ledger.has_same_records(ledger))
+        {
+            Some((node, _)) => {
+                Err(format!("node{node} and node{first_node} have different records"))
+            }
+            None => Ok((ledger, self.compute_final_state(ledger))),
+        }
+    }
+
+    /// Fails unless every node serves every saved write, with one model per pool.
+    pub fn check_convergence(&self) -> Result<(), String> {
+        if let Some(request_id) = self.oracle.writes.pending.keys().next() {
+            return Err(format!("write {request_id} is not answered"));
+        }
+        let (ledger, state) = self.find_final_state()?;
+        for subject in self.oracle.durability.saved_writes.iter().map(|write| write.subject) {
+            let blobs =
+                subject.list_blobs(ledger).map_err(|part| format!("{subject:?} lost {part}"))?;
+            if let Some(hash) = blobs.iter().flatten().find(|hash| state.lost_blobs.contains(hash))
+            {
+                return Err(format!("{subject:?} lost blob {hash:?}"));
+            }
+        }
+        for (node, process) in self.iter_processes() {
+            self.check_served_sets(node, process, &state)
+                .map_err(|reason| format!("node{node} {reason}"))?;
+        }
+        Ok(())
+    }
+
+    fn check_served_sets(
+        &self,
+        node: usize,
+        process: &Process,
+        state: &FinalState,
+    ) -> Result<(), String> {
+        let is_wrong_forever = self.faults.is_wrong_forever && self.faults.wrong_node == Some(node);
+        if !process.core.is_caught_up() || !process.core.is_ready() && !is_wrong_forever {
+            return Err("is not ready".to_owned());
+        }
+        for (pool_id, set) in &state.sets {
+            let pool = process.pools.get(pool_id);
+            match pool.and_then(|pool| pool.get_served()) {
+                None if is_wrong_forever && pool.is_some_and(|pool| pool.is_withdrawn) => {}
+                None => return Err(format!("does not serve pool {pool_id:?}")),
+                Some(version) if version.is_faulty => {
+                    return Err(format!("serves a wrong model of pool {pool_id:?}"));
+                }
+                Some(version) if *version.contributions != set[..] => {
+                    let served = &version.contributions;
+                    let missing = set.iter().find(|entry| !served.contains(entry));
+                    let extra = served.iter().find(|entry| !set.contains(entry));
+                    return Err(format!(
+                        "serves pool {pool_id:?} without {missing:?}, with {extra:?}"
+                    ));
+                }
+                Some(_) => {}
+            }
+        }
+        let mut pool_ids = process.pools.keys();
+        match pool_ids.find(|pool_id| process.observation.ledger.is_pool_deleted(pool_id)) {
+            Some(pool_id) => Err(format!("serves the deleted pool {pool_id:?}")),
+            None => Ok(()),
+        }
+    }
+
+    /// Fails unless each node has one durable file per needed blob, and nothing left over.
+    pub fn check_cleanup(&self) -> Result<(), String> {
+        let (_, state) = self.find_final_state()?;
+        let mut total_link_count = 0;
+        for (node, process) in self.iter_processes() {
+            self.check_files(node, &state)
+                .and_then(|()| self.check_resources(process, &state))
+                .map_err(|reason| format!("node{node} {reason}"))?;
+            total_link_count += process.links.len();
+        }
+        if total_link_count > MAX_MEAN_IDLE_LINKS * self.iter_processes().count() {
+            return Err(format!("the nodes have {total_link_count} links"));
+        }
+        Ok(())
+    }
+
+    fn check_files(&self, node: usize, state: &FinalState) -> Result<(), String> {
+        let disk = &self.hosts[node].disk;
+        // Corruption that nothing reads stays until the next scrub.
+        let is_scrubbed = self.scenario.scrub_interval.as_secs() <= 60;
+        for (file, content) in &disk.files {
+            let hash = file.blob.hash;
+            let is_needed = state.blobs.contains(&hash);
+            if !is_needed && !state.lost_blobs.contains(&hash) || disk.iter_copies(hash).count() > 1
+            {
+                return Err(format!("keeps the unneeded {file:?}"));
+            } else if is_needed
+                && (!content.is_durable(file) || is_scrubbed && !content.is_intact(file))
+            {
+                return Err(format!("has {file:?}, which is corrupt or not durable"));
+            }
+        }
+        match state.blobs.iter().find(|hash| disk.iter_copies(**hash).next().is_none()) {
+            Some(hash) => Err(format!("lacks blob {hash:?}")),
+            None => Ok(()),
+        }
+    }
+
+    fn check_resources(&self, process: &Process, state: &FinalState) -> Result<(), String> {
+        let (core, peers) = (&process.core, process.links.values().map(|end| end.peer));
+        let is_open_at_peer = |link, peer: usize| {
+            self.hosts[peer]
+                .process
+                .as_ref()
+                .is_some_and(|process| process.links.contains_key(link))
+        };
+        let counts = [
+            ("writes", core.count_writes()),
+            ("leases", core.count_leases()),
+            ("refreshes", process.observation.refreshes.len()),
+            ("transfers", core.count_blobs().1.saturating_sub(state.lost_blobs.len())),
+            (
+                "links that only the driver or the core knows",
+                core.count_links().abs_diff(process.links.len()),
+            ),
+            ("duplicate links", process.links.len() - peers.collect::<BTreeSet<_>>().len()),
+            (
+                "half-open links",
+                process
+                    .links
+                    .iter()
+                    .filter(|(link, end)| !is_open_at_peer(*link, end.peer))
+                    .count(),
+            ),
+        ];
+        // The search for a lost blob opens temporary links forever.
+        let checked_count = if state.lost_blobs.is_empty() { counts.len() } else { 5 };
+        match counts[..checked_count].iter().find(|(_, count)| *count > 0) {
+            Some((name, count)) => Err(format!("has {count} {name}")),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,281 @@
+//! P2, P3 and P4: what a node may publish, and what it must publish in time.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    time::Duration,
+};
+
+use mergemesh_protocol::{MergeJob, REPLICA_COUNT};
+use mergemesh_types::{Contribution, Hash};
+
+use super::{durability::Subject, ledger::Tag};
+use crate::{Check, driver::Version, world::World};
+
+/// A first version may leave out a payload only after its fetch has stalled at least this long.
+const MIN_STALL_TIME: Duration = Duration::from_secs(2);
+/// After this long without a fault, every running node is expected to have every saved record.
+const SPREAD_TIME: Duration = Duration::from_secs(20);
+/// A healthy node publishes a change within this time plus [`STARVATION_MERGE_COUNT`] merges.
+const STARVATION_TIMEOUT: Duration = Duration::from_secs(5);
+const STARVATION_MERGE_COUNT: u32 = 6;
+/// A merge, disk operation or retry that started during a fault may outlast it by this much.
+const RECOVERY_TIME: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub(crate) struct Versions {
+    model_hashes: HashMap<Hash, Hash>,
+    /// When each contribution id last entered, and last left, any node's served set.
+    pub last_addition: HashMap<Hash, Duration>,
+    pub last_removal: HashMap<Hash, Duration>,
+}
+
+/// Iterates over the entries of `set` whose ids `other` lacks. Both are in contribution id order.
+fn subtract_sets<'a>(
+    set: &'a [Contribution],
+    other: &'a [Contribution],
+) -> impl Iterator<Item = &'a Contribution> {
+    set.iter().filter(|entry| !contains_id(other, &entry.contribution_id))
+}
+
+fn contains_id(set: &[Contribution], contribution_id: &Hash) -> bool {
+    set.binary_search_by_key(contribution_id, |entry| entry.contribution_id).is_ok()
+}
+
+impl World {
+    pub fn observe_link(&mut self, node: usize, peer: usize) {
+        let is_catching_up =
+            self.get_process(node).is_some_and(|process| !process.core.is_caught_up());
+        // Without saved retractions there is nothing that a peer could be stale about.
+        let mut saved_writes = self.oracle.durability.saved_writes.iter();
+        if is_catching_up
+            && saved_writes.any(|write| matches!(write.subject, Subject::Retraction(_)))
+        {
+            let ledger = self.get_process(peer).map(|process| process.observation.ledger.clone());
+            if let Some((process, ledger)) = self.get_process(node).zip(ledger) {
+                process.observation.contacts.push((peer, ledger));
+            }
+        }
+    }
+
+    pub fn observe_catch_up(&mut self, node: usize) {
+        let now = self.now;
+        let Some(process) = self.get_process(node) else { return };
+        let observation = &mut process.observation;
+        if observation.catch_up_time.is_some() || !process.core.is_caught_up() {
+            return;
+        }
+        observation.catch_up_time = Some(now);
+        let ledger = &observation.ledger;
+        let live = ledger.iter_pools().flat_map(|(pool_id, _)| ledger.iter_live(pool_id));
+        observation.initial_tags = live.map(|(tag, _)| tag).collect();
+        if let Some(message) = self.find_missed_retraction(node) {
+            self.report_violation(Check::CatchUpBeforeServing, message);
+        }
+        self.get_process(node).map(|process| std::mem::take(&mut process.observation.contacts));
+    }
+
+    /// A node that has caught up may lack a retraction from before its start only if the nodes that
+    /// it could reach were equally stale.
+    fn find_missed_retraction(&self, node: usize) -> Option<String> {
+        let process = self.hosts[node].process.as_ref()?;
+        let observation = &process.observation;
+        self.oracle.durability.saved_writes.iter().find_map(|write| {
+            let Subject::Retraction(tag) = write.subject else { return None };
+            if write.time >= process.start_time || observation.ledger.is_removed(&tag) {
+                return None;
+            }
+            let stale_contacts =
+                observation.contacts.iter().filter(|(_, ledger)| !ledger.is_removed(&tag));
+            let stale_count = stale_contacts.map(|(peer, _)| peer).collect::<BTreeSet<_>>().len();
+            // A peer that was linked throughout and answered promptly must have been asked.
+            let informed_peer = observation.contacts.iter().find(|(peer, ledger)| {
+                ledger.is_removed(&tag)
+                    && self.is_node_healthy(*peer)
+                    && process.links.values().any(|end| end.peer == *peer)
+            });
+            let is_undisturbed = self.is_network_healthy()
+                && self.oracle.last_disturbance <= Some(process.start_time);
+            let has_spread = self.oracle.last_disturbance.max(Some(write.time))
+                <= process.start_time.checked_sub(SPREAD_TIME);
+            let is_excused = stale_count >= REPLICA_COUNT - 1
+                && !(is_undisturbed && (informed_peer.is_some() || has_spread));
+            (!is_excused).then(|| {
+                let informed_peer = informed_peer.map(|(peer, _)| peer);
+                format!(
+                    "node{node} caught up without the retraction of {tag:?}; \
+                     stale_count: {stale_count}, informed_peer: {informed_peer:?}"
+                )
+            })
+        })
+    }
+
+    /// Returns whether the disk has all of the blob, or had until a fault damaged it.
+    fn is_blob_present(&self, node: usize, hash: Hash) -> bool {
+        let mut copies = self.hosts[node].disk.iter_copies(hash);
+        copies.any(|(file, state)| state.is_intact(file) || state.was_damaged)
+    }
+
+    pub fn observe_merge(&mut self, node: usize, job: &MergeJob) {
+        self.observe_catch_up(node);
+        if let Err((check, message)) = self.check_job(node, job) {
+            self.report_violation(
+                check,
+                format!("node{node} merges pool {:?} {message}", job.pool_id),
+            );
+        }
+    }
+
+    fn check_job(&self, node: usize, job: &MergeJob) -> Result<(), (Check, String)> {
+        let Some(process) = &self.hosts[node].process else { return Ok(()) };
+        let observation = &process.observation;
+        let Some(catch_up_time) = observation.catch_up_time else {
+            return Err((Check::CatchUpBeforeServing, "before its catch-up".to_owned()));
+        };
+        let latest = process.pools.get(&job.pool_id).and_then(|pool| pool.latest.as_ref());
+        let mut added =
+            subtract_sets(&job.contributions, latest.map_or(&[], |latest| &latest.contributions));
+        if let Some(entry) = added.find(|entry| !self.is_blob_present(node, entry.payload_hash)) {
+            return Err((Check::PublishedWithPayload, format!("without the payload of {entry:?}")));
+        }
+        let is_omitted = |tag: &&Tag| {
+            tag.pool_id == job.pool_id
+                && observation.ledger.is_live(tag)
+                && !job.contributions.iter().any(|entry| entry.payload_hash == tag.payload_hash)
+        };
+        match observation.initial_tags.iter().find(is_omitted) {
+            Some(tag) if latest.is_none() && self.now < catch_up_time + MIN_STALL_TIME => {
+                Err((Check::CatchUpBeforeServing, format!("without waiting for {tag:?}")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn check_version(
+        &mut self,
+        node: usize,
+        pool_id: Hash,
+        version: &Version,
+        previous: Option<&Version>,
+    ) {
+        self.report.version_count += 1;
+        let set = &version.contributions[..];
+        let previous_set = previous.map_or(&[][..], |previous| &previous.contributions);
+        if let Err((check, message)) = self.check_set(node, pool_id, set, previous_set) {
+            self.report_violation(
+                check,
+                format!("node{node} publishes pool {pool_id:?} {message}"),
+            );
+        }
+        let (versions, now) = (&mut self.oracle.versions, self.now);
+        versions
+            .last_addition
+            .extend(subtract_sets(set, previous_set).map(|entry| (entry.contribution_id, now)));
+        versions
+            .last_removal
+            .extend(subtract_sets(previous_set, set).map(|entry| (entry.contribution_id, now)));
+        let output = version.output;
+        if !version.is_faulty
+            && *versions.model_hashes.entry(output.set_digest).or_insert(output.model_hash)
+                != output.model_hash
+        {
+            self.report_violation(
+                Check::OneModelPerDigest,
+                format!("node{node} publishes {output:?}"),
+            );
+        }
+    }
+
+    fn check_set(
+        &self,
+        node: usize,
+        pool_id: Hash,
+        set: &[Contribution],
+        previous_set: &[Contribution],
+    ) -> Result<(), (Check, String)> {
+        let Some(process) = &self.hosts[node].process else { return Ok(()) };
+        let ledger = &process.observation.ledger;
+        let get_tag = |entry: &Contribution| self.oracle.get_tag(pool_id, &entry.contribution_id);
+        if !set.is_sorted_by(|left, right| left.contribution_id < right.contribution_id) {
+            return Err((Check::OneModelPerDigest, "out of contribution id order".to_owned()));
+        }
+        if !ledger.get_base(&pool_id).is_some_and(|base| self.is_blob_present(node, base.hash)) {
+            return Err((Check::PublishedWithPayload, "without its record or base".to_owned()));
+        }
+        for entry in set {
+            if !get_tag(entry).is_some_and(|tag| ledger.is_live(&tag)) {
+                return Err((
+                    Check::RetractionIsFinal,
+                    format!("with {entry:?}, which is not live"),
+                ));
+            } else if !self.is_blob_present(node, entry.payload_hash) {
+                return Err((
+                    Check::PublishedWithPayload,
+                    format!("without the payload of {entry:?}"),
+                ));
+            }
+        }
+        let mut removed = subtract_sets(previous_set, set);
+        match removed.find(|entry| !get_tag(entry).is_some_and(|tag| ledger.is_removed(&tag))) {
+            Some(entry) => Err((Check::RemovalNeedsRetraction, format!("without {entry:?}"))),
+            None => Ok(()),
+        }
+    }
+
+    /// Only a wrong model is a reason to stop serving, and a single wrong peer is not.
+    pub fn check_withdrawal(&mut self, node: usize) {
+        self.report.withdrawal_count += 1;
+        if self.faults.wrong_node != Some(node) {
+            let message = format!("node{node} withdrew a pool, although its models are correct");
+            self.report_violation(Check::Availability, message);
+        }
+    }
+
+    /// Lists (pool id, contribution id) wherever the served set differs from the set that the node's
+    /// records and files allow. A pool that lacks a blob of its served version cannot advance.
+    fn list_differences(&self, node: usize) -> Vec<(Hash, Hash)> {
+        let (host, mut differences) = (&self.hosts[node], Vec::new());
+        let Some(process) = &host.process else { return differences };
+        let ledger = &process.observation.ledger;
+        for (pool_id, base) in ledger.iter_pools() {
+            let served = process.pools.get(&pool_id).and_then(|pool| pool.get_served());
+            let Some(served) = served.map(|version| &version.contributions) else { continue };
+            let (mut ready, mut is_blocked) = (Vec::new(), !host.disk.has_intact_copy(base.hash));
+            for (_, entry) in ledger.iter_live(pool_id) {
+                if host.disk.has_intact_copy(entry.payload_hash) {
+                    ready.push(entry);
+                } else {
+                    is_blocked |= contains_id(served, &entry.contribution_id);
+                }
+            }
+            ready.sort_unstable_by_key(|entry| entry.contribution_id);
+            let changes = subtract_sets(&ready, served).chain(subtract_sets(served, &ready));
+            differences.extend(
+                changes.filter(|_| !is_blocked).map(|entry| (pool_id, entry.contribution_id)),
+            );
+        }
+        differences
+    }
+
+    pub(super) fn check_publisher(&mut self, node: usize) {
+        let differences =
+            if self.is_node_healthy(node) { self.list_differences(node) } else { Vec::new() };
+        let timeout = STARVATION_TIMEOUT + self.scenario.merge_time * STARVATION_MERGE_COUNT;
+        let now = self.now;
+        let Some(process) = self.get_process(node) else { return };
+        let observation = &mut process.observation;
+        let get_start = |key| (key, observation.differences.get(&key).copied().unwrap_or(now));
+        observation.differences =
+            differences.into_iter().map(get_start).collect::<BTreeMap<_, _>>();
+        let recovery_end = observation.last_impairment + RECOVERY_TIME;
+        let starved = observation
+            .differences
+            .iter()
+            .find(|(_, start)| now > recovery_end.max(**start) + timeout);
+        if let Some(((pool_id, contribution_id), start)) = starved {
+            let message = format!(
+                "node{node} has not published the change of {contribution_id:?} in pool {pool_id:?} since {start:?}"
+            );
+            self.report_violation(Check::NoStarvation, message);
+        }
+    }
+}

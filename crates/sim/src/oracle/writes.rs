@@ -1,0 +1,234 @@
+//! Answers to writes: each is prompt and true, and a refused write leaves no record.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use mergemesh_crdt::{Operation, Record};
+use mergemesh_protocol::{RequestId, WriteAck, WriteError, WriteRequest};
+use mergemesh_types::derive_contribution_id;
+
+use super::{durability::Subject, ledger::Tag};
+use crate::{Check, clients::Attempt, world::World};
+
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Every write is answered within this time, whatever the other nodes do.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(180);
+/// Writes succeed and span two regions this long after the start of a run without faults.
+const WARM_UP_TIME: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub(super) struct Writes {
+    pub pending: BTreeMap<RequestId, PendingWrite>,
+    /// Records that only pending writes can have created, each with those writes.
+    unconfirmed_records: Vec<(Record, BTreeSet<RequestId>)>,
+}
+
+pub(super) struct PendingWrite {
+    attempt: Attempt,
+    start_time: Duration,
+}
+
+impl Writes {
+    /// Ends the node's writes with an unknown outcome.
+    pub fn abandon_writes(&mut self, node: usize) -> Vec<Attempt> {
+        let ended: BTreeMap<_, _> =
+            self.pending.extract_if(.., |_, write| write.attempt.node == node).collect();
+        self.unconfirmed_records
+            .retain(|(_, origins)| !origins.iter().any(|id| ended.contains_key(id)));
+        ended.into_values().map(|write| write.attempt).collect()
+    }
+}
+
+fn is_origin(request: &WriteRequest, operation: &Operation) -> bool {
+    match (request, operation) {
+        (WriteRequest::CreatePool { name, recipe, base }, Operation::CreatePool(definition)) => {
+            (name, recipe, base) == (&definition.name, &definition.recipe, &definition.base)
+        }
+        (WriteRequest::DeletePool { pool_id }, Operation::DeletePool { pool_id: deleted_id }) => {
+            pool_id == deleted_id
+        }
+        (
+            WriteRequest::Push { pool_id, payload, revision, weight, label, .. },
+            Operation::Add(add),
+        ) => {
+            (pool_id, payload, weight, label)
+                == (&add.pool_id, &add.payload, &add.weight, &add.label)
+                && revision.is_none_or(|revision| revision == add.revision)
+        }
+        (
+            WriteRequest::Retract { pool_id, contribution_id, requester },
+            Operation::Retract { pool_id: record_pool_id, payload_hash, revision, team },
+        ) => {
+            (pool_id, &requester.team) == (record_pool_id, team)
+                && *contribution_id == derive_contribution_id(payload_hash, *revision)
+        }
+        _ => false,
+    }
+}
+
+impl World {
+    pub fn observe_write(&mut self, request_id: RequestId, attempt: Attempt) {
+        self.oracle
+            .writes
+            .pending
+            .insert(request_id, PendingWrite { attempt, start_time: self.now });
+    }
+
+    /// Finds the writes behind a record that `node` is the first to send or store.
+    pub(super) fn attribute_record(&mut self, node: usize, record: &Record) {
+        let operation = record.decode_operation();
+        let origins: BTreeSet<_> = (self.oracle.writes.pending.iter())
+            .filter(|(_, write)| write.attempt.node == node)
+            .filter(|(_, write)| {
+                operation
+                    .as_ref()
+                    .is_some_and(|operation| is_origin(&write.attempt.request, operation))
+            })
+            .map(|(request_id, _)| *request_id)
+            .collect();
+        if origins.is_empty() {
+            let message = format!("node{node} created {record:?} without a pending write");
+            return self.report_violation(Check::RefusedWriteInvisible, message);
+        }
+        self.oracle.writes.unconfirmed_records.push((record.clone(), origins));
+    }
+
+    /// Returns the attempt that `result` answers.
+    pub fn check_write_result(
+        &mut self,
+        request_id: RequestId,
+        result: &Result<WriteAck, WriteError>,
+    ) -> Option<Attempt> {
+        let Some(write) = self.oracle.writes.pending.remove(&request_id) else {
+            self.report_violation(
+                Check::CorrectResponse,
+                format!("write {request_id} was answered twice"),
+            );
+            return None;
+        };
+        let may_take_effect = matches!(result, Ok(_) | Err(WriteError::OutcomeUnknown { .. }));
+        let records = &mut self.oracle.writes.unconfirmed_records;
+        records.retain_mut(|(_, origins)| !(origins.remove(&request_id) && may_take_effect));
+        if let Some((record, _)) = records.iter().find(|(_, origins)| origins.is_empty()) {
+            let message = format!("write {request_id} got {result:?}, but created {record:?}");
+            self.report_violation(Check::RefusedWriteInvisible, message);
+        }
+        match result {
+            Ok(ack) => self.check_success(&write, ack),
+            Err(error) => self.check_error(&write, error),
+        }
+        Some(write.attempt)
+    }
+
+    fn is_fault_free_since_start(&self, write: &PendingWrite) -> bool {
+        self.oracle.last_disturbance.is_none() && write.start_time >= WARM_UP_TIME
+    }
+
+    fn check_success(&mut self, write: &PendingWrite, ack: &WriteAck) {
+        self.report.ack_count += 1;
+        let subject = match write.attempt.request {
+            WriteRequest::CreatePool { base, .. } => {
+                let ledger = &self.oracle.ledger;
+                let is_known = ledger.get_base(&ack.subject_id) == Some(base)
+                    || ledger.is_pool_deleted(&ack.subject_id);
+                is_known.then_some(Subject::Pool(ack.subject_id))
+            }
+            WriteRequest::DeletePool { pool_id } => Some(Subject::Deletion(pool_id)),
+            WriteRequest::Push { pool_id, payload, revision, .. } => {
+                let revision = revision.unwrap_or(ack.revision);
+                let is_expected = ack.subject_id == derive_contribution_id(&payload.hash, revision);
+                is_expected.then_some(Subject::Push(Tag {
+                    pool_id,
+                    payload_hash: payload.hash,
+                    revision,
+                }))
+            }
+            WriteRequest::Retract { pool_id, contribution_id, .. } => {
+                self.oracle.get_tag(pool_id, &contribution_id).map(Subject::Retraction)
+            }
+        };
+        let Some(subject) = subject else {
+            let message = format!("{:?} got {ack:?}", write.attempt.request);
+            return self.report_violation(Check::CorrectResponse, message);
+        };
+        self.check_ack(subject, ack, write.start_time);
+        let replicas = self.hosts.iter().filter(|host| ack.replicas.contains(&host.disk.node_id));
+        let region_count = replicas.map(|host| &host.region).collect::<BTreeSet<_>>().len();
+        if self.is_fault_free_since_start(write) && region_count < self.scenario.region_count.min(2)
+        {
+            let message =
+                format!("the replicas {:?} of {subject:?} are in one region", ack.replicas);
+            self.report_violation(Check::TwoRegions, message);
+        }
+    }
+
+    fn check_error(&mut self, write: &PendingWrite, error: &WriteError) {
+        let (node, request) = (write.attempt.node, &write.attempt.request);
+        let duration = self.now - write.start_time;
+        let message = format!("node{node} answered {request:?} after {duration:?} with {error:?}");
+        match (error, request) {
+            (
+                WriteError::Refused { .. }
+                | WriteError::OutcomeUnknown { .. }
+                | WriteError::CatchingUp,
+                _,
+            ) if self.is_fault_free_since_start(write) => {
+                self.report_violation(Check::Availability, message);
+            }
+            (WriteError::Refused { .. }, _) => self.report.refusal_count += 1,
+            (WriteError::OutcomeUnknown { .. }, _) => self.report.unknown_outcome_count += 1,
+            (WriteError::Retracted { contribution_id, .. }, WriteRequest::Push { pool_id, .. }) => {
+                let tag = self.oracle.get_tag(*pool_id, contribution_id);
+                if !tag.is_some_and(|tag| self.oracle.ledger.is_removed(&tag)) {
+                    self.report_violation(Check::CorrectResponse, message);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns how many distinct node ids the node can exchange messages with, itself included.
+    fn count_reachable_ids(&self, node: usize) -> usize {
+        let reachable = self.iter_processes().filter(|(other, process)| {
+            process.paused_tasks.is_none() && !self.network.is_blocked_either_way(node, *other)
+        });
+        reachable.map(|(other, _)| self.hosts[other].disk.node_id).collect::<BTreeSet<_>>().len()
+    }
+
+    pub(super) fn check_pending_writes(&mut self) {
+        let mut violation = None;
+        for (request_id, write) in &self.oracle.writes.pending {
+            let node = write.attempt.node;
+            let Some(process) = self.hosts[node].process.as_ref() else { continue };
+            let duration = self.now - write.start_time.max(process.observation.last_impairment);
+            let undisturbed_time = self.now - self.oracle.last_disturbance.unwrap_or_default();
+            let check = if process.paused_tasks.is_some() {
+                continue;
+            } else if duration > ANSWER_TIMEOUT {
+                Check::NoStall
+            } else if duration.min(undisturbed_time) > REFUSAL_TIMEOUT
+                && self.count_reachable_ids(node) < mergemesh_protocol::REPLICA_COUNT
+                && self.is_node_healthy(node)
+                && !self
+                    .oracle
+                    .writes
+                    .unconfirmed_records
+                    .iter()
+                    .any(|(_, ids)| ids.contains(request_id))
+            {
+                Check::PromptRefusal
+            } else {
+                continue;
+            };
+            violation = Some((
+                check,
+                format!("node{node} has not answered write {request_id} for {duration:?}"),
+            ));
+        }
+        if let Some((check, message)) = violation {
+            self.report_violation(check, message);
+        }
+    }
+}

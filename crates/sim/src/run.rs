@@ -1,0 +1,219 @@
+//! A run: writes and faults, then convergence, a final write, cleanup and an idle period.
+
+use std::{
+    collections::BTreeMap,
+    panic::{AssertUnwindSafe, catch_unwind},
+    time::Duration,
+};
+
+use mergemesh_crdt::{Operation, Record};
+use mergemesh_protocol::{REPLICA_COUNT, WriteRequest};
+use mergemesh_types::{BlobRef, Hash};
+use rand::{RngExt, seq::IteratorRandom};
+
+use crate::{
+    Check, Fault, Scenario, Trace, Violation,
+    world::{START_UNIX_MS, World},
+};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Retracted payloads are deleted "within minutes".
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(300);
+const IDLE_TIME: Duration = Duration::from_secs(20);
+const MAX_IDLE_BYTES_PER_SECOND: u64 = 2000;
+const SCALE_PARTITION_TIME: Duration = Duration::from_secs(90);
+
+/// What happened in a run that passed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Report {
+    pub simulated_time: Duration,
+    pub task_count: u64,
+    pub event_count: u64,
+    pub ack_count: u64,
+    pub refusal_count: u64,
+    pub unknown_outcome_count: u64,
+    pub version_count: u64,
+    pub withdrawal_count: u64,
+    pub dial_count: u64,
+    pub fault_counts: BTreeMap<Fault, u64>,
+    pub max_link_count: usize,
+    /// In a scale test, the time until every node was ready and knew every member.
+    pub join_time: Duration,
+    /// From the end of the faults and writes.
+    pub convergence_time: Duration,
+    /// The mean over the nodes.
+    pub idle_bytes_per_second: u64,
+}
+
+pub fn run_scenario(scenario: Scenario, trace: Option<Trace>) -> Result<Report, Violation> {
+    let mut world = World::new(scenario, trace);
+    world.catch_panic(World::run_phases)?;
+    Ok(Report { simulated_time: world.now, ..world.report })
+}
+
+impl World {
+    pub fn catch_panic<T>(
+        &mut self,
+        run: impl FnOnce(&mut Self) -> Result<T, Violation>,
+    ) -> Result<T, Violation> {
+        catch_unwind(AssertUnwindSafe(|| run(self))).unwrap_or_else(|panic| {
+            let text = panic.downcast_ref::<String>().map(String::as_str);
+            let message =
+                text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("panic").to_owned();
+            Err(Violation { check: Check::NoPanic, time: self.now, message })
+        })
+    }
+
+    /// Runs until `condition` holds, and returns how long that took.
+    pub fn wait_until(
+        &mut self,
+        check: Check,
+        timeout: Duration,
+        condition: impl Fn(&Self) -> Result<(), String>,
+    ) -> Result<Duration, Violation> {
+        let start = self.now;
+        while let Err(reason) = condition(self) {
+            if self.now >= start + timeout {
+                self.report_violation(check, format!("after {timeout:?}, {reason}"));
+            }
+            self.run_for(CHECK_INTERVAL)?;
+        }
+        Ok(self.now - start)
+    }
+
+    pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
+        let end = self.now + duration;
+        while self.now < end {
+            self.advance_time(CHECK_INTERVAL.min(end - self.now))?;
+            self.check_progress();
+        }
+        self.violation.clone().map_or(Ok(()), Err)
+    }
+
+    fn run_phases(&mut self) -> Result<(), Violation> {
+        self.store_history();
+        if self.scenario.is_scale_test {
+            self.start_scale_test()?;
+        } else {
+            for node in self.list_nodes() {
+                let delay = self.draw_duration(0.001..2.0);
+                self.schedule_task(delay, move |world| world.start_process(node));
+            }
+        }
+        self.start_workload();
+        self.schedule_fault();
+        self.run_for(self.scenario.duration)?;
+        // The rest of a long partition has fewer writes and faults, to bound the run's cost.
+        self.scenario.mean_write_gap = Duration::from_secs(15);
+        self.scenario.mean_fault_gap = Duration::from_secs(30);
+        self.run_for(self.faults.end_time.saturating_sub(self.now))?;
+        self.workload.has_ended = true;
+        self.end_faults();
+        // Uploads that have started become writes.
+        self.run_for(CHECK_INTERVAL)?;
+        self.report.convergence_time = CHECK_INTERVAL
+            + self.wait_until(
+                Check::Convergence,
+                CONVERGENCE_TIMEOUT - CHECK_INTERVAL,
+                Self::check_convergence,
+            )?;
+        self.wait_until(Check::NoLeak, CLEANUP_TIMEOUT, Self::check_cleanup)?;
+        self.check_final_write()?;
+        self.check_idle_traffic()
+    }
+
+    fn store_history(&mut self) {
+        let pool_id = Hash(self.rng.random());
+        let create_record = |index: usize| {
+            let (payload_hash, team) = (Hash(self.rng.random()), String::new());
+            let operation = Operation::Retract { pool_id, payload_hash, revision: 0, team };
+            Record::new(START_UNIX_MS - index as u64 / 3, &operation)
+        };
+        let records: Vec<_> = (0..self.scenario.history_size).map(create_record).collect();
+        self.observe_history(&records);
+        for host in self.hosts.iter_mut().take(REPLICA_COUNT) {
+            host.disk.log.replace_records(&records);
+        }
+    }
+
+    pub fn check_readiness(&self) -> Result<(), String> {
+        let node_count = self.hosts.len();
+        let mut processes = self.iter_processes();
+        match processes.find(|(_, process)| {
+            !process.core.is_ready()
+                || process.core.iter_members().filter(|member| member.1).count() < node_count
+        }) {
+            Some((node, _)) => {
+                Err(format!("node{node} is not ready, or does not know every member"))
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn start_scale_test(&mut self) -> Result<(), Violation> {
+        self.list_nodes().for_each(|node| self.start_process(node));
+        self.report.join_time =
+            self.wait_until(Check::Convergence, CONVERGENCE_TIMEOUT, Self::check_readiness)?;
+        let partition_delay = self.scenario.duration.saturating_sub(SCALE_PARTITION_TIME);
+        self.schedule_task(partition_delay, |world| {
+            world.partition_regions(world.scenario.region_count, SCALE_PARTITION_TIME);
+        });
+        self.schedule_task(self.scenario.duration * 3 / 4, |world| {
+            let candidates = world.scenario.seed_count..world.hosts.len();
+            for node in candidates.sample(&mut world.rng, world.hosts.len() / 20) {
+                if world.is_disk_expendable(node) {
+                    world.destroy_host(node);
+                }
+            }
+        });
+        Ok(())
+    }
+
+    /// Creates a pool through a random node, and waits until every node serves it.
+    pub fn create_final_pool(&mut self, size: u64) -> Result<Hash, Violation> {
+        let running_nodes: Vec<_> = self.iter_processes().map(|(node, _)| node).collect();
+        let node = running_nodes[self.rng.random_range(0..running_nodes.len())];
+        let base = BlobRef { hash: Hash(self.rng.random()), size };
+        let (name, recipe) = ("final".to_owned(), base.hash.0.to_vec());
+        self.workload.has_ended = false;
+        self.send_request(node, WriteRequest::CreatePool { name, recipe, base }, 0);
+        self.workload.has_ended = true;
+        let find_pool_id = move |world: &Self| {
+            let mut acks = world.workload.acks.iter();
+            acks.find(|ack| ack.attempt.get_upload() == Some(base)).map(|ack| ack.subject_id)
+        };
+        self.wait_until(Check::Availability, CONVERGENCE_TIMEOUT, |world| {
+            find_pool_id(world)
+                .map(drop)
+                .ok_or(format!("node{node} has not acknowledged a new pool"))
+        })?;
+        self.wait_until(Check::Convergence, CONVERGENCE_TIMEOUT, Self::check_convergence)?;
+        Ok(find_pool_id(self).unwrap_or_default())
+    }
+
+    fn check_final_write(&mut self) -> Result<(), Violation> {
+        self.create_final_pool(1000)?;
+        self.wait_until(Check::NoLeak, CLEANUP_TIMEOUT, Self::check_cleanup).map(drop)
+    }
+
+    fn check_idle_traffic(&mut self) -> Result<(), Violation> {
+        let count_sent_bytes = |world: &Self| -> u64 {
+            let traffic = world.network.interfaces.iter().map(|interface| interface.traffic);
+            traffic.map(|traffic| traffic.control_sent + traffic.payload_sent).sum()
+        };
+        let start_count = count_sent_bytes(self);
+        self.run_for(IDLE_TIME)?;
+        let node_seconds = IDLE_TIME.as_secs() * self.iter_processes().count() as u64;
+        let rate = (count_sent_bytes(self) - start_count) / node_seconds;
+        self.report.idle_bytes_per_second = rate;
+        if rate > MAX_IDLE_BYTES_PER_SECOND {
+            self.report_violation(
+                Check::BoundedIdleTraffic,
+                format!("an idle node sends {rate} B/s"),
+            );
+        }
+        self.wait_until(Check::Convergence, CONVERGENCE_TIMEOUT, Self::check_convergence)?;
+        self.run_for(Duration::ZERO)
+    }
+}

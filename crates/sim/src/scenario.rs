@@ -1,0 +1,133 @@
+//! The parameters of a run.
+
+use std::{ops::Range, time::Duration};
+
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
+
+use crate::Fault;
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub seed: u64,
+    pub node_count: usize,
+    pub region_count: usize,
+    /// The first `seed_count` nodes are every node's `--seed`.
+    pub seed_count: usize,
+
+    /// Each node's upload and download rates are drawn from this range, in bytes per second.
+    pub link_rates: Range<f64>,
+    /// Concurrent flows share a link in turns of this many bytes.
+    pub segment_size: u64,
+    /// Whether messages pass through `Message::decode`. Without it, nodes share their allocations.
+    pub is_decoding: bool,
+
+    /// The typical duration of an fsync.
+    pub sync_time: Duration,
+    /// The probability that a disk operation takes 100 times as long.
+    pub disk_stall_probability: f64,
+    pub merge_time: Duration,
+    /// Whether a merge reads only the payloads that its previous result lacks.
+    pub is_merge_incremental: bool,
+    pub checkpoint_delay: Duration,
+    pub scrub_interval: Duration,
+
+    /// Records of a deleted pool that the first three nodes start with.
+    pub history_size: usize,
+    /// How long clients write and faults occur.
+    pub duration: Duration,
+    pub mean_write_gap: Duration,
+    pub max_payload_size: u64,
+    pub faults: Vec<Fault>,
+    pub mean_fault_gap: Duration,
+    /// Whether the nodes start at once, regions are partitioned, and 5% of the nodes are killed.
+    pub is_scale_test: bool,
+    pub defect: Option<Defect>,
+}
+
+/// A deliberate bug in the simulated driver, to show that the oracle can fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Defect {
+    SkipFileSync,
+    SkipRecordSync,
+    /// Reports a file as verified after dropping the write of a chunk.
+    SkipVerification,
+    /// Hides a stored retraction from the state machine.
+    DropTombstone,
+    SkipDeletion,
+    /// Gives a cloned directory's node a different id on the wire.
+    DisguiseClone,
+    /// Stops publishing after a process's first few versions.
+    StopPublishing,
+    /// Makes the model hash depend on the node.
+    NondeterministicMerge,
+}
+
+impl Scenario {
+    /// Draws a cluster, a workload and a fault mix. Most mixes are a small subset of the faults,
+    /// since a fault that is always present hides the bugs that need its absence.
+    pub fn draw(seed: u64) -> Self {
+        let rng = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
+        let node_count = match rng.random_range(0..100) {
+            0..45 => rng.random_range(3..=5),
+            45..80 => rng.random_range(6..=10),
+            80..98 => rng.random_range(11..=20),
+            _ => rng.random_range(21..=50),
+        };
+        let fault_probability = choose(rng, &[0.0, 0.1, 0.1, 0.2, 0.2, 0.2, 0.4, 0.4, 0.7, 1.0]);
+        let min_rate = choose(rng, &[10e6, 35e6, 125e6]);
+        Self {
+            seed,
+            node_count,
+            region_count: rng.random_range(1..=node_count.min(4)),
+            seed_count: rng.random_range(1..=3),
+            link_rates: min_rate..min_rate * choose(rng, &[1.1, 4.0, 30.0]),
+            segment_size: 256 << 10,
+            is_decoding: true,
+            sync_time: Duration::from_millis(choose(rng, &[1, 5, 20])),
+            disk_stall_probability: choose(rng, &[0.0, 0.002, 0.02]),
+            merge_time: Duration::from_millis(choose(rng, &[2, 30, 300, 1500])),
+            is_merge_incremental: rng.random(),
+            checkpoint_delay: Duration::from_secs(choose(rng, &[0, 0, 1, 10])),
+            scrub_interval: Duration::from_secs(choose(rng, &[10, 40, 3600])),
+            history_size: choose(rng, &[0, 0, 0, 0, 0, 0, 0, 100, 100, 3000]),
+            duration: Duration::from_secs(choose(rng, &[20, 60, 60, 150])),
+            mean_write_gap: Duration::from_millis(choose(rng, &[300, 1200, 1200, 4000])),
+            max_payload_size: choose(rng, &[1_000, 600_000, 3_000_000, 20_000_000]),
+            faults: Fault::list_all().filter(|_| rng.random_bool(fault_probability)).collect(),
+            mean_fault_gap: Duration::from_millis(choose(rng, &[1000, 4000, 4000, 15_000])),
+            is_scale_test: false,
+            defect: None,
+        }
+    }
+
+    /// Returns a fleet in four regions that joins through one seed, under 50 writes a minute.
+    pub fn create_scale_test(seed: u64, node_count: usize) -> Self {
+        Self {
+            seed,
+            node_count,
+            region_count: node_count.min(4),
+            seed_count: 1,
+            link_rates: 35e6..120e6,
+            segment_size: 256 << 10,
+            is_decoding: node_count <= 200,
+            sync_time: Duration::from_millis(5),
+            disk_stall_probability: 0.002,
+            merge_time: Duration::from_millis(100),
+            is_merge_incremental: true,
+            checkpoint_delay: Duration::from_secs(1),
+            scrub_interval: Duration::from_secs(3600),
+            history_size: 0,
+            duration: Duration::from_secs(120),
+            mean_write_gap: Duration::from_millis(1200),
+            max_payload_size: 1_000_000,
+            faults: Vec::new(),
+            mean_fault_gap: Duration::from_secs(10),
+            is_scale_test: true,
+            defect: None,
+        }
+    }
+}
+
+fn choose<T: Copy>(rng: &mut Xoshiro256PlusPlus, options: &[T]) -> T {
+    *options.choose(rng).expect("options is not empty")
+}

@@ -1,0 +1,219 @@
+//! What the clients ask for.
+
+use std::time::Duration;
+
+use mergemesh_crdt::PoolDefinition;
+use mergemesh_protocol::{Requester, WriteAck, WriteRequest};
+use mergemesh_types::{BlobRef, Hash, Weight, derive_contribution_id};
+use rand::{RngExt, seq::IndexedRandom};
+
+use crate::{clients::Attempt, world::World};
+
+const RETRY_COUNT: u32 = 3;
+const TEAM_COUNT: u32 = 3;
+/// Convergence is promised only while the missing bytes fit through a link, so all payloads
+/// together take this long on the slowest one.
+const TOTAL_TRANSFER_SECONDS: f64 = 5.0;
+const SMALL_PAYLOAD_SIZE: u64 = 100;
+
+#[derive(Default)]
+pub(crate) struct Workload {
+    /// Whether new requests and retries are dropped.
+    pub has_ended: bool,
+    pub pool_ids: Vec<Hash>,
+    pub acks: Vec<Acknowledgement>,
+    bases: Vec<BlobRef>,
+    pushes: Vec<Push>,
+    total_size: u64,
+}
+
+pub(crate) struct Acknowledgement {
+    pub attempt: Attempt,
+    pub subject_id: Hash,
+    pub time: Duration,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Push {
+    pub pool_id: Hash,
+    pub payload: BlobRef,
+    pub revision: u32,
+    pub weight: Weight,
+    pub team: u32,
+}
+
+fn create_requester(team: u32) -> Requester {
+    Requester { team: format!("team{team}"), is_admin: team == 0 }
+}
+
+impl Push {
+    pub fn create_request(&self, revision: Option<u32>) -> WriteRequest {
+        let (Self { pool_id, payload, weight, .. }, requester) =
+            (*self, create_requester(self.team));
+        WriteRequest::Push { pool_id, payload, revision, weight, label: None, requester }
+    }
+
+    pub fn create_retraction(&self) -> WriteRequest {
+        let contribution_id = derive_contribution_id(&self.payload.hash, self.revision);
+        let requester = create_requester(self.team);
+        WriteRequest::Retract { pool_id: self.pool_id, contribution_id, requester }
+    }
+}
+
+impl Workload {
+    pub fn record_ack(&mut self, attempt: &Attempt, ack: &WriteAck, time: Duration) {
+        match attempt.request {
+            WriteRequest::CreatePool { .. } if !self.pool_ids.contains(&ack.subject_id) => {
+                self.pool_ids.push(ack.subject_id);
+            }
+            WriteRequest::DeletePool { pool_id } => self.pool_ids.retain(|id| *id != pool_id),
+            _ => {}
+        }
+        self.acks.push(Acknowledgement {
+            attempt: attempt.clone(),
+            subject_id: ack.subject_id,
+            time,
+        });
+    }
+
+    pub fn get_latest_payload(&self) -> Option<Hash> {
+        self.pushes.last().map(|push| push.payload.hash)
+    }
+}
+
+impl World {
+    fn draw_blob(&mut self) -> BlobRef {
+        let max_size = self.scenario.max_payload_size as f64;
+        let size = self.draw_log_uniform(max_size / 30.0..max_size) as u64;
+        let total_limit = (self.scenario.link_rates.start * TOTAL_TRANSFER_SECONDS) as u64;
+        let size =
+            if self.workload.total_size + size < total_limit { size } else { SMALL_PAYLOAD_SIZE };
+        self.workload.total_size += size;
+        BlobRef { hash: Hash(self.rng.random()), size }
+    }
+
+    /// Starts the random requests, which continue until `Workload::has_ended`.
+    pub fn start_workload(&mut self) {
+        self.workload.bases = vec![self.draw_blob(), self.draw_blob()];
+        self.schedule_request();
+    }
+
+    fn schedule_request(&mut self) {
+        let gap = self.draw_gap(self.scenario.mean_write_gap);
+        self.schedule_task(gap, |world| {
+            if !world.workload.has_ended {
+                world.draw_request();
+                world.schedule_request();
+            }
+        });
+    }
+
+    fn send_later(&mut self, delay: Duration, request: WriteRequest) {
+        let node = self.draw_node();
+        self.schedule_task(delay, move |world| world.send_request(node, request, RETRY_COUNT));
+    }
+
+    /// Some clients also send a copy through another node, at once or much later.
+    fn send_with_duplicates(&mut self, request: WriteRequest) {
+        while self.draw_bool(0.15) {
+            let delay = self.draw_duration(0.0001..30.0);
+            self.send_later(delay, request.clone());
+        }
+        self.send_later(Duration::ZERO, request);
+    }
+
+    fn draw_request(&mut self) {
+        let Some(&pool_id) = self.workload.pool_ids.choose(&mut self.rng) else {
+            return self.create_pools();
+        };
+        // Recent pushes are still spreading, which is when races occur.
+        let pushes = &self.workload.pushes;
+        let start = if self.rng.random() { 0 } else { pushes.len().saturating_sub(3) };
+        let earlier = pushes[start..].choose(&mut self.rng).copied();
+        match (self.rng.random_range(0..100), earlier) {
+            (0..25, Some(push)) => {
+                let team = if self.draw_bool(0.8) { push.team } else { self.draw_team() };
+                self.send_with_duplicates(Push { team, ..push }.create_retraction());
+            }
+            (25..35, Some(push)) => {
+                let (weight, team) = (self.draw_weight(), self.draw_team());
+                self.send_push(Push { pool_id, weight, team, ..push });
+            }
+            (35..45, Some(push)) => self.resubmit_payload(push),
+            (45..47, _) => self.create_pools(),
+            (47, _) if self.draw_bool(0.5) => {
+                self.send_with_duplicates(WriteRequest::DeletePool { pool_id });
+            }
+            (48..50, _) => {
+                let node = self.draw_node();
+                self.send_refresh(node);
+            }
+            (50..52, _) if !self.scenario.is_scale_test => {
+                for _ in 0..self.rng.random_range(3..15) {
+                    self.push_new_payload(pool_id);
+                }
+            }
+            (52, _) if !self.scenario.is_scale_test => self.start_retraction_stream(pool_id),
+            _ => drop(self.push_new_payload(pool_id)),
+        }
+    }
+
+    /// Creates a pool, or several at once whose names and recipes may collide.
+    fn create_pools(&mut self) {
+        for _ in 0..self.rng.random_range(1..=2) {
+            let name = format!("pool{}", self.rng.random_range(0..3));
+            let base = self.workload.bases[self.rng.random_range(0..2)];
+            let recipe = base.hash.0.to_vec();
+            let definition = PoolDefinition { name, recipe, base, generation: 0 };
+            // A client may use a pool whose creation had an unknown outcome.
+            let pool_id = definition.compute_pool_id();
+            if self.draw_bool(0.1) && !self.workload.pool_ids.contains(&pool_id) {
+                self.workload.pool_ids.push(pool_id);
+            }
+            let PoolDefinition { name, recipe, .. } = definition;
+            self.send_with_duplicates(WriteRequest::CreatePool { name, recipe, base });
+        }
+    }
+
+    fn draw_team(&mut self) -> u32 {
+        self.rng.random_range(0..TEAM_COUNT)
+    }
+
+    fn draw_weight(&mut self) -> Weight {
+        [Weight::ONE, Weight::ONE, Weight::MIN, Weight::MAX][self.rng.random_range(0..4)]
+    }
+
+    fn send_push(&mut self, push: Push) {
+        self.workload.pushes.push(push);
+        self.send_with_duplicates(push.create_request(Some(push.revision)));
+    }
+
+    fn push_new_payload(&mut self, pool_id: Hash) -> Push {
+        // A delta may have the bytes of a base.
+        let payload = if self.draw_bool(0.01) { self.workload.bases[0] } else { self.draw_blob() };
+        let (weight, team) = (self.draw_weight(), self.draw_team());
+        let push = Push { pool_id, payload, revision: 0, weight, team };
+        self.send_push(push);
+        push
+    }
+
+    fn resubmit_payload(&mut self, push: Push) {
+        self.send_with_duplicates(push.create_retraction());
+        let next = Push { revision: push.revision + 1, weight: self.draw_weight(), ..push };
+        self.workload.pushes.push(next);
+        let revision = self.draw_bool(0.7).then_some(next.revision);
+        let delay = self.draw_duration(0.01..5.0);
+        self.send_later(delay, next.create_request(revision));
+    }
+
+    /// Pushes many payloads, then retracts them faster than a merge finishes.
+    fn start_retraction_stream(&mut self, pool_id: Hash) {
+        let gap = self.scenario.merge_time.mul_f64(self.rng.random_range(0.2..0.5));
+        for index in 0..self.rng.random_range(20..60) {
+            let payload = BlobRef { hash: Hash(self.rng.random()), size: SMALL_PAYLOAD_SIZE };
+            let push = Push { pool_id, payload, revision: 0, weight: Weight::ONE, team: 0 };
+            self.send_later(Duration::ZERO, push.create_request(Some(0)));
+            self.send_later(Duration::from_secs(5) + gap * index, push.create_retraction());
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! A fixed subset of the seeds, and evidence that a run is repeatable and that the oracle can fail.
+
+use std::{cell::RefCell, io::Write, rc::Rc, time::Duration};
+
+use mergemesh_sim::{Check, Defect, Fault, Scenario, run_scenario};
+
+#[derive(Clone, Default)]
+struct SharedBuffer(Rc<RefCell<Vec<u8>>>);
+
+impl Write for SharedBuffer {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.0.borrow_mut().write(bytes)
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
+fn create_small_scenario(seed: u64, faults: Vec<Fault>) -> Scenario {
+    Scenario {
+        node_count: 5,
+        history_size: 100,
+        duration: Duration::from_secs(60),
+        mean_write_gap: Duration::from_millis(700),
+        merge_time: Duration::from_millis(30),
+        max_payload_size: 1_000_000,
+        mean_fault_gap: Duration::from_secs(2),
+        faults,
+        ..Scenario::draw(seed)
+    }
+}
+
+fn record_trace(seed: u64) -> Vec<u8> {
+    let buffer = SharedBuffer::default();
+    let scenario = create_small_scenario(seed, Fault::list_all().collect());
+    run_scenario(scenario, Some(Box::new(buffer.clone()))).unwrap();
+    buffer.0.take()
+}
+
+#[test]
+fn two_runs_of_a_seed_have_identical_traces() {
+    let traces = [0, 1, 2].map(record_trace);
+    for (seed, trace) in (0..).zip(&traces) {
+        assert!(trace.len() > 1_000_000, "seed {seed} has a trace of {} bytes", trace.len());
+        assert!(*trace == record_trace(seed), "seed {seed} has two different traces");
+    }
+    assert!(traces[0] != traces[1]);
+}
+
+#[test]
+fn the_oracle_reports_each_deliberate_defect() {
+    let cases = [
+        (Defect::SkipFileSync, Check::ThreeReplicas, vec![]),
+        (Defect::SkipRecordSync, Check::ThreeReplicas, vec![]),
+        (Defect::SkipVerification, Check::PublishedWithPayload, vec![]),
+        (Defect::DropTombstone, Check::RetractionIsFinal, vec![]),
+        (Defect::SkipDeletion, Check::NoLeak, vec![]),
+        (Defect::DisguiseClone, Check::ThreeReplicas, vec![Fault::ClonedDirectory]),
+        (Defect::StopPublishing, Check::NoStarvation, vec![]),
+        (Defect::NondeterministicMerge, Check::OneModelPerDigest, vec![]),
+    ];
+    for (defect, expected_check, faults) in cases {
+        let is_reported = |seed| {
+            let scenario = create_small_scenario(seed, faults.clone());
+            let result = run_scenario(Scenario { defect: Some(defect), ..scenario }, None);
+            result.is_err_and(|violation| violation.check == expected_check)
+        };
+        assert!((0..10).any(is_reported), "no seed reports {defect:?} as {expected_check:?}");
+    }
+}
