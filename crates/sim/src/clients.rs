@@ -1,10 +1,9 @@
-//! A client's request: the upload, the write, and the retries.
+//! A client's request: the write and its retries.
 
 use std::time::Duration;
 
 use mergemesh_protocol::{Event, RequestId, WriteAck, WriteError, WriteRequest};
-use mergemesh_types::{BlobFile, BlobRef, count_chunks};
-use rand::RngExt;
+use mergemesh_types::BlobRef;
 
 use crate::world::World;
 
@@ -43,8 +42,10 @@ impl World {
         if lacks_base {
             return self.retry_attempt(attempt);
         }
-        let size = attempt.get_upload().map_or(0, |blob| blob.size);
-        self.schedule_work(node, Duration::ZERO, move |world| world.upload_segment(attempt, size));
+        self.schedule_work(node, Duration::ZERO, move |world| match attempt.get_upload() {
+            Some(blob) => world.start_upload(attempt, blob),
+            None => world.start_write(attempt),
+        });
     }
 
     pub fn retry_attempt(&mut self, attempt: Attempt) {
@@ -55,41 +56,7 @@ impl World {
         });
     }
 
-    fn upload_segment(&mut self, attempt: Attempt, unsent_size: u64) {
-        let (node, size) = (attempt.node, unsent_size.min(self.scenario.segment_size));
-        if size == 0 {
-            return self.store_upload(attempt);
-        }
-        let delay = self.network.download_segment(self.now, node, size);
-        self.schedule_work(node, delay, move |world| {
-            world.upload_segment(attempt, unsent_size - size)
-        });
-    }
-
-    fn store_upload(&mut self, attempt: Attempt) {
-        let Some(blob) = attempt.get_upload() else { return self.start_write(attempt) };
-        let (node, file) = (attempt.node, BlobFile { blob, file_id: self.rng.random() });
-        let Some(state) = self.hosts[node].disk.create_file(file) else {
-            return self.retry_attempt(attempt);
-        };
-        (0..count_chunks(blob.size)).for_each(|index| state.write_chunk(index));
-        let submit = move |world: &mut Self, attempt, is_durable| {
-            world.deliver_event(node, Event::FileUploaded { file, is_durable });
-            world.start_write(attempt);
-        };
-        if !self.get_process(node).is_some_and(|process| process.core.has_any_file(&blob.hash)) {
-            return submit(self, attempt, false);
-        }
-        self.sync_file(node, file, move |world, is_durable| {
-            if is_durable {
-                return submit(world, attempt, true);
-            }
-            world.hosts[node].disk.delete_file(file);
-            world.retry_attempt(attempt);
-        });
-    }
-
-    fn start_write(&mut self, mut attempt: Attempt) {
+    pub fn start_write(&mut self, mut attempt: Attempt) {
         let (node, request_id) = (attempt.node, self.allocate_id());
         if self.hosts[node].process.is_none() {
             return self.retry_attempt(attempt);

@@ -4,11 +4,14 @@
 //! fsynced. A failed fsync marks its pages clean without writing them, as Linux does: they stay
 //! readable until they are evicted, and a second fsync succeeds.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use mergemesh_crdt::Record;
 use mergemesh_protocol::{ChunkSet, Member, RestoredState};
-use mergemesh_types::{BlobFile, Hash, count_chunks};
+use mergemesh_types::{BlobFile, BlobRef, Hash, count_chunks};
 use rand::{Rng, RngExt};
 
 use crate::oracle::Ledger;
@@ -18,15 +21,23 @@ pub(crate) struct Disk {
     pub node_id: Hash,
     pub members: Arc<[Arc<Member>]>,
     pub log: RecordLog,
-    pub files: BTreeMap<BlobFile, File>,
+    /// By file id.
+    pub files: BTreeMap<u64, File>,
+    /// (Content hash, file id) of the files that exist, and of some that were deleted.
+    content_index: BTreeSet<(Hash, u64)>,
     /// Deleted files that a power loss may bring back, until the directory is fsynced.
-    unlinked_files: Vec<(BlobFile, File)>,
+    unlinked_files: Vec<(u64, File)>,
     /// The payload bytes that fit.
     pub capacity: u64,
 }
 
 #[derive(Clone, Default)]
 pub(crate) struct File {
+    pub size: u64,
+    /// The hash of the blob whose chunks were written.
+    pub content_hash: Option<Hash>,
+    /// Whether the node has called the file by `content_hash`, and not only by an upload's key.
+    pub is_identified: bool,
     /// The chunks that a read finds.
     cached: ChunkSet,
     dirty: ChunkSet,
@@ -36,9 +47,19 @@ pub(crate) struct File {
     pub corrupt_hashes: ChunkSet,
     /// Whether a fault has ever changed or removed written content.
     pub was_damaged: bool,
-    pub has_final_name: bool,
-    /// The value of `has_final_name` at the last fsync of the directory.
-    synced_name: Option<bool>,
+    pub name: Name,
+    /// The name at the last fsync of the directory.
+    synced_name: Option<Name>,
+}
+
+/// What a start learns about a file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Name {
+    /// A client's upload, which a start removes.
+    #[default]
+    Upload,
+    Partial(Hash),
+    Final(Hash),
 }
 
 #[derive(Clone, Default)]
@@ -58,17 +79,9 @@ struct Frame {
     is_corrupt: bool,
 }
 
-fn is_complete(chunks: &ChunkSet, file: &BlobFile) -> bool {
-    chunks.len() == u64::from(count_chunks(file.blob.size))
-}
-
 impl File {
-    pub fn write_chunk(&mut self, index: u32) {
-        if self.corrupt_chunks.remove(index) | self.corrupt_hashes.remove(index) {
-            self.synced.remove(index);
-        }
-        self.cached.insert(index);
-        self.dirty.insert(index);
+    fn is_complete(&self, chunks: &ChunkSet) -> bool {
+        chunks.len() == u64::from(count_chunks(self.size))
     }
 
     pub fn is_chunk_valid(&self, index: u32) -> bool {
@@ -77,23 +90,35 @@ impl File {
             && !self.corrupt_hashes.contains(index)
     }
 
-    pub fn has_valid_hashes(&self, file: &BlobFile) -> bool {
-        is_complete(&self.cached, file) && self.corrupt_hashes.is_empty()
+    /// Returns whether the stored chunk hashes combine into `hash`.
+    pub fn check_hashes(&mut self, hash: Hash) -> bool {
+        self.is_identified |= self.content_hash == Some(hash);
+        self.content_hash == Some(hash)
+            && self.is_complete(&self.cached)
+            && self.corrupt_hashes.is_empty()
     }
 
-    pub fn is_intact(&self, file: &BlobFile) -> bool {
-        self.has_valid_hashes(file) && self.corrupt_chunks.is_empty()
+    pub fn is_intact(&self) -> bool {
+        self.is_identified
+            && self.is_complete(&self.cached)
+            && self.corrupt_hashes.is_empty()
+            && self.corrupt_chunks.is_empty()
     }
 
     /// Returns whether every chunk and the final name were fsynced, whatever flipped since.
-    pub fn is_durable(&self, file: &BlobFile) -> bool {
-        is_complete(&self.synced, file) && self.synced_name == Some(true)
+    pub fn is_durable(&self) -> bool {
+        self.is_complete(&self.synced) && self.synced_name == self.content_hash.map(Name::Final)
     }
 
     /// Returns the valid chunks. Intact bytes repair their hashes, as in the real store.
-    pub fn scan_chunks(&mut self, file: &BlobFile) -> ChunkSet {
-        if is_complete(&self.cached, file) && self.corrupt_chunks.is_empty() {
-            self.corrupt_hashes.clear();
+    pub fn scan_chunks(&mut self, hash: Hash) -> ChunkSet {
+        self.is_identified |= self.content_hash == Some(hash);
+        if self.is_complete(&self.cached) && self.corrupt_chunks.is_empty() {
+            if self.content_hash == Some(hash) {
+                self.corrupt_hashes.clear();
+            } else if self.corrupt_hashes.is_empty() {
+                return ChunkSet::new();
+            }
         }
         &self.cached - &self.corrupt_chunks - &self.corrupt_hashes
     }
@@ -169,47 +194,74 @@ impl Disk {
             members: Arc::default(),
             log: RecordLog::default(),
             files: BTreeMap::new(),
+            content_index: BTreeSet::new(),
             unlinked_files: Vec::new(),
             capacity: u64::MAX,
         }
     }
 
     pub fn open_directory(&mut self) -> RestoredState {
+        self.files.retain(|_, file| file.name != Name::Upload);
         self.sync_directory();
-        let (durable_files, partial_files) =
-            self.files.keys().partition(|file| self.files[file].has_final_name);
         let (records, members) = (self.log.read_records(), self.members.to_vec());
-        RestoredState { records, members, durable_files, partial_files }
+        let mut state = RestoredState { records, members, ..RestoredState::default() };
+        for (&file_id, file) in &mut self.files {
+            let (list, hash) = match file.name {
+                Name::Upload => continue,
+                Name::Partial(hash) => (&mut state.partial_files, hash),
+                Name::Final(hash) => (&mut state.durable_files, hash),
+            };
+            file.is_identified = file.content_hash == Some(hash);
+            list.push(BlobFile { blob: BlobRef { hash, size: file.size }, file_id });
+        }
+        state
     }
 
     pub fn get_used_size(&self) -> u64 {
-        self.files.keys().map(|file| file.blob.size).sum()
+        self.files.values().map(|file| file.size).sum()
     }
 
-    /// Returns `None` if the disk is full.
-    pub fn create_file(&mut self, file: BlobFile) -> Option<&mut File> {
-        let fits =
-            self.capacity == u64::MAX || self.get_used_size() + file.blob.size <= self.capacity;
-        fits.then(|| self.files.entry(file).or_default())
+    /// Returns false if the disk is full.
+    pub fn create_file(&mut self, file_id: u64, size: u64, name: Name) -> bool {
+        let fits = self.capacity == u64::MAX || self.get_used_size() + size <= self.capacity;
+        fits && self.files.insert(file_id, File { size, name, ..File::default() }).is_none()
     }
 
-    pub fn delete_file(&mut self, file: BlobFile) {
-        self.unlinked_files.extend(self.files.remove_entry(&file));
+    /// Returns false if the file is missing.
+    pub fn write_chunk(&mut self, file_id: u64, content_hash: Hash, index: u32) -> bool {
+        let Some(file) = self.files.get_mut(&file_id) else { return false };
+        if file.corrupt_chunks.remove(index) | file.corrupt_hashes.remove(index) {
+            file.synced.remove(index);
+        }
+        file.cached.insert(index);
+        file.dirty.insert(index);
+        if *file.content_hash.get_or_insert(content_hash) == content_hash {
+            self.content_index.insert((content_hash, file_id));
+        } else {
+            // A chunk of another blob is as useless as a corrupt one, but no fault excuses it.
+            file.corrupt_chunks.insert(index);
+            file.corrupt_hashes.insert(index);
+        }
+        true
+    }
+
+    pub fn delete_file(&mut self, file_id: u64) {
+        self.unlinked_files.extend(self.files.remove_entry(&file_id));
     }
 
     pub fn sync_directory(&mut self) {
         self.unlinked_files.clear();
-        self.files.values_mut().for_each(|file| file.synced_name = Some(file.has_final_name));
+        self.files.values_mut().for_each(|file| file.synced_name = Some(file.name));
     }
 
-    /// Iterates over the copies of one blob.
-    pub fn iter_copies(&self, hash: Hash) -> impl Iterator<Item = (&BlobFile, &File)> {
-        let first = BlobFile { blob: mergemesh_types::BlobRef { hash, size: 0 }, file_id: 0 };
-        self.files.range(first..).take_while(move |(file, _)| file.blob.hash == hash)
+    /// Iterates over the files that have chunks of one blob.
+    pub fn iter_copies(&self, hash: Hash) -> impl Iterator<Item = &File> {
+        let entries = self.content_index.range((hash, 0)..=(hash, u64::MAX));
+        entries.filter_map(|(_, file_id)| self.files.get(file_id))
     }
 
     pub fn has_intact_copy(&self, hash: Hash) -> bool {
-        self.iter_copies(hash).any(|(file, state)| state.is_intact(file))
+        self.iter_copies(hash).any(File::is_intact)
     }
 
     /// Drops what a failed fsync left in the cache.
@@ -226,8 +278,8 @@ impl Disk {
         self.files.retain(|_, file| {
             let dirty = std::mem::take(&mut file.dirty);
             file.synced.extend(dirty.iter().filter(|_| is_written()));
-            let name = if is_written() { Some(file.has_final_name) } else { file.synced_name };
-            file.has_final_name = name == Some(true);
+            let name = if is_written() { Some(file.name) } else { file.synced_name };
+            file.name = name.unwrap_or_default();
             name.is_some()
         });
         self.evict_clean_pages();

@@ -399,7 +399,7 @@ impl World {
         else {
             return;
         };
-        let index = self.rng.random_range(0..count_chunks(file.blob.size));
+        let index = self.rng.random_range(0..count_chunks(state.size));
         let is_in_hash = self.rng.random_bool(0.2);
         if is_in_hash { &mut state.corrupt_hashes } else { &mut state.corrupt_chunks }
             .insert(index);
@@ -407,7 +407,7 @@ impl World {
         let file = *file;
         self.write_trace(
             Some(node),
-            format_args!("flip in {file:?}, chunk {index}, is_in_hash: {is_in_hash}"),
+            format_args!("flip in file {file}, chunk {index}, is_in_hash: {is_in_hash}"),
         );
     }
 

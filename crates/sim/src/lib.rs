@@ -8,7 +8,7 @@
 //! | `world` | The clock, the task queue and the hosts |
 //! | `network`, `disk` | The models of the hardware |
 //! | `driver` | Executes effects as `mergemesh-node` does |
-//! | `clients`, `workload`, `faults` | What happens to the fleet |
+//! | `clients`, `upload`, `workload`, `faults` | What happens to the fleet |
 //! | `oracle` | The promises, checked against the simulated disks |
 //! | `run`, `fleet` | Complete runs: with faults, and for measurements |
 //!
@@ -23,6 +23,7 @@ mod network;
 mod oracle;
 mod run;
 mod scenario;
+mod upload;
 mod workload;
 mod world;
 

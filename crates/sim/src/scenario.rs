@@ -37,6 +37,8 @@ pub struct Scenario {
     pub duration: Duration,
     pub mean_write_gap: Duration,
     pub max_payload_size: u64,
+    /// The probability that an upload is slow, and again that it is aborted or out of order.
+    pub odd_upload_probability: f64,
     pub faults: Vec<Fault>,
     pub mean_fault_gap: Duration,
     /// Whether the nodes start at once, regions are partitioned, and 5% of the nodes are killed.
@@ -93,6 +95,7 @@ impl Scenario {
             duration: Duration::from_secs(choose(rng, &[20, 60, 60, 150])),
             mean_write_gap: Duration::from_millis(choose(rng, &[300, 1200, 1200, 4000])),
             max_payload_size: choose(rng, &[1_000, 600_000, 3_000_000, 20_000_000]),
+            odd_upload_probability: choose(rng, &[0.0, 0.03, 0.2]),
             faults: Fault::list_all().filter(|_| rng.random_bool(fault_probability)).collect(),
             mean_fault_gap: Duration::from_millis(choose(rng, &[1000, 4000, 4000, 15_000])),
             is_scale_test: false,
@@ -120,6 +123,7 @@ impl Scenario {
             duration: Duration::from_secs(120),
             mean_write_gap: Duration::from_millis(1200),
             max_payload_size: 1_000_000,
+            odd_upload_probability: 0.0,
             faults: Vec::new(),
             mean_fault_gap: Duration::from_secs(10),
             is_scale_test: true,

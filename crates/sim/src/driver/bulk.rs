@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use mergemesh_protocol::{Event, LinkId};
-use mergemesh_types::{BlobFile, BlobRef, get_chunk_range};
+use mergemesh_types::{BlobFile, BlobRef, Hash, get_chunk_range};
 
 use super::transport::RETRANSMISSION_TIMEOUT;
 use crate::{Defect, world::World};
@@ -13,15 +13,17 @@ const CHUNK_QUEUE_SIZE: usize = 1024;
 #[derive(Default)]
 pub(super) struct BulkLane {
     /// The first chunk of each queue is in progress.
-    outgoing: VecDeque<(BlobFile, u32)>,
+    outgoing: VecDeque<(BlobFile, u32, Hash)>,
     incoming: VecDeque<Chunk>,
 }
 
 #[derive(Clone, Copy)]
 struct Chunk {
+    /// The blob under the name that the receiver used.
     blob: BlobRef,
     index: u32,
-    is_valid: bool,
+    /// The hash of the blob that the bytes belong to, or `None` if they are corrupt.
+    content_hash: Option<Hash>,
 }
 
 impl Chunk {
@@ -32,15 +34,24 @@ impl Chunk {
 }
 
 impl World {
-    pub(super) fn queue_chunk(&mut self, node: usize, link: LinkId, file: BlobFile, index: u32) {
-        if self.faults.withheld_blob == Some(file.blob.hash)
+    pub(super) fn queue_chunk(
+        &mut self,
+        node: usize,
+        link: LinkId,
+        file: BlobFile,
+        index: u32,
+        requested_hash: Hash,
+    ) {
+        let content_hash =
+            self.hosts[node].disk.files.get(&file.file_id).and_then(|file| file.content_hash);
+        if content_hash.is_some() && content_hash == self.faults.withheld_blob
             || self.draw_bool(self.faults.loss_probability)
         {
             return;
         }
         let Some(end) = self.get_link(node, link) else { return };
         if end.bulk.outgoing.len() < CHUNK_QUEUE_SIZE {
-            end.bulk.outgoing.push_back((file, index));
+            end.bulk.outgoing.push_back((file, index, requested_hash));
         }
         if end.bulk.outgoing.len() == 1 {
             self.schedule_work(node, Duration::ZERO, move |world| world.read_chunk(node, link));
@@ -49,11 +60,12 @@ impl World {
 
     fn read_chunk(&mut self, node: usize, link: LinkId) {
         let next = self.get_link(node, link).and_then(|end| end.bulk.outgoing.front());
-        let Some(&(file, index)) = next else { return };
+        let Some(&(file, index, hash)) = next else { return };
         let has_failed = self.draw_io_error(node);
-        match self.hosts[node].disk.files.get(&file).filter(|_| !has_failed) {
+        match self.hosts[node].disk.files.get(&file.file_id).filter(|_| !has_failed) {
             Some(state) => {
-                let chunk = Chunk { blob: file.blob, index, is_valid: state.is_chunk_valid(index) };
+                let content_hash = state.content_hash.filter(|_| state.is_chunk_valid(index));
+                let chunk = Chunk { blob: BlobRef { hash, ..file.blob }, index, content_hash };
                 self.send_segment(node, link, chunk, chunk.get_size());
             }
             None => {
@@ -107,16 +119,17 @@ impl World {
         };
         let index = chunk.index;
         let write = move |world: &mut Self| {
-            if !chunk.is_valid || chunk.blob != file.blob {
+            let Some(content_hash) =
+                chunk.content_hash.filter(|_| chunk.blob.size == file.blob.size)
+            else {
                 return Event::ChunkCorrupt { link, file, index };
-            }
+            };
             let has_failed = world.draw_io_error(node);
             let is_dropped =
                 world.scenario.defect == Some(Defect::SkipVerification) && world.draw_bool(0.1);
-            match world.hosts[node].disk.files.get_mut(&file).filter(|_| !has_failed) {
-                Some(_) if is_dropped => {}
-                Some(state) => state.write_chunk(index),
-                None => return Event::FileUnwritable(file),
+            let disk = &mut world.hosts[node].disk;
+            if has_failed || !is_dropped && !disk.write_chunk(file.file_id, content_hash, index) {
+                return Event::FileUnwritable(file);
             }
             Event::ChunkStored { link, file, index }
         };

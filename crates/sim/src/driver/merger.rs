@@ -76,8 +76,11 @@ impl World {
         for hash in new_entries.map(|entry| entry.payload_hash).chain([job.definition.base.hash]) {
             let file = self.get_process(node).and_then(|process| process.core.get_file(&hash));
             let files = &self.hosts[node].disk.files;
-            let is_intact = file
-                .is_some_and(|file| files.get(&file).is_some_and(|state| state.is_intact(&file)));
+            let is_intact = file.is_some_and(|file| {
+                files
+                    .get(&file.file_id)
+                    .is_some_and(|file| file.content_hash == Some(hash) && file.is_intact())
+            });
             if !is_intact || self.draw_io_error(node) {
                 return Err(MergeFailure::UnreadableBlob(hash));
             }

@@ -182,7 +182,9 @@ impl World {
             Effect::Dial { address } => self.dial_address(node, address),
             Effect::CloseLink { link } => self.close_link(node, link),
             Effect::Send { link, message } => self.send_message(node, link, message),
-            Effect::SendChunk { link, file, index } => self.queue_chunk(node, link, file, index),
+            Effect::SendChunk { link, file, index, requested_hash } => {
+                self.queue_chunk(node, link, file, index, requested_hash);
+            }
             Effect::StoreRecords(records) => self.queue_records(node, records),
             Effect::SaveMembers(members) => self.save_members(node, members),
             Effect::CreateFile(file) => self.create_file(node, file),

@@ -7,7 +7,7 @@ use mergemesh_protocol::{ChunkSet, Event, Member};
 use mergemesh_types::BlobFile;
 use rand::RngExt;
 
-use crate::{Defect, world::World};
+use crate::{Defect, disk::Name, world::World};
 
 /// The time to hand work to a thread and make its system calls.
 const ACCESS_TIME: Duration = Duration::from_micros(100);
@@ -146,8 +146,12 @@ impl World {
 
     pub(super) fn create_file(&mut self, node: usize, file: BlobFile) {
         self.access_file(node, 0, move |world| {
-            let is_created =
-                !world.draw_io_error(node) && world.hosts[node].disk.create_file(file).is_some();
+            let is_created = !world.draw_io_error(node)
+                && world.hosts[node].disk.create_file(
+                    file.file_id,
+                    file.blob.size,
+                    Name::Partial(file.blob.hash),
+                );
             if is_created { Event::FileCreated(file) } else { Event::FileUnwritable(file) }
         });
     }
@@ -155,8 +159,8 @@ impl World {
     pub(super) fn check_file(&mut self, node: usize, file: BlobFile) {
         self.access_file(node, 0, move |world| {
             let has_failed = world.draw_io_error(node);
-            let state = world.hosts[node].disk.files.get(&file).filter(|_| !has_failed);
-            let is_valid = state.is_some_and(|state| state.has_valid_hashes(&file))
+            let state = world.hosts[node].disk.files.get_mut(&file.file_id).filter(|_| !has_failed);
+            let is_valid = state.is_some_and(|state| state.check_hashes(file.blob.hash))
                 || world.scenario.defect == Some(Defect::SkipVerification);
             Event::FileChecked { file, is_valid }
         });
@@ -165,9 +169,10 @@ impl World {
     pub(super) fn scan_file(&mut self, node: usize, file: BlobFile) {
         self.access_file(node, file.blob.size, move |world| {
             let has_failed = world.draw_io_error(node);
-            let state = world.hosts[node].disk.files.get_mut(&file);
-            let valid_chunks = state
-                .map(|state| if has_failed { ChunkSet::new() } else { state.scan_chunks(&file) });
+            let state = world.hosts[node].disk.files.get_mut(&file.file_id);
+            let valid_chunks = state.map(|state| {
+                if has_failed { ChunkSet::new() } else { state.scan_chunks(file.blob.hash) }
+            });
             Event::FileScanned { file, valid_chunks }
         });
     }
@@ -182,9 +187,15 @@ impl World {
         let sync_content = move |world: &mut Self| {
             let is_synced = !world.draw_sync_error(node);
             let is_written = is_synced && world.scenario.defect != Some(Defect::SkipFileSync);
-            let Some(state) = world.hosts[node].disk.files.get_mut(&file) else { return false };
+            let Some(state) = world.hosts[node].disk.files.get_mut(&file.file_id) else {
+                return false;
+            };
             state.sync_chunks(is_written);
-            state.has_final_name |= is_synced;
+            if is_synced {
+                state.name = Name::Final(file.blob.hash);
+            } else if !matches!(state.name, Name::Final(_)) {
+                state.name = Name::Partial(file.blob.hash);
+            }
             is_synced
         };
         let duration = self.draw_sync_time(node, file.blob.size);
@@ -207,7 +218,7 @@ impl World {
         }
         let delay = self.draw_access_time(node, 0);
         self.schedule_work(node, delay, move |world| {
-            world.hosts[node].disk.delete_file(file);
+            world.hosts[node].disk.delete_file(file.file_id);
             world.check_replica(node);
         });
     }

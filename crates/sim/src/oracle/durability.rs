@@ -8,8 +8,8 @@ use mergemesh_types::Hash;
 use super::{Ledger, ledger::Tag};
 use crate::{Check, disk::Disk, world::World};
 
-/// A payload that is corrupt at the acknowledgement still counts if it was intact this long before
-/// the write started, since its verification may already have been running.
+/// A replica cannot notice bits that flip during a write, or this long before it, when its
+/// verification may already have been running.
 const VERIFICATION_TIME: Duration = Duration::from_secs(5);
 
 /// What an acknowledgement says is saved.
@@ -56,28 +56,25 @@ impl Subject {
         }
     }
 
-    /// Fails with the name of the part that a power loss would leave `disk` without. Undetected
-    /// corruption is allowed only in the parts that the write did not upload.
-    fn check_disk(&self, disk: &Disk) -> Result<(), &'static str> {
+    /// Fails with the name of the part that a power loss would leave `disk` without. Unless
+    /// `may_be_corrupt`, flipped bits are allowed only in the parts that the write did not upload.
+    fn check_disk(&self, disk: &Disk, may_be_corrupt: bool) -> Result<(), &'static str> {
         let [base_hash, payload_hash] = self.list_blobs(&disk.log.ledger)?;
-        let is_durable = |hash: Hash, may_be_corrupt: bool| {
+        let is_durable = |hash: Hash, is_upload: bool| {
             let mut copies = disk.iter_copies(hash);
-            copies.any(|(file, state)| {
-                state.is_durable(file) && (may_be_corrupt || state.is_intact(file))
-            })
+            copies
+                .any(|file| file.is_durable() && (may_be_corrupt || !is_upload || file.is_intact()))
         };
-        if !base_hash.is_none_or(|hash| is_durable(hash, !matches!(self, Self::Pool(_)))) {
+        if !base_hash.is_none_or(|hash| is_durable(hash, matches!(self, Self::Pool(_)))) {
             return Err("the base");
         }
-        payload_hash.is_none_or(|hash| is_durable(hash, false)).then_some(()).ok_or("the payload")
+        payload_hash.is_none_or(|hash| is_durable(hash, true)).then_some(()).ok_or("the payload")
     }
 
     /// Returns whether `disk` alone could restore the subject.
     fn is_intact_on(&self, disk: &Disk) -> bool {
-        let is_intact = |hash| {
-            disk.iter_copies(hash)
-                .any(|(file, state)| state.is_durable(file) && state.is_intact(file))
-        };
+        let is_intact =
+            |hash| disk.iter_copies(hash).any(|file| file.is_durable() && file.is_intact());
         let blobs = self.list_blobs(&disk.log.ledger);
         !disk.log.has_corrupt_frame
             && blobs.is_ok_and(|blobs| blobs.into_iter().flatten().all(is_intact))
@@ -96,13 +93,16 @@ impl World {
         for node_id in ack.replicas {
             // A replica may have been damaged since it answered.
             let snapshots = self.oracle.durability.snapshots.iter();
-            let results: Vec<_> = (snapshots
-                .filter(|(_, time, _)| *time + VERIFICATION_TIME >= start_time))
-            .map(|(node, _, disk)| (*node, disk))
-            .chain(named_nodes.iter().map(|node| (*node, &self.hosts[*node].disk)))
-            .filter(|(_, disk)| disk.node_id == node_id)
-            .map(|(node, disk)| subject.check_disk(disk).map_err(|part| (node, part)))
-            .collect();
+            let recent = snapshots.filter(|(_, time, _)| *time + VERIFICATION_TIME >= start_time);
+            let was_damaged = |node| recent.clone().any(|snapshot| snapshot.0 == node);
+            let disks = recent.clone().map(|(node, _, disk)| (*node, disk));
+            let results: Vec<_> = disks
+                .chain(named_nodes.iter().map(|node| (*node, &self.hosts[*node].disk)))
+                .filter(|(_, disk)| disk.node_id == node_id)
+                .map(|(node, disk)| {
+                    subject.check_disk(disk, was_damaged(node)).map_err(|part| (node, part))
+                })
+                .collect();
             if !results.iter().any(Result::is_ok) {
                 let message =
                     format!("replica {node_id:?} of {subject:?} lacks (node, part): {results:?}");
@@ -133,7 +133,11 @@ impl World {
     pub fn check_replica(&mut self, node: usize) {
         let saved_writes = self.oracle.durability.saved_writes.iter();
         let lost = saved_writes.filter(|write| write.replicas.contains(&node)).find_map(|write| {
-            write.subject.check_disk(&self.hosts[node].disk).err().map(|part| (write.subject, part))
+            write
+                .subject
+                .check_disk(&self.hosts[node].disk, false)
+                .err()
+                .map(|part| (write.subject, part))
         });
         if let Some((subject, part)) = lost {
             self.report_violation(

@@ -19,7 +19,12 @@ use mergemesh_protocol::{Event, Message, RequestId};
 use mergemesh_types::{Hash, derive_contribution_id};
 
 pub(crate) use self::ledger::Ledger;
-use self::{durability::Durability, ledger::Tag, versions::Versions, writes::Writes};
+use self::{
+    durability::Durability,
+    ledger::Tag,
+    versions::{Contact, Versions},
+    writes::Writes,
+};
 use crate::world::World;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,11 +79,11 @@ pub(crate) struct Observation {
     pub ledger: Ledger,
     /// The end of the last pause or fault of this node.
     last_impairment: Duration,
-    catch_up_time: Option<Duration>,
+    is_caught_up: bool,
     /// The contributions that were live at the catch-up.
     initial_tags: Vec<Tag>,
-    /// The nodes that the process had a link to before its catch-up, with what they had retracted.
-    contacts: Vec<(usize, Ledger)>,
+    /// The nodes that the process had a link to before its catch-up.
+    contacts: Vec<Contact>,
     /// Since when each pool's served set differs from the ready set in a contribution id.
     differences: BTreeMap<(Hash, Hash), Duration>,
     refreshes: BTreeSet<RequestId>,

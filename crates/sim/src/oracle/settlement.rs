@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use mergemesh_types::{Contribution, Hash};
 
 use super::Ledger;
-use crate::{Check, driver::Process, world::World};
+use crate::{Check, disk::Name, driver::Process, world::World};
 
 const MAX_LINKS_PER_NODE: usize = 128;
 const MAX_MEAN_IDLE_LINKS: usize = 20;
@@ -141,16 +141,19 @@ impl World {
         let disk = &self.hosts[node].disk;
         // Corruption that nothing reads stays until the next scrub.
         let is_scrubbed = self.scenario.scrub_interval.as_secs() <= 60;
-        for (file, content) in &disk.files {
-            let hash = file.blob.hash;
+        for (file_id, file) in &disk.files {
+            let (Name::Partial(hash) | Name::Final(hash)) = file.name else {
+                return Err(format!("keeps the upload {file_id}"));
+            };
+            let hash = file.content_hash.unwrap_or(hash);
             let is_needed = state.blobs.contains(&hash);
             if !is_needed && !state.lost_blobs.contains(&hash) || disk.iter_copies(hash).count() > 1
             {
-                return Err(format!("keeps the unneeded {file:?}"));
-            } else if is_needed
-                && (!content.is_durable(file) || is_scrubbed && !content.is_intact(file))
-            {
-                return Err(format!("has {file:?}, which is corrupt or not durable"));
+                return Err(format!("keeps the unneeded file {file_id} of blob {hash:?}"));
+            } else if is_needed && (!file.is_durable() || is_scrubbed && !file.is_intact()) {
+                return Err(format!(
+                    "has file {file_id} of blob {hash:?}, which is corrupt or not durable"
+                ));
             }
         }
         match state.blobs.iter().find(|hash| disk.iter_copies(**hash).next().is_none()) {

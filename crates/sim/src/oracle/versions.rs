@@ -8,7 +8,7 @@ use std::{
 use mergemesh_protocol::{MergeJob, REPLICA_COUNT};
 use mergemesh_types::{Contribution, Hash};
 
-use super::{durability::Subject, ledger::Tag};
+use super::{Ledger, durability::Subject, ledger::Tag};
 use crate::{Check, driver::Version, world::World};
 
 /// A first version may leave out a payload only after its fetch has stalled at least this long.
@@ -27,6 +27,13 @@ pub(crate) struct Versions {
     /// When each contribution id last entered, and last left, any node's served set.
     pub last_addition: HashMap<Hash, Duration>,
     pub last_removal: HashMap<Hash, Duration>,
+}
+
+/// A peer, and its records when a link to it opened.
+pub(super) struct Contact {
+    node: usize,
+    node_id: Hash,
+    ledger: Ledger,
 }
 
 /// Iterates over the entries of `set` whose ids `other` lacks. Both are in contribution id order.
@@ -51,20 +58,20 @@ impl World {
             && saved_writes.any(|write| matches!(write.subject, Subject::Retraction(_)))
         {
             let ledger = self.get_process(peer).map(|process| process.observation.ledger.clone());
+            let node_id = self.hosts[peer].disk.node_id;
             if let Some((process, ledger)) = self.get_process(node).zip(ledger) {
-                process.observation.contacts.push((peer, ledger));
+                process.observation.contacts.push(Contact { node: peer, node_id, ledger });
             }
         }
     }
 
     pub fn observe_catch_up(&mut self, node: usize) {
-        let now = self.now;
         let Some(process) = self.get_process(node) else { return };
         let observation = &mut process.observation;
-        if observation.catch_up_time.is_some() || !process.core.is_caught_up() {
+        if observation.is_caught_up || !process.core.is_caught_up() {
             return;
         }
-        observation.catch_up_time = Some(now);
+        observation.is_caught_up = true;
         let ledger = &observation.ledger;
         let live = ledger.iter_pools().flat_map(|(pool_id, _)| ledger.iter_live(pool_id));
         observation.initial_tags = live.map(|(tag, _)| tag).collect();
@@ -85,13 +92,14 @@ impl World {
                 return None;
             }
             let stale_contacts =
-                observation.contacts.iter().filter(|(_, ledger)| !ledger.is_removed(&tag));
-            let stale_count = stale_contacts.map(|(peer, _)| peer).collect::<BTreeSet<_>>().len();
+                observation.contacts.iter().filter(|contact| !contact.ledger.is_removed(&tag));
+            let stale_count =
+                stale_contacts.map(|contact| contact.node_id).collect::<BTreeSet<_>>().len();
             // A peer that was linked throughout and answered promptly must have been asked.
-            let informed_peer = observation.contacts.iter().find(|(peer, ledger)| {
-                ledger.is_removed(&tag)
-                    && self.is_node_healthy(*peer)
-                    && process.links.values().any(|end| end.peer == *peer)
+            let informed_peer = observation.contacts.iter().find(|contact| {
+                contact.ledger.is_removed(&tag)
+                    && self.is_node_healthy(contact.node)
+                    && process.links.values().any(|end| end.peer == contact.node)
             });
             let is_undisturbed = self.is_network_healthy()
                 && self.oracle.last_disturbance <= Some(process.start_time);
@@ -100,7 +108,7 @@ impl World {
             let is_excused = stale_count >= REPLICA_COUNT - 1
                 && !(is_undisturbed && (informed_peer.is_some() || has_spread));
             (!is_excused).then(|| {
-                let informed_peer = informed_peer.map(|(peer, _)| peer);
+                let informed_peer = informed_peer.map(|contact| contact.node);
                 format!(
                     "node{node} caught up without the retraction of {tag:?}; \
                      stale_count: {stale_count}, informed_peer: {informed_peer:?}"
@@ -112,7 +120,7 @@ impl World {
     /// Returns whether the disk has all of the blob, or had until a fault damaged it.
     fn is_blob_present(&self, node: usize, hash: Hash) -> bool {
         let mut copies = self.hosts[node].disk.iter_copies(hash);
-        copies.any(|(file, state)| state.is_intact(file) || state.was_damaged)
+        copies.any(|file| file.is_intact() || file.was_damaged)
     }
 
     pub fn observe_merge(&mut self, node: usize, job: &MergeJob) {
@@ -128,9 +136,9 @@ impl World {
     fn check_job(&self, node: usize, job: &MergeJob) -> Result<(), (Check, String)> {
         let Some(process) = &self.hosts[node].process else { return Ok(()) };
         let observation = &process.observation;
-        let Some(catch_up_time) = observation.catch_up_time else {
+        if !observation.is_caught_up {
             return Err((Check::CatchUpBeforeServing, "before its catch-up".to_owned()));
-        };
+        }
         let latest = process.pools.get(&job.pool_id).and_then(|pool| pool.latest.as_ref());
         let mut added =
             subtract_sets(&job.contributions, latest.map_or(&[], |latest| &latest.contributions));
@@ -143,7 +151,7 @@ impl World {
                 && !job.contributions.iter().any(|entry| entry.payload_hash == tag.payload_hash)
         };
         match observation.initial_tags.iter().find(is_omitted) {
-            Some(tag) if latest.is_none() && self.now < catch_up_time + MIN_STALL_TIME => {
+            Some(tag) if latest.is_none() && self.now < process.start_time + MIN_STALL_TIME => {
                 Err((Check::CatchUpBeforeServing, format!("without waiting for {tag:?}")))
             }
             _ => Ok(()),

@@ -1,0 +1,135 @@
+//! A client's upload, which is streamed into a file in batches as in `mergemesh-node`.
+
+use std::time::Duration;
+
+use mergemesh_protocol::Event;
+use mergemesh_types::{BlobFile, BlobRef, Hash, count_chunks, get_chunk_range};
+use rand::{RngExt, seq::SliceRandom};
+
+use crate::{clients::Attempt, disk::Name, world::World};
+
+const CHUNKS_PER_BATCH: usize = 2;
+
+struct Upload {
+    attempt: Attempt,
+    file: BlobFile,
+    /// The key of its `UploadStarted`, once that was reported.
+    key: Option<Hash>,
+    /// In reverse order of arrival.
+    remaining_indexes: Vec<u32>,
+    /// The client disconnects when no more than this many chunks remain.
+    abort_at_count: Option<usize>,
+    /// The client's pause before each batch.
+    batch_delay: Duration,
+}
+
+impl World {
+    pub fn start_upload(&mut self, attempt: Attempt, blob: BlobRef) {
+        let file = BlobFile { blob, file_id: self.rng.random() };
+        if !self.hosts[attempt.node].disk.create_file(file.file_id, blob.size, Name::Upload) {
+            return self.retry_attempt(attempt);
+        }
+        let probability =
+            if self.faults.has_ended { 0.0 } else { self.scenario.odd_upload_probability };
+        let mut remaining_indexes: Vec<_> = (0..count_chunks(blob.size)).rev().collect();
+        let chunk_count = remaining_indexes.len();
+        // A file whose tensors are not in canonical order completes its chunks in another order.
+        if self.draw_bool(probability) {
+            remaining_indexes.shuffle(&mut self.rng);
+        }
+        let abort_at_count =
+            self.draw_bool(probability).then(|| self.rng.random_range(0..chunk_count));
+        let duration = if self.draw_bool(probability) {
+            self.draw_duration(0.1..60.0)
+        } else {
+            Duration::ZERO
+        };
+        let batch_delay = duration / chunk_count.div_ceil(CHUNKS_PER_BATCH) as u32;
+        self.receive_batch(Upload {
+            attempt,
+            file,
+            key: None,
+            remaining_indexes,
+            abort_at_count,
+            batch_delay,
+        });
+    }
+
+    fn receive_batch(&mut self, mut upload: Upload) {
+        let remaining_count = upload.remaining_indexes.len().saturating_sub(CHUNKS_PER_BATCH);
+        let indexes = upload.remaining_indexes.split_off(remaining_count);
+        let ranges = indexes.iter().map(|index| get_chunk_range(upload.file.blob.size, *index));
+        let size = ranges.map(|range| range.end - range.start).sum();
+        self.schedule_work(upload.attempt.node, upload.batch_delay, move |world| {
+            world.receive_segment(upload, indexes, size);
+        });
+    }
+
+    fn receive_segment(&mut self, upload: Upload, indexes: Vec<u32>, unsent_size: u64) {
+        let (node, size) = (upload.attempt.node, unsent_size.min(self.scenario.segment_size));
+        if size == 0 {
+            return self.write_batch(upload, indexes);
+        }
+        let delay = self.network.download_segment(self.now, node, size);
+        self.schedule_work(node, delay, move |world| {
+            world.receive_segment(upload, indexes, unsent_size - size)
+        });
+    }
+
+    fn write_batch(&mut self, mut upload: Upload, indexes: Vec<u32>) {
+        let (node, file) = (upload.attempt.node, upload.file);
+        // Writes stop when the faults end, so a slow client gives up then.
+        let is_abandoned = self.faults.has_ended && !upload.batch_delay.is_zero();
+        if is_abandoned || upload.abort_at_count >= Some(upload.remaining_indexes.len()) {
+            return self.abort_upload(upload);
+        }
+        for &index in &indexes {
+            self.hosts[node].disk.write_chunk(file.file_id, file.blob.hash, index);
+        }
+        let is_last = upload.remaining_indexes.is_empty();
+        if upload.key.is_none() && !is_last {
+            let hash = *upload.key.insert(Hash(self.rng.random()));
+            let fingerprint = file.blob.hash.get_prefix() ^ u64::from(indexes[0]);
+            let file = BlobFile { blob: BlobRef { hash, ..file.blob }, ..file };
+            self.deliver_event(node, Event::UploadStarted { file, fingerprint });
+        }
+        if let Some(upload_key) = upload.key {
+            self.deliver_event(node, Event::UploadProgress { upload_key, indexes });
+        }
+        if is_last { self.finish_upload(upload) } else { self.receive_batch(upload) }
+    }
+
+    fn abort_upload(&mut self, upload: Upload) {
+        let node = upload.attempt.node;
+        self.hosts[node].disk.delete_file(upload.file.file_id);
+        if let Some(upload_key) = upload.key {
+            let delay = self.draw_duration(0.00001..0.01);
+            self.schedule_work(node, delay, move |world| {
+                world.deliver_event(node, Event::UploadAborted { upload_key });
+            });
+        }
+        self.retry_attempt(upload.attempt);
+    }
+
+    fn finish_upload(&mut self, upload: Upload) {
+        let (node, file) = (upload.attempt.node, upload.file);
+        let Some(process) = self.get_process(node) else {
+            return self.retry_attempt(upload.attempt);
+        };
+        if !process.core.has_any_file(&file.blob.hash) {
+            return self.submit_upload(upload, false);
+        }
+        self.sync_file(node, file, |world, is_durable| {
+            if is_durable { world.submit_upload(upload, true) } else { world.abort_upload(upload) }
+        });
+    }
+
+    fn submit_upload(&mut self, upload: Upload, is_durable: bool) {
+        let Upload { attempt, file, key: upload_key, .. } = upload;
+        if let Some(state) = self.hosts[attempt.node].disk.files.get_mut(&file.file_id) {
+            state.is_identified = true;
+        }
+        self.deliver_event(attempt.node, Event::FileUploaded { file, is_durable, upload_key });
+        self.start_write(attempt);
+    }
+}
