@@ -1,5 +1,6 @@
 //! Requests, responses and errors of the HTTP API, shared by the node, the server and the client.
 
+mod base;
 mod contribution;
 mod error;
 mod name;
@@ -8,6 +9,10 @@ mod principal;
 mod status;
 mod version;
 
+pub use base::{
+    BaseSample, FileEntry, FileList, FilesStored, MAX_ARCHIVE_SIZE, MAX_FILE_COUNT,
+    MODEL_FILE_NAME, TensorSample, validate_file_name,
+};
 pub use contribution::{
     ContributionEntry, ContributionPage, ContributionState, DEFAULT_PAGE_LIMIT, MAX_PAGE_LIMIT,
     PageParameters, PushParameters, PushResponse, RetractResponse, Revision,

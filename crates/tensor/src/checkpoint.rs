@@ -44,6 +44,17 @@ impl CheckpointReader {
     pub fn get_layout(&self) -> &Layout {
         &self.layout
     }
+
+    /// Fills `target` from byte `offset` of the tensor at `tensor_index` in the layout.
+    pub fn read_tensor_bytes(
+        &self,
+        tensor_index: usize,
+        offset: u64,
+        target: &mut [u8],
+    ) -> io::Result<()> {
+        let (shard_index, file_offset) = self.locations[tensor_index];
+        self.shards[shard_index].read_exact_at(target, file_offset + offset)
+    }
 }
 
 fn read_file_header(file: &File) -> Result<FileHeader, IngestError> {
@@ -77,12 +88,10 @@ impl ChunkSource for CheckpointReader {
         buffer.resize((range.end - range.start) as usize, 0);
         self.layout.copy_header(range.start, buffer);
         for (tensor_index, overlap) in self.layout.find_overlaps(range.clone()) {
-            let (shard_index, file_offset) = self.locations[tensor_index];
             let skipped_size = overlap.start - self.layout.get_tensors()[tensor_index].range.start;
             let target =
                 (overlap.start - range.start) as usize..(overlap.end - range.start) as usize;
-            self.shards[shard_index]
-                .read_exact_at(&mut buffer[target], file_offset + skipped_size)?;
+            self.read_tensor_bytes(tensor_index, skipped_size, &mut buffer[target])?;
         }
         Ok(buffer)
     }

@@ -1,0 +1,278 @@
+//! Decides which tensors of a checkpoint or an adapter update each tensor of the base.
+
+use std::{collections::BTreeMap, fs::File};
+
+use mergemesh_tensor::{CheckpointReader, PayloadError, Tensor};
+use serde::Serialize;
+
+use crate::{
+    CheckpointError, Source,
+    adapter::{LowRankUpdate, parse_factor_name},
+    adapter_config::AdapterConfig,
+    error::{Result, list_names},
+    names::{is_buffer, is_tieable, match_names, normalize_names},
+    sample::check_checkpoint,
+    tensors::FloatTensor,
+    writer::write_delta,
+};
+
+/// What the input holds for one tensor of the base.
+#[derive(Clone, Copy)]
+pub(crate) struct Update<'a> {
+    pub base: FloatTensor<'a>,
+    /// The fine-tuned values.
+    pub replacement: Option<FloatTensor<'a>>,
+    pub low_rank: Option<LowRankUpdate<'a>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct ConversionReport {
+    pub changed_count: usize,
+    /// Tensors of the input that equal the base's.
+    pub unchanged_count: usize,
+    /// Parameters of the base that a checkpoint lacks. They get a zero delta.
+    pub missing_tensors: Vec<String>,
+    /// Tensors of the input that are not merged: buffers, integers and copies of tied weights.
+    pub ignored_tensors: Vec<String>,
+}
+
+/// A checkpoint or an adapter whose tensors have been mapped to a base's.
+pub struct Conversion<'a> {
+    base: &'a CheckpointReader,
+    source: &'a Source,
+    /// By index in the base's layout.
+    updates: BTreeMap<usize, Update<'a>>,
+    ignored_tensors: Vec<String>,
+}
+
+/// The indexes of the input's tensors that have one target name.
+#[derive(Default)]
+struct Entry {
+    replacement: Option<usize>,
+    factors: [Option<usize>; 2],
+}
+
+fn group_by_target(tensors: &[Tensor]) -> Result<BTreeMap<String, Entry>> {
+    let mut entries = BTreeMap::<String, Entry>::new();
+    let names = normalize_names(tensors.iter().map(|tensor| &*tensor.name));
+    for (index, name) in names.into_iter().enumerate() {
+        let slot = match parse_factor_name(&name) {
+            Some((module, factor)) => {
+                &mut entries.entry(format!("{module}.weight")).or_default().factors[factor as usize]
+            }
+            None => &mut entries.entry(name).or_default().replacement,
+        };
+        if let Some(other_index) = slot.replace(index) {
+            return Err(describe_collision(&tensors[other_index].name, &tensors[index].name));
+        }
+    }
+    Ok(entries)
+}
+
+fn describe_collision(first: &str, second: &str) -> CheckpointError {
+    CheckpointError::Mismatch(format!("tensors {first:?} and {second:?} name the same base tensor"))
+}
+
+impl<'a> Conversion<'a> {
+    pub fn new(base: &'a CheckpointReader, source: &'a Source) -> Result<Self> {
+        let config = source.adapter_config_path.as_deref().map(AdapterConfig::read).transpose()?;
+        let entries = group_by_target(source.reader.get_layout().get_tensors())?;
+        let names: Vec<&str> = entries.keys().map(String::as_str).collect();
+        let base_indexes = match_names(base.get_layout(), &names)?;
+
+        let mut conversion =
+            Self { base, source, updates: BTreeMap::new(), ignored_tensors: Vec::new() };
+        let (mut matched_names, mut unmatched) = (BTreeMap::new(), Vec::new());
+        for ((name, entry), base_index) in entries.iter().zip(base_indexes) {
+            let Some(base_index) = base_index else {
+                unmatched.push(entry);
+                continue;
+            };
+            if let Some(other_name) = matched_names.insert(base_index, name) {
+                return Err(describe_collision(other_name, name));
+            }
+            conversion.add_update(base_index, name, entry, config.as_ref())?;
+        }
+        conversion.resolve_unmatched(&unmatched)?;
+        conversion.extend_to_tied_tensors()?;
+        Ok(conversion)
+    }
+
+    fn get_input(&self, index: usize) -> &'a Tensor {
+        &self.source.reader.get_layout().get_tensors()[index]
+    }
+
+    fn add_update(
+        &mut self,
+        base_index: usize,
+        name: &str,
+        entry: &Entry,
+        config: Option<&AdapterConfig>,
+    ) -> Result<()> {
+        let (layout, reader) = (self.base.get_layout(), &self.source.reader);
+        let target = &layout.get_tensors()[base_index];
+        let base = FloatTensor::new(self.base, base_index);
+        let mut replacement = None;
+        if let Some(index) = entry.replacement {
+            let Tensor { name, dtype, shape, .. } = self.get_input(index).clone();
+            replacement = FloatTensor::new(reader, index).filter(|_| shape == target.shape);
+            if base.is_none() || replacement.is_none() && is_buffer(&name) && shape.len() != 1 {
+                self.ignored_tensors.push(name);
+            } else if shape != target.shape {
+                let base_shape = target.shape.clone();
+                return Err(PayloadError::WrongShape { name, shape, base_shape }.into());
+            } else if replacement.is_none() {
+                let base_dtype = target.dtype;
+                return Err(PayloadError::IntegerDelta { name, dtype, base_dtype }.into());
+            }
+        }
+        let module = name.strip_suffix(".weight").unwrap_or(name);
+        let factors = entry.factors.map(|index| FloatTensor::new(reader, index?));
+        let low_rank = match (factors, config, base) {
+            _ if entry.factors == [None; 2] => None,
+            ([Some(a), Some(b)], Some(config), Some(_)) => {
+                Some(LowRankUpdate::new(config, module, [a, b], layout, target)?)
+            }
+            _ => {
+                return Err(CheckpointError::Mismatch(format!(
+                    "module {module:?} needs both LoRA factors and a base weight in F32, F16 or BF16"
+                )));
+            }
+        };
+        if let Some(base) = base {
+            self.updates.insert(base_index, Update { base, replacement, low_rank });
+        }
+        Ok(())
+    }
+
+    /// Returns the base's tieable matrices of `shape`, with their indexes.
+    fn list_tieable(&self, shape: &[u64]) -> Vec<(usize, FloatTensor<'a>)> {
+        (self.base.get_layout().get_tensors().iter().enumerate())
+            .filter(|(_, tensor)| shape.len() == 2 && tensor.shape == shape)
+            .filter(|(_, tensor)| is_tieable(&tensor.name))
+            .filter_map(|(index, _)| Some((index, FloatTensor::new(self.base, index)?)))
+            .collect()
+    }
+
+    /// Returns whether `extra`, which the base lacks, is a copy of a tensor that the base has.
+    fn is_tied_copy(&self, extra: &FloatTensor) -> Result<bool> {
+        let mut candidates: Vec<_> = self.updates.values().filter_map(|u| u.replacement).collect();
+        if self.source.is_adapter() {
+            let tieable = self.list_tieable(&extra.tensor.shape).into_iter();
+            let frozen = tieable.filter(|(index, _)| !self.updates.contains_key(index));
+            candidates.extend(frozen.map(|(_, tensor)| tensor));
+        }
+        for candidate in candidates {
+            // Two small vectors can be equal by chance, as untrained biases are.
+            let is_distinctive =
+                extra.tensor.shape.len() == 2 || extra.tensor.name.ends_with("decoder.bias");
+            if is_distinctive && extra.is_copy_of(&candidate)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Accepts the tensors that the base lacks only if no trained value is lost.
+    fn resolve_unmatched(&mut self, entries: &[&Entry]) -> Result<()> {
+        let mut unknown_names = Vec::new();
+        for entry in entries {
+            let factors = entry.factors.iter().flatten();
+            unknown_names.extend(factors.map(|&index| &*self.get_input(index).name));
+            let Some(index) = entry.replacement else { continue };
+            let Tensor { name, shape, .. } = self.get_input(index);
+            let extra = FloatTensor::new(&self.source.reader, index);
+            // The search for a copy is skipped once the conversion is certain to fail.
+            let may_be_copy = extra.filter(|_| unknown_names.len() < 64);
+            if is_buffer(name) || may_be_copy.map_or(Ok(false), |e| self.is_tied_copy(&e))? {
+                self.ignored_tensors.push(name.clone());
+                continue;
+            }
+            // Of two tied tensors, the checkpoint may have kept the one that the base dropped.
+            let mut absent = self.list_tieable(shape);
+            absent.retain(|(index, _)| !self.updates.contains_key(index));
+            match absent[..] {
+                [(base_index, base)]
+                    if extra.is_some() && is_tieable(name) && !self.source.is_adapter() =>
+                {
+                    let update = Update { base, replacement: extra, low_rank: None };
+                    self.updates.insert(base_index, update);
+                }
+                _ => unknown_names.push(name),
+            }
+        }
+        if unknown_names.is_empty() {
+            return Ok(());
+        }
+        let hint = match unknown_names.iter().any(|name| name.contains("lm_head")) {
+            true => "; a base with tied embeddings cannot hold a separately trained lm_head",
+            false => "",
+        };
+        let names = list_names(&unknown_names);
+        Err(CheckpointError::Mismatch(format!("the base model has no tensors for {names}{hint}")))
+    }
+
+    /// A base may store tied weights twice. If the input has one of them, both get its update.
+    fn extend_to_tied_tensors(&mut self) -> Result<()> {
+        let mut updates: Vec<_> = self.updates.values().copied().collect();
+        updates.retain(|update| is_tieable(&update.base.tensor.name));
+        let mut tied_updates = BTreeMap::new();
+        for update in updates {
+            for (index, base) in self.list_tieable(&update.base.tensor.shape) {
+                if !self.updates.contains_key(&index)
+                    && !self.source.is_adapter()
+                    && base.is_copy_of(&update.base)?
+                    && let Some(other) = tied_updates.insert(index, Update { base, ..update })
+                    && let (Some(first), Some(second)) = (other.replacement, update.replacement)
+                    && !first.is_copy_of(&second)?
+                {
+                    return Err(describe_collision(&first.tensor.name, &second.tensor.name));
+                }
+            }
+        }
+        self.updates.append(&mut tied_updates);
+        Ok(())
+    }
+
+    /// Fails if the input looks like a delta, or like a checkpoint of another base.
+    pub fn check_plausibility(&self) -> Result<()> {
+        // An adapter's saved modules may be trained from a new initialization.
+        if self.source.is_adapter() {
+            return Ok(());
+        }
+        check_checkpoint(self.updates.values().filter_map(|u| Some((u.base, u.replacement?))))
+    }
+
+    /// Writes the delta to the empty file `output`, in canonical form.
+    pub fn write_delta(&self, output: &File) -> Result<ConversionReport> {
+        let mut changes = Vec::new();
+        for mut update in self.updates.values().copied() {
+            if let Some(replacement) = update.replacement
+                && replacement.is_copy_of(&update.base)?
+            {
+                update.replacement = None;
+            }
+            if update.replacement.is_some() || update.low_rank.is_some() {
+                changes.push(update);
+            }
+        }
+        if changes.is_empty() {
+            let message = "no tensor of the input differs from the base's, so the delta is empty";
+            return Err(CheckpointError::Mismatch(message.to_owned()));
+        }
+        write_delta(&changes, output)?;
+        let is_missing = |(index, tensor): &(usize, &Tensor)| {
+            !self.source.is_adapter()
+                && !self.updates.contains_key(index)
+                && tensor.dtype.to_float().is_some()
+                && !is_buffer(&tensor.name)
+        };
+        let missing = self.base.get_layout().get_tensors().iter().enumerate().filter(is_missing);
+        Ok(ConversionReport {
+            changed_count: changes.len(),
+            unchanged_count: self.updates.len() - changes.len(),
+            missing_tensors: missing.map(|(_, tensor)| tensor.name.clone()).collect(),
+            ignored_tensors: self.ignored_tensors.clone(),
+        })
+    }
+}

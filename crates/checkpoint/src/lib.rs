@@ -1,0 +1,20 @@
+//! Converts what teams bring (model directories, shards, fine-tuned checkpoints and LoRA adapters)
+//! into payloads. `docs/checkpoints.md` states the rules and the arithmetic.
+//!
+//! [`Source`] finds an input's files. [`Conversion`] maps its tensors to the base's and writes the
+//! delta, whose bytes depend only on the tensors of the input and of the base.
+
+mod adapter;
+mod adapter_config;
+mod conversion;
+mod error;
+mod names;
+mod sample;
+mod source;
+mod tensors;
+mod writer;
+
+pub use conversion::{Conversion, ConversionReport};
+pub use error::CheckpointError;
+pub use sample::{check_delta, sample_base};
+pub use source::{Source, read_json_file};

@@ -1,0 +1,61 @@
+//! Reads ranges of elements, so that memory does not grow with a tensor's size.
+
+use std::{io, ops::Range};
+
+use mergemesh_tensor::{CheckpointReader, FloatDtype, Tensor};
+
+const BLOCK_ELEMENT_COUNT: u64 = 1 << 16;
+
+/// A float tensor of a checkpoint.
+#[derive(Clone, Copy)]
+pub(crate) struct FloatTensor<'a> {
+    reader: &'a CheckpointReader,
+    index: usize,
+    pub tensor: &'a Tensor,
+    pub dtype: FloatDtype,
+}
+
+impl<'a> FloatTensor<'a> {
+    /// Returns `None` for an integer or boolean tensor.
+    pub fn new(reader: &'a CheckpointReader, index: usize) -> Option<Self> {
+        let tensor = &reader.get_layout().get_tensors()[index];
+        Some(Self { reader, index, tensor, dtype: tensor.dtype.to_float()? })
+    }
+
+    pub fn read_values(&self, range: Range<u64>) -> io::Result<Vec<f32>> {
+        let (count, size) = ((range.end - range.start) as usize, self.dtype.get_size());
+        let (mut bytes, mut values) = (vec![0; count * size], Vec::with_capacity(count));
+        self.reader.read_tensor_bytes(self.index, range.start * size as u64, &mut bytes)?;
+        self.dtype.decode_elements(&bytes, &mut values);
+        Ok(values)
+    }
+
+    pub fn iter_blocks(&self) -> impl Iterator<Item = Range<u64>> + use<> {
+        let count = self.tensor.count_elements();
+        let starts = (0..count).step_by(BLOCK_ELEMENT_COUNT as usize);
+        starts.map(move |start| start..count.min(start + BLOCK_ELEMENT_COUNT))
+    }
+
+    /// Returns whether this tensor is `original` rounded to this tensor's dtype. It stops at the
+    /// first block that differs.
+    pub fn is_copy_of(&self, original: &Self) -> io::Result<bool> {
+        if self.tensor.shape != original.tensor.shape {
+            return Ok(false);
+        }
+        let round_value = |value: f32| {
+            let mut bytes = [0; 4];
+            self.dtype.encode_element(value, &mut bytes[..self.dtype.get_size()]);
+            self.dtype.decode_element(&bytes)
+        };
+        for block in self.iter_blocks() {
+            let values = self.read_values(block.clone())?;
+            let mut pairs = values.into_iter().zip(original.read_values(block)?);
+            if !pairs.all(|(value, original)| {
+                value == round_value(original) || value.is_nan() && original.is_nan()
+            }) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
