@@ -7,6 +7,7 @@ mod demo;
 mod merge;
 mod node;
 mod output;
+mod prepare;
 mod process;
 mod recipe;
 

@@ -1,13 +1,13 @@
 //! `merge`.
 
 use std::{
-    fs,
     num::NonZeroUsize,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use mergemesh_checkpoint::{Source, check_delta, read_json_file, sample_base};
 use mergemesh_merge::{
     CheckpointPaths, DeltaFile, Manifest, OfflineMerge, Recipe, RecipeOptions, create_thread_pool,
     merge_files, merge_locked_files,
@@ -17,13 +17,14 @@ use serde_json::json;
 
 use crate::{
     output::{Output, format_fields},
+    prepare::{InputArguments, PayloadFile},
     recipe::RecipeArguments,
 };
 
 #[derive(Args)]
 #[command(mut_arg("strategy", |argument| argument.required_unless_present("lockfile")))]
 pub struct MergeArguments {
-    /// The base model, a safetensors file
+    /// The base model: a safetensors file or a model directory
     #[arg(long, value_name = "PATH")]
     base: PathBuf,
     #[command(flatten)]
@@ -36,19 +37,26 @@ pub struct MergeArguments {
     lockfile: Option<PathBuf>,
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
-    /// Safetensors files, in any order
+    #[command(flatten)]
+    input: InputArguments,
+    /// Safetensors files, model directories or PEFT adapter directories, in any order
     #[arg(value_name = "DELTA")]
     deltas: Vec<PathBuf>,
 }
 
 pub fn run_merge(arguments: MergeArguments, output: Output) -> Result<()> {
-    let MergeArguments { base, recipe, threads, lockfile, output: output_path, deltas } = arguments;
+    let MergeArguments { base, recipe, threads, lockfile, output: output_path, input, deltas } =
+        arguments;
     let thread_pool = create_thread_pool(threads.map_or(0, NonZeroUsize::get))?;
-    let (base, deltas) = (base.into(), deltas.into_iter().map(CheckpointPaths::from));
+    let base = Source::open_base(&base)?;
+    // A lockfile identifies its deltas by hash, which leaves nothing to guess.
+    let input = InputArguments { force: input.force || lockfile.is_some(), ..input };
+    let inputs = thread_pool.install(|| prepare_inputs(&base, &deltas, input, &output_path))?;
+    let base = CheckpointPaths(base.get_shard_paths().to_vec());
+    let deltas = inputs.iter().map(|input| input.delta_paths.clone());
     let OfflineMerge { manifest, skipped_deltas } = match lockfile {
         Some(path) => {
-            let manifest =
-                read_lockfile(&path).context(format!("cannot read lockfile {path:?}"))?;
+            let manifest: Manifest = read_json_file(&path).context("cannot read lockfile")?;
             check_recipe_flags(recipe, &manifest.recipe)?;
             merge_locked_files(
                 &manifest,
@@ -70,7 +78,10 @@ pub fn run_merge(arguments: MergeArguments, output: Output) -> Result<()> {
         "contributions" => manifest.contributions.len(),
         "output" => output_path.display(),
     );
-    let skipped_deltas: Vec<_> = skipped_deltas.iter().map(ToString::to_string).collect();
+    let skipped_deltas: Vec<_> = (skipped_deltas.iter())
+        .filter_map(|paths| inputs.iter().find(|input| input.delta_paths == *paths))
+        .map(|input| input.path.display().to_string())
+        .collect();
     for path in &skipped_deltas {
         rows.extend(
             format_fields!("skipped" => format!("{path} (duplicate, or not in the lockfile)")),
@@ -82,8 +93,46 @@ pub fn run_merge(arguments: MergeArguments, output: Output) -> Result<()> {
     output.print_result(&value, rows)
 }
 
-fn read_lockfile(path: &Path) -> Result<Manifest> {
-    Ok(serde_json::from_str(fs::read_to_string(path)?.trim_start_matches('\u{feff}'))?)
+struct MergeInput<'a> {
+    path: &'a Path,
+    delta_paths: CheckpointPaths,
+    _converted_file: Option<PayloadFile>,
+}
+
+fn prepare_inputs<'a>(
+    base: &Source,
+    paths: &'a [PathBuf],
+    arguments: InputArguments,
+    output_path: &Path,
+) -> Result<Vec<MergeInput<'a>>> {
+    let sample = sample_base(base.get_reader(), base.get_reader().get_layout())?;
+    let output_path = output_path.canonicalize().ok();
+    let prepare_input = |path: &'a PathBuf| -> Result<_> {
+        let source = Source::open(path)?;
+        let mut delta_paths = source.get_shard_paths().to_vec();
+        let mut converted_file = None;
+        if arguments.needs_conversion(&source) {
+            // The merge sees only the converted file, so it cannot protect the original.
+            let is_output =
+                |shard: &PathBuf| output_path.is_some() && shard.canonicalize().ok() == output_path;
+            ensure!(
+                !delta_paths.iter().any(is_output),
+                "the output is also the input {path:?}; choose another output path"
+            );
+            let file = arguments
+                .convert_source(&source, base.get_reader())
+                .with_context(|| format!("{path:?}"))?;
+            delta_paths = vec![converted_file.insert(file).path.clone()];
+        } else if !arguments.force {
+            check_delta(&source, &sample).with_context(|| format!("{path:?}"))?;
+        }
+        Ok(MergeInput {
+            path,
+            delta_paths: CheckpointPaths(delta_paths),
+            _converted_file: converted_file,
+        })
+    };
+    paths.iter().map(prepare_input).collect()
 }
 
 /// Recipe flags may accompany a lockfile only if they agree with its `recipe`.

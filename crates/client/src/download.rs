@@ -114,7 +114,18 @@ async fn save_model(
         hash.ok_or_else(|| endpoint.create_transport_error(format!("no valid {name} header")))
     };
     let set_digest = get_hash_header(SET_DIGEST_HEADER)?;
-    let expected = get_hash_header(MODEL_HASH_HEADER)?;
+    let model_hash = get_hash_header(MODEL_HASH_HEADER)?;
+    let size = save_body(endpoint, response, model_hash, output_path).await?;
+    Ok(DownloadedModel { set_digest, model_hash, size })
+}
+
+/// Replaces `output_path` with the body if that has the `expected` hash, and returns its size.
+pub(crate) async fn save_body(
+    endpoint: &Endpoint,
+    response: Response,
+    expected: Hash,
+    output_path: &Path,
+) -> Result<u64, ClientError> {
     let create_write_error = |error| ClientError::WriteFile(output_path.into(), error);
 
     let file = create_temporary_file(output_path).map_err(create_write_error)?;
@@ -138,7 +149,7 @@ async fn save_model(
         return Err(ClientError::HashMismatch { url: endpoint.url.to_string(), expected, actual });
     }
     file.persist(output_path).map_err(|error| create_write_error(error.error))?;
-    Ok(DownloadedModel { set_digest, model_hash: actual, size: hasher.count() })
+    Ok(hasher.count())
 }
 
 fn write_chunks(

@@ -3,6 +3,7 @@
 //! Every call fails over between the configured nodes and retries while a retry is safe. Uploads
 //! and downloads are streamed, and a download is verified before it replaces the output file.
 
+mod base;
 mod download;
 mod endpoint;
 mod error;

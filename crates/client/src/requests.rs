@@ -16,10 +16,10 @@ use sse_stream::SseStream;
 
 use crate::{Client, ClientError, failover::Operation};
 
-const NO_QUERY: &[(&str, &str)] = &[];
+pub(crate) const NO_QUERY: &[(&str, &str)] = &[];
 
 impl Client {
-    async fn call_json<T: DeserializeOwned>(
+    pub(crate) async fn call_json<T: DeserializeOwned>(
         &self,
         operation: Operation,
         method: Method,
@@ -40,7 +40,10 @@ impl Client {
         .await
     }
 
-    async fn get_json<T: DeserializeOwned>(&self, segments: &[&str]) -> Result<T, ClientError> {
+    pub(crate) async fn get_json<T: DeserializeOwned>(
+        &self,
+        segments: &[&str],
+    ) -> Result<T, ClientError> {
         self.call_json(Operation::Read, Method::GET, segments, NO_QUERY, None).await
     }
 

@@ -4,11 +4,13 @@
 //! [`Pools`] folds records into pools and their contributions. Every update in that fold is a
 //! minimum, a maximum or a union, so neither order nor repetition affects the result.
 
+mod files;
 mod or_set;
 mod pools;
 mod record;
 mod record_set;
 
+pub use files::{BundledFile, PoolFiles};
 pub use or_set::{LiveContribution, OrSet, Tag};
 pub use pools::{Change, Pool, Pools};
 pub use record::{Add, MAX_RECORD_SIZE, Operation, PoolDefinition, Record};

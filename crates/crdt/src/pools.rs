@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 
 use mergemesh_types::Hash;
 
-use crate::{LiveContribution, Operation, OrSet, PoolDefinition, Record};
+use crate::{LiveContribution, Operation, OrSet, PoolDefinition, PoolFiles, Record};
 
 /// The state that a set of records describes.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -12,6 +12,7 @@ pub struct Pools(BTreeMap<Hash, Pool>);
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Pool {
     creation: Option<(Record, PoolDefinition)>,
+    files: Option<(Record, PoolFiles)>,
     is_deleted: bool,
     pub contributions: OrSet,
 }
@@ -21,6 +22,7 @@ pub struct Pool {
 pub enum Change {
     PoolCreated(Hash),
     PoolDeleted(Hash),
+    Files { pool_id: Hash, replaced_bundle: Option<Hash> },
     Element { pool_id: Hash, before: Option<LiveContribution>, after: Option<LiveContribution> },
 }
 
@@ -33,6 +35,11 @@ impl Pool {
 
     pub fn get_definition(&self) -> Option<&PoolDefinition> {
         self.get_creation().map(|(_, definition)| definition)
+    }
+
+    /// Returns the prevailing record of the config and tokenizer files, and its content.
+    pub fn get_files(&self) -> Option<(&Record, &PoolFiles)> {
+        self.files.as_ref().map(|(record, files)| (record, files))
     }
 
     pub fn is_deleted(&self) -> bool {
@@ -51,6 +58,17 @@ impl Pools {
                     pool.creation = Some((record.clone(), definition));
                 }
                 (current_key.is_none() && !pool.is_deleted).then_some(Change::PoolCreated(pool_id))
+            }
+            Operation::SetFiles(files) => {
+                let pool_id = files.pool_id;
+                let pool = self.0.entry(pool_id).or_default();
+                let current_key = pool.files.as_ref().map(|(current, _)| current.get_sort_key());
+                if current_key.is_some_and(|key| key <= record.get_sort_key()) {
+                    return None;
+                }
+                let replaced = pool.files.replace((record.clone(), files));
+                let replaced_bundle = replaced.map(|(_, files)| files.bundle.hash);
+                pool.get_definition().map(|_| Change::Files { pool_id, replaced_bundle })
             }
             Operation::DeletePool { pool_id } => {
                 let pool = self.0.entry(pool_id).or_default();
@@ -92,10 +110,12 @@ impl Pools {
         self.0.iter().filter_map(|(pool_id, pool)| Some((pool_id, pool.get_definition()?, pool)))
     }
 
-    /// Returns whether `blob_hash` is a base or a live payload.
+    /// Returns whether `blob_hash` is a base, a bundle of files or a live payload.
     pub fn is_referenced(&self, blob_hash: &Hash) -> bool {
         self.iter_existing().any(|(_, definition, pool)| {
-            definition.base.hash == *blob_hash || pool.contributions.get_live(blob_hash).is_some()
+            definition.base.hash == *blob_hash
+                || pool.get_files().is_some_and(|(_, files)| files.bundle.hash == *blob_hash)
+                || pool.contributions.get_live(blob_hash).is_some()
         })
     }
 }

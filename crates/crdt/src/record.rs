@@ -21,6 +21,7 @@ pub enum Operation {
         revision: u32,
         team: String,
     },
+    SetFiles(crate::PoolFiles),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! The replicated state is a join semilattice, and the live set follows the observed-remove rules.
 
-use mergemesh_crdt::{Add, Operation, PoolDefinition, Pools, Record, RecordSet};
+use mergemesh_crdt::{Add, Operation, PoolDefinition, PoolFiles, Pools, Record, RecordSet};
 use mergemesh_merge::compute_set_digest;
 use mergemesh_types::{BlobRef, Contribution, Hash, Weight, derive_contribution_id};
 use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
@@ -74,6 +74,7 @@ fn generate_records() -> impl Strategy<Value = Vec<Record>> {
         8 => (0..4u8, 0..3u32, 1..3u8, 0..2u8).prop_map(|(payload, revision, weight, team)| create_add(payload, revision, weight, team)),
         4 => (0..4u8, 0..3u32).prop_map(|(payload, revision)| create_retraction(payload, revision)),
         2 => (0..2u32).prop_map(|generation| Operation::CreatePool(create_definition(generation))),
+        2 => (0..3u8).prop_map(|byte| Operation::SetFiles(PoolFiles { pool_id: create_definition(0).compute_pool_id(), bundle: BlobRef { hash: Hash([byte; 32]), size: 8 }, files: Vec::new() })),
         1 => Just(Operation::DeletePool { pool_id: create_definition(1).compute_pool_id() }),
     ];
     let record = prop_oneof![

@@ -16,6 +16,7 @@ use futures::TryStreamExt;
 use headers::{ContentLength, ContentRange, ETag, HeaderMapExt};
 use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_node::OpenBlob;
+use mergemesh_types::BlobRef;
 use serde::Serialize;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -32,12 +33,24 @@ pub(crate) fn create_blob_response(
     file: OpenBlob,
 ) -> HttpResult<Response> {
     let blob = file.get_blob();
+    create_part_response(state, request, file, 0, blob)
+}
+
+/// Answers a GET or HEAD `request` for the bytes of `blob`, which start at `offset` in `file`.
+pub(crate) fn create_part_response(
+    state: &ServerState,
+    request: &Parts,
+    file: OpenBlob,
+    offset: u64,
+    blob: BlobRef,
+) -> HttpResult<Response> {
     let create_body_response = |status: StatusCode, range: Range<u64>| {
         let content_length = ContentLength(range.end - range.start);
         let body = if request.method == Method::HEAD {
             Body::empty()
         } else {
             let permit = state.download_limit.acquire_permit()?;
+            let range = offset + range.start..offset + range.end;
             // An error aborts the connection, so the client sees a truncated body.
             Body::from_stream(state.node.read_blob(file, range).inspect_err(move |error| {
                 let _permit = &permit;

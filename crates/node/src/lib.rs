@@ -15,7 +15,7 @@ use mergemesh_auth::ClusterKey;
 pub use mergemesh_protocol::Counters;
 use mergemesh_protocol::{Identity, RestoredState};
 use mergemesh_store::{BlobStore, DataDirectory, RecordLog, Reserve};
-pub use service::{NodeMetrics, OpenBlob};
+pub use service::{NodeMetrics, OpenBlob, OpenPoolFile};
 pub use transport::bind_listener;
 pub use versions::{PublishedVersion, Subscription};
 

@@ -132,6 +132,7 @@ impl Core {
             publisher.awaited_blobs = missing_blobs.iter().map(|blob| blob.hash).collect();
         }
         self.publishers.insert(pool_id, publisher);
+        self.fetch_pool_files(&pool_id);
         missing_blobs.into_iter().for_each(|blob| self.fetch_blob(blob, false));
     }
 
@@ -140,6 +141,10 @@ impl Core {
             // The publishers start from the state at the catch-up.
             _ if !self.is_caught_up() => {}
             Change::PoolCreated(pool_id) => self.start_publisher(pool_id, false),
+            Change::Files { pool_id, replaced_bundle } => {
+                self.fetch_pool_files(&pool_id);
+                replaced_bundle.into_iter().for_each(|hash| self.release_blob(hash));
+            }
             Change::PoolDeleted(pool_id) => {
                 self.publishers.remove(&pool_id);
                 self.emit(Effect::RemovePool { pool_id });

@@ -8,15 +8,21 @@ use mergemesh_api::{ContributionEntry, ContributionPage, PushParameters, Revisio
 use mergemesh_client::Client;
 use mergemesh_tensor::{CheckpointReader, ChunkSource};
 use mergemesh_types::{Hash, Weight, count_chunks};
+use serde_json::json;
 
 use super::prefix::{resolve_contribution, resolve_pool};
-use crate::output::{Output, format_fields, join_values};
+use crate::{
+    output::{Output, format_fields, join_values},
+    prepare::InputArguments,
+};
 
 #[derive(Args)]
 pub struct PushArguments {
     pool: String,
-    /// The delta, a safetensors file
+    /// A safetensors file, a model directory or a PEFT adapter directory
     path: PathBuf,
+    #[command(flatten)]
+    input: InputArguments,
     /// From 2^-10 to 2^20 [default: 1]
     #[arg(long, value_name = "W", allow_negative_numbers = true)]
     weight: Option<Weight>,
@@ -29,25 +35,30 @@ pub struct PushArguments {
 }
 
 pub async fn push_delta(client: &Client, arguments: PushArguments, output: Output) -> Result<()> {
-    let PushArguments { pool, path, weight, label, resubmit } = arguments;
+    let PushArguments { pool, path, input, weight, label, resubmit } = arguments;
     let pool = resolve_pool(client, &pool).await?;
+    let payload = input.prepare_push(client, &pool, &path).await?;
+    let path = &payload.path;
     let mut parameters = PushParameters { weight, label, revision: None };
     if resubmit {
         // The number is fixed before the first attempt, so a retry cannot undo a later retraction.
         let payload_hash =
-            compute_payload_hash(&path).with_context(|| format!("cannot read {path:?}"))?;
+            compute_payload_hash(path).with_context(|| format!("cannot read {path:?}"))?;
         let revision = client.find_next_revision(&pool, &payload_hash).await?;
         parameters.revision = Some(Revision::Number(revision));
     }
-    let pushed = client.push_contribution(&pool, &parameters, &path).await?;
-    let rows = format_fields!(
+    let pushed = client.push_contribution(&pool, &parameters, path).await?;
+    let mut rows = format_fields!(
         "contribution id" => pushed.contribution_id,
         "payload hash" => pushed.payload_hash,
         "revision" => pushed.revision,
         "duplicate" => pushed.duplicate,
         "replicas" => join_values(&pushed.replicas, " "),
     );
-    output.print_result(&pushed, rows)
+    rows.extend(payload.format_report());
+    let mut value = json!(pushed);
+    value["conversion"] = json!(payload.report);
+    output.print_result(&value, rows)
 }
 
 fn compute_payload_hash(path: &Path) -> Result<Hash> {

@@ -4,6 +4,7 @@ mod contributions;
 mod pool;
 mod prefix;
 mod pull;
+mod watch;
 
 use std::{fs, path::PathBuf, time::Duration};
 
@@ -12,7 +13,10 @@ use clap::{Args, Subcommand};
 use mergemesh_api::{ApiError, ByteCounts, ErrorCode};
 use mergemesh_client::{Client, ClientConfig};
 
-use crate::output::{Output, format_fields};
+use crate::{
+    output::{Output, format_fields},
+    process::run_until_terminated,
+};
 
 #[derive(Args)]
 #[command(next_help_heading = "Options of pool, push, retract, pull, list and status")]
@@ -38,7 +42,7 @@ pub enum ClientCommand {
     /// Manage pools
     #[command(subcommand)]
     Pool(pool::PoolCommand),
-    /// Add a delta to a pool
+    /// Add a delta, a fine-tuned checkpoint or a LoRA adapter to a pool
     Push(contributions::PushArguments),
     /// Remove a contribution from a pool
     Retract {
@@ -48,6 +52,8 @@ pub enum ClientCommand {
     },
     /// Download and verify a pool's merged model
     Pull(pull::PullArguments),
+    /// Print each version that is published, until interrupted
+    Watch { pool: String },
     /// List a pool's contributions
     List { pool: String },
     /// Show a node's status
@@ -61,14 +67,17 @@ pub async fn run_command(
 ) -> Result<()> {
     let client = &create_client(options)?;
     match command {
-        ClientCommand::Pool(command) => pool::run_command(client, command, output).await,
+        ClientCommand::Pool(command) => {
+            run_until_terminated(pool::run_command(client, command, output)).await
+        }
         ClientCommand::Push(arguments) => {
-            contributions::push_delta(client, arguments, output).await
+            run_until_terminated(contributions::push_delta(client, arguments, output)).await
         }
         ClientCommand::Retract { pool, id } => {
             contributions::retract_contribution(client, &pool, &id, output).await
         }
         ClientCommand::Pull(arguments) => pull::pull_model(client, arguments, output).await,
+        ClientCommand::Watch { pool } => watch::watch_versions(client, &pool, output).await,
         ClientCommand::List { pool } => {
             contributions::list_contributions(client, &pool, output).await
         }

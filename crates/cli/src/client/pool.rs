@@ -1,16 +1,18 @@
 //! `pool create`, `list`, `show` and `delete`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Subcommand;
-use mergemesh_api::{ErrorCode, PoolSummary};
+use mergemesh_api::{ErrorCode, PoolAddress, PoolSummary};
+use mergemesh_checkpoint::Source;
 use mergemesh_client::Client;
 use serde_json::{Value, json};
 
 use super::prefix::resolve_pool;
 use crate::{
     output::{Output, format_fields, join_values},
+    prepare::PayloadFile,
     recipe::RecipeArguments,
 };
 
@@ -20,7 +22,7 @@ pub enum PoolCommand {
     #[command(mut_arg("strategy", |argument| argument.required(true)))]
     Create {
         pool: String,
-        /// The base model, a safetensors file
+        /// The base model: a safetensors file, or a model directory with its config and tokenizer
         #[arg(long, value_name = "PATH")]
         base: PathBuf,
         #[command(flatten)]
@@ -37,14 +39,7 @@ pub enum PoolCommand {
 pub async fn run_command(client: &Client, command: PoolCommand, output: Output) -> Result<()> {
     match command {
         PoolCommand::Create { pool, base, recipe } => {
-            let created = client.create_pool(&pool, &recipe.into(), &base).await?;
-            let rows = format_fields!(
-                "pool" => created.pool,
-                "recipe hash" => created.recipe_hash,
-                "duplicate" => created.duplicate,
-                "replicas" => join_values(&created.replicas, " "),
-            );
-            output.print_result(&created, rows)
+            create_pool(client, &pool, &base, recipe, output).await
         }
         PoolCommand::List => {
             let list = client.list_pools().await?;
@@ -64,6 +59,38 @@ pub async fn run_command(client: &Client, command: PoolCommand, output: Output) 
             output.print_result(&deleted, rows)
         }
     }
+}
+
+async fn create_pool(
+    client: &Client,
+    name: &str,
+    base_path: &Path,
+    recipe: RecipeArguments,
+    output: Output,
+) -> Result<()> {
+    let source = Source::open_base(base_path)?;
+    let file_paths = source.list_model_files()?;
+    let base = PayloadFile::join_shards(&source)?;
+    let created = client.create_pool(name, &recipe.into(), &base.path).await?;
+    let mut rows = format_fields!(
+        "pool" => created.pool,
+        "recipe hash" => created.recipe_hash,
+        "duplicate" => created.duplicate,
+        "replicas" => join_values(&created.replicas, " "),
+    );
+    let mut file_names = Vec::new();
+    if !file_paths.is_empty() {
+        let pool = PoolAddress { name: name.to_owned(), recipe_hash: Some(created.recipe_hash) };
+        let stored = client
+            .store_files(&pool, &file_paths)
+            .await
+            .context("the pool exists, but storing its config and tokenizer files failed")?;
+        file_names.extend(stored.files.into_iter().map(|file| file.name));
+        rows.extend(format_fields!("files" => file_names.join(" ")));
+    }
+    let mut value = json!(created);
+    value["files"] = file_names.into();
+    output.print_result(&value, rows)
 }
 
 fn format_value(value: &Value) -> String {

@@ -28,7 +28,8 @@ pub async fn pull_model(client: &Client, arguments: PullArguments, output: Outpu
     let pool = resolve_pool(client, &arguments.pool).await?;
     let mut path = arguments.output;
     if !path.as_os_str().as_encoded_bytes().ends_with(b".safetensors") {
-        path.push("model.safetensors");
+        run_until_terminated(async { Ok(client.download_files(&pool, &path).await?) }).await?;
+        path.push(mergemesh_api::MODEL_FILE_NAME);
     }
     let model = run_until_terminated(async {
         let Some(lockfile) = arguments.lockfile else {

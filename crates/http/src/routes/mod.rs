@@ -1,6 +1,7 @@
 //! The routes. Each handler's `utoipa::path` attribute defines both its route and its OpenAPI
 //! operation. A handler without a role check requires `read`, which every token has.
 
+mod base;
 mod contributions;
 mod events;
 mod pools;
@@ -29,6 +30,10 @@ fn define_routes() -> OpenApiRouter<Arc<ServerState>> {
     OpenApiRouter::new()
         .routes(routes!(pools::list_pools))
         .routes(routes!(pools::create_pool, pools::get_pool, pools::delete_pool))
+        .routes(routes!(base::get_base))
+        .routes(routes!(base::get_base_sample))
+        .routes(routes!(base::store_files, base::list_files))
+        .routes(routes!(base::get_file))
         .routes(routes!(contributions::push_contribution, contributions::list_contributions))
         .routes(routes!(contributions::get_contribution, contributions::retract_contribution))
         .routes(routes!(versions::get_version))

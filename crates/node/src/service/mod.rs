@@ -1,5 +1,6 @@
 //! The operations that clients can ask of a node.
 
+mod base;
 mod blobs;
 mod listing;
 mod reads;
@@ -8,6 +9,7 @@ mod writes;
 
 use std::time::Duration;
 
+pub use base::OpenPoolFile;
 pub use blobs::OpenBlob;
 pub use listing::NodeMetrics;
 use mergemesh_api::{ApiError, ErrorCode, PoolAddress};
@@ -29,6 +31,7 @@ fn convert_write_error(error: WriteError) -> ApiError {
         WriteError::RecipeConflict { .. } | WriteError::WeightConflict { .. } => {
             ErrorCode::Conflict
         }
+        WriteError::FilesConflict => ErrorCode::Conflict,
         WriteError::Retracted { .. } => ErrorCode::Retracted,
         WriteError::RevisionNotObserved { .. } | WriteError::NotObserved { .. } => {
             ErrorCode::NotObserved

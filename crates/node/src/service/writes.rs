@@ -55,7 +55,7 @@ impl Node {
         wait_for_ack(result).await
     }
 
-    async fn write_upload(
+    pub(super) async fn write_upload(
         &self,
         upload: UploadedFile,
         request: WriteRequest,
@@ -157,7 +157,7 @@ impl Node {
     }
 
     /// Returns the layout that deltas must match, and waits for the base if it is still arriving.
-    async fn load_base_layout(
+    pub(super) async fn load_base_layout(
         &self,
         address: &PoolAddress,
         pool_id: Hash,

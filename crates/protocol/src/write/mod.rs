@@ -8,12 +8,14 @@
 //! The node that the client called coordinates, and is also the first replica.
 
 mod coordinator;
+mod files;
 mod plan;
 mod replica;
 
 use std::collections::BTreeSet;
 
 pub(crate) use coordinator::Write;
+use mergemesh_crdt::PoolFiles;
 use mergemesh_types::{BlobRef, Hash, Weight};
 pub(crate) use replica::Lease;
 
@@ -35,6 +37,7 @@ pub enum WriteRequest {
         recipe: Vec<u8>,
         base: BlobRef,
     },
+    SetFiles(PoolFiles),
     DeletePool {
         pool_id: Hash,
     },
@@ -83,6 +86,10 @@ pub enum WriteError {
     PoolNotFound,
     #[error("a pool of this name exists with another recipe, {recipe_hash}")]
     RecipeConflict { recipe_hash: Hash },
+    #[error(
+        "the pool has other config and tokenizer files, which never change; create another pool"
+    )]
+    FilesConflict,
     #[error(
         "contribution {contribution_id} exists with weight {weight}; retract it and resubmit to change the weight"
     )]

@@ -34,13 +34,17 @@ impl WriteRequest {
     pub(super) fn get_uploaded_blob(&self) -> Option<BlobRef> {
         match self {
             Self::CreatePool { base: blob, .. } | Self::Push { payload: blob, .. } => Some(*blob),
+            Self::SetFiles(files) => Some(files.bundle),
             Self::DeletePool { .. } | Self::Retract { .. } => None,
         }
     }
 
     /// Returns whether a stale view would give a valid but unintended plan.
     pub(super) fn needs_refresh(&self) -> bool {
-        matches!(self, Self::CreatePool { .. } | Self::Push { revision: None, .. })
+        matches!(
+            self,
+            Self::CreatePool { .. } | Self::SetFiles(_) | Self::Push { revision: None, .. }
+        )
     }
 }
 
@@ -50,6 +54,7 @@ impl Core {
             WriteRequest::CreatePool { name, recipe, base } => {
                 self.plan_creation(name, recipe, *base)?
             }
+            WriteRequest::SetFiles(files) => self.plan_files(files)?,
             WriteRequest::DeletePool { pool_id } => {
                 let pool = self.pools.get_pool(pool_id).ok_or(WriteError::PoolNotFound)?;
                 Plan {
@@ -81,7 +86,7 @@ impl Core {
         Ok(plan)
     }
 
-    fn create_record(&self, operation: &Operation) -> Record {
+    pub(super) fn create_record(&self, operation: &Operation) -> Record {
         Record::new(self.unix_ms, operation)
     }
 
@@ -116,7 +121,7 @@ impl Core {
     }
 
     /// Every replica also stores the pool's record and base, so that one survivor can merge alone.
-    fn plan_pool_copy(&self, pool_id: &Hash) -> Result<(Plan, &OrSet), WriteError> {
+    pub(super) fn plan_pool_copy(&self, pool_id: &Hash) -> Result<(Plan, &OrSet), WriteError> {
         let pool = self.pools.get_pool(pool_id).ok_or(WriteError::PoolNotFound)?;
         let (record, definition) = pool.get_creation().ok_or(WriteError::PoolNotFound)?;
         // Every merge verifies the base.

@@ -1,0 +1,108 @@
+//! A pool's base, and its config and tokenizer files.
+
+use std::{
+    fs::File,
+    io,
+    path::{Path, PathBuf},
+};
+
+use mergemesh_api::{
+    BaseSample, FileEntry, FileList, FilesStored, PoolAddress, validate_file_name,
+};
+use mergemesh_types::Hash;
+use reqwest::Method;
+use tempfile::NamedTempFile;
+
+use crate::{Client, ClientError, download::save_body, failover::Operation, requests::NO_QUERY};
+
+fn create_archive(paths: &[PathBuf]) -> Result<NamedTempFile, ClientError> {
+    let create_write_error = |error| ClientError::WriteFile(std::env::temp_dir(), error);
+    let mut builder = tar::Builder::new(NamedTempFile::new().map_err(create_write_error)?);
+    builder.sparse(false);
+    for path in paths {
+        File::open(path)
+            .and_then(|mut file| {
+                builder.append_file(path.file_name().unwrap_or_default(), &mut file)
+            })
+            .map_err(|error| ClientError::ReadFile(path.clone(), error))?;
+    }
+    builder.into_inner().map_err(create_write_error)
+}
+
+async fn has_hash(path: &Path, expected: Hash) -> bool {
+    let path = path.to_owned();
+    let compute_hash = move || -> io::Result<Hash> {
+        Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize().into())
+    };
+    matches!(tokio::task::spawn_blocking(compute_hash).await, Ok(Ok(hash)) if hash == expected)
+}
+
+impl Client {
+    /// Downloads the resource at `segments`, unless the file at `path` already has its `hash`.
+    async fn update_file(
+        &self,
+        segments: &[&str],
+        hash: Hash,
+        path: &Path,
+    ) -> Result<(), ClientError> {
+        if has_hash(path, hash).await {
+            return Ok(());
+        }
+        self.run_with_failover(Operation::Read, |endpoint| async move {
+            let response = endpoint.send_request(endpoint.build_request(Method::GET, segments));
+            save_body(endpoint, response.await?, hash, path).await.map(drop)
+        })
+        .await
+    }
+
+    /// Returns the path of a verified copy of the pool's base in `cache_directory`.
+    pub async fn fetch_base(
+        &self,
+        pool: &PoolAddress,
+        cache_directory: &Path,
+    ) -> Result<PathBuf, ClientError> {
+        let summary = self.get_pool(pool).await?;
+        let hash: Hash = serde_json::from_value(summary.recipe["base_payload_hash"].clone())
+            .map_err(|error| {
+                ClientError::Configuration(format!("unknown recipe format: {error}"))
+            })?;
+        let path = cache_directory.join(format!("{hash}.safetensors"));
+        self.update_file(&["pools", &pool.to_string(), "base"], hash, &path).await?;
+        Ok(path)
+    }
+
+    pub async fn get_base_sample(&self, pool: &PoolAddress) -> Result<BaseSample, ClientError> {
+        self.get_json(&["pools", &pool.to_string(), "base", "sample"]).await
+    }
+
+    /// Stores the config and tokenizer files at `paths`, under their file names.
+    pub async fn store_files(
+        &self,
+        pool: &PoolAddress,
+        paths: &[PathBuf],
+    ) -> Result<FilesStored, ClientError> {
+        let (archive, segments) = (create_archive(paths)?, ["pools", &pool.to_string(), "files"]);
+        let operation = Operation::IdempotentWrite;
+        self.call_json(operation, Method::PUT, &segments, NO_QUERY, Some(archive.path())).await
+    }
+
+    pub async fn list_files(&self, pool: &PoolAddress) -> Result<Vec<FileEntry>, ClientError> {
+        Ok(self.get_json::<FileList>(&["pools", &pool.to_string(), "files"]).await?.files)
+    }
+
+    /// Writes the pool's config and tokenizer files into `directory`, each verified.
+    pub async fn download_files(
+        &self,
+        pool: &PoolAddress,
+        directory: &Path,
+    ) -> Result<Vec<FileEntry>, ClientError> {
+        let files = self.list_files(pool).await?;
+        for FileEntry { name, hash, .. } in &files {
+            // The name comes from the network, and becomes a path.
+            validate_file_name(name)?;
+            let segments = ["pools", &pool.to_string(), "files", name];
+            self.update_file(&segments, *hash, &directory.join(name)).await?;
+        }
+        Ok(files)
+    }
+}

@@ -1,0 +1,120 @@
+use axum::{
+    Extension, Json,
+    body::Body,
+    extract::State,
+    http::{StatusCode, request::Parts},
+    response::Response,
+};
+use mergemesh_api::{BaseSample, FileList, FilesStored, PoolAddress, Principal, Role};
+use mergemesh_node::OpenPoolFile;
+use utoipa::ToSchema;
+
+use super::get_creation_status;
+use crate::{
+    download::{create_blob_response, create_part_response},
+    error::HttpResult,
+    extract::{EmptyQuery, PathParameters, PoolPath},
+    openapi::SafetensorsFile,
+    state::{ServerState, SharedState},
+    upload::stream_upload,
+};
+
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+pub(super) struct BinaryFile(());
+
+/// Download a pool's base model
+///
+/// Supports `HEAD`, `Range`, `If-Range` and `If-None-Match`.
+#[utoipa::path(
+    get, path = "/v1/pools/{pool}/base", params(PoolPath),
+    responses((
+        status = 200, description = "The base in canonical form", body = SafetensorsFile,
+        content_type = "application/octet-stream",
+    )),
+)]
+pub async fn get_base(
+    State(state): SharedState,
+    PoolPath { pool }: PoolPath,
+    _: EmptyQuery,
+    request: Parts,
+) -> HttpResult<Response> {
+    create_blob_response(&state, &request, state.node.open_base(&pool).await?)
+}
+
+/// Get a few of the base's values, to tell a checkpoint from a delta
+#[utoipa::path(
+    get, path = "/v1/pools/{pool}/base/sample", params(PoolPath),
+    responses((status = 200, description = "The sample", body = BaseSample)),
+)]
+pub async fn get_base_sample(
+    State(state): SharedState,
+    PoolPath { pool }: PoolPath,
+    _: EmptyQuery,
+) -> HttpResult<Json<BaseSample>> {
+    Ok(Json(state.node.sample_base(&pool).await?))
+}
+
+/// Store a pool's config and tokenizer files, once (admin)
+#[utoipa::path(
+    put, path = "/v1/pools/{pool}/files", params(PoolPath),
+    request_body(content = BinaryFile, content_type = "application/x-tar"),
+    responses(
+        (status = 201, description = "Durable on 3 nodes", body = FilesStored),
+        (status = 200, description = "Identical files are durable on 3 nodes", body = FilesStored),
+    ),
+)]
+pub async fn store_files(
+    State(state): SharedState,
+    Extension(principal): Extension<Principal>,
+    PoolPath { pool }: PoolPath,
+    _: EmptyQuery,
+    body: Body,
+) -> HttpResult<(StatusCode, Json<FilesStored>)> {
+    principal.require_role(Role::Admin)?;
+    let body = stream_upload(body, state.limits);
+    let stored = state.run_write(async move |node| node.store_files(&pool, body).await).await?;
+    Ok((get_creation_status(stored.duplicate), Json(stored)))
+}
+
+/// List a pool's config and tokenizer files
+#[utoipa::path(
+    get, path = "/v1/pools/{pool}/files", params(PoolPath),
+    responses((status = 200, description = "The files", body = FileList)),
+)]
+pub async fn list_files(
+    State(state): SharedState,
+    PoolPath { pool }: PoolPath,
+    _: EmptyQuery,
+) -> HttpResult<Json<FileList>> {
+    Ok(Json(FileList { files: state.node.list_files(&pool).await? }))
+}
+
+/// Download a config or tokenizer file
+///
+/// Supports `HEAD`, `Range`, `If-Range` and `If-None-Match`.
+#[utoipa::path(
+    get, path = "/v1/pools/{pool}/files/{name}", params(PoolPath, ("name" = String, Path)),
+    responses((
+        status = 200, description = "The file", body = BinaryFile,
+        content_type = "application/octet-stream",
+    )),
+)]
+pub async fn get_file(
+    State(state): SharedState,
+    PathParameters((pool, name)): PathParameters<(String, String)>,
+    _: EmptyQuery,
+    request: Parts,
+) -> HttpResult<Response> {
+    create_file_response(&state, &request, &pool.parse()?, &name).await
+}
+
+pub(super) async fn create_file_response(
+    state: &ServerState,
+    request: &Parts,
+    pool: &PoolAddress,
+    name: &str,
+) -> HttpResult<Response> {
+    let OpenPoolFile { bundle, offset, content } = state.node.open_file(pool, name).await?;
+    create_part_response(state, request, bundle, offset, content)
+}
