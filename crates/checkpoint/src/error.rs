@@ -36,6 +36,13 @@ pub enum CheckpointError {
     Io(#[from] io::Error),
 }
 
+impl CheckpointError {
+    /// Returns whether reading or writing failed; otherwise the input's content is at fault.
+    pub fn is_io(&self) -> bool {
+        matches!(self, Self::Io(_) | Self::Unreadable { cause: IngestError::Io(_), .. })
+    }
+}
+
 /// Quotes the first `names`, and counts the rest.
 pub(crate) fn list_names(names: &[impl AsRef<str>]) -> String {
     let listed = names.iter().take(MAX_LISTED_NAMES).map(|name| format!("{:?}", name.as_ref()));

@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use mergemesh_api::ErrorCode;
+use mergemesh_checkpoint::CheckpointError;
 use mergemesh_client::{ClientError, create_temporary_file};
 use serde::Serialize;
 use serde_json::json;
@@ -58,13 +59,21 @@ impl Output {
         };
         let body = match api_error {
             Some(api_error) => json!(api_error),
-            None => json!({"code": "client_error", "message": text}),
+            None => json!({"code": classify_local_error(error), "message": text}),
         };
         let _ = self.print_result(&json!({"error": body}), Vec::new());
         match api_error.map(|api_error| api_error.code) {
             Some(ErrorCode::OutcomeUnknown) => OUTCOME_UNKNOWN_EXIT_CODE.into(),
             _ => ExitCode::FAILURE,
         }
+    }
+}
+
+fn classify_local_error(error: &anyhow::Error) -> &'static str {
+    match (error.downcast_ref(), error.downcast_ref::<CheckpointError>()) {
+        (Some(ClientError::Connect { .. } | ClientError::Transport { .. }), _) => "unreachable",
+        (_, Some(error)) if !error.is_io() => ErrorCode::InvalidPayload.into(),
+        _ => "client_error",
     }
 }
 

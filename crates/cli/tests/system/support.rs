@@ -39,6 +39,7 @@ pub fn wait_until_equal<T: PartialEq + Debug>(mut get_value: impl FnMut() -> T, 
 pub fn build_command(directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_mergemesh"));
     command.args(arguments.split_whitespace()).current_dir(directory).env_clear();
+    command.env("MERGEMESH_CACHE_DIR", directory.join("cache"));
     command
 }
 

@@ -4,6 +4,7 @@
 mod base;
 mod contributions;
 mod events;
+mod hub;
 mod pools;
 mod status;
 mod versions;
@@ -40,6 +41,18 @@ fn define_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(versions::get_manifest))
         .routes(routes!(versions::get_model))
         .routes(routes!(versions::get_payload))
+        .routes(routes!(hub::get_hub_model))
+        .routes(routes!(hub::get_hub_revision))
+        .routes(routes!(hub::list_hub_files))
+        .routes(routes!(hub::get_hub_file))
+        .route(
+            "/api/models/mergemesh/{pool}/tree/{revision}/{*path}",
+            get(hub::reject_hub_directory),
+        )
+        .route(
+            "/mergemesh/{pool}/resolve/{revision}/{path}/{*rest}",
+            get(hub::reject_hub_directory),
+        )
         .routes(routes!(events::stream_events))
         .routes(routes!(status::get_status))
         .routes(routes!(status::get_health))

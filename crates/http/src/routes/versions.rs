@@ -20,7 +20,7 @@ use crate::{
     state::SharedState,
 };
 
-async fn resolve_version(
+pub(super) async fn resolve_version(
     node: &Node,
     pool: &PoolAddress,
     parameters: VersionParameters,

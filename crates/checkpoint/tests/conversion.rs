@@ -1,0 +1,276 @@
+//! The mapping of names, the arithmetic and the refusals, on small files. The Python tests compare
+//! the same code with `transformers` and PEFT on a real model.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    path::Path,
+};
+
+use mergemesh_checkpoint::{Conversion, ConversionReport, Source, check_delta, sample_base};
+use mergemesh_tensor::{Dtype, FloatDtype, Layout, TensorSpec};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+type Tensors<'a> = &'a [(&'a str, &'a [u64], &'a [f32])];
+type Delta = BTreeMap<String, Vec<f32>>;
+
+const ONE: &[u64] = &[1];
+const SQUARE: &[u64] = &[2, 2];
+
+fn write_tensors(path: &Path, dtype: FloatDtype, tensors: Tensors) {
+    let specs = tensors.iter().map(|(name, shape, _)| TensorSpec {
+        name: (*name).to_owned(),
+        dtype: Dtype::from(dtype),
+        shape: shape.to_vec(),
+    });
+    let layout = Layout::new(specs.collect()).unwrap();
+    let mut bytes = layout.get_header().to_vec();
+    bytes.resize(layout.get_size() as usize, 0);
+    for (name, _, values) in tensors {
+        let start = layout.find_tensor(name).unwrap().range.start as usize;
+        for (element, &value) in bytes[start..].chunks_mut(dtype.get_size()).zip(*values) {
+            dtype.encode_element(value, element);
+        }
+    }
+    fs::write(path, bytes).unwrap();
+}
+
+fn create_model(file_name: &str, dtype: FloatDtype, tensors: Tensors) -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    write_tensors(&directory.path().join(file_name), dtype, tensors);
+    directory
+}
+
+fn create_f32_model(tensors: Tensors) -> TempDir {
+    create_model("model.safetensors", FloatDtype::F32, tensors)
+}
+
+fn convert_directory(base: Tensors, input: &TempDir) -> Result<(Delta, ConversionReport), String> {
+    let base_directory = create_f32_model(base);
+    let base = Source::open_base(base_directory.path()).unwrap();
+    let path = base_directory.path().join("delta.safetensors");
+    let write_delta = || {
+        let source = Source::open(input.path())?;
+        let conversion = Conversion::new(base.get_reader(), &source)?;
+        conversion.check_plausibility()?;
+        conversion.write_delta(&File::create(&path).unwrap())
+    };
+    let report = write_delta().map_err(|error| error.to_string())?;
+    let bytes = fs::read(path).unwrap();
+    let mut delta = Delta::new();
+    for tensor in Layout::read(&bytes).expect("the delta is canonical").get_tensors() {
+        let data = &bytes[tensor.range.start as usize..tensor.range.end as usize];
+        FloatDtype::F32.decode_elements(data, delta.entry(tensor.name.clone()).or_default());
+    }
+    Ok((delta, report))
+}
+
+fn convert_checkpoint(base: Tensors, checkpoint: Tensors) -> Result<Delta, String> {
+    Ok(convert_directory(base, &create_f32_model(checkpoint))?.0)
+}
+
+/// `options` override a config of rank 1 and alpha 2.
+fn convert_adapter(base: Tensors, adapter: Tensors, options: Value) -> Result<Delta, String> {
+    let directory = create_model("adapter_model.safetensors", FloatDtype::F32, adapter);
+    let mut config = json!({"peft_type": "LORA", "r": 1, "lora_alpha": 2, "use_dora": false});
+    config.as_object_mut().unwrap().extend(options.as_object().unwrap().clone());
+    fs::write(directory.path().join("adapter_config.json"), format!("\u{feff}{config}")).unwrap();
+    Ok(convert_directory(base, &directory)?.0)
+}
+
+fn create_delta(entries: &[(&str, &[f32])]) -> Result<Delta, String> {
+    Ok(entries.iter().map(|(name, values)| ((*name).to_owned(), values.to_vec())).collect())
+}
+
+#[track_caller]
+fn assert_refusal<T: std::fmt::Debug>(result: Result<T, impl ToString>, expected_text: &str) {
+    let message = result.map_err(|error| error.to_string()).unwrap_err();
+    assert!(message.contains(expected_text), "{message}");
+}
+
+#[test]
+fn maps_the_usual_prefixes() {
+    for (base_name, name) in [
+        ("transformer.h.0.w", "h.0.w"),
+        ("h.0.w", "transformer.h.0.w"),
+        ("transformer.h.0.w", "module._orig_mod.h.0._checkpoint_wrapped_module.w"),
+        ("bert.LayerNorm.gamma", "LayerNorm.weight"),
+    ] {
+        let delta = convert_checkpoint(&[(base_name, ONE, &[1.0])], &[(name, ONE, &[1.5])]);
+        assert_eq!(delta, create_delta(&[(base_name, &[0.5])]), "{name}");
+    }
+}
+
+#[test]
+fn names_the_tensors_that_it_cannot_map() {
+    let base: Tensors = &[("encoder.w", ONE, &[1.0]), ("decoder.w", ONE, &[1.0])];
+    let cases: [(Tensors, &str); 6] = [
+        (&[("w", ONE, &[2.0])], r#"prefixes "decoder.", "encoder.""#),
+        (&[("encoder.w", ONE, &[2.0]), ("head.v", ONE, &[2.0])], r#"no tensors for "head.v""#),
+        (&[("encoder.w", &[2], &[2.0; 2])], r#""encoder.w" has shape [2], but [1]"#),
+        (&[("encoder.w", ONE, &[f32::NAN])], r#""encoder.w" holds NaN"#),
+        (&[("encoder.w", ONE, &[2.0]), ("_orig_mod.encoder.w", ONE, &[3.0])], "the same base"),
+        (base, "the delta is empty"),
+    ];
+    for (checkpoint, expected_text) in cases {
+        assert_refusal(convert_checkpoint(base, checkpoint), expected_text);
+    }
+}
+
+#[test]
+fn reports_buffers_and_missing_tensors() {
+    let base: Tensors = &[
+        ("a", &[2], &[1.0, f32::NEG_INFINITY]),
+        ("b", ONE, &[1.0]),
+        ("c", ONE, &[1.0]),
+        ("attn.bias", SQUARE, &[1.0; 4]),
+    ];
+    let checkpoint = create_f32_model(&[
+        ("a", &[2], &[3.0, f32::NEG_INFINITY]),
+        ("b", ONE, &[1.0]),
+        ("rotary.inv_freq", ONE, &[1.0]),
+    ]);
+    let (delta, report) = convert_directory(base, &checkpoint).unwrap();
+    assert_eq!(Ok(delta), create_delta(&[("a", &[2.0, 0.0])]));
+    let expected = ConversionReport {
+        changed_count: 1,
+        unchanged_count: 1,
+        missing_tensors: vec!["c".into()],
+        ignored_tensors: vec!["rotary.inv_freq".into()],
+    };
+    assert_eq!(report, expected);
+}
+
+#[test]
+fn resolves_tied_weights() {
+    let create_pair = |value: &'static [f32; 4]| -> [(&str, &[u64], &[f32]); 2] {
+        [("wte.weight", SQUARE, value), ("lm_head.weight", SQUARE, value)]
+    };
+    let (base, tuned) = (create_pair(&[1.0; 4]), create_pair(&[3.0; 4]));
+    let expected = create_delta(&[("wte.weight", &[2.0; 4])]);
+    assert_eq!(convert_checkpoint(&base[..1], &tuned), expected);
+    assert_eq!(convert_checkpoint(&base[..1], &tuned[1..]), expected);
+    let both = create_delta(&[("wte.weight", &[2.0; 4]), ("lm_head.weight", &[2.0; 4])]);
+    assert_eq!(convert_checkpoint(&base, &tuned[..1]), both);
+
+    let untied = [tuned[0], base[1]];
+    assert_refusal(convert_checkpoint(&base[..1], &untied), "separately trained lm_head");
+    assert_eq!(convert_checkpoint(&[base[0], tuned[1]], &tuned[..1]), expected);
+}
+
+#[test]
+fn omits_a_frozen_bf16_tensor_and_subtracts_the_others_in_f32() {
+    let base: Tensors = &[("frozen", ONE, &[0.1]), ("tuned", ONE, &[0.1])];
+    let tensors: Tensors = &[("frozen", ONE, &[0.1]), ("tuned", ONE, &[0.125])];
+    let checkpoint = create_model("model.safetensors", FloatDtype::BF16, tensors);
+    let delta = convert_directory(base, &checkpoint).unwrap().0;
+    assert_eq!(Ok(delta), create_delta(&[("tuned", &[0.125 - 0.1])]));
+}
+
+#[test]
+fn tells_a_checkpoint_from_a_delta() {
+    let create_values = |scale: f32, frequency: f32| -> Vec<f32> {
+        (0..256).map(|index| scale * (frequency * index as f32).sin()).collect()
+    };
+    let (values, delta) = (create_values(1.0, 1.0), create_values(0.1, 2.3));
+    let tuned: Vec<f32> = values.iter().zip(&delta).map(|(a, b)| a + b).collect();
+    let base: Tensors = &[("w", &[256], &values)];
+    assert!(convert_checkpoint(base, &[("w", &[256], &tuned)]).is_ok());
+    assert_refusal(convert_checkpoint(base, &[("w", &[256], &delta)]), "Omit --checkpoint");
+
+    let open_values =
+        |values: &[f32]| Source::open(create_f32_model(&[("w", &[256], values)]).path()).unwrap();
+    let base = open_values(&values);
+    let sample = sample_base(base.get_reader(), base.get_reader().get_layout()).unwrap();
+    assert!(check_delta(&open_values(&delta), &sample).is_ok());
+    assert_refusal(check_delta(&open_values(&tuned), &sample), "Pass --checkpoint");
+}
+
+const FACTORS: Tensors = &[
+    ("base_model.model.h.proj.lora_A.weight", &[1, 2], &[1.0, 2.0]),
+    ("base_model.model.h.proj.lora_B.weight", &[2, 1], &[3.0, 5.0]),
+];
+const LINEAR_BASE: Tensors = &[("h.proj.weight", SQUARE, &[9.0; 4])];
+
+#[test]
+fn scales_and_orients_a_lora_update() {
+    let (plain, transposed) = ([6.0, 12.0, 10.0, 20.0], [6.0, 10.0, 12.0, 20.0]);
+    let conv1d_base =
+        [LINEAR_BASE[0], ("h.attn.weight", &[2, 3], &[9.0; 6]), ("h.attn.bias", &[3], &[9.0; 3])];
+    for (base, options, expected) in [
+        (LINEAR_BASE, json!({}), plain),
+        (LINEAR_BASE, json!({"fan_in_fan_out": true}), transposed),
+        (&conv1d_base, json!({"fan_in_fan_out": false}), transposed),
+        (LINEAR_BASE, json!({"alpha_pattern": {"oj": 7, "pro.": 4}}), plain.map(|v| 2.0 * v)),
+        (LINEAR_BASE, json!({"r": 8, "rank_pattern": {"^h.proj": 1}}), plain),
+    ] {
+        let delta = convert_adapter(base, FACTORS, options.clone());
+        assert_eq!(delta, create_delta(&[("h.proj.weight", &expected)]), "{options}");
+    }
+}
+
+#[test]
+fn sums_each_element_in_rank_order_across_blocks() {
+    let (row_count, column_count, rank) = (301, 487, 3);
+    let create_values = |count: usize| -> Vec<f32> {
+        (0..count).map(|index| ((index * 7919 % 1009) as f32 - 500.0) / 3.0).collect()
+    };
+    let (a, b) = (create_values(rank * column_count), create_values(row_count * rank));
+    let compute_element = |index: usize| {
+        let (row, column) = (index / column_count, index % column_count);
+        let multiply = |k| f64::from(b[row * rank + k]) * f64::from(a[k * column_count + column]);
+        ((multiply(0) + multiply(1) + multiply(2)) * (2.0 / 3f64.sqrt())) as f32
+    };
+    let expected: Vec<f32> = (0..row_count * column_count).map(compute_element).collect();
+    let delta = convert_adapter(
+        &[("m.weight", &[301, 487], &expected)],
+        &[("m.lora_A.weight", &[3, 487], &a), ("m.lora_B.weight", &[301, 3], &b)],
+        json!({"r": 3, "use_rslora": true}),
+    );
+    assert!(delta == create_delta(&[("m.weight", &expected)]));
+}
+
+#[test]
+fn refuses_other_adapter_kinds_by_name() {
+    for (options, expected_text) in [
+        (json!({"use_dora": true}), "DoRA"),
+        (json!({"peft_type": "IA3"}), "IA3"),
+        (json!({"init_lora_weights": "pissa_niter_4"}), "pissa"),
+        (json!({"layer_replication": [[0, 1]]}), "layer_replication"),
+        (json!({"use_future_variant": true}), "use_future_variant"),
+        (json!({"r": 2}), "has rank 1, but 2"),
+        (json!({"lora_alpha": "2"}), "expected f64"),
+    ] {
+        assert_refusal(convert_adapter(LINEAR_BASE, FACTORS, options), expected_text);
+    }
+    assert_refusal(convert_adapter(LINEAR_BASE, &FACTORS[..1], json!({})), "both LoRA factors");
+    assert_refusal(convert_checkpoint(LINEAR_BASE, FACTORS), "adapter_config.json\" is missing");
+}
+
+#[test]
+fn reads_shards_only_through_a_consistent_index() {
+    let names = ["model-00001-of-00002.safetensors", "model-00002-of-00002.safetensors"];
+    let directory = create_model(names[0], FloatDtype::F32, &[("b", ONE, &[3.0])]);
+    write_tensors(&directory.path().join(names[1]), FloatDtype::F16, &[("a", ONE, &[2.0])]);
+    let base: Tensors = &[("a", ONE, &[1.0]), ("b", ONE, &[1.0])];
+    let convert_with_index = |weight_map: Value| {
+        let index = json!({"weight_map": weight_map}).to_string();
+        fs::write(directory.path().join("model.safetensors.index.json"), index).unwrap();
+        convert_directory(base, &directory).map(|(delta, _)| delta)
+    };
+    assert_refusal(Source::open(directory.path()), "has shards, but no");
+    assert_refusal(Source::open(&directory.path().join(names[0])), "one shard of a model");
+    for (weight_map, expected_text) in [
+        (json!({"b": names[0], "c": names[1]}), r#"listed tensors "c""#),
+        (json!({"b": names[0], "a": "absent.safetensors"}), "absent.safetensors"),
+        (json!({"b": "../model.safetensors"}), "not a plain file name"),
+    ] {
+        assert_refusal(convert_with_index(weight_map), expected_text);
+    }
+    let delta = convert_with_index(json!({"b": names[0], "a": names[1]}));
+    assert_eq!(delta, create_delta(&[("a", &[1.0]), ("b", &[2.0])]));
+
+    write_tensors(&directory.path().join("model.safetensors"), FloatDtype::F32, base);
+    assert_refusal(Source::open(directory.path()), "several models");
+}

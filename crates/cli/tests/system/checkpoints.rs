@@ -1,0 +1,143 @@
+//! Model directories, the base's files and the Hub protocol. The Python tests add the real clients.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::support::*;
+
+const CONFIG: &str = r#"{"model_type": "test"}"#;
+
+/// Writes a model whose values are a fixed ramp times `scale`, plus `offset`.
+fn write_model(cluster: &TestCluster, directory: &str, scale: f32, offset: f32) {
+    let values: Vec<f32> = (0..256).map(|index| scale * (index - 128) as f32 + offset).collect();
+    let directory = cluster.get_path(directory);
+    fs::create_dir_all(&directory).unwrap();
+    let bytes = serialize_tensors(&[("weight", &[16, 16], &values)]);
+    fs::write(directory.join("model.safetensors"), bytes).unwrap();
+}
+
+fn start_with_model_directory() -> TestCluster {
+    let cluster = TestCluster::start();
+    write_model(&cluster, "base", 1.0, 0.0);
+    fs::write(cluster.get_path("base/config.json"), CONFIG).unwrap();
+    fs::write(cluster.get_path("base/vocab.txt"), "token\n".repeat(100_000)).unwrap();
+    fs::write(cluster.get_path("base/modeling.py"), "print()").unwrap();
+    let created = cluster.run_json("pool create chat --base base --strategy average");
+    assert_eq!(created["files"], json!(["config.json", "vocab.txt"]));
+    cluster.wait_for_contribution_count(0);
+    cluster
+}
+
+fn create_archive(name: &str, content: &str) -> Vec<u8> {
+    let (mut builder, mut header) = (tar::Builder::new(Vec::new()), tar::Header::new_gnu());
+    header.set_size(content.len() as u64);
+    builder.append_data(&mut header, name, content.as_bytes()).unwrap();
+    builder.into_inner().unwrap()
+}
+
+#[test]
+fn pushes_a_checkpoint_only_with_the_right_flag() {
+    let cluster = start_with_model_directory();
+    write_model(&cluster, "tuned", 1.0, 0.5);
+    write_model(&cluster, "delta", 0.0, 0.5);
+    assert_command_fails(&mut cluster.build_command("push chat tuned"), "Pass --checkpoint");
+    let mut command = cluster.build_command("push chat delta --checkpoint");
+    assert_command_fails(&mut command, "Omit --checkpoint");
+
+    // That attempt cached the base. A damaged copy must not change the delta.
+    let cached_base = fs::read_dir(cluster.get_path("cache/bases")).unwrap().next().unwrap();
+    fs::copy(cluster.get_path("tuned/model.safetensors"), cached_base.unwrap().path()).unwrap();
+    let token = cluster.create_token("vision", "write");
+    let pushed = cluster.run_json(&format!("push chat tuned --checkpoint --token {token}"));
+    let repeated = cluster.run_json("push chat delta");
+    assert_eq!(pushed["contribution_id"], repeated["contribution_id"]);
+    assert_eq!(fs::read_dir(cluster.get_path("cache")).unwrap().count(), 1, "a temporary file");
+
+    cluster.wait_for_contribution_count(1);
+    let merge = "merge --base base --strategy average --output offline.safetensors tuned";
+    assert_command_fails(&mut cluster.build_command(merge), "Pass --checkpoint");
+    let merged = cluster.run_json(&format!("{merge} --checkpoint"));
+    assert_eq!(merged["model_hash"], cluster.get_json(0, "/v1/pools/chat/version")["model_hash"]);
+    assert_eq!(cluster.run_json("push chat tuned --force")["duplicate"], false);
+}
+
+#[test]
+fn restores_the_files_from_one_surviving_node() {
+    let TestCluster { process, directory, .. } = start_with_model_directory();
+    drop(process);
+    for node_index in [0, 1] {
+        fs::remove_dir_all(directory.path().join(format!("data/node-{node_index}"))).unwrap();
+    }
+    let cluster = TestCluster::start_in(directory);
+    cluster.run_json(&format!("pull chat --output pulled --url {}", cluster.get_url(0)));
+    for name in ["config.json", "vocab.txt"] {
+        let read_file = |directory| fs::read(cluster.get_path(directory).join(name)).unwrap();
+        assert!(read_file("pulled") == read_file("base"), "{name}");
+    }
+    assert_eq!(fs::read_dir(cluster.get_path("pulled")).unwrap().count(), 3);
+}
+
+#[test]
+fn stores_files_once_and_only_under_safe_names() {
+    let cluster = TestCluster::start_with_pool();
+    let build_put =
+        |index, body| cluster.build_request(index, "PUT /v1/pools/chat/files").body(body);
+    let archive = create_archive("config.json", CONFIG);
+    for (body, expected_text) in [
+        (create_archive("modeling.py", ""), "modeling.py"),
+        (create_archive("nested/config.json", ""), "nested/config.json"),
+        (create_archive("spiece.model", "version https://git-lfs.github.com"), "LFS pointer"),
+        (archive[..520].to_vec(), "config.json is truncated"),
+        (CONFIG.into(), "tar archive"),
+        (Vec::new(), "got 0"),
+    ] {
+        assert_error(build_put(0, body), 422, "invalid_payload", expected_text);
+    }
+    let request = cluster.build_anonymous_request(0, "PUT /v1/pools/chat/files");
+    assert_error(request.bearer_auth(cluster.create_token("a", "write")), 403, "forbidden", "");
+
+    assert_eq!(send_request(build_put(0, archive.clone())).0, 201);
+    assert_eq!(send_request(build_put(1, archive)).0, 200);
+    assert_error(
+        build_put(2, create_archive("config.json", "{}")),
+        409,
+        "conflict",
+        "never change",
+    );
+    let request = cluster.build_request(2, "GET /v1/pools/chat/files/config.json");
+    assert_eq!(request.header("range", "bytes=2-6").send().unwrap().text().unwrap(), "model");
+}
+
+#[test]
+fn answers_hub_requests_with_commits_and_error_codes() {
+    let cluster = start_with_model_directory();
+    let version = cluster.get_json(0, "/v1/pools/chat/version");
+    let digest = get_text(&version["set_digest"]);
+    assert_eq!(cluster.get_json(1, "/api/models/mergemesh/chat")["sha"], digest);
+    let tree =
+        cluster.get_json(2, &format!("/api/models/mergemesh/chat/tree/{digest}?expand=False"));
+    assert_eq!(
+        (&tree[2]["path"], &tree[2]["oid"]),
+        (&json!("model.safetensors"), &version["model_hash"])
+    );
+
+    let send_head = |path| cluster.build_request(0, &format!("HEAD {path}")).send().unwrap();
+    let response = send_head("/mergemesh/chat/resolve/main/config.json");
+    assert!(response.url().path().contains(digest), "{}", response.url());
+    assert_eq!(response.headers()["x-repo-commit"], digest);
+    assert_eq!(response.headers()["content-length"], CONFIG.len().to_string());
+    for (path, expected_code) in [
+        ("/mergemesh/absent/resolve/main/config.json", "RepoNotFound"),
+        ("/mergemesh/chat/resolve/absent/config.json", "RevisionNotFound"),
+        ("/mergemesh/chat/resolve/main/modeling.py", "EntryNotFound"),
+        ("/mergemesh/chat/resolve/main/%0d%0aa:%20%C3%A9", "EntryNotFound"),
+        ("/mergemesh/chat/resolve/main/nested/config.json", "EntryNotFound"),
+        ("/api/models/mergemesh/chat/tree/main/nested", "EntryNotFound"),
+    ] {
+        assert_eq!(send_head(path).headers()["x-error-code"], expected_code, "{path}");
+    }
+    let request =
+        cluster.build_anonymous_request(0, "GET /mergemesh/chat/resolve/main/config.json");
+    assert_error(request, 401, "unauthenticated", "Bearer");
+}
