@@ -22,6 +22,7 @@ impl Attempt {
         match self.request {
             WriteRequest::CreatePool { base: blob, .. }
             | WriteRequest::Push { payload: blob, .. } => Some(blob),
+            WriteRequest::SetFiles(ref files) => Some(files.bundle),
             WriteRequest::DeletePool { .. } | WriteRequest::Retract { .. } => None,
         }
     }

@@ -135,6 +135,7 @@ impl World {
                     || ledger.is_pool_deleted(&ack.subject_id);
                 is_known.then_some(Subject::Pool(ack.subject_id))
             }
+            WriteRequest::SetFiles(_) => unreachable!("the simulated clients store no files"),
             WriteRequest::DeletePool { pool_id } => Some(Subject::Deletion(pool_id)),
             WriteRequest::Push { pool_id, payload, revision, .. } => {
                 let revision = revision.unwrap_or(ack.revision);
