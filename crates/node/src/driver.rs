@@ -94,7 +94,7 @@ impl Driver {
         let driver = Arc::new(Self {
             identity,
             disk,
-            transport: Transport::new(&config),
+            transport: Transport::new(&config)?,
             merger: Merger::new(config.merge_threads),
             runtime: Handle::current(),
             state: Mutex::new(state),
@@ -212,7 +212,11 @@ impl Driver {
 
     /// Spawns a task that ends at shutdown.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.tasks.spawn_on(self.shutdown.clone().run_until_cancelled_owned(task), &self.runtime);
+        self.spawn_on(&self.runtime, task);
+    }
+
+    pub fn spawn_on(&self, runtime: &Handle, task: impl Future<Output = ()> + Send + 'static) {
+        self.tasks.spawn_on(self.shutdown.clone().run_until_cancelled_owned(task), runtime);
     }
 
     pub fn run_blocking(self: &Arc<Self>, work: impl FnOnce(&Arc<Self>) + Send + 'static) {

@@ -1,4 +1,7 @@
 //! The bulk connection: each frame is a [`ChunkHeader`] and the chunk's bytes.
+//!
+//! These connections run on their own threads, which read, hash and write chunks without a thread
+//! switch. A slow disk blocks only those threads, so it delays other chunks but no message.
 
 use std::{io, sync::Arc};
 
@@ -10,9 +13,10 @@ use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     sync::mpsc::Receiver,
 };
+use tokio_rustls::TlsStream;
 
 use super::connection::Stream;
-use crate::driver::{Driver, run_and_wait};
+use crate::driver::Driver;
 
 const HEADER_SIZE: usize = 72;
 
@@ -37,9 +41,16 @@ struct ChunkHeader {
 pub(super) async fn run_lane(
     driver: Arc<Driver>,
     link: LinkId,
-    stream: Stream,
+    mut stream: Stream,
     queue: Receiver<OutgoingChunk>,
 ) -> io::Result<()> {
+    stream.get_mut().0.start_bulk_mode()?;
+    // A whole frame is encrypted and then sent with one system call. Each frame is flushed, which
+    // bounds the buffer.
+    match &mut *stream {
+        TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(None),
+        TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(None),
+    }
     let (reader, writer) = tokio::io::split(stream);
     tokio::select! {
         result = receive_chunks(&driver, link, reader) => result,
@@ -53,10 +64,10 @@ async fn send_chunks(
     mut queue: Receiver<OutgoingChunk>,
 ) -> io::Result<()> {
     while let Some(chunk) = queue.recv().await {
-        let task_driver = driver.clone();
-        match run_and_wait(move || read_frame(&task_driver, chunk)).await {
+        match read_frame(driver, chunk) {
             Ok(frame) => {
                 writer.write_all(&frame).await?;
+                drop(frame);
                 writer.flush().await?;
             }
             Err(_) => driver.handle_event(Event::FileUnreadable(chunk.file)),
@@ -90,10 +101,14 @@ async fn receive_chunks(
                 header.size
             )));
         }
-        let mut bytes = vec![0; header.size as usize];
-        reader.read_exact(&mut bytes).await?;
-        let task_driver = driver.clone();
-        run_and_wait(move || store_chunk(&task_driver, link, &header, &bytes)).await;
+        let mut bytes = Vec::with_capacity(header.size as usize);
+        let mut body = (&mut reader).take(header.size.into());
+        while body.limit() > 0 {
+            if body.read_buf(&mut bytes).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        store_chunk(driver, link, &header, &bytes);
     }
 }
 

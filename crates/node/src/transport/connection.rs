@@ -62,7 +62,7 @@ fn prepare_stream(driver: &Driver, stream: TcpStream) -> io::Result<CountedStrea
     stream.set_nodelay(true)?;
     let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_TIME).with_interval(KEEPALIVE_TIME / 4);
     SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
-    Ok(CountedStream { stream, traffic: driver.transport.control_traffic.clone() })
+    Ok(CountedStream::new(stream, driver.transport.control_traffic.clone()))
 }
 
 async fn connect_socket(driver: &Driver, address: &str) -> io::Result<TcpStream> {

@@ -1,19 +1,23 @@
-//! Counts the bytes of a socket, below TLS.
+//! The socket below TLS. It counts bytes, and on a bulk connection it reads in large blocks.
 
 use std::{
     io::{self, IoSlice},
-    pin::Pin,
+    os::fd::AsFd,
+    pin::{Pin, pin},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
 };
 
 use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf},
     net::TcpStream,
 };
+
+/// rustls reads 4 KiB at a time, which would cost 65 system calls for each chunk.
+const BULK_READ_SIZE: usize = 128 * 1024;
 
 #[derive(Default)]
 pub(crate) struct Traffic {
@@ -22,8 +26,46 @@ pub(crate) struct Traffic {
 }
 
 pub(super) struct CountedStream {
-    pub stream: TcpStream,
+    stream: TcpStream,
     pub traffic: Arc<Traffic>,
+    is_buffered: bool,
+    /// Allocated only while it has unread bytes, so an idle connection holds no memory.
+    read_buffer: Vec<u8>,
+    read_offset: usize,
+}
+
+impl CountedStream {
+    pub fn new(stream: TcpStream, traffic: Arc<Traffic>) -> Self {
+        Self { stream, traffic, is_buffered: false, read_buffer: Vec::new(), read_offset: 0 }
+    }
+
+    /// Registers the socket with the calling runtime, and starts reading in large blocks.
+    pub fn start_bulk_mode(&mut self) -> io::Result<()> {
+        self.stream = TcpStream::from_std(self.stream.as_fd().try_clone_to_owned()?.into())?;
+        self.is_buffered = true;
+        Ok(())
+    }
+
+    fn poll_buffered_read(
+        &mut self,
+        context: &mut Context<'_>,
+        output: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if self.read_buffer.is_empty() {
+            ready!(self.stream.poll_read_ready(context))?;
+            let mut buffer = Vec::with_capacity(BULK_READ_SIZE);
+            ready!(pin!(self.stream.read_buf(&mut buffer)).poll(context))?;
+            (self.read_buffer, self.read_offset) = (buffer, 0);
+        }
+        let unread = &self.read_buffer[self.read_offset..];
+        let size = unread.len().min(output.remaining());
+        output.put_slice(&unread[..size]);
+        self.read_offset += size;
+        if self.read_offset == self.read_buffer.len() {
+            self.read_buffer = Vec::new();
+        }
+        Poll::Ready(Ok(()))
+    }
 }
 
 impl AsyncRead for CountedStream {
@@ -33,7 +75,11 @@ impl AsyncRead for CountedStream {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let previous_size = buffer.filled().len();
-        let poll = Pin::new(&mut self.stream).poll_read(context, buffer);
+        let poll = if self.is_buffered {
+            self.poll_buffered_read(context, buffer)
+        } else {
+            Pin::new(&mut self.stream).poll_read(context, buffer)
+        };
         self.traffic
             .received
             .fetch_add((buffer.filled().len() - previous_size) as u64, Ordering::Relaxed);

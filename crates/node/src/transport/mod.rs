@@ -21,6 +21,7 @@ use mergemesh_protocol::{Event, Identity, LinkId, Message};
 
 use tokio::{
     net::{TcpListener, TcpStream},
+    runtime::{Builder, Handle, Runtime},
     sync::{Semaphore, mpsc, oneshot},
     time::timeout,
 };
@@ -39,6 +40,7 @@ const MAX_PENDING_HANDSHAKES: usize = 256;
 const MESSAGE_QUEUE_SIZE: usize = 16_384;
 /// Further chunk requests are dropped, and their sender asks again.
 const CHUNK_QUEUE_SIZE: usize = 1024;
+const MAX_BULK_THREADS: usize = 4;
 const REJECTION_LOG_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) struct Transport {
@@ -50,6 +52,15 @@ pub(crate) struct Transport {
     /// Accepted connections that wait for the other lane of their link, by link nonce.
     half_links: Mutex<HashMap<u64, oneshot::Sender<Connection>>>,
     last_rejection_log: Mutex<Option<Instant>>,
+    /// Runs the bulk connections. It is `None` only during the drop.
+    bulk_runtime: Option<Runtime>,
+}
+
+impl Drop for Transport {
+    fn drop(&mut self) {
+        // A plain drop would block, which is not allowed on a runtime's thread.
+        self.bulk_runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
 }
 
 /// Dropping it closes the link after the queued messages.
@@ -72,15 +83,25 @@ impl LinkHandle {
 }
 
 impl Transport {
-    pub fn new(config: &NodeConfig) -> Self {
-        Self {
+    pub fn new(config: &NodeConfig) -> io::Result<Self> {
+        let bulk_runtime = Builder::new_multi_thread()
+            .worker_threads(Handle::current().metrics().num_workers().min(MAX_BULK_THREADS))
+            .thread_name("bulk")
+            .enable_all()
+            .build()?;
+        Ok(Self {
             tls: create_peer_tls(&config.cluster_key),
             source_ip: Some(config.listen.ip()).filter(|ip| !ip.is_unspecified()),
             control_traffic: Arc::default(),
             bulk_traffic: Arc::default(),
             half_links: Mutex::default(),
             last_rejection_log: Mutex::default(),
-        }
+            bulk_runtime: Some(bulk_runtime),
+        })
+    }
+
+    fn get_bulk_runtime(&self) -> &Handle {
+        self.bulk_runtime.as_ref().expect("only the drop takes the runtime").handle()
     }
 
     /// A misconfigured peer is worth a warning, but it retries forever.
@@ -177,10 +198,9 @@ async fn run_link(
         driver.handle_locked_event(&mut state, Event::LinkOpened { link, peer, dialed_address });
         link
     };
-    // A separate task, so that encrypting chunks does not delay messages.
     let bulk_lane = bulk::run_lane(driver.clone(), link, bulk.stream, chunk_queue);
     let bulk_abort = abort.clone();
-    driver.spawn(async move {
+    driver.spawn_on(driver.transport.get_bulk_runtime(), async move {
         if let Some(result) = bulk_abort.run_until_cancelled(bulk_lane).await {
             tracing::debug!(?link, ?result, "bulk connection ended");
             // The control connection may still deliver the peer's last messages.
