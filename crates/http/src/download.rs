@@ -1,4 +1,4 @@
-//! Responses that can be large. Each holds a download permit until it has been sent.
+//! Responses that can be large. Each holds a permit until it has been sent.
 
 use std::ops::Range;
 

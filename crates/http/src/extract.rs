@@ -65,7 +65,11 @@ impl<S: Send + Sync> FromRequestParts<S> for ContributionPath {
     }
 }
 
-/// The query parameters. An empty value selects the default.
+/// For these, an empty value means the same as none. For any other parameter it is probably an
+/// unset shell variable, so the default must not apply.
+const PARAMETERS_THAT_MAY_BE_EMPTY: [&str; 3] = ["cursor", "label", "prefix"];
+
+/// The query parameters.
 pub(crate) struct QueryParameters<T>(pub T);
 
 /// Rejects every query parameter, so that a misspelled or unsupported one is not ignored.
@@ -88,6 +92,14 @@ fn parse_query<T: DeserializeOwned>(query: &str) -> HttpResult<T> {
     if percent_encoding::percent_decode_str(query).decode_utf8().is_err() {
         let query = quote_text(query);
         return Err(create_parameter_error(format!("the query {query} is not UTF-8")));
+    }
+    let empty_parameter = form_urlencoded::parse(query.as_bytes())
+        .find(|(name, value)| value.is_empty() && !PARAMETERS_THAT_MAY_BE_EMPTY.contains(&&**name));
+    if let Some((name, _)) = empty_parameter {
+        return Err(create_parameter_error(format!(
+            "query parameter {} is empty; give it a value, or omit it",
+            quote_text(&name)
+        )));
     }
     let has_value = |pair: &&str| pair.split_once('=').is_none_or(|(_, value)| !value.is_empty());
     let query = query.split('&').filter(has_value).collect::<Vec<_>>().join("&");
@@ -116,8 +128,8 @@ mod tests {
     }
 
     #[test]
-    fn treats_an_empty_value_as_absent() {
-        assert_eq!(parse_push_query("weight=&label=&revision=&"), Ok(PushParameters::default()));
+    fn treats_an_empty_label_as_absent() {
+        assert_eq!(parse_push_query("label=&"), Ok(PushParameters::default()));
         assert_eq!(parse_push_query("label=a+%26=").unwrap().label.unwrap(), "a &=");
     }
 
@@ -125,6 +137,8 @@ mod tests {
     fn names_the_parameter_and_the_value() {
         for (query, expected) in [
             ("weight=1,5", r#""weight" with value "1,5""#),
+            ("weight=&label=a", r#""weight" is empty"#),
+            ("revision", r#""revision" is empty"#),
             ("weight=0", "2^-10"),
             ("wieght=2", "unknown field `wieght`"),
             ("weight=1&weight=2", "duplicate field `weight`"),

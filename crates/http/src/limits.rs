@@ -11,8 +11,10 @@ pub struct Limits {
     pub max_connections: usize,
     /// Concurrent pushes, retractions and pool changes.
     pub max_writes: usize,
-    /// Concurrent responses that can be large: models, payloads, manifests and listings.
+    /// Concurrent responses with a model or a payload.
     pub max_downloads: usize,
+    /// Concurrent JSON responses that can be large, such as manifests and listings.
+    pub max_listings: usize,
     pub max_event_streams: usize,
     /// For the TLS handshake, for a request's headers, and for an idle connection.
     pub header_timeout: Duration,
@@ -28,6 +30,7 @@ impl Default for Limits {
             max_connections: 2048,
             max_writes: 128,
             max_downloads: 128,
+            max_listings: 128,
             max_event_streams: 1024,
             header_timeout: Duration::from_secs(30),
             transfer_timeout: Duration::from_secs(60),

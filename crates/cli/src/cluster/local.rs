@@ -20,7 +20,7 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
-use super::addresses::{NodeAddresses, allocate_addresses};
+use super::addresses::{AddressLock, NodeAddresses, allocate_addresses};
 use crate::{
     output::write_json_file,
     process::{get_core_count, raise_open_file_limit},
@@ -58,6 +58,7 @@ pub struct LocalCluster {
     /// The other end is every node's standard input. The kernel closes this end however this
     /// process dies, and the nodes then exit.
     _parent_pipe: PipeWriter,
+    _address_locks: Vec<AddressLock>,
 }
 
 impl LocalCluster {
@@ -85,7 +86,7 @@ impl LocalCluster {
             Err(error) => return Err(error.into()),
         }
         let authority = TokenAuthority::new(&ClusterKey::read_file(&cluster_key_file)?);
-        let addresses = update_addresses(&directory.join("addresses.json"), node_count)?;
+        let (addresses, _address_locks) = update_addresses(&directory.join("addresses.json"), node_count)?;
         let (child_pipe, parent_pipe) = io::pipe()?;
         let spawner = NodeSpawner {
             directory,
@@ -98,7 +99,7 @@ impl LocalCluster {
         let nodes = (0..node_count)
             .map(|index| spawner.spawn_node(index).context(format!("cannot start node-{index}")))
             .collect::<Result<_>>()?;
-        Ok(Self { nodes, cluster_key_file, authority, _parent_pipe: parent_pipe })
+        Ok(Self { nodes, cluster_key_file, authority, _parent_pipe: parent_pipe, _address_locks })
     }
 
     pub fn create_token(&self, team: &str, role: Role) -> Result<String> {
@@ -234,7 +235,7 @@ async fn lock_directory(directory: &Path) -> Result<File> {
     }
 }
 
-fn update_addresses(path: &Path, node_count: usize) -> Result<Vec<NodeAddresses>> {
+fn update_addresses(path: &Path, node_count: usize) -> Result<(Vec<NodeAddresses>, Vec<AddressLock>)> {
     let read = || -> Result<Vec<NodeAddresses>> {
         Ok(if path.exists() { serde_json::from_slice(&fs::read(path)?)? } else { Vec::new() })
     };
@@ -245,7 +246,7 @@ fn update_addresses(path: &Path, node_count: usize) -> Result<Vec<NodeAddresses>
          only copies of a write",
         previous.len()
     );
-    let addresses = allocate_addresses(node_count, &previous)?;
+    let (addresses, locks) = allocate_addresses(node_count, &previous)?;
     write_json_file(path, &addresses)?;
-    Ok(addresses)
+    Ok((addresses, locks))
 }

@@ -5,5 +5,6 @@ mod checkpoints;
 mod cluster;
 mod commands;
 mod http_api;
+mod limits;
 mod node;
 mod support;

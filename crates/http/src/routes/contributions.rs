@@ -53,7 +53,7 @@ pub async fn list_contributions(
         let message = format!("limit must be 1 to {MAX_PAGE_LIMIT}, got {limit}");
         return Err(HttpError::new(ErrorCode::InvalidParameter, message));
     }
-    let permit = state.download_limit.acquire_permit()?;
+    let permit = state.listing_limit.acquire_permit()?;
     Ok(create_json_response(&state.node.list_contributions(&pool, parameters).await?, permit))
 }
 

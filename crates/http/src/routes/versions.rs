@@ -61,7 +61,7 @@ pub async fn get_manifest(
     QueryParameters(parameters): QueryParameters<VersionParameters>,
 ) -> HttpResult<Response> {
     let version = resolve_version(&state.node, &pool, parameters).await?;
-    let permit = state.download_limit.acquire_permit()?;
+    let permit = state.listing_limit.acquire_permit()?;
     Ok(create_json_response(&version.create_manifest(), permit))
 }
 
