@@ -7,6 +7,7 @@ mod name;
 mod pool;
 mod principal;
 mod status;
+mod token;
 mod version;
 
 pub use base::{
@@ -25,6 +26,10 @@ pub use name::{
 pub use pool::{PoolCreated, PoolDeleted, PoolList, PoolParameters, PoolSummary};
 pub use principal::{Principal, Role};
 pub use status::{ByteCounts, NodeStatus};
+pub use token::{
+    RevocationEntry, RevocationList, RevocationParameters, RevocationResponse, TokenClaims,
+    format_time, get_unix_time_ms, parse_time,
+};
 pub use version::{
     MODEL_HASH_HEADER, Manifest, SET_DIGEST_HEADER, VersionEvent, VersionInfo, VersionParameters,
 };

@@ -6,4 +6,4 @@ mod token;
 
 pub use key::{ClusterKey, KeyError};
 pub use peer_tls::{PeerTls, create_peer_tls, is_cluster_key_mismatch};
-pub use token::TokenAuthority;
+pub use token::{DEFAULT_TOKEN_LIFETIME, TokenAuthority, read_unverified_claims};

@@ -1,10 +1,10 @@
 use std::time::Duration;
 
-use jsonwebtoken::{
-    Algorithm, DecodingKey, EncodingKey, Header, Validation, errors::ErrorKind,
-    get_current_timestamp,
+use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation, errors::ErrorKind};
+use mergemesh_api::{
+    ApiError, ErrorCode, Principal, Role, TokenClaims, format_time, get_unix_time_ms,
+    validate_team_name,
 };
-use mergemesh_api::{ApiError, ErrorCode, Principal, Role, validate_team_name};
 use serde::{Deserialize, Serialize};
 
 use crate::ClusterKey;
@@ -16,10 +16,41 @@ struct Claims {
     role: Role,
     #[serde(rename = "jti")]
     token_id: String,
+    /// In seconds with a fraction, so that a token created just after a revocation is valid.
     #[serde(rename = "iat")]
-    issued_at: u64,
-    #[serde(rename = "exp", skip_serializing_if = "Option::is_none")]
-    expires_at: Option<u64>,
+    issued_at: f64,
+    #[serde(rename = "exp")]
+    expires_at: u64,
+}
+
+impl From<Claims> for TokenClaims {
+    fn from(Claims { team, role, token_id, issued_at, expires_at }: Claims) -> Self {
+        Self {
+            principal: Principal { team, role },
+            token_id,
+            issued_at_ms: (issued_at * 1000.0).round() as u64,
+            expires_at_ms: expires_at.saturating_mul(1000),
+        }
+    }
+}
+
+pub const DEFAULT_TOKEN_LIFETIME: Duration = Duration::from_secs(90 * 24 * 3600);
+
+fn create_authentication_error(message: impl ToString) -> ApiError {
+    ApiError::new(ErrorCode::Unauthenticated, message)
+}
+
+fn convert_decoding_error(error: jsonwebtoken::errors::Error) -> ApiError {
+    create_authentication_error(match error.kind() {
+        ErrorKind::InvalidSignature => "the token was not signed with this cluster key",
+        _ => "the token is malformed; create one with `mergemesh token create`",
+    })
+}
+
+/// Returns what `token` states, without verifying it.
+pub fn read_unverified_claims(token: &str) -> Result<TokenClaims, ApiError> {
+    let token = jsonwebtoken::dangerous::insecure_decode::<Claims>(token);
+    Ok(token.map_err(convert_decoding_error)?.claims.into())
 }
 
 /// Creates and verifies team tokens, which are JSON Web Tokens signed with HMAC-SHA-256.
@@ -33,9 +64,8 @@ impl TokenAuthority {
     pub fn new(cluster_key: &ClusterKey) -> Self {
         let secret = cluster_key.derive_key("mergemesh team token v1");
         let mut validation = Validation::new(Algorithm::HS256);
-        // `exp` is optional, and is checked when present.
-        validation.required_spec_claims.clear();
-        validation.leeway = 0;
+        // `verify_token` checks it, to name the time in the error.
+        validation.validate_exp = false;
         Self {
             encoding_key: EncodingKey::from_secret(&secret).expect("the secret has 32 bytes"),
             decoding_key: DecodingKey::from_secret(&secret).expect("the secret has 32 bytes"),
@@ -43,46 +73,44 @@ impl TokenAuthority {
         }
     }
 
-    /// Returns a token for `principal`. Without a `lifetime` it never expires.
+    /// Returns a token for `principal`. `lifetime` defaults to [`DEFAULT_TOKEN_LIFETIME`].
     pub fn create_token(
         &self,
         principal: &Principal,
         lifetime: Option<Duration>,
     ) -> Result<String, ApiError> {
-        self.create_token_at(principal, lifetime, get_current_timestamp())
+        self.create_token_at(principal, lifetime, get_unix_time_ms())
     }
 
     fn create_token_at(
         &self,
         principal: &Principal,
         lifetime: Option<Duration>,
-        issued_at: u64,
+        issued_at_ms: u64,
     ) -> Result<String, ApiError> {
         validate_team_name(&principal.team)?;
         let claims = Claims {
             team: principal.team.clone(),
             role: principal.role,
             token_id: format!("{:032x}", rand::random::<u128>()),
-            issued_at,
-            expires_at: lifetime.map(|lifetime| issued_at.saturating_add(lifetime.as_secs())),
+            issued_at: issued_at_ms as f64 / 1000.0,
+            expires_at: (issued_at_ms.div_ceil(1000))
+                .saturating_add(lifetime.unwrap_or(DEFAULT_TOKEN_LIFETIME).as_secs()),
         };
         jsonwebtoken::encode(&Header::new(Algorithm::HS256), &claims, &self.encoding_key).map_err(
             |error| ApiError::new(ErrorCode::Internal, format!("cannot sign the token: {error}")),
         )
     }
 
-    pub fn verify_token(&self, token: &str) -> Result<Principal, ApiError> {
-        match jsonwebtoken::decode::<Claims>(token, &self.decoding_key, &self.validation) {
-            Ok(token) => Ok(Principal { team: token.claims.team, role: token.claims.role }),
-            Err(error) => Err(ApiError::new(
-                ErrorCode::Unauthenticated,
-                match error.kind() {
-                    ErrorKind::ExpiredSignature => "the token has expired",
-                    ErrorKind::InvalidSignature => "the token was not signed with this cluster key",
-                    _ => "the token is malformed; create one with `mergemesh token create`",
-                },
-            )),
+    /// Checks the signature and the expiry. Only a node knows whether the token is revoked.
+    pub fn verify_token(&self, token: &str) -> Result<TokenClaims, ApiError> {
+        let token = jsonwebtoken::decode::<Claims>(token, &self.decoding_key, &self.validation);
+        let claims = TokenClaims::from(token.map_err(convert_decoding_error)?.claims);
+        if claims.expires_at_ms <= get_unix_time_ms() {
+            let time = format_time(claims.expires_at_ms);
+            return Err(create_authentication_error(format!("the token expired at {time}")));
         }
+        Ok(claims)
     }
 }
 
@@ -98,7 +126,10 @@ mod tests {
     fn verifies_only_unmodified_tokens_of_the_same_cluster() {
         let authority = TokenAuthority::new(&ClusterKey::generate());
         let token = authority.create_token(&create_principal(Role::Read), None).unwrap();
-        assert_eq!(authority.verify_token(&token), Ok(create_principal(Role::Read)));
+        let claims = authority.verify_token(&token).unwrap();
+        assert_eq!(claims.principal, create_principal(Role::Read));
+        assert_eq!((claims.expires_at_ms - claims.issued_at_ms) / 1000, 90 * 24 * 3600);
+        assert_eq!(read_unverified_claims(&token), Ok(claims));
 
         let other_authority = TokenAuthority::new(&ClusterKey::generate());
         assert!(other_authority.verify_token(&token).unwrap_err().message.contains("cluster key"));
@@ -116,11 +147,11 @@ mod tests {
         let authority = TokenAuthority::new(&ClusterKey::generate());
         let verify_with_lifetime = |seconds| {
             let principal = create_principal(Role::Write);
-            let issued_at = get_current_timestamp() - 100;
+            let issued_at = get_unix_time_ms() - 100_000;
             let lifetime = Some(Duration::from_secs(seconds));
             authority.verify_token(&authority.create_token_at(&principal, lifetime, issued_at)?)
         };
         assert!(verify_with_lifetime(3600).is_ok());
-        assert_eq!(verify_with_lifetime(99).unwrap_err().message, "the token has expired");
+        assert!(verify_with_lifetime(99).unwrap_err().message.contains("expired at 20"));
     }
 }

@@ -7,11 +7,16 @@ use clap::{
     Args, Subcommand,
     builder::{PossibleValuesParser, TypedValueParser},
 };
-use mergemesh_api::{Principal, Role};
-use mergemesh_auth::{ClusterKey, TokenAuthority};
+use mergemesh_api::{
+    Principal, RevocationParameters, Role, TokenClaims, format_time, get_unix_time_ms,
+};
+use mergemesh_auth::{ClusterKey, TokenAuthority, read_unverified_claims};
 use serde_json::json;
 
-use crate::output::{Output, format_fields};
+use crate::{
+    client::{ClientOptions, create_client},
+    output::{Output, format_fields, join_values},
+};
 
 #[derive(Args)]
 pub struct KeygenArguments {
@@ -30,10 +35,32 @@ pub enum TokenCommand {
         team: String,
         #[arg(long, value_parser = create_role_parser())]
         role: Role,
-        /// The token's lifetime, such as 12h or 90d [default: unlimited]
+        /// The token's lifetime, such as 12h or 2y [default: 90d]
         #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
         expires_in: Option<Duration>,
     },
+    /// Show a token's id, team, role and times, without verifying it
+    Show {
+        #[arg(value_name = "TOKEN")]
+        text: String,
+    },
+    /// Revoke a token, or a team's tokens, permanently and on every node (admin)
+    Revoke(RevokeArguments),
+    /// List the revocations (admin)
+    Revocations,
+}
+
+#[derive(Args)]
+pub struct RevokeArguments {
+    /// The token's id, or the token itself
+    #[arg(value_name = "ID", required_unless_present = "team", conflicts_with = "team")]
+    token_id: Option<String>,
+    /// Revoke all of this team's tokens that were issued before --issued-before
+    #[arg(long, value_name = "NAME")]
+    team: Option<String>,
+    /// A UTC time such as 2026-03-01T09:30:00Z [default: now]
+    #[arg(long, value_name = "TIME", conflicts_with = "token_id")]
+    issued_before: Option<String>,
 }
 
 fn create_role_parser() -> impl TypedValueParser<Value = Role> {
@@ -46,9 +73,83 @@ pub fn generate_key(arguments: KeygenArguments, output: Output) -> Result<()> {
     output.print_result(&json!({"cluster_key_file": path}), format_fields!("cluster key" => path))
 }
 
-pub fn run_token_command(command: TokenCommand, output: Output) -> Result<()> {
-    let TokenCommand::Create { cluster_key_file, team, role, expires_in } = command;
-    let authority = TokenAuthority::new(&ClusterKey::read_file(&cluster_key_file)?);
-    let token = authority.create_token(&Principal { team: team.clone(), role }, expires_in)?;
-    output.print_result(&json!({"token": token, "team": team, "role": role}), vec![vec![token]])
+pub async fn run_token_command(
+    command: TokenCommand,
+    options: ClientOptions,
+    output: Output,
+) -> Result<()> {
+    match command {
+        TokenCommand::Create { cluster_key_file, team, role, expires_in } => {
+            let authority = TokenAuthority::new(&ClusterKey::read_file(&cluster_key_file)?);
+            let token = authority.create_token(&Principal { team, role }, expires_in)?;
+            let (mut value, _) = describe_token(&token)?;
+            value["token"] = token.as_str().into();
+            output.print_result(&value, vec![vec![token]])
+        }
+        TokenCommand::Show { text } => {
+            let (value, rows) = describe_token(text.trim())?;
+            output.print_result(&value, rows)
+        }
+        TokenCommand::Revoke(arguments) => revoke_tokens(arguments, options, output).await,
+        TokenCommand::Revocations => list_revocations(options, output).await,
+    }
+}
+
+fn describe_token(token: &str) -> Result<(serde_json::Value, Vec<Vec<String>>)> {
+    let TokenClaims { principal: Principal { team, role }, token_id, issued_at_ms, expires_at_ms } =
+        read_unverified_claims(token)?;
+    let [issued_at, expires_at] = [issued_at_ms, expires_at_ms].map(format_time);
+    let value = json!({
+        "token_id": token_id, "team": team, "role": role,
+        "issued_at": issued_at, "expires_at": expires_at,
+    });
+    let rows = format_fields!(
+        "token id" => token_id,
+        "team" => team,
+        "role" => role,
+        "issued at" => issued_at,
+        "expires at" => expires_at,
+    );
+    Ok((value, rows))
+}
+
+async fn revoke_tokens(
+    arguments: RevokeArguments,
+    options: ClientOptions,
+    output: Output,
+) -> Result<()> {
+    let RevokeArguments { token_id, team, issued_before } = arguments;
+    let token_id = token_id
+        .map(|text| read_unverified_claims(text.trim()).map_or(text, |claims| claims.token_id));
+    // The time is fixed before the first attempt, so a retry cannot revoke a replacement token.
+    let issued_before =
+        issued_before.or_else(|| team.is_some().then(|| format_time(get_unix_time_ms())));
+    let parameters = RevocationParameters { token_id, team, issued_before };
+    let revoked = create_client(options)?.revoke_tokens(&parameters).await?;
+    let rows = format_fields!(
+        "revoked" => describe_revoked_tokens(parameters),
+        "replicas" => join_values(&revoked.replicas, " "),
+    );
+    output.print_result(&revoked, rows)
+}
+
+fn describe_revoked_tokens(parameters: RevocationParameters) -> String {
+    match parameters {
+        RevocationParameters { team: Some(team), issued_before: Some(time), .. } => {
+            format!("tokens of team {team} issued before {time}")
+        }
+        RevocationParameters { token_id, .. } => format!("token {}", token_id.unwrap_or_default()),
+    }
+}
+
+async fn list_revocations(options: ClientOptions, output: Output) -> Result<()> {
+    let list = create_client(options)?.list_revocations().await?;
+    let mut rows = vec![["TIME", "BY", "REVOKED"].map(String::from).to_vec()];
+    rows.extend(list.revocations.iter().cloned().map(|entry| {
+        let (token_id, team, issued_before) = (entry.token_id, entry.team, entry.issued_before);
+        let tokens =
+            describe_revoked_tokens(RevocationParameters { token_id, team, issued_before });
+        vec![entry.revoked_at, entry.revoked_by, tokens]
+    }));
+    output.print_result(&list, rows)
 }

@@ -61,7 +61,9 @@ fn main() -> ExitCode {
         Command::Demo(arguments) => run_async(demo::run_demo(arguments, output)),
         Command::Cluster(command) => run_async(cluster::run_command(command, output)),
         Command::Keygen(arguments) => credentials::generate_key(arguments, output),
-        Command::Token(command) => credentials::run_token_command(command, output),
+        Command::Token(command) => {
+            run_async(credentials::run_token_command(command, client_options, output))
+        }
         Command::Node(arguments) => node::run_node(arguments),
         Command::Client(command) => run_async(client::run_command(command, client_options, output)),
         Command::Merge(arguments) => merge::run_merge(arguments, output),

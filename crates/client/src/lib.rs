@@ -8,6 +8,7 @@ mod download;
 mod endpoint;
 mod error;
 mod failover;
+mod operations;
 mod requests;
 
 use std::{

@@ -9,9 +9,11 @@ mod or_set;
 mod pools;
 mod record;
 mod record_set;
+mod revocations;
 
 pub use files::{BundledFile, PoolFiles};
 pub use or_set::{LiveContribution, OrSet, Tag};
 pub use pools::{Change, Pool, Pools};
 pub use record::{Add, MAX_RECORD_SIZE, Operation, PoolDefinition, Record};
 pub use record_set::{RecordRoot, RecordSet};
+pub use revocations::{Revocation, Revocations, RevokedTokens};

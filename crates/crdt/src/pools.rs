@@ -70,6 +70,7 @@ impl Pools {
                 let replaced_bundle = replaced.map(|(_, files)| files.bundle.hash);
                 pool.get_definition().map(|_| Change::Files { pool_id, replaced_bundle })
             }
+            Operation::Revoke(_) => None,
             Operation::DeletePool { pool_id } => {
                 let pool = self.0.entry(pool_id).or_default();
                 let existed = pool.get_definition().is_some();

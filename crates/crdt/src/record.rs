@@ -22,6 +22,7 @@ pub enum Operation {
         team: String,
     },
     SetFiles(crate::PoolFiles),
+    Revoke(crate::Revocation),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

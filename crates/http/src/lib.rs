@@ -1,6 +1,7 @@
 //! The HTTP API of a node: authentication, parameters, caching headers and resource limits.
 //! `docs/http-api.md` describes the requests.
 
+mod authentication;
 mod connection;
 mod download;
 mod error;

@@ -10,31 +10,8 @@ use axum::{
     middleware::Next,
     response::Response,
 };
-use headers::{Authorization, HeaderMapExt, authorization::Bearer};
-use mergemesh_api::ErrorCode;
 
-use crate::{
-    error::{HttpError, HttpResult},
-    state::SharedState,
-};
-
-const PUBLIC_PATHS: [&str; 2] = ["/healthz", "/readyz"];
-
-/// Verifies the bearer token and adds its `Principal` to the request's extensions.
-pub(crate) async fn authenticate_request(
-    State(state): SharedState,
-    mut request: Request,
-    next: Next,
-) -> HttpResult<Response> {
-    if !PUBLIC_PATHS.contains(&request.uri().path()) {
-        let header = request.headers().typed_get::<Authorization<Bearer>>().ok_or_else(|| {
-            let message = "the header \"Authorization: Bearer TOKEN\" is required";
-            HttpError::new(ErrorCode::Unauthenticated, message)
-        })?;
-        request.extensions_mut().insert(state.token_authority.verify_token(header.token())?);
-    }
-    Ok(next.run(request).await)
-}
+use crate::state::SharedState;
 
 /// Records metrics and a log line, and adds the headers that every route shares.
 pub(crate) async fn observe_request(

@@ -16,6 +16,7 @@ pub(crate) type SharedState = State<Arc<ServerState>>;
 pub(crate) struct ServerState {
     pub node: Node,
     pub token_authority: TokenAuthority,
+    pub start_time_ms: u64,
     pub limits: Limits,
     pub download_limit: ConcurrencyLimit,
     pub listing_limit: ConcurrencyLimit,
@@ -37,6 +38,7 @@ impl ServerState {
         Self {
             node,
             token_authority,
+            start_time_ms: mergemesh_api::get_unix_time_ms(),
             limits,
             download_limit: ConcurrencyLimit::new(limits.max_downloads, "concurrent downloads"),
             listing_limit: ConcurrencyLimit::new(limits.max_listings, "concurrent listings"),

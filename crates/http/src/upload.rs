@@ -8,6 +8,15 @@ use tokio::time::{Instant, timeout};
 
 use crate::limits::{Limits, TransferBudget};
 
+/// The authentication layer ends a body with an `ApiError` when its token becomes invalid.
+fn convert_body_error(error: axum::Error, byte_count: u64) -> ApiError {
+    let error = anyhow::Error::from(error);
+    error.root_cause().downcast_ref().cloned().unwrap_or_else(|| {
+        let message = format!("the upload is truncated after {byte_count} bytes: {error}");
+        ApiError::new(ErrorCode::InvalidPayload, message)
+    })
+}
+
 pub(crate) fn stream_upload(
     body: Body,
     limits: Limits,
@@ -22,10 +31,7 @@ pub(crate) fn stream_upload(
                 let byte_count = byte_count + chunk.len() as u64;
                 Ok(Some((chunk, (body, budget, byte_count))))
             }
-            Ok(Some(Err(error))) => Err(ApiError::new(
-                ErrorCode::InvalidPayload,
-                format!("the upload is truncated after {byte_count} bytes: {error}"),
-            )),
+            Ok(Some(Err(error))) => Err(convert_body_error(error, byte_count)),
             Err(_) => Err(ApiError::new(
                 ErrorCode::RequestTimeout,
                 format!(

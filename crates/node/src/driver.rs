@@ -17,7 +17,7 @@ use mergemesh_store::RecordLog;
 use mergemesh_types::Hash;
 use tokio::{
     runtime::Handle,
-    sync::{Notify, oneshot},
+    sync::{Notify, oneshot, watch},
 };
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
@@ -49,6 +49,8 @@ pub(crate) struct State {
     pub pools: HashMap<Hash, PoolVersions>,
     pub write_waiters: HashMap<RequestId, oneshot::Sender<Result<WriteAck, WriteError>>>,
     pub refresh_waiters: HashMap<RequestId, oneshot::Sender<()>>,
+    /// Wakes the requests in progress when a revocation has been stored.
+    pub revocation_count: watch::Sender<usize>,
     /// Numbers links and requests.
     last_id: u64,
     timer_deadline: Duration,
@@ -87,6 +89,7 @@ impl Driver {
             pools: HashMap::new(),
             write_waiters: HashMap::new(),
             refresh_waiters: HashMap::new(),
+            revocation_count: watch::Sender::new(0),
             last_id: 0,
             timer_deadline: Duration::ZERO,
         };
@@ -130,6 +133,8 @@ impl Driver {
         while let Some(effect) = state.core.poll_effect() {
             self.dispatch_effect(state, effect);
         }
+        let count = state.core.get_revocations().get_count();
+        state.revocation_count.send_if_modified(|known| std::mem::replace(known, count) != count);
         if state.core.poll_timeout() < state.timer_deadline {
             state.timer_deadline = Duration::ZERO;
             self.timer_change.notify_one();

@@ -55,6 +55,7 @@ impl Core {
         for record in records {
             if self.records.insert(record) {
                 self.pools.apply(record);
+                self.revocations.apply(record);
             }
         }
         self.anti_entropy.record_own_root(self.records.get_root());
@@ -118,6 +119,7 @@ impl Core {
             }
             if self.records.insert(record) {
                 self.anti_entropy.record_own_root(self.records.get_root());
+                self.revocations.apply(record);
                 if let Some(change) = self.pools.apply(record) {
                     self.apply_change(change);
                 }

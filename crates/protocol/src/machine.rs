@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_crdt::{Pools, Record, RecordSet};
+use mergemesh_crdt::{Pools, Record, RecordSet, Revocations};
 use mergemesh_types::{BlobFile, Hash};
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
 
@@ -83,6 +83,7 @@ pub struct Core {
 
     pub(crate) records: RecordSet,
     pub(crate) pools: Pools,
+    pub(crate) revocations: Revocations,
     pub(crate) membership: Membership,
     pub(crate) overlay: Overlay,
     pub(crate) links: Links,
@@ -107,6 +108,7 @@ impl Core {
             last_tick: now.elapsed,
             records: RecordSet::default(),
             pools: Pools::default(),
+            revocations: Revocations::default(),
             membership: Membership::new(&config.identity, restored.members, now),
             overlay: Overlay::default(),
             links: Links::default(),
@@ -259,6 +261,10 @@ impl Core {
 
     pub fn get_pools(&self) -> &Pools {
         &self.pools
+    }
+
+    pub fn get_revocations(&self) -> &Revocations {
+        &self.revocations
     }
 
     pub fn get_counters(&self) -> Counters {

@@ -23,7 +23,7 @@ impl Attempt {
             WriteRequest::CreatePool { base: blob, .. }
             | WriteRequest::Push { payload: blob, .. } => Some(blob),
             WriteRequest::SetFiles(ref files) => Some(files.bundle),
-            WriteRequest::DeletePool { .. } | WriteRequest::Retract { .. } => None,
+            _ => None,
         }
     }
 }

@@ -19,7 +19,7 @@ use crate::{
 };
 
 #[derive(Args)]
-#[command(next_help_heading = "Options of pool, push, retract, pull, list and status")]
+#[command(next_help_heading = "Options of the commands that call a node")]
 pub struct ClientOptions {
     /// Nodes' URLs, comma-separated for failover
     #[arg(long, env = "MERGEMESH_URL", global = true, value_delimiter = ',')]
@@ -85,7 +85,7 @@ pub async fn run_command(
     }
 }
 
-fn create_client(options: ClientOptions) -> Result<Client> {
+pub fn create_client(options: ClientOptions) -> Result<Client> {
     let token = options.token.filter(|token| !token.trim().is_empty()).ok_or_else(|| {
         let message = "a token is required: pass --token or set MERGEMESH_TOKEN";
         ApiError::new(ErrorCode::Unauthenticated, message)

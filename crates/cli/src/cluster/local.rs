@@ -86,7 +86,8 @@ impl LocalCluster {
             Err(error) => return Err(error.into()),
         }
         let authority = TokenAuthority::new(&ClusterKey::read_file(&cluster_key_file)?);
-        let (addresses, _address_locks) = update_addresses(&directory.join("addresses.json"), node_count)?;
+        let (addresses, _address_locks) =
+            update_addresses(&directory.join("addresses.json"), node_count)?;
         let (child_pipe, parent_pipe) = io::pipe()?;
         let spawner = NodeSpawner {
             directory,
@@ -235,7 +236,10 @@ async fn lock_directory(directory: &Path) -> Result<File> {
     }
 }
 
-fn update_addresses(path: &Path, node_count: usize) -> Result<(Vec<NodeAddresses>, Vec<AddressLock>)> {
+fn update_addresses(
+    path: &Path,
+    node_count: usize,
+) -> Result<(Vec<NodeAddresses>, Vec<AddressLock>)> {
     let read = || -> Result<Vec<NodeAddresses>> {
         Ok(if path.exists() { serde_json::from_slice(&fs::read(path)?)? } else { Vec::new() })
     };

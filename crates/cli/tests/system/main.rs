@@ -8,3 +8,4 @@ mod http_api;
 mod limits;
 mod node;
 mod support;
+mod tokens;

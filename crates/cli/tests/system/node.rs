@@ -11,14 +11,15 @@ use serde_json::Value;
 
 use crate::support::*;
 
-const NODE_COMMAND: &str = "node --data-dir solo --listen 127.0.0.1:0 --http-listen 127.0.0.1:0";
+pub const NODE_COMMAND: &str =
+    "node --data-dir solo --listen 127.0.0.1:0 --http-listen 127.0.0.1:0";
 
-fn read_log(directory: &Path) -> String {
+pub fn read_log(directory: &Path) -> String {
     fs::read_to_string(directory.join("solo.log")).unwrap()
 }
 
 /// Starts the node that `command` describes, and returns it with the URL from its log.
-fn start_node(directory: &Path, command: &mut Command) -> (Process, String) {
+pub fn start_node(directory: &Path, command: &mut Command) -> (Process, String) {
     let log_file = File::create(directory.join("solo.log")).unwrap();
     let process = Process(command.args(["--log-format", "json"]).stderr(log_file).spawn().unwrap());
     let find_url = || {

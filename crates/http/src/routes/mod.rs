@@ -6,6 +6,7 @@ mod contributions;
 mod events;
 mod hub;
 mod pools;
+mod revocations;
 mod status;
 mod versions;
 
@@ -21,10 +22,8 @@ use mergemesh_api::{ErrorCode, quote_text};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
-    error::HttpError,
-    middleware::{authenticate_request, observe_request},
-    openapi::complete_document,
-    state::ServerState,
+    authentication::authenticate_request, error::HttpError, middleware::observe_request,
+    openapi::complete_document, state::ServerState,
 };
 
 fn define_routes() -> OpenApiRouter<Arc<ServerState>> {
@@ -54,6 +53,7 @@ fn define_routes() -> OpenApiRouter<Arc<ServerState>> {
             get(hub::reject_hub_directory),
         )
         .routes(routes!(events::stream_events))
+        .routes(routes!(revocations::revoke_tokens, revocations::list_revocations))
         .routes(routes!(status::get_status))
         .routes(routes!(status::get_health))
         .routes(routes!(status::get_readiness))

@@ -4,6 +4,7 @@ mod base;
 mod blobs;
 mod listing;
 mod reads;
+mod revocations;
 mod upload;
 mod writes;
 

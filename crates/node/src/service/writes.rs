@@ -50,7 +50,7 @@ impl Node {
         receiver
     }
 
-    async fn write(&self, request: WriteRequest) -> Result<WriteAck, ApiError> {
+    pub(crate) async fn write(&self, request: WriteRequest) -> Result<WriteAck, ApiError> {
         let result = self.start_write(&mut self.0.lock_state(), request);
         wait_for_ack(result).await
     }

@@ -38,6 +38,7 @@ pub enum WriteRequest {
         base: BlobRef,
     },
     SetFiles(PoolFiles),
+    Revoke(mergemesh_crdt::Revocation),
     DeletePool {
         pool_id: Hash,
     },

@@ -35,7 +35,7 @@ impl WriteRequest {
         match self {
             Self::CreatePool { base: blob, .. } | Self::Push { payload: blob, .. } => Some(*blob),
             Self::SetFiles(files) => Some(files.bundle),
-            Self::DeletePool { .. } | Self::Retract { .. } => None,
+            Self::Revoke(_) | Self::DeletePool { .. } | Self::Retract { .. } => None,
         }
     }
 
@@ -55,6 +55,12 @@ impl Core {
                 self.plan_creation(name, recipe, *base)?
             }
             WriteRequest::SetFiles(files) => self.plan_files(files)?,
+            WriteRequest::Revoke(revocation) => {
+                let existing = self.revocations.get_record(&revocation.tokens);
+                let create_record = || self.create_record(&Operation::Revoke(revocation.clone()));
+                let records = vec![existing.cloned().unwrap_or_else(create_record)];
+                Plan { records, is_duplicate: existing.is_some(), ..Plan::default() }
+            }
             WriteRequest::DeletePool { pool_id } => {
                 let pool = self.pools.get_pool(pool_id).ok_or(WriteError::PoolNotFound)?;
                 Plan {

@@ -72,7 +72,7 @@ impl Ledger {
                 let element = self.get_element_mut(pool_id, payload_hash);
                 element.retracted_revision = element.retracted_revision.max(Some(revision));
             }
-            Some(Operation::SetFiles(_)) | None => {}
+            _ => {}
         }
         true
     }

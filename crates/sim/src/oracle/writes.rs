@@ -137,6 +137,7 @@ impl World {
             }
             WriteRequest::SetFiles(_) => unreachable!("the simulated clients store no files"),
             WriteRequest::DeletePool { pool_id } => Some(Subject::Deletion(pool_id)),
+            WriteRequest::Revoke(_) => unreachable!("the workload revokes no tokens"),
             WriteRequest::Push { pool_id, payload, revision, .. } => {
                 let revision = revision.unwrap_or(ack.revision);
                 let is_expected = ack.subject_id == derive_contribution_id(&payload.hash, revision);

@@ -1,0 +1,77 @@
+//! Checks a request's token at its start, and for as long as either of its bodies is streaming.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    BoxError,
+    body::{Body, HttpBody},
+    extract::{Request, State},
+    http::Method,
+    middleware::Next,
+    response::Response,
+};
+use futures::{StreamExt, TryStreamExt, stream};
+use headers::{Authorization, HeaderMapExt, authorization::Bearer};
+use mergemesh_api::{ApiError, ErrorCode, TokenClaims, get_unix_time_ms};
+
+use crate::{
+    error::{HttpError, HttpResult},
+    state::{ServerState, SharedState},
+};
+
+const PUBLIC_PATHS: [&str; 2] = ["/healthz", "/readyz"];
+
+/// Returns whether `request` changes nothing and reveals no tensors, labels or teams. An operator
+/// needs these answers most while a node cannot catch up.
+fn is_diagnostic(request: &Request) -> bool {
+    let path = request.uri().path();
+    matches!(path, "/v1/status" | "/metrics" | "/openapi.json")
+        || request.method() == Method::HEAD && path.starts_with("/v1/payloads/")
+}
+
+/// Verifies the bearer token and adds its `Principal` to the request's extensions.
+pub(crate) async fn authenticate_request(
+    State(state): SharedState,
+    mut request: Request,
+    next: Next,
+) -> HttpResult<Response> {
+    if PUBLIC_PATHS.contains(&request.uri().path()) {
+        return Ok(next.run(request).await);
+    }
+    let header = request.headers().typed_get::<Authorization<Bearer>>().ok_or_else(|| {
+        let message = "the header \"Authorization: Bearer TOKEN\" is required";
+        HttpError::new(ErrorCode::Unauthenticated, message)
+    })?;
+    let claims = state.token_authority.verify_token(header.token())?;
+    let is_caught_up = state.node.check_revocation(&claims)?;
+    // The disk cannot have lost the revocation of a token that is newer than this process.
+    if !is_caught_up && claims.issued_at_ms <= state.start_time_ms && !is_diagnostic(&request) {
+        let message = "this node has not caught up with 2 other nodes since it started";
+        return Err(HttpError::new(ErrorCode::CatchingUp, message));
+    }
+    request.extensions_mut().insert(claims.principal.clone());
+
+    let wait_until_invalid = || Box::pin(wait_until_invalid(state.clone(), claims.clone()));
+    if !request.body().is_end_stream() {
+        request = request.map(|body| {
+            let mut chunks =
+                body.into_data_stream().map_err(BoxError::from).take_until(wait_until_invalid());
+            Body::from_stream(stream::poll_fn(move |context| {
+                let next_chunk = chunks.poll_next_unpin(context);
+                next_chunk.map(|chunk| chunk.or_else(|| Some(Err(chunks.take_result()?.into()))))
+            }))
+        });
+    }
+    Ok(next.run(request).await.map(|body| match body.size_hint().exact() {
+        Some(_) => body,
+        None => Body::from_stream(body.into_data_stream().take_until(wait_until_invalid())),
+    }))
+}
+
+async fn wait_until_invalid(state: Arc<ServerState>, claims: TokenClaims) -> ApiError {
+    let lifetime = Duration::from_millis(claims.expires_at_ms.saturating_sub(get_unix_time_ms()));
+    let revocation = tokio::time::timeout(lifetime, state.node.wait_for_revocation(&claims));
+    revocation.await.unwrap_or_else(|_| {
+        ApiError::new(ErrorCode::Unauthenticated, "the token expired during the request")
+    })
+}
