@@ -6,7 +6,7 @@
 
 use std::collections::HashSet;
 
-use mergemesh_crdt::Record;
+use mergemesh_crdt::{Operation, Record};
 use mergemesh_types::Hash;
 
 use crate::{Core, Effect, LinkId, Message};
@@ -21,7 +21,7 @@ pub(crate) struct Gossip {
     /// Records that wait for a merge to publish; see `Core::must_defer`.
     deferred: Vec<Record>,
     /// Deferred records that are now being stored.
-    released_ids: Vec<Hash>,
+    released: Vec<Record>,
     /// Records that this process has fsynced for a replica. One that was read at the start may be
     /// in the page cache only, left by a failed fsync, so a replica writes it again.
     synced_ids: HashSet<u128>,
@@ -36,13 +36,37 @@ impl Gossip {
         !self.deferred.is_empty()
     }
 
+    pub fn is_deferred(&self, id: &Hash) -> bool {
+        self.is_storing(id) && self.deferred.iter().any(|record| record.get_id() == id)
+    }
+
+    /// Returns the revision after the highest one that a deferred record removes, or 0.
+    pub fn get_deferred_open_revision(&self, pool_id: &Hash, payload_hash: &Hash) -> u32 {
+        let records = self.deferred.iter().chain(&self.released);
+        let removals = records.filter_map(decode_removal);
+        let matching =
+            removals.filter(|removal| (&removal.0, &removal.1) == (pool_id, payload_hash));
+        matching.map(|(.., revision)| revision.saturating_add(1)).max().unwrap_or(0)
+    }
+
     pub fn is_storing_released_records(&mut self) -> bool {
-        self.released_ids.retain(|id| self.unstored_ids.contains(id));
-        !self.released_ids.is_empty()
+        self.released.retain(|record| self.unstored_ids.contains(record.get_id()));
+        !self.released.is_empty()
     }
 
     pub fn is_synced(&self, id: &Hash) -> bool {
         self.synced_ids.contains(&shorten_id(id))
+    }
+}
+
+/// Returns the pool id, the payload hash and the highest revision that `record` removes.
+pub(crate) fn decode_removal(record: &Record) -> Option<(Hash, Hash, u32)> {
+    match record.decode_operation()? {
+        Operation::Retract { pool_id, payload_hash, revision, .. } => {
+            Some((pool_id, payload_hash, revision))
+        }
+        Operation::Add(add) => Some((add.pool_id, add.payload.hash, add.revision.checked_sub(1)?)),
+        _ => None,
     }
 }
 
@@ -106,7 +130,7 @@ impl Core {
         let released: Vec<_> = deferred.extract_if(.., |record| !self.must_defer(record)).collect();
         self.gossip.deferred = deferred;
         if !released.is_empty() {
-            self.gossip.released_ids.extend(released.iter().map(Record::get_id));
+            self.gossip.released.extend_from_slice(&released);
             self.emit(Effect::StoreRecords(released));
         }
     }

@@ -14,10 +14,13 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_crdt::{Change, LiveContribution, Operation, Record};
+use mergemesh_crdt::{Change, LiveContribution, Record};
 use mergemesh_types::{Contribution, Hash, derive_contribution_id};
 
-use crate::{Core, Effect, MergeFailure, MergeJob, MergeOutput, divergence::Divergence};
+use crate::{
+    Core, Effect, MergeFailure, MergeJob, MergeOutput, divergence::Divergence,
+    gossip::decode_removal,
+};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// After a start, retracted payloads are kept at most this long for a checkpoint that may need them.
@@ -276,22 +279,13 @@ impl Core {
         if !self.publishers.values().any(is_protected) {
             return false;
         }
-        let (pool_id, payload_hash, revision) = match record.decode_operation() {
-            Some(Operation::Retract { pool_id, payload_hash, revision, .. }) => {
-                (pool_id, payload_hash, Some(revision))
-            }
-            Some(Operation::Add(add)) => {
-                (add.pool_id, add.payload.hash, add.revision.checked_sub(1))
-            }
-            _ => return false,
-        };
+        let Some((pool_id, payload_hash, revision)) = decode_removal(record) else { return false };
         let publisher = self.publishers.get(&pool_id).filter(|publisher| is_protected(publisher));
         let pool = self.pools.get_pool(&pool_id);
         publisher.zip(pool).is_some_and(|(publisher, pool)| {
             let live_revision = pool.contributions.get_open_revision(&payload_hash);
             let live_id = derive_contribution_id(&payload_hash, live_revision);
-            revision >= Some(live_revision)
-                && find_contribution(&publisher.merged, &live_id).is_some()
+            revision >= live_revision && find_contribution(&publisher.merged, &live_id).is_some()
         })
     }
 

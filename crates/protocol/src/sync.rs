@@ -193,7 +193,9 @@ impl Core {
         let Some(session) = peer.session.as_mut().filter(|session| session.step.is_none()) else {
             return;
         };
-        let is_unstored = |id: &Hash| self.records.get_record(id).is_none();
+        // A deferred record waits for a merge, which must not hold up sessions and refreshes.
+        let is_unstored =
+            |id: &Hash| self.records.get_record(id).is_none() && !self.gossip.is_deferred(id);
         session.received_ids.retain(is_unstored);
         if session.received_ids.iter().any(|id| !self.gossip.is_storing(id)) {
             return self.abort_session(link);

@@ -72,15 +72,17 @@ impl Core {
             }
             WriteRequest::Push { pool_id, payload, revision, weight, label, requester } => {
                 let (plan, set) = self.plan_pool_copy(pool_id)?;
+                let open_revision = (set.get_open_revision(&payload.hash))
+                    .max(self.gossip.get_deferred_open_revision(pool_id, &payload.hash));
                 let add = Add {
                     pool_id: *pool_id,
                     payload: *payload,
-                    revision: revision.unwrap_or_else(|| set.get_open_revision(&payload.hash)),
+                    revision: revision.unwrap_or(open_revision),
                     weight: *weight,
                     team: requester.team.clone(),
                     label: label.clone(),
                 };
-                self.plan_push(plan, set, add)?
+                self.plan_push(plan, set, add, open_revision)?
             }
             WriteRequest::Retract { pool_id, contribution_id, requester } => {
                 self.plan_retraction(*pool_id, *contribution_id, requester)?
@@ -135,11 +137,16 @@ impl Core {
         Ok((Plan { blobs, records: vec![record.clone()], ..Plan::default() }, &pool.contributions))
     }
 
-    fn plan_push(&self, mut plan: Plan, set: &OrSet, add: Add) -> Result<Plan, WriteError> {
+    fn plan_push(
+        &self,
+        mut plan: Plan,
+        set: &OrSet,
+        add: Add,
+        open_revision: u32,
+    ) -> Result<Plan, WriteError> {
         let Add { payload, revision, weight, .. } = add;
         let contribution_id = derive_contribution_id(&payload.hash, revision);
-        let open_revision = set.get_open_revision(&payload.hash);
-        if set.is_removed(&payload.hash, revision) {
+        if revision < open_revision || set.is_removed(&payload.hash, revision) {
             return Err(WriteError::Retracted { contribution_id, open_revision });
         } else if revision > open_revision {
             return Err(WriteError::RevisionNotObserved { revision, open_revision });
