@@ -73,6 +73,8 @@ impl Core {
             self.catch_up.is_complete = true;
             self.broadcast_summary();
             self.start_publishers();
+            // Retractions and deletions that were stored until now have released nothing.
+            self.release_all_blobs();
         }
     }
 

@@ -22,8 +22,10 @@ impl Core {
         }
     }
 
+    /// Releases every blob for which no check is scheduled.
     pub(crate) fn release_all_blobs(&mut self) {
         let hashes = self.blobs.held.keys().chain(self.blobs.transfers.keys());
+        let hashes = hashes.filter(|hash| !self.blobs.garbage.contains_key(hash));
         for hash in hashes.copied().collect::<Vec<_>>() {
             self.release_blob(hash);
         }
