@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 
@@ -34,8 +35,9 @@ struct Rebuild {
 struct Version {
     set_digest: u64,
     model_hash: u64,
-    /// Whether each peer, by node id, reported the same model hash.
-    votes: BTreeMap<Hash, bool>,
+    /// Whether each peer, by address, reported the same model hash. A machine that miscomputes has
+    /// one vote however often its disk is replaced.
+    votes: BTreeMap<Arc<str>, bool>,
     first_mismatch: Option<Duration>,
 }
 
@@ -114,20 +116,20 @@ impl Core {
             .collect()
     }
 
-    pub(crate) fn compare_versions(&mut self, peer_node_id: Hash, reports: &[(u64, u64)]) {
+    pub(crate) fn compare_versions(&mut self, peer_address: &Arc<str>, reports: &[(u64, u64)]) {
         for (pool_id, publisher) in &mut self.publishers {
             for version in &mut publisher.divergence.versions {
                 let report =
                     reports.iter().find(|(set_digest, _)| *set_digest == version.set_digest);
                 let Some((_, model_hash)) = report else { continue };
                 let agrees = *model_hash == version.model_hash;
-                version.votes.insert(peer_node_id, agrees);
+                version.votes.insert(peer_address.clone(), agrees);
                 if !agrees && version.first_mismatch.is_none() {
                     version.first_mismatch = Some(self.now);
                     self.counters.divergence_alarms += 1;
                     tracing::error!(
                         pool = %pool_id,
-                        peer = %peer_node_id,
+                        peer = %peer_address,
                         "a peer reports another model hash for the same set digest"
                     );
                 }

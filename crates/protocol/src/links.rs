@@ -175,10 +175,10 @@ impl Core {
             let sample = self.now - state.sent_probe.1;
             state.round_trip = Some(state.round_trip.map_or(sample, |known| known.min(sample)));
         }
-        let node_id = state.peer.node_id;
+        let address = state.peer.address.clone();
         self.catch_up.record_caught_up_age(summary.caught_up_age_ms, self.now);
         self.compare_member_roots(link, summary.member_root);
-        self.compare_versions(node_id, &summary.versions);
+        self.compare_versions(&address, &summary.versions);
         self.compare_record_roots(link, &summary);
     }
 
