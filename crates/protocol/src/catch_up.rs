@@ -25,6 +25,7 @@ pub(crate) struct CatchUp {
     has_synced_with_caught_up_node: bool,
     /// When `synced_nodes` became large enough.
     quorum_time: Option<Duration>,
+    next_dial: Duration,
     /// Until when news of a node that has caught up is valid.
     caught_up_news_end: Duration,
     refreshes: Vec<Refresh>,
@@ -91,6 +92,15 @@ impl Core {
             }
         }
         if catch_up.synced_nodes.len() < REPLICA_COUNT - 1 {
+            if are_all_links_synced && self.now >= catch_up.next_dial {
+                // The overlay's neighbors may all be clones of one or two directories.
+                catch_up.next_dial = self.now + HEARTBEAT_INTERVAL;
+                let mut known_ids = catch_up.synced_nodes.clone();
+                known_ids.insert(self.config.identity.node_id);
+                self.dial_random_member(|identity, is_live| {
+                    is_live && !known_ids.contains(&identity.node_id)
+                });
+            }
             return false;
         }
         let wait = self.now - *catch_up.quorum_time.get_or_insert(self.now);
