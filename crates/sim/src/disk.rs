@@ -177,7 +177,6 @@ impl RecordLog {
     }
 
     fn read_records(&mut self) -> Vec<Record> {
-        self.sync_frames(|| true);
         let valid_frames = self.frames.iter().filter(|frame| !frame.is_corrupt);
         let records: Vec<_> = valid_frames.map(|frame| frame.record.clone()).collect();
         if self.has_corrupt_frame {
@@ -202,6 +201,13 @@ impl Disk {
 
     pub fn open_directory(&mut self) -> RestoredState {
         self.files.retain(|_, file| file.name != Name::Upload);
+        // The store fsyncs the log and the partial files, and drops their pages from the cache.
+        self.log.sync_frames(|| true);
+        self.log.evict_clean_pages();
+        for file in self.files.values_mut().filter(|file| matches!(file.name, Name::Partial(_))) {
+            file.sync_chunks(true);
+            file.evict_clean_pages();
+        }
         self.sync_directory();
         let (records, members) = (self.log.read_records(), self.members.to_vec());
         let mut state = RestoredState { records, members, ..RestoredState::default() };
@@ -234,6 +240,9 @@ impl Disk {
             file.synced.remove(index);
         }
         file.cached.insert(index);
+        if let Name::Final(hash) = file.name {
+            file.name = Name::Partial(hash);
+        }
         file.dirty.insert(index);
         if *file.content_hash.get_or_insert(content_hash) == content_hash {
             self.content_index.insert((content_hash, file_id));

@@ -127,6 +127,7 @@ impl World {
             let has_failed = world.draw_io_error(node);
             let is_dropped =
                 world.scenario.defect == Some(Defect::SkipVerification) && world.draw_bool(0.1);
+            world.observe_repair(node, file.file_id);
             let disk = &mut world.hosts[node].disk;
             if has_failed || !is_dropped && !disk.write_chunk(file.file_id, content_hash, index) {
                 return Event::FileUnwritable(file);

@@ -24,8 +24,15 @@ pub(super) enum Subject {
 #[derive(Default)]
 pub(super) struct Durability {
     pub saved_writes: Vec<SavedWrite>,
-    /// Disks as they were just before a fault damaged them: the node, the time and the disk.
-    snapshots: Vec<(usize, Duration, Disk)>,
+    snapshots: Vec<Snapshot>,
+}
+
+/// A disk as it was just before a fault damaged it, or before the repair of such damage began.
+struct Snapshot {
+    node: usize,
+    time: Duration,
+    is_before_fault: bool,
+    disk: Disk,
 }
 
 pub(super) struct SavedWrite {
@@ -93,9 +100,12 @@ impl World {
         for node_id in ack.replicas {
             // A replica may have been damaged since it answered.
             let snapshots = self.oracle.durability.snapshots.iter();
-            let recent = snapshots.filter(|(_, time, _)| *time + VERIFICATION_TIME >= start_time);
-            let was_damaged = |node| recent.clone().any(|snapshot| snapshot.0 == node);
-            let disks = recent.clone().map(|(node, _, disk)| (*node, disk));
+            let recent =
+                snapshots.filter(|snapshot| snapshot.time + VERIFICATION_TIME >= start_time);
+            let was_damaged = |node| {
+                recent.clone().any(|snapshot| snapshot.node == node && snapshot.is_before_fault)
+            };
+            let disks = recent.clone().map(|snapshot| (snapshot.node, &snapshot.disk));
             let results: Vec<_> = disks
                 .chain(named_nodes.iter().map(|node| (*node, &self.hosts[*node].disk)))
                 .filter(|(_, disk)| disk.node_id == node_id)
@@ -147,9 +157,27 @@ impl World {
         }
     }
 
+    fn take_snapshot(&mut self, node: usize, is_before_fault: bool) {
+        let disk = self.hosts[node].disk.clone();
+        self.oracle.durability.snapshots.push(Snapshot {
+            node,
+            time: self.now,
+            is_before_fault,
+            disk,
+        });
+    }
+
+    /// A repair makes a corrupt file unsynced, perhaps after its replica has answered.
+    pub fn observe_repair(&mut self, node: usize, file_id: u64) {
+        let file = self.hosts[node].disk.files.get(&file_id);
+        if file.is_some_and(|file| file.is_durable() && !file.is_intact()) {
+            self.take_snapshot(node, false);
+        }
+    }
+
     /// Applies a fault that destroys data on the node's disk.
     pub fn damage_disk(&mut self, node: usize, damage: impl FnOnce(&mut Self)) {
-        self.oracle.durability.snapshots.push((node, self.now, self.hosts[node].disk.clone()));
+        self.take_snapshot(node, true);
         damage(self);
         let disk = &self.hosts[node].disk;
         for write in &mut self.oracle.durability.saved_writes {
