@@ -18,7 +18,7 @@ use mergemesh_types::{BlobFile, BlobRef, Hash, MAX_BLOB_SIZE, count_chunks};
 use crate::{
     BlobReader, BlobWriter, Reserve, TemporaryPath,
     blob_file::{append_chunk, read_chunk_hash, read_chunk_hashes, read_trailer},
-    directory::sync_directory,
+    directory::{discard_cached_pages, sync_directory},
 };
 
 pub struct BlobStore {
@@ -92,7 +92,8 @@ impl BlobStore {
             } else if let Some(Ok(file_id)) =
                 name.strip_suffix(".partial").map(|id| u64::from_str_radix(id, 16))
             {
-                match File::open(entry.path()).and_then(|file| read_trailer(&file)) {
+                let file = File::open(entry.path()).inspect(discard_cached_pages);
+                match file.and_then(|file| read_trailer(&file)) {
                     Ok(blob) => files.partial.push(BlobFile { blob, file_id }),
                     Err(_) => fs::remove_file(entry.path())?,
                 }
@@ -111,12 +112,15 @@ impl BlobStore {
         self.directory.join(format!("{}.{}.{file_id:016x}", blob.hash, blob.size))
     }
 
-    /// Tries the names in the order of the rename, so a concurrent rename cannot hide the file.
+    /// Tries the first name twice, so that a concurrent rename in either direction cannot hide the file.
     fn open_file(&self, file: BlobFile, is_writable: bool) -> io::Result<File> {
         let mut options = File::options();
         options.read(true).write(is_writable);
-        let result = options.open(self.get_partial_path(file.file_id));
-        if is_not_found(&result) { options.open(self.get_final_path(file)) } else { result }
+        let open_partial = || options.open(self.get_partial_path(file.file_id));
+        let result = open_partial();
+        let result =
+            if is_not_found(&result) { options.open(self.get_final_path(file)) } else { result };
+        if is_not_found(&result) { open_partial() } else { result }
     }
 
     /// Its space is not allocated in advance, so a slow client holds only what it has sent.
@@ -144,8 +148,16 @@ impl BlobStore {
         bytes: &[u8],
         chunk_hash: &Hash,
     ) -> io::Result<()> {
-        let writer = BlobWriter { file: self.open_file(file, true)?, blob_size: file.blob.size };
-        writer.write_chunk(index, bytes, chunk_hash)
+        let partial_path = self.get_partial_path(file.file_id);
+        let open_partial = || File::options().write(true).open(&partial_path);
+        let mut handle = open_partial();
+        if is_not_found(&handle) {
+            // A repair takes the final name away until the next fsync. Another one may have done so.
+            let _ = fs::rename(self.get_final_path(file), &partial_path);
+            handle = open_partial();
+        }
+        BlobWriter { file: handle?, blob_size: file.blob.size }
+            .write_chunk(index, bytes, chunk_hash)
     }
 
     /// Appends a chunk to `buffer`, and returns its stored hash. The receiver does the verification.
@@ -220,7 +232,7 @@ impl BlobStore {
         writer.file.sync_all()?;
         let final_path = self.get_final_path(file);
         let result = fs::rename(self.get_partial_path(file.file_id), &final_path);
-        // A repaired file has its final name already.
+        // A file that was synced before has its final name already.
         if !(is_not_found(&result) && final_path.exists()) {
             result?;
         }
@@ -238,7 +250,8 @@ impl BlobStore {
     }
 
     pub fn delete_file(&self, file: BlobFile) -> io::Result<()> {
-        for path in [self.get_partial_path(file.file_id), self.get_final_path(file)] {
+        let partial_path = self.get_partial_path(file.file_id);
+        for path in [&partial_path, &self.get_final_path(file), &partial_path] {
             let result = fs::remove_file(path);
             if !is_not_found(&result) {
                 result?;

@@ -22,6 +22,14 @@ pub(crate) fn sync_directory(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
 }
 
+/// Makes later reads come from the device. A failed fsync of an earlier process may have left pages
+/// that are marked clean but were never written, and a new fsync would report them as durable.
+pub(crate) fn discard_cached_pages(file: &File) {
+    // Only clean pages can be discarded. If this fsync fails too, its pages are among them.
+    let _ = file.sync_data();
+    let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+}
+
 /// Replaces the file at `path` durably and atomically.
 pub(crate) fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let temporary_path = path.with_extension("new");

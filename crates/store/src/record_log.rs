@@ -15,7 +15,7 @@ use mergemesh_crdt::{MAX_RECORD_SIZE, Record};
 
 use crate::{
     Reserve,
-    directory::{read_optional_file, replace_file},
+    directory::{discard_cached_pages, read_optional_file, replace_file},
 };
 
 /// Invalid UTF-8, so no text inside a record can imitate a frame.
@@ -72,6 +72,7 @@ fn decode_frames(bytes: &[u8], mut visit: impl FnMut(Record)) -> (usize, bool) {
 impl RecordLog {
     /// Returns the log and its valid records, some of which may be repeated.
     pub fn open(path: &Path) -> io::Result<(Self, Vec<Record>)> {
+        File::open(path).iter().for_each(discard_cached_pages);
         let bytes = match read_optional_file(path)? {
             Some(bytes) => bytes,
             None => replace_file(path, &[]).map(|()| Vec::new())?,
