@@ -13,7 +13,7 @@ use mergemesh_types::Hash;
 use reqwest::Method;
 use tempfile::NamedTempFile;
 
-use crate::{Client, ClientError, download::save_body, failover::Operation, requests::NO_QUERY};
+use crate::{Client, ClientError, failover::Operation, requests::NO_QUERY, transfer::Transfer};
 
 fn create_archive(paths: &[PathBuf]) -> Result<NamedTempFile, ClientError> {
     let create_write_error = |error| ClientError::WriteFile(std::env::temp_dir(), error);
@@ -48,9 +48,13 @@ impl Client {
         if has_hash(path, hash).await {
             return Ok(());
         }
-        self.run_with_failover(Operation::Read, |endpoint| async move {
-            let response = endpoint.send_request(endpoint.build_request(Method::GET, segments));
-            save_body(endpoint, response.await?, hash, path).await.map(drop)
+        self.run_download(path, |endpoint| async move {
+            let request = endpoint.build_request(Method::GET, segments);
+            Transfer::start(endpoint, request, path)
+                .await?
+                .save_body(endpoint, hash)
+                .await
+                .map(drop)
         })
         .await
     }

@@ -1,28 +1,16 @@
-//! Verified, atomic downloads.
+//! Downloads of models.
 
-use std::{
-    fs::Permissions,
-    io::{self, Write},
-    os::unix::fs::PermissionsExt,
-    path::Path,
-    pin::pin,
-};
+use std::{fs::Permissions, io, os::unix::fs::PermissionsExt, path::Path, sync::Mutex};
 
-use bytes::Bytes;
-use futures::TryStreamExt;
 use mergemesh_api::{
     ErrorCode, MODEL_HASH_HEADER, Manifest, PoolAddress, SET_DIGEST_HEADER, VersionParameters,
 };
 use mergemesh_types::Hash;
-use reqwest::{Method, Response};
+use reqwest::Method;
 use serde::Serialize;
 use tempfile::NamedTempFile;
-use tokio::sync::mpsc;
 
-use crate::{Client, ClientError, endpoint::Endpoint, failover::Operation};
-
-/// Chunks between the socket and the thread that hashes and writes them.
-const QUEUE_CAPACITY: usize = 16;
+use crate::{Client, ClientError, endpoint::Endpoint, transfer::Transfer};
 
 /// How often a node may publish a newer version between a manifest's response and the request for
 /// its model.
@@ -46,122 +34,118 @@ pub fn create_temporary_file(output_path: &Path) -> io::Result<NamedTempFile> {
 }
 
 impl Client {
-    /// Downloads the served model. `output_path` is replaced only by a complete, verified file.
+    /// Downloads a model. `output_path` is replaced only by a complete, verified file.
     pub async fn download_model(
         &self,
         pool: &PoolAddress,
+        parameters: &VersionParameters,
         output_path: &Path,
     ) -> Result<DownloadedModel, ClientError> {
-        let pool = &pool.to_string();
-        self.run_with_failover(Operation::Read, |endpoint| async move {
-            save_model(endpoint, request_model(endpoint, pool, None).await?, output_path).await
-        })
-        .await
+        let download = &ModelDownload::new(pool, parameters, output_path, false);
+        Ok(self.run_download(output_path, |endpoint| download.run_attempt(endpoint)).await?.0)
     }
 
     /// Like `download_model`, and also returns the manifest of that same version.
     pub async fn download_model_with_manifest(
         &self,
         pool: &PoolAddress,
+        parameters: &VersionParameters,
         output_path: &Path,
     ) -> Result<(DownloadedModel, Manifest), ClientError> {
-        let pool = &pool.to_string();
-        self.run_with_failover(Operation::Read, |endpoint| async move {
-            let (response, manifest) = request_model_with_manifest(endpoint, pool).await?;
-            Ok((save_model(endpoint, response, output_path).await?, manifest))
-        })
-        .await
+        let download = &ModelDownload::new(pool, parameters, output_path, true);
+        let (model, manifest) =
+            self.run_download(output_path, |endpoint| download.run_attempt(endpoint)).await?;
+        Ok((model, manifest.expect("the manifest was requested")))
     }
 }
 
-async fn request_model(
-    endpoint: &Endpoint,
-    pool: &str,
-    set_digest: Option<Hash>,
-) -> Result<Response, ClientError> {
-    let parameters = VersionParameters { version: set_digest.map(|digest| digest.to_string()) };
-    let request = endpoint.build_request(Method::GET, &["pools", pool, "model"]);
-    endpoint.send_request(request.query(&parameters)).await
+struct ModelDownload<'a> {
+    pool: String,
+    parameters: &'a VersionParameters,
+    output_path: &'a Path,
+    needs_manifest: bool,
+    /// The version of the last transfer that was cut off. The next attempt continues it, since
+    /// `latest` may change more often than one download takes.
+    interrupted_version: Mutex<Option<(Hash, Option<Manifest>)>>,
 }
 
-async fn request_model_with_manifest(
-    endpoint: &Endpoint,
-    pool: &str,
-) -> Result<(Response, Manifest), ClientError> {
-    for _ in 0..MAX_VERSION_RACE_COUNT {
-        let request = endpoint.build_request(Method::GET, &["pools", pool, "manifest"]);
-        let manifest: Manifest = endpoint.read_json(endpoint.send_request(request).await?).await?;
-        match request_model(endpoint, pool, Some(manifest.set_digest)).await {
-            Ok(response) => return Ok((response, manifest)),
-            Err(error) => match error.get_code() {
-                Some(ErrorCode::VersionNotFound | ErrorCode::VersionGone) => {}
-                _ => return Err(error),
-            },
-        }
+fn is_version_unavailable(error: &ClientError) -> bool {
+    matches!(error.get_code(), Some(ErrorCode::VersionNotFound | ErrorCode::VersionGone))
+}
+
+impl<'a> ModelDownload<'a> {
+    fn new(
+        pool: &PoolAddress,
+        parameters: &'a VersionParameters,
+        output_path: &'a Path,
+        needs_manifest: bool,
+    ) -> Self {
+        let (pool, interrupted_version) = (pool.to_string(), Mutex::default());
+        Self { pool, parameters, output_path, needs_manifest, interrupted_version }
     }
-    Err(endpoint.create_transport_error(format!(
-        "the served version changed {MAX_VERSION_RACE_COUNT} times between manifest and model"
-    )))
-}
 
-async fn save_model(
-    endpoint: &Endpoint,
-    response: Response,
-    output_path: &Path,
-) -> Result<DownloadedModel, ClientError> {
-    let get_hash_header = |name: &str| {
-        let hash = response.headers().get(name).and_then(|value| value.to_str().ok()?.parse().ok());
-        hash.ok_or_else(|| endpoint.create_transport_error(format!("no valid {name} header")))
-    };
-    let set_digest = get_hash_header(SET_DIGEST_HEADER)?;
-    let model_hash = get_hash_header(MODEL_HASH_HEADER)?;
-    let size = save_body(endpoint, response, model_hash, output_path).await?;
-    Ok(DownloadedModel { set_digest, model_hash, size })
-}
-
-/// Replaces `output_path` with the body if that has the `expected` hash, and returns its size.
-pub(crate) async fn save_body(
-    endpoint: &Endpoint,
-    response: Response,
-    expected: Hash,
-    output_path: &Path,
-) -> Result<u64, ClientError> {
-    let create_write_error = |error| ClientError::WriteFile(output_path.into(), error);
-
-    let file = create_temporary_file(output_path).map_err(create_write_error)?;
-    let (sender, receiver) = mpsc::channel(QUEUE_CAPACITY);
-    let writer = tokio::task::spawn_blocking(move || write_chunks(file, receiver));
-    let transfer_result = async move {
-        let mut body = pin!(endpoint.stream_body(response));
-        while let Some(chunk) = body.try_next().await? {
-            if sender.send(chunk).await.is_err() {
-                break;
+    async fn run_attempt(
+        &self,
+        endpoint: &Endpoint,
+    ) -> Result<(DownloadedModel, Option<Manifest>), ClientError> {
+        let (transfer, manifest) = self.start_version(endpoint).await?;
+        let get_hash_header = |name: &str| {
+            let value = transfer.response.headers().get(name);
+            let hash = value.and_then(|value| value.to_str().ok()?.parse().ok());
+            hash.ok_or_else(|| endpoint.create_transport_error(format!("no valid {name} header")))
+        };
+        let set_digest = get_hash_header(SET_DIGEST_HEADER)?;
+        let model_hash = match &manifest {
+            Some(manifest) => manifest.model_hash,
+            None => get_hash_header(MODEL_HASH_HEADER)?,
+        };
+        match transfer.save_body(endpoint, model_hash).await {
+            Ok(size) => Ok((DownloadedModel { set_digest, model_hash, size }, manifest)),
+            Err(error) => {
+                *self.interrupted_version.lock().unwrap() = Some((set_digest, manifest));
+                Err(error)
             }
         }
-        Ok::<_, ClientError>(())
     }
-    .await;
-    let (file, hasher) = writer.await.expect("the writer panicked").map_err(create_write_error)?;
-    transfer_result?;
 
-    let actual = hasher.finalize().into();
-    if actual != expected {
-        return Err(ClientError::HashMismatch { url: endpoint.url.to_string(), expected, actual });
+    async fn start_version(
+        &self,
+        endpoint: &Endpoint,
+    ) -> Result<(Transfer, Option<Manifest>), ClientError> {
+        let interrupted_version = self.interrupted_version.lock().unwrap().clone();
+        if let Some((set_digest, manifest)) = interrupted_version {
+            match self.start_transfer(endpoint, &[("version", set_digest)]).await {
+                Err(error) if is_version_unavailable(&error) => {}
+                result => return Ok((result?, manifest)),
+            }
+        }
+        if !self.needs_manifest {
+            return Ok((self.start_transfer(endpoint, self.parameters).await?, None));
+        }
+        for _ in 0..MAX_VERSION_RACE_COUNT {
+            let request = endpoint.build_request(Method::GET, &["pools", &self.pool, "manifest"]);
+            let response = endpoint.send_request(request.query(self.parameters)).await?;
+            let manifest: Manifest = endpoint.read_json(response).await?;
+            match self.start_transfer(endpoint, &[("version", manifest.set_digest)]).await {
+                Err(error) if is_version_unavailable(&error) && self.is_for_latest() => {}
+                result => return Ok((result?, Some(manifest))),
+            }
+        }
+        Err(endpoint.create_transport_error(format!(
+            "the served version changed {MAX_VERSION_RACE_COUNT} times between manifest and model"
+        )))
     }
-    file.persist(output_path).map_err(|error| create_write_error(error.error))?;
-    Ok(hasher.count())
-}
 
-fn write_chunks(
-    mut file: NamedTempFile,
-    mut receiver: mpsc::Receiver<Bytes>,
-) -> io::Result<(NamedTempFile, blake3::Hasher)> {
-    let mut hasher = blake3::Hasher::new();
-    while let Some(chunk) = receiver.blocking_recv() {
-        hasher.update(&chunk);
-        file.write_all(&chunk)?;
+    fn is_for_latest(&self) -> bool {
+        matches!(self.parameters.version.as_deref(), None | Some("latest"))
     }
-    // Otherwise a power loss after the rename could leave a partial file under the final name.
-    file.as_file().sync_data()?;
-    Ok((file, hasher))
+
+    async fn start_transfer(
+        &self,
+        endpoint: &Endpoint,
+        query: &(impl Serialize + ?Sized),
+    ) -> Result<Transfer, ClientError> {
+        let request = endpoint.build_request(Method::GET, &["pools", &self.pool, "model"]);
+        Transfer::start(endpoint, request.query(query), self.output_path).await
+    }
 }

@@ -3,7 +3,7 @@
 use std::{path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{Stream, TryStreamExt, stream};
 use mergemesh_api::{ErrorResponse, quote_text};
 use reqwest::{
     Body, Certificate, Method, RequestBuilder, Response,
@@ -15,7 +15,7 @@ use tokio::{fs::File, io::AsyncReadExt, sync::Notify, time::timeout};
 use tokio_util::io::ReaderStream;
 use url::{Host, Url};
 
-use crate::{ClientConfig, ClientError};
+use crate::{ClientConfig, ClientError, ProgressCallback};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const UPLOAD_BUFFER_SIZE: usize = 512 * 1024;
@@ -33,6 +33,7 @@ pub(crate) struct Endpoint {
     http_client: reqwest::Client,
     authorization: HeaderValue,
     idle_timeout: Duration,
+    progress_callback: Option<ProgressCallback>,
 }
 
 fn parse_url(text: &str) -> Result<Url, ClientError> {
@@ -98,6 +99,7 @@ impl Endpoint {
             url,
             authorization: authorization.clone(),
             idle_timeout: config.idle_timeout,
+            progress_callback: config.progress_callback.clone(),
         };
         Ok(urls.into_iter().map(create_endpoint).collect())
     }
@@ -111,6 +113,10 @@ impl Endpoint {
             .push("v1")
             .extend(segments);
         self.http_client.request(method, url).header(AUTHORIZATION, self.authorization.clone())
+    }
+
+    pub fn report_progress(&self, position: u64, size: u64) {
+        self.progress_callback.iter().for_each(|callback| callback(position, size));
     }
 
     pub fn create_transport_error(&self, cause: impl ToString) -> ClientError {
@@ -150,9 +156,13 @@ impl Endpoint {
 
         // reqwest's read timeout would cover the whole upload, so progress is tracked here.
         let progress = Arc::new(Notify::new());
-        let body = ReaderStream::with_capacity(file.take(size), UPLOAD_BUFFER_SIZE).inspect({
-            let progress = progress.clone();
-            move |_| progress.notify_one()
+        let body = ReaderStream::with_capacity(file.take(size), UPLOAD_BUFFER_SIZE).inspect_ok({
+            let (endpoint, progress, mut position) = (self.clone(), progress.clone(), 0);
+            move |chunk| {
+                position += chunk.len() as u64;
+                endpoint.report_progress(position, size);
+                progress.notify_one();
+            }
         });
         let stall_timeout = self.idle_timeout + Duration::from_secs(size / MIN_REPLICATION_RATE);
         let wait_for_stall =

@@ -1,7 +1,7 @@
 //! An asynchronous client of the HTTP API.
 //!
 //! Every call fails over between the configured nodes and retries while a retry is safe. Uploads
-//! and downloads are streamed, and a download is verified before it replaces the output file.
+//! and downloads are streamed. A download resumes, and is verified before it replaces the output file.
 
 mod base;
 mod download;
@@ -9,7 +9,9 @@ mod endpoint;
 mod error;
 mod failover;
 mod operations;
+mod partial;
 mod requests;
+mod transfer;
 
 use std::{
     sync::{Arc, atomic::AtomicUsize},
@@ -19,6 +21,9 @@ use std::{
 pub use download::{DownloadedModel, create_temporary_file};
 use endpoint::Endpoint;
 pub use error::ClientError;
+
+/// Receives the transferred and the total bytes of an upload or a download.
+pub type ProgressCallback = Arc<dyn Fn(u64, u64) + Send + Sync>;
 
 #[derive(Clone)]
 pub struct ClientConfig {
@@ -31,6 +36,7 @@ pub struct ClientConfig {
     pub retry_timeout: Duration,
     /// An attempt fails after this long without a byte sent or received.
     pub idle_timeout: Duration,
+    pub progress_callback: Option<ProgressCallback>,
 }
 
 impl ClientConfig {
@@ -41,6 +47,7 @@ impl ClientConfig {
             ca_certificates: None,
             retry_timeout: Duration::from_secs(30),
             idle_timeout: Duration::from_secs(30),
+            progress_callback: None,
         }
     }
 }

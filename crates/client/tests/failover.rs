@@ -147,12 +147,12 @@ async fn replaces_the_output_file_only_with_verified_bytes() {
     let healthy = start_server([create_model_response(b"model", b"model")]).await;
 
     let client = create_client(&[&corrupt.url], Duration::ZERO);
-    let error = client.download_model(&get_pool(), &path).await.unwrap_err();
+    let error = client.download_model(&get_pool(), &Default::default(), &path).await.unwrap_err();
     assert!(matches!(error, ClientError::HashMismatch { .. }), "{error}");
     assert_eq!(fs::read(&path).unwrap(), b"previous");
 
     let client = create_client(&[&corrupt.url, &healthy.url], Duration::ZERO);
-    let model = client.download_model(&get_pool(), &path).await.unwrap();
+    let model = client.download_model(&get_pool(), &Default::default(), &path).await.unwrap();
     assert_eq!((model.model_hash, model.size), (Hash::hash_bytes(b"model"), 5));
     assert_eq!(fs::read(&path).unwrap(), b"model");
     assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
@@ -174,7 +174,11 @@ async fn returns_the_manifest_of_the_downloaded_version() {
     .await;
     let directory = tempfile::tempdir().unwrap();
     let (model, manifest) = create_client(&[&server.url], Duration::ZERO)
-        .download_model_with_manifest(&get_pool(), &directory.path().join("model"))
+        .download_model_with_manifest(
+            &get_pool(),
+            &Default::default(),
+            &directory.path().join("model"),
+        )
         .await
         .unwrap();
     assert_eq!(manifest.model_hash, model.model_hash);

@@ -3,6 +3,7 @@
 mod contributions;
 mod pool;
 mod prefix;
+mod progress;
 mod pull;
 mod watch;
 
@@ -95,6 +96,7 @@ pub fn create_client(options: ClientOptions) -> Result<Client> {
     Ok(Client::new(&ClientConfig {
         ca_certificates: options.ca_file.map(read_file).transpose()?,
         retry_timeout: options.retry_timeout,
+        progress_callback: progress::create_progress_callback(),
         ..ClientConfig::new(urls, token)
     })?)
 }

@@ -33,9 +33,10 @@ pub async fn pull_model(client: &Client, arguments: PullArguments, output: Outpu
     }
     let model = run_until_terminated(async {
         let Some(lockfile) = arguments.lockfile else {
-            return Ok(client.download_model(&pool, &path).await?);
+            return Ok(client.download_model(&pool, &Default::default(), &path).await?);
         };
-        let (model, manifest) = client.download_model_with_manifest(&pool, &path).await?;
+        let (model, manifest) =
+            client.download_model_with_manifest(&pool, &Default::default(), &path).await?;
         write_json_file(&lockfile, &manifest)?;
         Ok(model)
     })

@@ -173,7 +173,13 @@ impl Demo<'_> {
     ) -> Result<DownloadedModel> {
         let client = self.cluster.create_client(node_index, "reader", Role::Read)?;
         self.wait_for_set(&client, expected_ids).await?;
-        Ok(client.download_model(&self.pool, &self.directory.join("model.safetensors")).await?)
+        Ok(client
+            .download_model(
+                &self.pool,
+                &Default::default(),
+                &self.directory.join("model.safetensors"),
+            )
+            .await?)
     }
 
     /// Waits until the client's node serves exactly `expected_ids`.

@@ -1,0 +1,106 @@
+//! The partial file of a download, which outlives a failed attempt and an interrupted command.
+//!
+//! It lies beside the output file, and its name holds the hash of the complete content. Whoever
+//! writes it holds its lock, so concurrent downloads to one path never share a file.
+
+use std::{
+    fs::{self, File, Permissions},
+    io::{self, Seek, SeekFrom, Write},
+    os::unix::fs::{MetadataExt, PermissionsExt},
+    path::{Path, PathBuf},
+};
+
+use bytes::Bytes;
+use mergemesh_types::Hash;
+use tokio::sync::mpsc;
+
+const SUFFIX: &str = ".partial";
+
+pub(crate) struct PartialFile {
+    file: File,
+    path: PathBuf,
+    pub expected_hash: Hash,
+    /// Where the next byte goes.
+    pub offset: u64,
+}
+
+/// Returns the directory of `output_path`, and the name prefix of its partial files.
+fn get_location(output_path: &Path) -> io::Result<(PathBuf, String)> {
+    let path = std::path::absolute(output_path)?;
+    let name_hash = Hash::hash_bytes(path.file_name().unwrap_or_default().as_encoded_bytes());
+    Ok((path.parent().unwrap_or(&path).to_owned(), format!(".mergemesh-{name_hash:.12}-")))
+}
+
+impl PartialFile {
+    pub fn create(output_path: &Path, expected_hash: Hash) -> io::Result<Self> {
+        let (directory, prefix) = get_location(output_path)?;
+        fs::create_dir_all(&directory)?;
+        let (file, path) = tempfile::Builder::new()
+            .prefix(&format!("{prefix}{expected_hash}-"))
+            .suffix(SUFFIX)
+            .permissions(Permissions::from_mode(0o666))
+            .tempfile_in(directory)?
+            .keep()?;
+        // On a file system without locks, `find` fails too and downloads merely restart.
+        let _ = file.try_lock();
+        Ok(Self { file, path, expected_hash, offset: 0 })
+    }
+
+    /// Returns the partial file of an earlier download to `output_path` that is no longer running.
+    pub fn find(output_path: &Path) -> Option<Self> {
+        let (directory, prefix) = get_location(output_path).ok()?;
+        fs::read_dir(directory).ok()?.flatten().find_map(|entry| {
+            let name = entry.file_name().into_string().ok()?;
+            let (hash, _) = name.strip_prefix(&prefix)?.strip_suffix(SUFFIX)?.split_once('-')?;
+            Self::open(entry.path(), hash.parse().ok()?)
+        })
+    }
+
+    fn open(path: PathBuf, expected_hash: Hash) -> Option<Self> {
+        // An empty file may not be locked yet. Another user could alter a file after its
+        // verification.
+        let user_id = rustix::process::geteuid().as_raw();
+        let get_metadata = || {
+            let metadata = fs::symlink_metadata(&path).ok();
+            metadata.filter(|entry| entry.is_file() && entry.len() > 0 && entry.uid() == user_id)
+        };
+        get_metadata()?;
+        let file = File::options().read(true).write(true).open(&path).ok()?;
+        file.try_lock().ok()?;
+        // The previous holder of the lock may have renamed the file to the output path.
+        let metadata = get_metadata()?;
+        // Fetching the last byte again keeps the range satisfiable if the file is complete.
+        let offset = metadata.len() - 1;
+        let is_same_file = metadata.ino() == file.metadata().ok()?.ino();
+        is_same_file.then_some(Self { file, path, expected_hash, offset })
+    }
+
+    /// Writes every chunk, and returns the file's hash unless it is a resumed one.
+    pub fn write_chunks(&mut self, mut chunks: mpsc::Receiver<Bytes>) -> io::Result<Option<Hash>> {
+        let mut hasher = (self.offset == 0).then(blake3::Hasher::new);
+        self.file.seek(SeekFrom::Start(self.offset))?;
+        self.file.set_len(self.offset)?;
+        while let Some(chunk) = chunks.blocking_recv() {
+            self.file.write_all(&chunk)?;
+            self.offset += chunk.len() as u64;
+            hasher.as_mut().map(|hasher| hasher.update(&chunk));
+        }
+        Ok(hasher.map(|hasher| hasher.finalize().into()))
+    }
+
+    pub fn compute_hash(&mut self) -> io::Result<Hash> {
+        self.file.rewind()?;
+        Ok(blake3::Hasher::new().update_reader(&self.file)?.finalize().into())
+    }
+
+    pub fn persist(&self, output_path: &Path) -> io::Result<()> {
+        // Otherwise a power loss after the rename could leave a partial file under the final name.
+        self.file.sync_data()?;
+        fs::rename(&self.path, output_path)
+    }
+
+    pub fn remove(&self) {
+        // A file that remains is found, and removed, by the next download.
+        let _ = fs::remove_file(&self.path);
+    }
+}

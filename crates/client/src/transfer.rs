@@ -1,0 +1,134 @@
+//! Verified, atomic and resumable downloads of one file.
+
+use std::{
+    path::{Path, PathBuf},
+    pin::pin,
+};
+
+use futures::TryStreamExt;
+use mergemesh_api::ErrorCode;
+use mergemesh_types::Hash;
+use reqwest::{
+    RequestBuilder, Response, StatusCode,
+    header::{IF_RANGE, RANGE},
+};
+use tokio::{sync::mpsc, task::spawn_blocking};
+
+use crate::{Client, ClientError, endpoint::Endpoint, failover::Operation, partial::PartialFile};
+
+/// Chunks between the socket and the thread that hashes and writes them.
+const QUEUE_CAPACITY: usize = 16;
+
+/// A response with the whole file, or with the rest of `partial_file`.
+pub(crate) struct Transfer {
+    pub response: Response,
+    partial_file: Option<PartialFile>,
+    output_path: PathBuf,
+}
+
+impl Transfer {
+    /// Sends `request`, for only the missing bytes if the node has the partial file's content.
+    pub async fn start(
+        endpoint: &Endpoint,
+        request: RequestBuilder,
+        output_path: &Path,
+    ) -> Result<Self, ClientError> {
+        let output_path = output_path.to_owned();
+        if let Some(file) = PartialFile::find(&output_path) {
+            let range_request = (request.try_clone().expect("a GET has no body"))
+                .header(RANGE, format!("bytes={}-", file.offset))
+                .header(IF_RANGE, format!("\"{}\"", file.expected_hash));
+            match endpoint.send_request(range_request).await {
+                Ok(response) if response.status() == StatusCode::PARTIAL_CONTENT => {
+                    return Ok(Self { response, partial_file: Some(file), output_path });
+                }
+                Ok(response) => {
+                    file.remove();
+                    return Ok(Self { response, partial_file: None, output_path });
+                }
+                Err(error) if error.get_code() == Some(ErrorCode::RangeNotSatisfiable) => {
+                    file.remove()
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(Self {
+            response: endpoint.send_request(request).await?,
+            partial_file: None,
+            output_path,
+        })
+    }
+
+    /// Replaces the output file if the content has the `expected` hash, and returns its size.
+    pub async fn save_body(self, endpoint: &Endpoint, expected: Hash) -> Result<u64, ClientError> {
+        let Self { response, partial_file, output_path } = self;
+        let create_write_error = |error| ClientError::WriteFile(output_path.clone(), error);
+        let mut file = partial_file
+            .map_or_else(|| PartialFile::create(&output_path, expected), Ok)
+            .map_err(create_write_error)?;
+        let mut position = file.offset;
+        let size = position + response.content_length().unwrap_or(0);
+
+        let (sender, receiver) = mpsc::channel(QUEUE_CAPACITY);
+        let writer = spawn_blocking(move || (file.write_chunks(receiver), file));
+        let transfer_result = async move {
+            let mut body = pin!(endpoint.stream_body(response));
+            while let Some(chunk) = body.try_next().await? {
+                position += chunk.len() as u64;
+                endpoint.report_progress(position, size);
+                if sender.send(chunk).await.is_err() {
+                    break;
+                }
+            }
+            Ok(())
+        }
+        .await;
+        let (write_result, mut file) = writer.await.expect("the writer panicked");
+        if let Err(error) = transfer_result {
+            if file.offset == 0 {
+                file.remove();
+            }
+            return Err(error);
+        }
+
+        let url = endpoint.url.to_string();
+        let finish_file = move || {
+            let create_write_error = |error| ClientError::WriteFile(output_path.clone(), error);
+            let actual = write_result.and_then(|hash| hash.map_or_else(|| file.compute_hash(), Ok));
+            let result = match actual.map_err(create_write_error) {
+                Ok(actual) if actual == expected => {
+                    file.persist(&output_path).map(|()| file.offset).map_err(create_write_error)
+                }
+                Ok(actual) => Err(ClientError::HashMismatch { url, expected, actual }),
+                Err(error) => Err(error),
+            };
+            result.inspect_err(|_| file.remove())
+        };
+        spawn_blocking(finish_file).await.expect("the verification panicked")
+    }
+}
+
+impl Client {
+    /// Like `run_with_failover`, but the retry timeout restarts while the partial file grows.
+    pub(crate) async fn run_download<'a, T, F>(
+        &'a self,
+        output_path: &Path,
+        attempt: impl Fn(&'a Endpoint) -> F,
+    ) -> Result<T, ClientError>
+    where
+        F: Future<Output = Result<T, ClientError>>,
+    {
+        let mut highest_offset = 0;
+        loop {
+            let result = self.run_with_failover(Operation::Read, &attempt).await;
+            if !matches!(result, Err(ClientError::Transport { .. })) || self.retry_timeout.is_zero()
+            {
+                return result;
+            }
+            match PartialFile::find(output_path) {
+                Some(file) if file.offset > highest_offset => highest_offset = file.offset,
+                _ => return result,
+            }
+        }
+    }
+}
