@@ -3,12 +3,15 @@
 mod base;
 mod contribution;
 mod error;
+mod history;
 mod name;
+mod pin;
 mod pool;
 mod principal;
 mod status;
 mod token;
 mod version;
+mod wait;
 
 pub use base::{
     BaseSample, FileEntry, FileList, FilesStored, MAX_ARCHIVE_SIZE, MAX_FILE_COUNT,
@@ -19,9 +22,13 @@ pub use contribution::{
     PageParameters, PushParameters, PushResponse, RetractResponse, Revision,
 };
 pub use error::{ApiError, ErrorCode, ErrorResponse};
+pub use history::{DiffParameters, LogParameters, VersionDiff, VersionEntry, VersionPage};
 pub use name::{
     MAX_LABEL_LENGTH, MAX_NAME_LENGTH, PoolAddress, parse_hash, quote_text, validate_label,
-    validate_pool_name, validate_region_name, validate_team_name,
+    validate_pin_name, validate_pool_name, validate_region_name, validate_team_name,
+};
+pub use pin::{
+    PinCreated, PinDeleted, PinEntry, PinList, PinParameters, PinState, UnpinParameters,
 };
 pub use pool::{PoolCreated, PoolDeleted, PoolList, PoolParameters, PoolSummary};
 pub use principal::{Principal, Role};
@@ -31,5 +38,7 @@ pub use token::{
     format_time, get_unix_time_ms, parse_time,
 };
 pub use version::{
-    MODEL_HASH_HEADER, Manifest, SET_DIGEST_HEADER, VersionEvent, VersionInfo, VersionParameters,
+    MODEL_HASH_HEADER, Manifest, RETRACTED_COUNT_HEADER, RETRACTED_HEADER, SET_DIGEST_HEADER,
+    VersionEvent, VersionInfo, VersionParameters, VersionSelector,
 };
+pub use wait::{MAX_WAIT_SECONDS, NodeIdentity, WaitParameters, WaitResult, WaitScope};

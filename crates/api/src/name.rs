@@ -42,6 +42,15 @@ pub fn validate_pool_name(name: &str) -> Result<(), ApiError> {
     validate_name("pool", name)
 }
 
+/// Also excludes the texts that select a version otherwise. `main` is `latest` in the Hub protocol.
+pub fn validate_pin_name(name: &str) -> Result<(), ApiError> {
+    if matches!(name, "latest" | "main") || name.parse::<Hash>().is_ok() {
+        let message = format!("pin name must not be latest, main or a set digest, got {name:?}");
+        return Err(create_parameter_error(message));
+    }
+    validate_name("pin", name)
+}
+
 pub fn validate_team_name(name: &str) -> Result<(), ApiError> {
     validate_name("team", name)
 }

@@ -2,15 +2,50 @@ use mergemesh_types::{Contribution, Hash};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use crate::{ApiError, ErrorCode, quote_text, validate_pin_name};
+
 pub const SET_DIGEST_HEADER: &str = "x-set-digest";
 pub const MODEL_HASH_HEADER: &str = "x-model-hash";
+/// The first few of a version's contributions that have been retracted, comma-separated.
+pub const RETRACTED_HEADER: &str = "x-retracted";
+pub const RETRACTED_COUNT_HEADER: &str = "x-retracted-count";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct VersionParameters {
-    /// `latest` (default) or a set digest.
+    /// `latest` (default), a set digest or a pin's name.
     pub version: Option<String>,
+    /// A contribution id that `latest` must contain. The node waits up to 5 s for that.
+    #[param(value_type = Option<String>)]
+    pub includes: Option<Hash>,
+    /// A contribution id whose retraction `latest` must reflect. The node waits up to 5 s for that.
+    #[param(value_type = Option<String>)]
+    pub excludes: Option<Hash>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VersionSelector<'a> {
+    Latest,
+    Digest(Hash),
+    Pin(&'a str),
+}
+
+impl<'a> VersionSelector<'a> {
+    pub fn parse(version: Option<&'a str>) -> Result<Self, ApiError> {
+        let Some(text) = version.filter(|text| !matches!(*text, "latest" | "main")) else {
+            return Ok(Self::Latest);
+        };
+        if let Ok(set_digest) = text.parse() {
+            return Ok(Self::Digest(set_digest));
+        }
+        validate_pin_name(text).map(|()| Self::Pin(text)).map_err(|_| {
+            let text = quote_text(text);
+            let message =
+                format!("version must be latest, a set digest or a pin's name, got {text}");
+            ApiError::new(ErrorCode::InvalidParameter, message)
+        })
+    }
 }
 
 /// The version that a node serves.
@@ -39,6 +74,10 @@ pub struct Manifest {
     /// `{contribution_id, payload_hash, weight}`, ordered by id.
     #[schema(value_type = Vec<Object>)]
     pub contributions: Vec<Contribution>,
+    /// The ids that have since been retracted. Absent if there are none, and for `latest`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub retracted: Vec<Hash>,
 }
 
 /// One published version. The first event of a stream lists the whole set under `added`.

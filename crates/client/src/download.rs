@@ -3,7 +3,8 @@
 use std::{fs::Permissions, io, os::unix::fs::PermissionsExt, path::Path, sync::Mutex};
 
 use mergemesh_api::{
-    ErrorCode, MODEL_HASH_HEADER, Manifest, PoolAddress, SET_DIGEST_HEADER, VersionParameters,
+    ErrorCode, MODEL_HASH_HEADER, Manifest, PoolAddress, RETRACTED_COUNT_HEADER, SET_DIGEST_HEADER,
+    VersionParameters,
 };
 use mergemesh_types::Hash;
 use reqwest::Method;
@@ -22,6 +23,8 @@ pub struct DownloadedModel {
     /// The verified hash of the bytes that were written.
     pub model_hash: Hash,
     pub size: u64,
+    /// How many of the version's contributions have since been retracted.
+    pub retracted_count: u64,
 }
 
 /// Creates a file that can be renamed to `output_path`, with the permissions of an ordinary file.
@@ -99,8 +102,16 @@ impl<'a> ModelDownload<'a> {
             Some(manifest) => manifest.model_hash,
             None => get_hash_header(MODEL_HASH_HEADER)?,
         };
+        let retracted_count = transfer
+            .response
+            .headers()
+            .get(RETRACTED_COUNT_HEADER)
+            .and_then(|value| value.to_str().ok()?.parse().ok())
+            .unwrap_or(0);
         match transfer.save_body(endpoint, model_hash).await {
-            Ok(size) => Ok((DownloadedModel { set_digest, model_hash, size }, manifest)),
+            Ok(size) => {
+                Ok((DownloadedModel { set_digest, model_hash, size, retracted_count }, manifest))
+            }
             Err(error) => {
                 *self.interrupted_version.lock().unwrap() = Some((set_digest, manifest));
                 Err(error)

@@ -12,6 +12,7 @@ mod operations;
 mod partial;
 mod requests;
 mod transfer;
+mod versions;
 
 use std::{
     sync::{Arc, atomic::AtomicUsize},

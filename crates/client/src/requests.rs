@@ -7,7 +7,7 @@ use mergemesh_api::{
     ContributionEntry, ContributionPage, ContributionState, ErrorCode, MAX_PAGE_LIMIT, Manifest,
     NodeStatus, PageParameters, PoolAddress, PoolCreated, PoolDeleted, PoolList, PoolParameters,
     PoolSummary, PushParameters, PushResponse, RetractResponse, Revision, VersionEvent,
-    VersionInfo, validate_pool_name,
+    VersionInfo, VersionParameters, validate_pool_name,
 };
 use mergemesh_types::{Hash, derive_contribution_id};
 use reqwest::Method;
@@ -167,8 +167,13 @@ impl Client {
         self.get_json(&["pools", &pool.to_string(), "version"]).await
     }
 
-    pub async fn get_manifest(&self, pool: &PoolAddress) -> Result<Manifest, ClientError> {
-        self.get_json(&["pools", &pool.to_string(), "manifest"]).await
+    pub async fn get_manifest(
+        &self,
+        pool: &PoolAddress,
+        version: &VersionParameters,
+    ) -> Result<Manifest, ClientError> {
+        let segments = ["pools", &pool.to_string(), "manifest"];
+        self.call_json(Operation::Read, Method::GET, &segments, version, None).await
     }
 
     /// Returns one node's published versions, starting with the one that it serves. The stream

@@ -162,8 +162,14 @@ async fn replaces_the_output_file_only_with_verified_bytes() {
 async fn returns_the_manifest_of_the_downloaded_version() {
     let create_manifest_response = |bytes| {
         let (hash, recipe) = (Hash::hash_bytes(bytes), serde_json::json!({}));
-        Json(Manifest { set_digest: hash, model_hash: hash, recipe, contributions: Vec::new() })
-            .into_response()
+        Json(Manifest {
+            set_digest: hash,
+            model_hash: hash,
+            recipe,
+            contributions: Vec::new(),
+            retracted: Vec::new(),
+        })
+        .into_response()
     };
     let server = start_server([
         create_manifest_response(b"old"),

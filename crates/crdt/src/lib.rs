@@ -6,6 +6,7 @@
 
 mod files;
 mod or_set;
+mod pins;
 mod pools;
 mod record;
 mod record_set;
@@ -13,6 +14,7 @@ mod revocations;
 
 pub use files::{BundledFile, PoolFiles};
 pub use or_set::{LiveContribution, OrSet, Tag};
+pub use pins::{Pin, PinElement, PinSet};
 pub use pools::{Change, Pool, Pools};
 pub use record::{Add, MAX_RECORD_SIZE, Operation, PoolDefinition, Record};
 pub use record_set::{RecordRoot, RecordSet};

@@ -1,8 +1,10 @@
 use std::collections::BTreeMap;
 
-use mergemesh_types::Hash;
+use mergemesh_types::{BlobRef, Hash};
 
-use crate::{LiveContribution, Operation, OrSet, PoolDefinition, PoolFiles, Record};
+use crate::{
+    LiveContribution, Operation, OrSet, PinElement, PinSet, PoolDefinition, PoolFiles, Record,
+};
 
 /// The state that a set of records describes.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -15,6 +17,7 @@ pub struct Pool {
     files: Option<(Record, PoolFiles)>,
     is_deleted: bool,
     pub contributions: OrSet,
+    pub pins: PinSet,
 }
 
 /// What a record changed in a pool that exists.
@@ -24,6 +27,7 @@ pub enum Change {
     PoolDeleted(Hash),
     Files { pool_id: Hash, replaced_bundle: Option<Hash> },
     Element { pool_id: Hash, before: Option<LiveContribution>, after: Option<LiveContribution> },
+    Pin { before: Option<[BlobRef; 2]>, after: Option<[BlobRef; 2]> },
 }
 
 impl Pool {
@@ -77,6 +81,15 @@ impl Pools {
                 pool.is_deleted = true;
                 existed.then_some(Change::PoolDeleted(pool_id))
             }
+            Operation::Pin(pin) => {
+                let key = (pin.name.clone(), pin.set_digest);
+                self.update_pin(pin.pool_id, key, |element| element.apply_pin(record, pin))
+            }
+            Operation::Unpin { pool_id, name, set_digest, revision } => {
+                self.update_pin(pool_id, (name, set_digest), |element| {
+                    element.apply_unpin(record, revision)
+                })
+            }
             Operation::Add(add) => self
                 .update_element(add.pool_id, &add.payload.hash, |set| set.apply_add(record, &add)),
             Operation::Retract { pool_id, payload_hash, revision, .. } => {
@@ -101,6 +114,18 @@ impl Pools {
         is_visible.then_some(Change::Element { pool_id, before, after })
     }
 
+    fn update_pin(
+        &mut self,
+        pool_id: Hash,
+        key: (String, Hash),
+        update: impl FnOnce(&mut PinElement),
+    ) -> Option<Change> {
+        let pool = self.0.entry(pool_id).or_default();
+        let [before, after] = pool.pins.update_element(key, update);
+        let is_visible = before != after && pool.get_definition().is_some();
+        is_visible.then_some(Change::Pin { before, after })
+    }
+
     /// Returns the records of `pool_id`, whether or not the pool exists.
     pub fn get_pool(&self, pool_id: &Hash) -> Option<&Pool> {
         self.0.get(pool_id)
@@ -111,12 +136,13 @@ impl Pools {
         self.0.iter().filter_map(|(pool_id, pool)| Some((pool_id, pool.get_definition()?, pool)))
     }
 
-    /// Returns whether `blob_hash` is a base, a bundle of files or a live payload.
+    /// Returns whether `blob_hash` is a base, a bundle of files, a live payload or part of a pin.
     pub fn is_referenced(&self, blob_hash: &Hash) -> bool {
         self.iter_existing().any(|(_, definition, pool)| {
             definition.base.hash == *blob_hash
                 || pool.get_files().is_some_and(|(_, files)| files.bundle.hash == *blob_hash)
                 || pool.contributions.get_live(blob_hash).is_some()
+                || pool.pins.is_referenced(blob_hash)
         })
     }
 }

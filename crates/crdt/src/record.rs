@@ -3,6 +3,8 @@ use std::{borrow::Borrow, fmt, hash, sync::Arc};
 use mergemesh_types::{BlobRef, Hash, Weight};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
+use crate::Pin;
+
 /// The largest encoded record that the wire and disk formats carry.
 pub const MAX_RECORD_SIZE: usize = 64 * 1024;
 
@@ -23,6 +25,14 @@ pub enum Operation {
     },
     SetFiles(crate::PoolFiles),
     Revoke(crate::Revocation),
+    Pin(Pin),
+    /// Removes the pin of this name, digest and `revision`, and its earlier revisions.
+    Unpin {
+        pool_id: Hash,
+        name: String,
+        set_digest: Hash,
+        revision: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

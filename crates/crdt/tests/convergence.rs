@@ -1,6 +1,6 @@
 //! The replicated state is a join semilattice, and the live set follows the observed-remove rules.
 
-use mergemesh_crdt::{Add, Operation, PoolDefinition, PoolFiles, Pools, Record, RecordSet};
+use mergemesh_crdt::{Add, Operation, Pin, PoolDefinition, PoolFiles, Pools, Record, RecordSet};
 use mergemesh_merge::compute_set_digest;
 use mergemesh_types::{BlobRef, Contribution, Hash, Weight, derive_contribution_id};
 use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
@@ -68,11 +68,31 @@ fn create_retraction(payload: u8, revision: u32) -> Operation {
     }
 }
 
+/// The model's hash has the byte `100 + digest`.
+fn create_pin(name: u8, digest: u8, revision: u32) -> Operation {
+    Operation::Pin(Pin {
+        pool_id: create_definition(0).compute_pool_id(),
+        name: name.to_string(),
+        set_digest: Hash([digest; 32]),
+        revision,
+        model: BlobRef { hash: Hash([100 + digest; 32]), size: 8 },
+        manifest: BlobRef { hash: Hash([200 + digest; 32]), size: 8 },
+        team: "0".to_owned(),
+    })
+}
+
+fn create_unpin(name: u8, digest: u8, revision: u32) -> Operation {
+    let pool_id = create_definition(0).compute_pool_id();
+    Operation::Unpin { pool_id, name: name.to_string(), set_digest: Hash([digest; 32]), revision }
+}
+
 /// The ranges are small, so that records often concern the same tag and have equal timestamps.
 fn generate_records() -> impl Strategy<Value = Vec<Record>> {
     let operation = prop_oneof![
         8 => (0..4u8, 0..3u32, 1..3u8, 0..2u8).prop_map(|(payload, revision, weight, team)| create_add(payload, revision, weight, team)),
         4 => (0..4u8, 0..3u32).prop_map(|(payload, revision)| create_retraction(payload, revision)),
+        4 => (0..2u8, 0..2u8, 0..2u32).prop_map(|(name, digest, revision)| create_pin(name, digest, revision)),
+        2 => (0..2u8, 0..2u8, 0..2u32).prop_map(|(name, digest, revision)| create_unpin(name, digest, revision)),
         2 => (0..2u32).prop_map(|generation| Operation::CreatePool(create_definition(generation))),
         2 => (0..3u8).prop_map(|byte| Operation::SetFiles(PoolFiles { pool_id: create_definition(0).compute_pool_id(), bundle: BlobRef { hash: Hash([byte; 32]), size: 8 }, files: Vec::new() })),
         1 => Just(Operation::DeletePool { pool_id: create_definition(1).compute_pool_id() }),
@@ -81,7 +101,7 @@ fn generate_records() -> impl Strategy<Value = Vec<Record>> {
         10 => (0..4u64, operation).prop_map(|(timestamp, operation)| Record::new(timestamp, &operation)),
         1 => vec(any::<u8>(), 0..80).prop_map(|bytes| Record::from_bytes(&bytes)),
     ];
-    vec(record, 0..24)
+    vec(record, 0..34)
 }
 
 fn create_replica(records: &[Record]) -> Replica {
@@ -171,4 +191,35 @@ fn a_retry_by_another_team_does_not_undo_a_retraction() {
 fn a_delayed_retraction_does_not_undo_a_resubmission() {
     let resubmitted = [create_add(1, 0, 1, 0), create_retraction(1, 0), create_add(1, 1, 1, 0)];
     assert_eq!(count_live(&[&resubmitted[..], &[create_retraction(1, 0)]].concat()), 1);
+}
+
+/// Returns whether the models of digests 0 and 1 are protected from deletion.
+fn list_pinned_models(operations: &[Operation]) -> [bool; 2] {
+    let creation = [Operation::CreatePool(create_definition(0))];
+    let records: Vec<_> = creation
+        .iter()
+        .chain(operations)
+        .zip(0..)
+        .map(|(operation, time)| Record::new(time, operation))
+        .collect();
+    let replica = create_replica(&records);
+    [100, 101].map(|byte| replica.pools.is_referenced(&Hash([byte; 32])))
+}
+
+#[test]
+fn concurrent_pins_of_one_name_keep_their_bytes_until_each_is_unpinned() {
+    let operations = [create_pin(0, 0, 0), create_pin(0, 1, 0), create_unpin(0, 0, 0)];
+    assert_eq!(list_pinned_models(&operations[..2]), [true, true]);
+    assert_eq!(list_pinned_models(&operations), [false, true]);
+    assert_eq!(
+        list_pinned_models(&[create_pin(0, 0, 0), create_pin(1, 0, 0), create_unpin(0, 0, 0)]),
+        [true, false]
+    );
+}
+
+#[test]
+fn a_retry_undoes_neither_an_unpin_nor_a_repin() {
+    let (pin, unpin) = (|revision| create_pin(0, 0, revision), create_unpin(0, 0, 0));
+    assert_eq!(list_pinned_models(&[pin(0), unpin.clone(), pin(0)]), [false, false]);
+    assert_eq!(list_pinned_models(&[pin(0), unpin.clone(), pin(1), unpin]), [true, false]);
 }

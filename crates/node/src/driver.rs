@@ -10,8 +10,8 @@ use std::{
 
 use mergemesh_crdt::Record;
 use mergemesh_protocol::{
-    Config, Core, Effect, Event, Identity, LinkId, Now, RequestId, RestoredState, WriteAck,
-    WriteError,
+    Config, Core, Effect, Event, Identity, LinkId, Now, QueryResult, RequestId, RestoredState,
+    WriteAck, WriteError,
 };
 use mergemesh_store::RecordLog;
 use mergemesh_types::Hash;
@@ -23,6 +23,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
     Disk, NodeConfig,
+    archive::{self, Archive},
     merger::Merger,
     storage,
     transport::{self, LinkHandle, OutgoingChunk, Transport},
@@ -34,6 +35,7 @@ pub(crate) struct Driver {
     pub disk: Disk,
     pub transport: Transport,
     pub merger: Merger,
+    pub archive: Archive,
     pub runtime: Handle,
     state: Mutex<State>,
     start: Instant,
@@ -51,6 +53,7 @@ pub(crate) struct State {
     pub refresh_waiters: HashMap<RequestId, oneshot::Sender<()>>,
     /// Wakes the requests in progress when a revocation has been stored.
     pub revocation_count: watch::Sender<usize>,
+    pub query_waiters: HashMap<RequestId, oneshot::Sender<QueryResult>>,
     /// Numbers links and requests.
     last_id: u64,
     timer_deadline: Duration,
@@ -90,12 +93,14 @@ impl Driver {
             write_waiters: HashMap::new(),
             refresh_waiters: HashMap::new(),
             revocation_count: watch::Sender::new(0),
+            query_waiters: HashMap::new(),
             last_id: 0,
             timer_deadline: Duration::ZERO,
         };
         let (record_queue, record_batches) = mpsc::channel();
         let driver = Arc::new(Self {
             identity,
+            archive: Archive::new(&disk, config.version_cache_size, config.merge_threads),
             disk,
             transport: Transport::new(&config)?,
             merger: Merger::new(config.merge_threads),
@@ -113,6 +118,7 @@ impl Driver {
         })?;
         driver.spawn(driver.clone().run_timer());
         driver.spawn(storage::scrub_models(driver.clone(), scrub_interval));
+        driver.spawn(archive::remove_deleted_histories(driver.clone()));
         Ok(driver)
     }
 
@@ -182,13 +188,28 @@ impl Driver {
                     // Dropping a version deletes its file.
                     self.run_blocking(move |driver| storage::drop_version(driver, replaced));
                 }
+                if let Some(version) = state.pools.get(&pool_id).and_then(PoolVersions::get_served)
+                {
+                    self.record_publication(pool_id, version);
+                }
             }
             Effect::Withdraw { pool_id } => {
                 state.pools.get_mut(&pool_id).into_iter().for_each(PoolVersions::withdraw);
+                self.evict_pool(pool_id);
             }
             Effect::RemovePool { pool_id } => {
                 let removed = state.pools.remove(&pool_id);
-                self.run_blocking(move |_| drop(removed));
+                self.run_blocking(move |driver| {
+                    drop(removed);
+                    driver.archive.history.remove_pool(pool_id);
+                });
+                self.evict_pool(pool_id);
+            }
+            Effect::AnswerQuery { query_id, question } => self.start_answer(query_id, question),
+            Effect::QueryFinished { request_id, result } => {
+                if let Some(waiter) = state.query_waiters.remove(&request_id) {
+                    let _ = waiter.send(result);
+                }
             }
             Effect::WriteFinished { request_id, result } => {
                 if let Some(waiter) = state.write_waiters.remove(&request_id) {
@@ -229,10 +250,12 @@ impl Driver {
         self.runtime.spawn_blocking(move || work(&driver));
     }
 
-    pub async fn shutdown(&self) {
+    pub async fn shutdown(self: &Arc<Self>) {
         self.shutdown.cancel();
         self.tasks.close();
         self.tasks.wait().await;
+        let driver = self.clone();
+        run_and_wait(move || driver.archive.history.append_queued_versions()).await;
         let mut state = self.lock_state();
         state.pools.clear();
         state.write_waiters.clear();

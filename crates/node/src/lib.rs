@@ -1,7 +1,9 @@
 //! The runtime of a node. It feeds sockets, disk results and timers to the state machine of
 //! `mergemesh-protocol`, executes its effects, and offers [`Node`] to the HTTP server.
 
+mod archive;
 mod driver;
+mod fleet;
 mod merger;
 mod service;
 mod storage;
@@ -11,11 +13,13 @@ mod versions;
 use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+pub use archive::{DEFAULT_VERSION_CACHE_SIZE, ResolvedVersion, VersionDescription};
+pub use fleet::{FleetAnswers, NodeReport, PoolReport, ServedReport};
 use mergemesh_auth::ClusterKey;
 pub use mergemesh_protocol::Counters;
 use mergemesh_protocol::{Identity, RestoredState};
 use mergemesh_store::{BlobStore, DataDirectory, RecordLog, Reserve};
-pub use service::{NodeMetrics, OpenBlob, OpenPoolFile};
+pub use service::{Access, NodeMetrics, OpenBlob, OpenPoolFile};
 pub use transport::bind_listener;
 pub use versions::{PublishedVersion, Subscription};
 
@@ -34,6 +38,8 @@ pub struct NodeConfig {
     pub merge_threads: usize,
     /// The shortest time between two verifications of each stored file.
     pub scrub_interval: Duration,
+    /// The most bytes of model files to keep for versions that clients asked for recently.
+    pub version_cache_size: u64,
 }
 
 /// A handle to a running node.

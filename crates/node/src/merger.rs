@@ -132,8 +132,10 @@ impl Driver {
             .is_some_and(|previous| previous.get_model_hash() == merged.model.hash);
         let version = PublishedVersion {
             set_digest: merged.set_digest,
-            sequence: previous.as_ref().map_or(0, |previous| previous.sequence)
-                + u64::from(!is_repair),
+            sequence: previous.as_ref().map_or_else(
+                || self.archive.history.read_last_sequence(job.pool_id),
+                |previous| previous.sequence,
+            ) + u64::from(!is_repair),
             recipe,
             contributions: job.contributions.clone(),
             model: OpenBlob::for_model(reader, job.pool_id, path),

@@ -2,7 +2,7 @@
 
 use std::{cmp::Ordering, sync::Arc};
 
-use mergemesh_api::{Manifest, VersionEvent};
+use mergemesh_api::VersionEvent;
 use mergemesh_merge::Recipe;
 use mergemesh_tensor::Layout;
 use mergemesh_types::{Contribution, Hash};
@@ -26,15 +26,6 @@ pub struct PublishedVersion {
 impl PublishedVersion {
     pub fn get_model_hash(&self) -> Hash {
         self.model.get_blob().hash
-    }
-
-    pub fn create_manifest(&self) -> Manifest {
-        Manifest {
-            set_digest: self.set_digest,
-            model_hash: self.get_model_hash(),
-            recipe: serde_json::json!(self.recipe),
-            contributions: self.contributions.to_vec(),
-        }
     }
 
     pub(crate) fn create_event(&self, previous: &[Contribution]) -> VersionEvent {

@@ -3,7 +3,7 @@ use std::sync::Arc;
 use mergemesh_crdt::{PoolDefinition, Record};
 use mergemesh_types::{BlobFile, Contribution, Hash};
 
-use crate::{LinkId, Member, Message, RequestId, WriteAck, WriteError};
+use crate::{LinkId, Member, Message, QueryId, QueryResult, RequestId, WriteAck, WriteError};
 
 /// Work for the driver. Each effect names the [`Event`](crate::Event) that reports its result.
 #[derive(Debug)]
@@ -58,6 +58,16 @@ pub enum Effect {
     /// The pool was deleted: drop its versions and caches.
     RemovePool {
         pool_id: Hash,
+    },
+
+    /// Compute this node's answer to a query: `QueryAnswered`.
+    AnswerQuery {
+        query_id: QueryId,
+        question: Vec<u8>,
+    },
+    QueryFinished {
+        request_id: RequestId,
+        result: QueryResult,
     },
 
     WriteFinished {

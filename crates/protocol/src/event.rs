@@ -3,7 +3,7 @@ use std::sync::Arc;
 use mergemesh_crdt::Record;
 use mergemesh_types::{BlobFile, Hash};
 
-use crate::{ChunkSet, Identity, LinkId, Message, RequestId, WriteRequest};
+use crate::{ChunkSet, Identity, LinkId, Message, QueryId, QueryRequest, RequestId, WriteRequest};
 
 /// An input to [`Core::handle_event`](crate::Core::handle_event).
 #[derive(Debug)]
@@ -99,6 +99,17 @@ pub enum Event {
     /// The served model file failed verification.
     ModelCorrupt {
         pool_id: Hash,
+    },
+
+    /// Asks the fleet. Answered by `QueryFinished`.
+    Query {
+        request_id: RequestId,
+        request: QueryRequest,
+    },
+    /// `value` is `None` if this node has no row for the query.
+    QueryAnswered {
+        query_id: QueryId,
+        value: Option<Vec<u8>>,
     },
 
     /// Answered by `WriteFinished`.

@@ -13,6 +13,7 @@
 //! | `write` | Two-phase writes to three nodes |
 //! | `blobs` | Payload files: fetching, durability, scrubbing and deletion |
 //! | `publisher`, `divergence` | Which set to merge and serve; comparing results with peers |
+//! | `query` | Questions to the whole fleet |
 //!
 //! Hash maps are used for lookups only. Iterating over one would make a seed unrepeatable.
 
@@ -29,6 +30,7 @@ mod membership;
 mod message;
 mod overlay;
 mod publisher;
+mod query;
 mod sync;
 mod write;
 
@@ -38,8 +40,9 @@ pub use links::LinkId;
 pub use machine::{Config, Core, Counters, Now, RestoredState};
 pub use membership::Member;
 pub use message::{Identity, MAX_MESSAGE_SIZE, Message, PROTOCOL_VERSION, Summary};
+pub use query::{MAX_QUERY_TIMEOUT, QueryId, QueryRequest, QueryResult, QueryRow, QueryScope};
 pub use roaring::RoaringBitmap as ChunkSet;
-pub use write::{REPLICA_COUNT, Requester, WriteAck, WriteError, WriteRequest};
+pub use write::{PinError, REPLICA_COUNT, Requester, WriteAck, WriteError, WriteRequest};
 
 /// Pairs a request to [`Core`] with the effect that answers it. The driver chooses it.
 pub type RequestId = u64;

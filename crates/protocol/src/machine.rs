@@ -19,6 +19,7 @@ use crate::{
     membership::Membership,
     overlay::Overlay,
     publisher::Publisher,
+    query::Queries,
     sync::AntiEntropy,
     write::{Lease, Write},
 };
@@ -90,6 +91,7 @@ pub struct Core {
     pub(crate) gossip: Gossip,
     pub(crate) anti_entropy: AntiEntropy,
     pub(crate) catch_up: CatchUp,
+    pub(crate) queries: Queries,
     pub(crate) writes: BTreeMap<u64, Write>,
     pub(crate) leases: BTreeMap<(LinkId, u64), Lease>,
     pub(crate) blobs: Blobs,
@@ -115,6 +117,7 @@ impl Core {
             gossip: Gossip::default(),
             anti_entropy: AntiEntropy::default(),
             catch_up: CatchUp::default(),
+            queries: Queries::default(),
             writes: BTreeMap::new(),
             leases: BTreeMap::new(),
             blobs: Blobs::default(),
@@ -136,6 +139,7 @@ impl Core {
     pub fn poll_timeout(&self) -> Duration {
         let is_busy = !self.writes.is_empty()
             || self.catch_up.is_busy()
+            || self.queries.is_busy()
             || self.blobs.is_busy()
             || self.membership.has_updates();
         self.last_tick + if is_busy { BUSY_TICK } else { IDLE_TICK }
@@ -195,6 +199,8 @@ impl Core {
                 self.handle_merge_checkpointed(pool_id, job_number);
             }
             Event::ModelCorrupt { pool_id } => self.handle_model_corrupt(pool_id),
+            Event::Query { request_id, request } => self.start_query(request_id, request),
+            Event::QueryAnswered { query_id, value } => self.handle_own_answer(query_id, value),
             Event::Write { request_id, request } => self.start_write(request_id, request),
             Event::Refresh { request_id } => self.start_client_refresh(request_id),
         }
@@ -212,6 +218,12 @@ impl Core {
             }
             Message::SyncResponse { step, answer, records } => {
                 self.handle_sync_response(link, step, &answer, records);
+            }
+            Message::Query { query_id, request, hop_count } => {
+                self.handle_query(link, query_id, request, hop_count);
+            }
+            Message::QueryAnswer { query_id, result, is_final } => {
+                self.handle_query_answer(link, query_id, result, is_final);
             }
             Message::Prepare { write_id, blobs } => self.handle_prepare(link, write_id, blobs),
             Message::Commit { write_id, records } => self.handle_commit(link, write_id, records),
@@ -240,6 +252,7 @@ impl Core {
         self.tick_overlay();
         self.tick_sync();
         self.tick_catch_up();
+        self.tick_queries();
         self.tick_writes();
         self.tick_leases();
         self.tick_blobs();

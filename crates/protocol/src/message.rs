@@ -7,7 +7,7 @@ use mergemesh_crdt::{Record, RecordRoot};
 use mergemesh_types::{BlobRef, Hash};
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkSet, Member, RequestId};
+use crate::{ChunkSet, Member, QueryId, QueryRequest, QueryResult, RequestId};
 
 pub const PROTOCOL_VERSION: u32 = 1;
 
@@ -82,6 +82,18 @@ pub enum Message {
         #[serde(with = "serde_bytes")]
         answer: Vec<u8>,
         records: Vec<Record>,
+    },
+
+    Query {
+        query_id: QueryId,
+        request: QueryRequest,
+        hop_count: u8,
+    },
+    /// Rows for the sender's parent. The first and later empty ones show that it takes part.
+    QueryAnswer {
+        query_id: QueryId,
+        result: QueryResult,
+        is_final: bool,
     },
 
     /// Phase one: hold `blobs` durably. It is repeated to renew the lease and to poll.

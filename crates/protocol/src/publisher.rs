@@ -137,6 +137,7 @@ impl Core {
         self.publishers.insert(pool_id, publisher);
         self.fetch_pool_files(&pool_id);
         missing_blobs.into_iter().for_each(|blob| self.fetch_blob(blob, false));
+        self.fetch_pinned_blobs(&pool_id);
     }
 
     pub(crate) fn apply_change(&mut self, change: Change) {
@@ -153,6 +154,7 @@ impl Core {
                 self.emit(Effect::RemovePool { pool_id });
                 self.release_all_blobs();
             }
+            Change::Pin { before, after } => self.update_pinned_blobs(before, after),
             Change::Element { pool_id, before, after } => {
                 self.update_element(pool_id, before, after)
             }

@@ -8,9 +8,11 @@ mod blob_store;
 mod directory;
 mod record_log;
 mod reserve;
+mod version_log;
 
 pub use blob_file::{BlobReader, BlobWriter, TemporaryPath};
 pub use blob_store::{BlobStore, StoredFiles, Upload};
 pub use directory::{DataDirectory, FORMAT_VERSION};
 pub use record_log::RecordLog;
 pub use reserve::{Reserve, is_disk_full};
+pub use version_log::{LogEntry, Publication, VersionLog};

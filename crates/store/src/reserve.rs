@@ -3,7 +3,7 @@ use std::{
     io,
     path::Path,
     sync::{
-        Mutex, PoisonError,
+        Mutex, OnceLock, PoisonError,
         atomic::{AtomicU64, Ordering},
     },
 };
@@ -19,6 +19,7 @@ pub struct Reserve {
     file: File,
     allocated_size: Mutex<u64>,
     model_size: AtomicU64,
+    evict_cache: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 pub fn is_disk_full(error: &io::Error) -> bool {
@@ -36,7 +37,22 @@ pub(crate) fn allocate_file(file: &File, size: u64) -> io::Result<()> {
 impl Reserve {
     pub fn open(path: &Path) -> io::Result<Self> {
         let file = File::options().write(true).create(true).truncate(false).open(path)?;
-        Ok(Self { file, allocated_size: Mutex::new(0), model_size: AtomicU64::new(0) })
+        Ok(Self {
+            file,
+            allocated_size: Mutex::new(0),
+            model_size: AtomicU64::new(0),
+            evict_cache: OnceLock::new(),
+        })
+    }
+
+    /// Sets the function that deletes cached files before the disk counts as full. It must not call
+    /// the reserve.
+    pub fn set_eviction(&self, evict_cache: impl Fn() + Send + Sync + 'static) {
+        let _ = self.evict_cache.set(Box::new(evict_cache));
+    }
+
+    fn evict_cached_files(&self) {
+        self.evict_cache.get().into_iter().for_each(|evict_cache| evict_cache());
     }
 
     /// Sets the total size of one model of each pool.
@@ -63,8 +79,17 @@ impl Reserve {
     }
 
     fn check_free_space(&self, size: u64) -> io::Result<()> {
-        let statistics = fstatvfs(&self.file)?;
-        let free_size = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+        let read_free_size = || {
+            fstatvfs(&self.file)
+                .map(|statistics| statistics.f_bavail.saturating_mul(statistics.f_frsize))
+        };
+        let mut free_size = read_free_size()?;
+        if free_size < size {
+            self.evict_cached_files();
+            // A journaling file system reuses freed blocks only after a commit.
+            self.file.sync_all()?;
+            free_size = read_free_size()?;
+        }
         if free_size < size {
             let message =
                 format!("{size} bytes are needed, but the disk has {free_size} bytes free");
@@ -77,6 +102,7 @@ impl Reserve {
     pub fn spend<T>(&self, mut operation: impl FnMut() -> io::Result<T>) -> io::Result<T> {
         match operation() {
             Err(error) if is_disk_full(&error) => {
+                self.evict_cached_files();
                 let mut allocated_size =
                     self.allocated_size.lock().unwrap_or_else(PoisonError::into_inner);
                 *allocated_size = 0;

@@ -72,6 +72,26 @@ pub fn derive_contribution_id(payload_hash: &Hash, revision: u32) -> Hash {
     Hash::hash_parts(&[b"mergemesh contribution v1\0", &payload_hash.0, &revision.to_le_bytes()])
 }
 
+/// Returns the added and the removed entries of two sets in id order. A changed weight is both.
+pub fn diff_contributions(
+    mut old: &[Contribution],
+    mut new: &[Contribution],
+) -> (Vec<Contribution>, Vec<Contribution>) {
+    let (mut added, mut removed) = (Vec::new(), Vec::new());
+    while let (Some(old_first), Some(new_first)) = (old.first(), new.first()) {
+        let order = old_first.contribution_id.cmp(&new_first.contribution_id);
+        if old_first != new_first {
+            removed.extend(order.is_le().then_some(old_first));
+            added.extend(order.is_ge().then_some(new_first));
+        }
+        old = &old[usize::from(order.is_le())..];
+        new = &new[usize::from(order.is_ge())..];
+    }
+    removed.extend(old);
+    added.extend(new);
+    (added, removed)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

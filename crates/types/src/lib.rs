@@ -5,5 +5,7 @@ mod contribution;
 mod hash;
 
 pub use blob::{BlobFile, BlobRef, CHUNK_SIZE, MAX_BLOB_SIZE, count_chunks, get_chunk_range};
-pub use contribution::{Contribution, Weight, WeightError, derive_contribution_id};
+pub use contribution::{
+    Contribution, Weight, WeightError, derive_contribution_id, diff_contributions,
+};
 pub use hash::{Hash, ParseHashError};

@@ -4,13 +4,18 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Args;
-use mergemesh_api::{ContributionEntry, ContributionPage, PushParameters, Revision};
+use mergemesh_api::{
+    ContributionEntry, ContributionPage, PushParameters, Revision, WaitParameters,
+};
 use mergemesh_client::Client;
 use mergemesh_tensor::{CheckpointReader, ChunkSource};
 use mergemesh_types::{Hash, Weight, count_chunks};
 use serde_json::json;
 
-use super::prefix::{resolve_contribution, resolve_pool};
+use super::{
+    prefix::{resolve_contribution, resolve_pool},
+    wait::WaitArguments,
+};
 use crate::{
     output::{Output, format_fields, join_values},
     prepare::InputArguments,
@@ -32,11 +37,22 @@ pub struct PushArguments {
     /// Push retracted bytes again, as a new contribution
     #[arg(long)]
     resubmit: bool,
+    /// Retract this contribution once every reachable node serves the new one
+    #[arg(long, value_name = "ID")]
+    replaces: Option<String>,
+    #[command(flatten)]
+    wait: WaitArguments,
 }
 
 pub async fn push_delta(client: &Client, arguments: PushArguments, output: Output) -> Result<()> {
-    let PushArguments { pool, path, input, weight, label, resubmit } = arguments;
+    let PushArguments { pool, path, input, weight, label, resubmit, replaces, wait } = arguments;
     let pool = resolve_pool(client, &pool).await?;
+    let mut replaced_id = None;
+    if let Some(id) = replaces {
+        // A wrong id fails the command before anything is pushed.
+        let id = resolve_contribution(client, &pool, &id).await?;
+        replaced_id = Some(client.get_contribution(&pool, &id).await?.contribution_id);
+    }
     let payload = input.prepare_push(client, &pool, &path).await?;
     let path = &payload.path;
     let mut parameters = PushParameters { weight, label, revision: None };
@@ -58,7 +74,17 @@ pub async fn push_delta(client: &Client, arguments: PushArguments, output: Outpu
     rows.extend(payload.format_report());
     let mut value = json!(pushed);
     value["conversion"] = json!(payload.report);
-    output.print_result(&value, rows)
+    if let Some(replaced_id) = replaced_id {
+        wait.replace_contribution(client, &pool, replaced_id, pushed.contribution_id).await?;
+        rows.extend(format_fields!("replaced" => replaced_id));
+        value["replaced"] = json!(replaced_id);
+    }
+    let write = WaitParameters {
+        includes: Some(pushed.contribution_id),
+        excludes: replaced_id,
+        ..Default::default()
+    };
+    wait.finish_write(client, &pool, write, (value, rows), output).await
 }
 
 fn compute_payload_hash(path: &Path) -> Result<Hash> {
@@ -74,6 +100,7 @@ pub async fn retract_contribution(
     client: &Client,
     pool: &str,
     id: &str,
+    wait: WaitArguments,
     output: Output,
 ) -> Result<()> {
     let pool = resolve_pool(client, pool).await?;
@@ -83,7 +110,8 @@ pub async fn retract_contribution(
         "retracted" => retracted.contribution_id,
         "replicas" => join_values(&retracted.replicas, " "),
     );
-    output.print_result(&retracted, rows)
+    let write = WaitParameters { excludes: Some(contribution_id), ..Default::default() };
+    wait.finish_write(client, &pool, write, (retracted, rows), output).await
 }
 
 pub async fn list_contributions(client: &Client, pool: &str, output: Output) -> Result<()> {
@@ -94,7 +122,7 @@ pub async fn list_contributions(client: &Client, pool: &str, output: Output) -> 
     output.print_result(&ContributionPage { contributions, next_cursor: None }, rows)
 }
 
-fn format_contribution_row(entry: &ContributionEntry) -> Vec<String> {
+pub fn format_contribution_row(entry: &ContributionEntry) -> Vec<String> {
     vec![
         format!("{:.12}", entry.contribution_id),
         entry.state.to_string(),

@@ -5,6 +5,8 @@ mod pool;
 mod prefix;
 mod progress;
 mod pull;
+mod versions;
+mod wait;
 mod watch;
 
 use std::{fs, path::PathBuf, time::Duration};
@@ -50,6 +52,8 @@ pub enum ClientCommand {
         pool: String,
         /// The contribution id, or a unique prefix of it
         id: String,
+        #[command(flatten)]
+        wait: wait::WaitArguments,
     },
     /// Download and verify a pool's merged model
     Pull(pull::PullArguments),
@@ -57,6 +61,8 @@ pub enum ClientCommand {
     Watch { pool: String },
     /// List a pool's contributions
     List { pool: String },
+    #[command(flatten)]
+    Version(versions::VersionCommand),
     /// Show a node's status
     Status,
 }
@@ -74,14 +80,15 @@ pub async fn run_command(
         ClientCommand::Push(arguments) => {
             run_until_terminated(contributions::push_delta(client, arguments, output)).await
         }
-        ClientCommand::Retract { pool, id } => {
-            contributions::retract_contribution(client, &pool, &id, output).await
+        ClientCommand::Retract { pool, id, wait } => {
+            contributions::retract_contribution(client, &pool, &id, wait, output).await
         }
         ClientCommand::Pull(arguments) => pull::pull_model(client, arguments, output).await,
         ClientCommand::Watch { pool } => watch::watch_versions(client, &pool, output).await,
         ClientCommand::List { pool } => {
             contributions::list_contributions(client, &pool, output).await
         }
+        ClientCommand::Version(command) => versions::run_command(client, command, output).await,
         ClientCommand::Status => show_status(client, output).await,
     }
 }

@@ -1,7 +1,9 @@
 //! Resolution of unique prefixes of ids and hashes.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
-use mergemesh_api::{ApiError, ErrorCode, PoolAddress, quote_text};
+use mergemesh_api::{ApiError, ErrorCode, LogParameters, PinState, PoolAddress, quote_text};
 use mergemesh_client::Client;
 use mergemesh_types::Hash;
 
@@ -32,6 +34,26 @@ pub async fn resolve_contribution(client: &Client, pool: &PoolAddress, text: &st
     let entries = client.list_contributions(pool).await?;
     let ids = entries.iter().map(|entry| entry.contribution_id);
     Ok(find_unique_match("contribution id", text, ids, ErrorCode::NotObserved)?)
+}
+
+/// Expands a prefix of a digest that is pinned or in the node's history. A pin's name prevails.
+pub async fn resolve_version(client: &Client, pool: &PoolAddress, text: String) -> Result<String> {
+    if !(MIN_PREFIX_LENGTH..64).contains(&text.len())
+        || !text.bytes().all(|byte| byte.is_ascii_hexdigit())
+    {
+        return Ok(text);
+    }
+    let mut pins = client.list_pins(pool).await?.pins;
+    pins.retain(|pin| pin.state != PinState::Unpinned);
+    if pins.iter().any(|pin| pin.name == text) {
+        return Ok(text);
+    }
+    let parameters = LogParameters { prefix: Some(text.clone()), ..Default::default() };
+    let versions = client.get_version_page(pool, &parameters).await?.versions;
+    let published = versions.iter().map(|version| version.set_digest);
+    let digests: BTreeSet<_> = published.chain(pins.iter().map(|pin| pin.set_digest)).collect();
+    let kind = "set digest of this node";
+    Ok(find_unique_match(kind, &text, digests.into_iter(), ErrorCode::VersionNotFound)?.to_string())
 }
 
 fn find_unique_match(

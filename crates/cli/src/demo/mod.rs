@@ -186,7 +186,7 @@ impl Demo<'_> {
     async fn wait_for_set(&self, client: &Client, expected_ids: &BTreeSet<Hash>) -> Result<()> {
         let poll_manifest = async {
             loop {
-                match client.get_manifest(&self.pool).await {
+                match client.get_manifest(&self.pool, &Default::default()).await {
                     Ok(manifest) => {
                         let ids = manifest.contributions.iter().map(|entry| &entry.contribution_id);
                         if ids.eq(expected_ids) {
@@ -225,7 +225,7 @@ mod tests {
         let check_last_node = |digest: u8, hash: u8| {
             check_agreement(&[(0, 0), (0, 0), (digest, hash)].map(|(digest, hash)| {
                 let (set_digest, model_hash) = (Hash([digest; 32]), Hash([hash; 32]));
-                let model = DownloadedModel { set_digest, model_hash, size: 1 };
+                let model = DownloadedModel { set_digest, model_hash, size: 1, retracted_count: 0 };
                 NodeResult { name: String::new(), region: String::new(), model }
             }))
         };

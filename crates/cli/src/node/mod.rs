@@ -16,7 +16,9 @@ use clap::Args;
 use mergemesh_api::{quote_text, validate_region_name};
 use mergemesh_auth::{ClusterKey, TokenAuthority};
 use mergemesh_http::{HttpConfig, Limits, load_tls_config, serve_http};
-use mergemesh_node::{DEFAULT_SCRUB_INTERVAL, Node, NodeConfig, bind_listener};
+use mergemesh_node::{
+    DEFAULT_SCRUB_INTERVAL, DEFAULT_VERSION_CACHE_SIZE, Node, NodeConfig, bind_listener,
+};
 use settings::{LogFormat, NodeSettings};
 use tokio::net::unix::pipe;
 use tokio_util::sync::CancellationToken;
@@ -128,6 +130,9 @@ fn create_node_config(settings: &NodeSettings) -> Result<NodeConfig> {
         region,
         seeds: seeds.map(|text| parse_host_and_port("--seed", text)).collect::<Result<_>>()?,
         merge_threads: settings.merge_threads.map_or_else(get_core_count, NonZeroUsize::get),
+        version_cache_size: settings
+            .version_cache_mib
+            .map_or(DEFAULT_VERSION_CACHE_SIZE, |size| u64::from(size) << 20),
         scrub_interval: settings
             .scrub_interval
             .map_or(DEFAULT_SCRUB_INTERVAL, |seconds| Duration::from_secs(seconds.get().into())),

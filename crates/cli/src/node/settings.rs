@@ -53,6 +53,9 @@ pub struct NodeSettings {
     /// The shortest time between two verifications of each stored file [default: 3600]
     #[arg(long, env = "MERGEMESH_SCRUB_INTERVAL", value_name = "SECONDS")]
     pub scrub_interval: Option<NonZeroU32>,
+    /// Disk space for the model files of recently requested versions [default: 256]
+    #[arg(long, env = "MERGEMESH_VERSION_CACHE_MIB", value_name = "N")]
+    pub version_cache_mib: Option<u32>,
     /// A PEM certificate chain, to serve HTTPS
     #[arg(long, env = "MERGEMESH_TLS_CERT", value_name = "FILE")]
     pub tls_cert: Option<PathBuf>,
@@ -89,6 +92,7 @@ impl NodeSettings {
             merge_threads: self.merge_threads.or(file.merge_threads),
             io_threads: self.io_threads.or(file.io_threads),
             scrub_interval: self.scrub_interval.or(file.scrub_interval),
+            version_cache_mib: self.version_cache_mib.or(file.version_cache_mib),
             tls_cert: self.tls_cert.or(file.tls_cert.map(resolve)),
             tls_key: self.tls_key.or(file.tls_key.map(resolve)),
             allow_plaintext_http: self.allow_plaintext_http.or(file.allow_plaintext_http),

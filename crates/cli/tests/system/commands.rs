@@ -82,7 +82,9 @@ fn merges_offline_to_the_bytes_of_a_node() {
     let id = cluster.run_json("push chat b")["contribution_id"].clone();
     let assert_same_model = |merge_arguments: &str| {
         cluster.wait_for_contribution_count(2);
-        let pulled = cluster.run_json("pull chat --output pulled.safetensors --lockfile lock.json");
+        let pulled = cluster.run_json(
+            "pull chat --version latest --output pulled.safetensors --lockfile lock.json",
+        );
         let merged =
             cluster.run_json(&format!("merge --base base --output merged {merge_arguments}"));
         for field in ["set_digest", "model_hash"] {

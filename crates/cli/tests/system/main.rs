@@ -9,3 +9,4 @@ mod limits;
 mod node;
 mod support;
 mod tokens;
+mod versions;

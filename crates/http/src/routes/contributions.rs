@@ -1,13 +1,13 @@
 use axum::{Extension, Json, body::Body, extract::State, http::StatusCode, response::Response};
 use mergemesh_api::{
-    ContributionEntry, ContributionPage, ErrorCode, MAX_PAGE_LIMIT, PageParameters, Principal,
-    PushParameters, PushResponse, RetractResponse, Role, validate_label,
+    ContributionEntry, ContributionPage, PageParameters, Principal, PushParameters, PushResponse,
+    RetractResponse, Role, validate_label,
 };
 
-use super::get_creation_status;
+use super::{get_creation_status, validate_page_limit};
 use crate::{
     download::create_json_response,
-    error::{HttpError, HttpResult},
+    error::HttpResult,
     extract::{ContributionPath, EmptyQuery, PoolPath, QueryParameters},
     openapi::SafetensorsFile,
     state::SharedState,
@@ -49,10 +49,7 @@ pub async fn list_contributions(
     PoolPath { pool }: PoolPath,
     QueryParameters(parameters): QueryParameters<PageParameters>,
 ) -> HttpResult<Response> {
-    if let Some(limit) = parameters.limit.filter(|limit| !(1..=MAX_PAGE_LIMIT).contains(limit)) {
-        let message = format!("limit must be 1 to {MAX_PAGE_LIMIT}, got {limit}");
-        return Err(HttpError::new(ErrorCode::InvalidParameter, message));
-    }
+    validate_page_limit(parameters.limit)?;
     let permit = state.listing_limit.acquire_permit()?;
     Ok(create_json_response(&state.node.list_contributions(&pool, parameters).await?, permit))
 }

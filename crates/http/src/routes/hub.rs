@@ -10,7 +10,7 @@ use axum::{
 use mergemesh_api::{
     ApiError, ErrorCode, FileEntry, MODEL_FILE_NAME, PoolAddress, VersionParameters, quote_text,
 };
-use mergemesh_node::{Node, OpenBlob};
+use mergemesh_node::{Access, Node, ResolvedVersion};
 use mergemesh_types::Hash;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ use utoipa::ToSchema;
 
 use super::{
     base::{BinaryFile, create_file_response},
-    versions::resolve_version,
+    versions::create_version_headers,
 };
 use crate::{
     download::create_blob_response, error::HttpError, extract::PathParameters, state::SharedState,
@@ -83,15 +83,19 @@ impl<S: Send + Sync> FromRequestParts<S> for HubPath {
 
 impl HubPath {
     fn get_parameters(&self) -> VersionParameters {
-        VersionParameters { version: self.revision.clone() }
+        VersionParameters { version: self.revision.clone(), ..Default::default() }
     }
 
     async fn resolve_commit(&self, node: &Node) -> Result<Hash, HubError> {
-        Ok(resolve_version(node, &self.pool, self.get_parameters()).await?.set_digest)
+        if self.revision.is_none() {
+            // This caches the model file, which the client then requests by its digest.
+            return Ok(self.resolve_version(node).await?.description.set_digest);
+        }
+        Ok(node.describe_version(&self.pool, &self.get_parameters()).await?.set_digest)
     }
 
-    async fn open_model(&self, node: &Node) -> Result<OpenBlob, HubError> {
-        Ok(resolve_version(node, &self.pool, self.get_parameters()).await?.model.clone())
+    async fn resolve_version(&self, node: &Node) -> Result<ResolvedVersion, HubError> {
+        Ok(node.resolve_version(&self.pool, &self.get_parameters(), Access::Resumed).await?)
     }
 }
 
@@ -154,7 +158,7 @@ pub async fn list_hub_files(
     State(state): SharedState,
     path: HubPath,
 ) -> Result<Json<Vec<HubFile>>, HubError> {
-    let model = path.open_model(&state.node).await?.get_blob();
+    let model = path.resolve_version(&state.node).await?.model.get_blob();
     let mut files = state.node.list_files(&path.pool).await?;
     files.push(FileEntry { name: MODEL_FILE_NAME.to_owned(), size: model.size, hash: model.hash });
     let create_hub_file = |FileEntry { name, size, hash }| HubFile {
@@ -202,7 +206,9 @@ pub async fn get_hub_file(
         return Ok(Redirect::temporary(&location).into_response());
     }
     let response = if path.path == MODEL_FILE_NAME {
-        create_blob_response(&state, &request, path.open_model(&state.node).await?)?
+        let ResolvedVersion { description, model } = path.resolve_version(&state.node).await?;
+        (create_version_headers(&description), create_blob_response(&state, &request, model)?)
+            .into_response()
     } else {
         // A 404 has no commit, so clients do not cache the absence of files that are stored later.
         create_file_response(&state, &request, &path.pool, &path.path).await?

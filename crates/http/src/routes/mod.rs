@@ -4,7 +4,9 @@
 mod base;
 mod contributions;
 mod events;
+mod history;
 mod hub;
+mod pins;
 mod pools;
 mod revocations;
 mod status;
@@ -18,7 +20,7 @@ use axum::{
     middleware::from_fn_with_state,
     routing::get,
 };
-use mergemesh_api::{ErrorCode, quote_text};
+use mergemesh_api::{ErrorCode, MAX_PAGE_LIMIT, quote_text};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
@@ -52,6 +54,11 @@ fn define_routes() -> OpenApiRouter<Arc<ServerState>> {
             "/mergemesh/{pool}/resolve/{revision}/{path}/{*rest}",
             get(hub::reject_hub_directory),
         )
+        .routes(routes!(history::list_versions))
+        .routes(routes!(history::diff_versions))
+        .routes(routes!(history::wait_for_write))
+        .routes(routes!(pins::list_pins))
+        .routes(routes!(pins::create_pin, pins::delete_pin))
         .routes(routes!(events::stream_events))
         .routes(routes!(revocations::revoke_tokens, revocations::list_revocations))
         .routes(routes!(status::get_status))
@@ -84,4 +91,12 @@ async fn reject_method(method: Method, uri: Uri) -> HttpError {
 
 fn get_creation_status(is_duplicate: bool) -> StatusCode {
     if is_duplicate { StatusCode::OK } else { StatusCode::CREATED }
+}
+
+fn validate_page_limit(limit: Option<usize>) -> Result<(), HttpError> {
+    let Some(limit) = limit.filter(|limit| !(1..=MAX_PAGE_LIMIT).contains(limit)) else {
+        return Ok(());
+    };
+    let message = format!("limit must be 1 to {MAX_PAGE_LIMIT}, got {limit}");
+    Err(HttpError::new(ErrorCode::InvalidParameter, message))
 }

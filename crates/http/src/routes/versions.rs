@@ -1,40 +1,39 @@
-use std::sync::Arc;
-
 use axum::{
     Extension, Json,
     extract::State,
-    http::request::Parts,
-    response::{IntoResponse, Response},
+    http::{header::IF_RANGE, request::Parts},
+    response::{AppendHeaders, IntoResponse, IntoResponseParts, Response},
 };
 use mergemesh_api::{
-    ErrorCode, MODEL_HASH_HEADER, Manifest, PoolAddress, Principal, Role, SET_DIGEST_HEADER,
-    VersionInfo, VersionParameters, parse_hash, quote_text,
+    MODEL_HASH_HEADER, Manifest, Principal, RETRACTED_COUNT_HEADER, RETRACTED_HEADER, Role,
+    SET_DIGEST_HEADER, VersionInfo, VersionParameters, parse_hash,
 };
-use mergemesh_node::{Node, PublishedVersion};
+use mergemesh_node::{Access, VersionDescription};
 
 use crate::{
     download::{create_blob_response, create_json_response},
-    error::{HttpError, HttpResult},
+    error::HttpResult,
     extract::{EmptyQuery, PathParameters, PoolPath, QueryParameters},
     openapi::SafetensorsFile,
     state::SharedState,
 };
 
-pub(super) async fn resolve_version(
-    node: &Node,
-    pool: &PoolAddress,
-    parameters: VersionParameters,
-) -> HttpResult<Arc<PublishedVersion>> {
-    let version = node.get_version(pool).await?;
-    let set_digest = version.set_digest;
-    match parameters.version.as_deref() {
-        None | Some("latest") => Ok(version),
-        Some(text) if text.parse() == Ok(set_digest) => Ok(version),
-        Some(text) => Err(HttpError::new(
-            ErrorCode::VersionNotFound,
-            format!("pool {pool} serves version {set_digest} here, not {}", quote_text(text)),
-        )),
+/// Keeps the headers within the 4 KiB that some proxies buffer. The manifest lists every id.
+const MAX_RETRACTED_IN_HEADER: usize = 32;
+
+pub(crate) fn create_version_headers(
+    version: &VersionDescription,
+) -> impl IntoResponseParts + use<> {
+    let mut headers = vec![
+        (SET_DIGEST_HEADER, version.set_digest.to_string()),
+        (MODEL_HASH_HEADER, version.model_hash.to_string()),
+    ];
+    if !version.retracted.is_empty() {
+        let ids = version.retracted.iter().take(MAX_RETRACTED_IN_HEADER).map(ToString::to_string);
+        headers.push((RETRACTED_HEADER, ids.collect::<Vec<_>>().join(",")));
+        headers.push((RETRACTED_COUNT_HEADER, version.retracted.len().to_string()));
     }
+    AppendHeaders(headers)
 }
 
 /// Get the served version
@@ -60,7 +59,7 @@ pub async fn get_manifest(
     PoolPath { pool }: PoolPath,
     QueryParameters(parameters): QueryParameters<VersionParameters>,
 ) -> HttpResult<Response> {
-    let version = resolve_version(&state.node, &pool, parameters).await?;
+    let version = state.node.describe_version(&pool, &parameters).await?;
     let permit = state.listing_limit.acquire_permit()?;
     Ok(create_json_response(&version.create_manifest(), permit))
 }
@@ -74,7 +73,11 @@ pub async fn get_manifest(
         (
             status = 200, description = "The model", body = SafetensorsFile,
             content_type = "application/octet-stream",
-            headers(("X-Set-Digest" = String), ("X-Model-Hash" = String), ("ETag" = String)),
+            headers(
+                ("X-Set-Digest" = String), ("X-Model-Hash" = String), ("ETag" = String),
+                ("X-Retracted" = String, description = "Up to 32 ids that have since been retracted"),
+                ("X-Retracted-Count" = u64),
+            ),
         ),
         (status = 206, description = "The requested range"),
         (status = 304, description = "`If-None-Match` names this model"),
@@ -86,12 +89,10 @@ pub async fn get_model(
     QueryParameters(parameters): QueryParameters<VersionParameters>,
     request: Parts,
 ) -> HttpResult<Response> {
-    let version = resolve_version(&state.node, &pool, parameters).await?;
-    let headers = [
-        (SET_DIGEST_HEADER, version.set_digest.to_string()),
-        (MODEL_HASH_HEADER, version.get_model_hash().to_string()),
-    ];
-    let response = create_blob_response(&state, &request, version.model.clone())?;
+    let access = if request.headers.contains_key(IF_RANGE) { Access::Resumed } else { Access::New };
+    let version = state.node.resolve_version(&pool, &parameters, access).await?;
+    let headers = create_version_headers(&version.description);
+    let response = create_blob_response(&state, &request, version.model)?;
     Ok((headers, response).into_response())
 }
 

@@ -36,7 +36,7 @@ fn get_state(core: &Core, set: &OrSet, tag: &Tag) -> ContributionState {
 }
 
 /// Returns `None` for a tag of which only the retraction has arrived.
-fn create_entry(
+pub(super) fn create_entry(
     core: &Core,
     set: &OrSet,
     contribution_id: &Hash,

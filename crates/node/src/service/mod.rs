@@ -3,7 +3,10 @@
 mod base;
 mod blobs;
 mod listing;
+mod log;
+mod pins;
 mod reads;
+mod resolve;
 mod revocations;
 mod upload;
 mod writes;
@@ -14,8 +17,9 @@ pub use base::OpenPoolFile;
 pub use blobs::OpenBlob;
 pub use listing::NodeMetrics;
 use mergemesh_api::{ApiError, ErrorCode, PoolAddress};
-use mergemesh_protocol::{Core, Event, WriteError};
+use mergemesh_protocol::{Core, Event, PinError, WriteError};
 use mergemesh_types::Hash;
+pub use resolve::Access;
 use tokio::sync::oneshot;
 
 use crate::Node;
@@ -38,6 +42,8 @@ fn convert_write_error(error: WriteError) -> ApiError {
             ErrorCode::NotObserved
         }
         WriteError::Forbidden { .. } => ErrorCode::Forbidden,
+        WriteError::Pin(PinError::NotObserved { .. }) => ErrorCode::VersionNotFound,
+        WriteError::Pin(_) => ErrorCode::Conflict,
     };
     ApiError::new(code, error)
 }
@@ -76,7 +82,7 @@ fn find_pool(core: &Core, address: &PoolAddress) -> Result<Hash, ApiError> {
 
 impl Node {
     /// Fetches the records that the peers have and this node lacks.
-    async fn refresh_records(&self) {
+    pub(crate) async fn refresh_records(&self) {
         let (sender, receiver) = oneshot::channel();
         {
             let mut state = self.0.lock_state();
@@ -95,7 +101,10 @@ impl Node {
     ) -> Result<T, ApiError> {
         let result = look_up(&self.0.lock_state().core);
         if !result.as_ref().is_err_and(|error| {
-            matches!(error.code, ErrorCode::PoolNotFound | ErrorCode::NotObserved)
+            matches!(
+                error.code,
+                ErrorCode::PoolNotFound | ErrorCode::NotObserved | ErrorCode::VersionNotFound
+            )
         }) {
             return result;
         }
@@ -103,7 +112,7 @@ impl Node {
         look_up(&self.0.lock_state().core)
     }
 
-    async fn resolve_pool(&self, address: &PoolAddress) -> Result<Hash, ApiError> {
+    pub(crate) async fn resolve_pool(&self, address: &PoolAddress) -> Result<Hash, ApiError> {
         self.look_up_with_refresh(|core| find_pool(core, address)).await
     }
 }

@@ -32,7 +32,7 @@ fn create_requester(principal: &Principal) -> Requester {
     Requester { team: principal.team.clone(), is_admin: principal.role == Role::Admin }
 }
 
-async fn wait_for_ack(result: WriteResult) -> Result<WriteAck, ApiError> {
+pub(super) async fn wait_for_ack(result: WriteResult) -> Result<WriteAck, ApiError> {
     // The sender is dropped at shutdown, in either phase.
     result
         .await
@@ -41,7 +41,7 @@ async fn wait_for_ack(result: WriteResult) -> Result<WriteAck, ApiError> {
 }
 
 impl Node {
-    fn start_write(&self, state: &mut State, request: WriteRequest) -> WriteResult {
+    pub(super) fn start_write(&self, state: &mut State, request: WriteRequest) -> WriteResult {
         let (request_id, (sender, receiver)) = (state.allocate_id(), oneshot::channel());
         if !self.0.shutdown.is_cancelled() {
             state.write_waiters.insert(request_id, sender);

@@ -65,7 +65,7 @@ impl Write {
     }
 
     fn get_disk_time(&self) -> Duration {
-        let size = self.request.get_uploaded_blob().map_or(0, |blob| blob.size);
+        let size: u64 = self.request.list_uploaded_blobs().iter().map(|blob| blob.size).sum();
         Duration::from_secs_f64(size as f64 / NOMINAL_DISK_BYTES_PER_SECOND)
     }
 
@@ -153,7 +153,7 @@ impl Core {
     ) {
         match plan {
             Ok(plan) => {
-                if let Some(blob) = write.request.get_uploaded_blob() {
+                for blob in write.request.list_uploaded_blobs() {
                     self.offer_blob(blob);
                 }
                 self.writes.insert(request_id, Write { phase: Phase::Preparing, plan, ..write });
@@ -414,7 +414,7 @@ impl Core {
                 self.send(replica.link, Message::Release { write_id });
             }
         }
-        if let Some(blob) = write.request.get_uploaded_blob() {
+        for blob in write.request.list_uploaded_blobs() {
             self.finish_own_offers(blob.hash, result.is_err() && write.phase != Phase::Committing);
             self.release_blob(blob.hash);
         }

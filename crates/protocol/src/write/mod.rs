@@ -9,14 +9,16 @@
 
 mod coordinator;
 mod files;
+mod pins;
 mod plan;
 mod replica;
 
 use std::collections::BTreeSet;
 
 pub(crate) use coordinator::Write;
-use mergemesh_crdt::PoolFiles;
+use mergemesh_crdt::{Pin, PoolFiles};
 use mergemesh_types::{BlobRef, Hash, Weight};
+pub use pins::PinError;
 pub(crate) use replica::Lease;
 
 use crate::Core;
@@ -55,6 +57,18 @@ pub enum WriteRequest {
         pool_id: Hash,
         contribution_id: Hash,
         requester: Requester,
+    },
+    Pin {
+        pin: Pin,
+        /// Whether the client named the digest, so that a retry means the same version.
+        is_digest_explicit: bool,
+    },
+    /// `None` selects every digest, or the latest revision, that this node has observed.
+    Unpin {
+        pool_id: Hash,
+        name: String,
+        set_digest: Option<Hash>,
+        revision: Option<u32>,
     },
 }
 
@@ -109,6 +123,8 @@ pub enum WriteError {
         "contribution {contribution_id} belongs to team {owner:?}; only that team or an admin may retract it"
     )]
     Forbidden { contribution_id: Hash, owner: String },
+    #[error(transparent)]
+    Pin(#[from] PinError),
 }
 
 impl Core {

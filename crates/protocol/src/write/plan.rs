@@ -3,7 +3,7 @@
 use mergemesh_crdt::{Add, Operation, OrSet, PoolDefinition, Record};
 use mergemesh_types::{BlobRef, Hash, derive_contribution_id};
 
-use super::{Requester, WriteError, WriteRequest};
+use super::{PinError, Requester, WriteError, WriteRequest};
 use crate::{Core, message::LeasedBlob};
 
 #[derive(Clone, Default)]
@@ -26,16 +26,21 @@ impl WriteError {
                 | Self::RevisionNotObserved { .. }
                 | Self::NotObserved { .. }
                 | Self::Forbidden { .. }
+                | Self::Pin(PinError::NotObserved { .. } | PinError::NameConflict { .. })
         )
     }
 }
 
 impl WriteRequest {
-    pub(super) fn get_uploaded_blob(&self) -> Option<BlobRef> {
+    pub(super) fn list_uploaded_blobs(&self) -> Vec<BlobRef> {
         match self {
-            Self::CreatePool { base: blob, .. } | Self::Push { payload: blob, .. } => Some(*blob),
-            Self::SetFiles(files) => Some(files.bundle),
-            Self::Revoke(_) | Self::DeletePool { .. } | Self::Retract { .. } => None,
+            Self::CreatePool { base: blob, .. } | Self::Push { payload: blob, .. } => vec![*blob],
+            Self::Pin { pin, .. } => pin.get_blobs().to_vec(),
+            Self::SetFiles(files) => vec![files.bundle],
+            Self::Revoke(_)
+            | Self::DeletePool { .. }
+            | Self::Retract { .. }
+            | Self::Unpin { .. } => Vec::new(),
         }
     }
 
@@ -43,7 +48,11 @@ impl WriteRequest {
     pub(super) fn needs_refresh(&self) -> bool {
         matches!(
             self,
-            Self::CreatePool { .. } | Self::SetFiles(_) | Self::Push { revision: None, .. }
+            Self::CreatePool { .. }
+                | Self::Push { revision: None, .. }
+                | Self::Pin { .. }
+                | Self::Unpin { revision: None, .. }
+                | Self::SetFiles(_)
         )
     }
 }
@@ -84,12 +93,21 @@ impl Core {
                 };
                 self.plan_push(plan, set, add, open_revision)?
             }
+            WriteRequest::Pin { pin, is_digest_explicit } => {
+                self.plan_pin(pin, *is_digest_explicit)?
+            }
+            WriteRequest::Unpin { pool_id, name, set_digest, revision } => {
+                self.plan_unpin(*pool_id, name, *set_digest, *revision)?
+            }
             WriteRequest::Retract { pool_id, contribution_id, requester } => {
                 self.plan_retraction(*pool_id, *contribution_id, requester)?
             }
         };
         plan.blobs.extend(
-            request.get_uploaded_blob().map(|blob| LeasedBlob { blob, must_reverify: true }),
+            request
+                .list_uploaded_blobs()
+                .into_iter()
+                .map(|blob| LeasedBlob { blob, must_reverify: true }),
         );
         Ok(plan)
     }

@@ -36,7 +36,7 @@ impl Lease {
 impl Core {
     pub(crate) fn is_leased(&self, hash: &Hash) -> bool {
         let mut uploads =
-            self.writes.values().filter_map(|write| write.request.get_uploaded_blob());
+            self.writes.values().flat_map(|write| write.request.list_uploaded_blobs());
         uploads.any(|blob| blob.hash == *hash)
             || self.leases.values().any(|lease| lease.covers(hash))
     }

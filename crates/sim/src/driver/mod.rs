@@ -200,6 +200,9 @@ impl World {
             Effect::RemovePool { pool_id } => {
                 self.get_process(node).map(|process| process.pools.remove(&pool_id));
             }
+            Effect::AnswerQuery { .. } | Effect::QueryFinished { .. } => {
+                unreachable!("the workload starts no query")
+            }
             Effect::WriteFinished { request_id, result } => self.finish_write(request_id, result),
             Effect::RefreshFinished { request_id } => self.observe_refresh_end(node, request_id),
         }

@@ -150,6 +150,7 @@ impl World {
             WriteRequest::Retract { pool_id, contribution_id, .. } => {
                 self.oracle.get_tag(pool_id, &contribution_id).map(Subject::Retraction)
             }
+            WriteRequest::Pin { .. } | WriteRequest::Unpin { .. } => None,
         };
         let Some(subject) = subject else {
             let message = format!("{:?} got {ack:?}", write.attempt.request);

@@ -1,0 +1,76 @@
+use mergemesh_types::Hash;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct PinParameters {
+    /// `latest` (default), a set digest or another pin's name. Only a digest is safe to retry.
+    pub version: Option<String>,
+    /// To pin an unpinned name and digest again: the unpinned revision plus 1. Default 0.
+    pub revision: Option<u32>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct UnpinParameters {
+    /// A set digest. Default: every version that the node has seen under the name.
+    #[param(value_type = Option<String>)]
+    pub version: Option<Hash>,
+    /// Default: the latest revision that the node has seen.
+    pub revision: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PinCreated {
+    pub name: String,
+    #[schema(value_type = String)]
+    pub set_digest: Hash,
+    #[schema(value_type = String)]
+    pub model_hash: Hash,
+    pub revision: u32,
+    /// True if the pin existed. The status is then 200 instead of 201.
+    pub duplicate: bool,
+    /// The nodes on which the pin, its model and its manifest are durable.
+    #[schema(value_type = Vec<String>)]
+    pub replicas: Vec<Hash>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PinDeleted {
+    pub name: String,
+    #[schema(value_type = Vec<String>)]
+    pub replicas: Vec<Hash>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PinList {
+    pub pins: Vec<PinEntry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PinEntry {
+    pub name: String,
+    #[schema(value_type = String)]
+    pub set_digest: Hash,
+    #[schema(value_type = String)]
+    pub model_hash: Hash,
+    pub revision: u32,
+    pub team: String,
+    pub pinned_at_ms: u64,
+    pub state: PinState,
+    /// True if another version was pinned concurrently under this name.
+    pub conflict: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum PinState {
+    /// This node does not hold the pin's files yet.
+    Pending,
+    Live,
+    Unpinned,
+}

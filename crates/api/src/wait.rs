@@ -1,0 +1,51 @@
+use mergemesh_types::Hash;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+/// Below the idle timeouts of clients and proxies. A client that waits longer repeats its request.
+pub const MAX_WAIT_SECONDS: u64 = 20;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum WaitScope {
+    #[default]
+    Node,
+    Fleet,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct WaitParameters {
+    /// A contribution id that the served version must contain.
+    #[param(value_type = Option<String>)]
+    pub includes: Option<Hash>,
+    /// A contribution id whose retraction the served version must reflect.
+    #[param(value_type = Option<String>)]
+    pub excludes: Option<Hash>,
+    /// `node` (default), or `fleet` for every member that is not marked down.
+    #[param(inline)]
+    pub scope: Option<WaitScope>,
+    /// In seconds, from 0 to 20. Default 20.
+    pub timeout: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WaitResult {
+    /// True if `lagging` is empty.
+    pub complete: bool,
+    pub serving_count: u64,
+    /// Nodes that do not serve the write yet, or are considered up and did not answer.
+    pub lagging: Vec<NodeIdentity>,
+    /// Nodes that are marked down and did not answer.
+    pub unreachable: Vec<NodeIdentity>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NodeIdentity {
+    #[schema(value_type = String)]
+    pub node_id: Hash,
+    /// The address that other nodes dial.
+    pub address: String,
+    pub region: String,
+}

@@ -1,0 +1,202 @@
+//! `pin`, `unpin`, `pins`, `log` and `diff`.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use clap::Subcommand;
+use mergemesh_api::{
+    ApiError, DiffParameters, ErrorCode, LogParameters, PinParameters, PinState, PoolAddress,
+    UnpinParameters, VersionParameters,
+};
+use mergemesh_client::Client;
+use mergemesh_types::Hash;
+
+use super::{
+    contributions::format_contribution_row,
+    prefix::{resolve_pool, resolve_version},
+};
+use crate::output::{Output, format_fields, join_values};
+
+#[derive(Subcommand)]
+pub enum VersionCommand {
+    /// Keep a version's bytes on every node, under a name
+    Pin {
+        pool: String,
+        name: String,
+        /// A set digest, a unique prefix of one, or another pin [default: latest]
+        #[arg(long, value_name = "DIGEST")]
+        version: Option<String>,
+        /// Pin a name and version again after they were unpinned
+        #[arg(long)]
+        repin: bool,
+    },
+    /// Remove a pin (admin)
+    Unpin {
+        pool: String,
+        name: String,
+        /// Which version to unpin, if several were pinned concurrently under the name
+        #[arg(long, value_name = "DIGEST")]
+        version: Option<String>,
+    },
+    /// List a pool's pins
+    Pins { pool: String },
+    /// List the versions that one node has published, latest first
+    Log {
+        pool: String,
+        /// From 1 to 10,000
+        #[arg(long, value_name = "N", default_value_t = 20)]
+        limit: usize,
+        /// List only versions with a lower sequence number
+        #[arg(long, value_name = "SEQUENCE")]
+        before: Option<u64>,
+    },
+    /// List the contributions by which two versions differ
+    Diff {
+        pool: String,
+        /// A set digest, a unique prefix of one, a pin or latest
+        from: String,
+        #[arg(default_value = "latest")]
+        to: String,
+    },
+}
+
+fn format_time(unix_ms: u64) -> String {
+    // The formatter fails past the year 9999, which a wrong clock can reach.
+    let time = SystemTime::UNIX_EPOCH + Duration::from_secs((unix_ms / 1000).min(253_402_300_799));
+    humantime::format_rfc3339_seconds(time).to_string()
+}
+
+fn create_table(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> Vec<Vec<String>> {
+    [header.iter().map(ToString::to_string).collect()].into_iter().chain(rows).collect()
+}
+
+pub async fn run_command(client: &Client, command: VersionCommand, output: Output) -> Result<()> {
+    match command {
+        VersionCommand::Pin { pool, name, version, repin } => {
+            let pool = resolve_pool(client, &pool).await?;
+            let set_digest = resolve_digest(client, &pool, version).await?;
+            pin_version(client, &pool, &name, set_digest, repin, output).await
+        }
+        VersionCommand::Unpin { pool, name, version } => {
+            unpin_version(client, &resolve_pool(client, &pool).await?, &name, version, output).await
+        }
+        VersionCommand::Pins { pool } => {
+            let list = client.list_pins(&resolve_pool(client, &pool).await?).await?;
+            let rows = list.pins.iter().map(|pin| {
+                vec![
+                    pin.name.clone(),
+                    format!("{}{}", pin.state, if pin.conflict { " (conflict)" } else { "" }),
+                    pin.team.clone(),
+                    format_time(pin.pinned_at_ms),
+                    pin.set_digest.to_string(),
+                ]
+            });
+            output.print_result(
+                &list,
+                create_table(&["NAME", "STATE", "TEAM", "PINNED", "SET DIGEST"], rows),
+            )
+        }
+        VersionCommand::Log { pool, limit, before } => {
+            let parameters = LogParameters { cursor: before, limit: Some(limit), prefix: None };
+            let page =
+                client.get_version_page(&resolve_pool(client, &pool).await?, &parameters).await?;
+            let rows = page.versions.iter().map(|version| {
+                vec![
+                    version.sequence.to_string(),
+                    format_time(version.published_at_ms),
+                    version.contribution_count.to_string(),
+                    format!("+{} -{}", version.added_count, version.removed_count),
+                    version.set_digest.to_string(),
+                ]
+            });
+            let header = ["SEQUENCE", "PUBLISHED", "COUNT", "CHANGE", "SET DIGEST"];
+            output.print_result(&page, create_table(&header, rows))
+        }
+        VersionCommand::Diff { pool, from, to } => {
+            let pool = resolve_pool(client, &pool).await?;
+            let from = resolve_version(client, &pool, from).await?;
+            let to = Some(resolve_version(client, &pool, to).await?);
+            let diff = client.diff_versions(&pool, &DiffParameters { from, to }).await?;
+            let removed = diff.removed.iter().map(|entry| ("-", entry));
+            let rows = (removed.chain(diff.added.iter().map(|entry| ("+", entry)))).map(
+                |(sign, entry)| [vec![sign.to_owned()], format_contribution_row(entry)].concat(),
+            );
+            let header = ["", "ID", "STATE", "TEAM", "WEIGHT", "REVISION", "LABEL"];
+            output.print_result(&diff, create_table(&header, rows))
+        }
+    }
+}
+
+async fn resolve_digest(
+    client: &Client,
+    pool: &PoolAddress,
+    version: Option<String>,
+) -> Result<Hash> {
+    let version =
+        resolve_version(client, pool, version.unwrap_or_else(|| "latest".to_owned())).await?;
+    if let Ok(set_digest) = version.parse() {
+        return Ok(set_digest);
+    }
+    let parameters = VersionParameters { version: Some(version), ..Default::default() };
+    Ok(client.get_manifest(pool, &parameters).await?.set_digest)
+}
+
+async fn pin_version(
+    client: &Client,
+    pool: &PoolAddress,
+    name: &str,
+    set_digest: Hash,
+    is_repin: bool,
+    output: Output,
+) -> Result<()> {
+    let mut parameters = PinParameters { version: Some(set_digest.to_string()), revision: None };
+    if is_repin {
+        // The number is fixed before the first attempt, so a retry cannot undo a later unpin.
+        let pins = client.list_pins(pool).await?.pins;
+        let earlier = pins.iter().find(|pin| pin.name == name && pin.set_digest == set_digest);
+        parameters.revision =
+            earlier.map(|pin| pin.revision + u32::from(pin.state == PinState::Unpinned));
+    }
+    let pinned = client.pin_version(pool, name, &parameters).await?;
+    let rows = format_fields!(
+        "pin" => pinned.name,
+        "set digest" => pinned.set_digest,
+        "model hash" => pinned.model_hash,
+        "duplicate" => pinned.duplicate,
+        "replicas" => join_values(&pinned.replicas, " "),
+    );
+    output.print_result(&pinned, rows)
+}
+
+async fn unpin_version(
+    client: &Client,
+    pool: &PoolAddress,
+    name: &str,
+    version: Option<String>,
+    output: Output,
+) -> Result<()> {
+    let selected_digest = match version {
+        Some(_) => Some(resolve_digest(client, pool, version).await?),
+        None => None,
+    };
+    let mut pins = client.list_pins(pool).await?.pins;
+    pins.retain(|pin| {
+        pin.name == name
+            && pin.state != PinState::Unpinned
+            && selected_digest.is_none_or(|digest| digest == pin.set_digest)
+    });
+    // With the digest and the revision, a retry cannot remove a later pin of this name.
+    let parameters = match &pins[..] {
+        [] => UnpinParameters { version: selected_digest, revision: None },
+        [pin] => UnpinParameters { version: Some(pin.set_digest), revision: Some(pin.revision) },
+        _ => {
+            let digests: Vec<_> = pins.iter().map(|pin| pin.set_digest).collect();
+            let message =
+                format!("pin {name} needs --version, one of {}", join_values(&digests, ", "));
+            return Err(ApiError::new(ErrorCode::Conflict, message).into());
+        }
+    };
+    let deleted = client.unpin_version(pool, name, &parameters).await?;
+    let rows = format_fields!("unpinned" => deleted.name, "replicas" => join_values(&deleted.replicas, " "));
+    output.print_result(&deleted, rows)
+}

@@ -1,0 +1,55 @@
+use axum::{Json, extract::State, response::Response};
+use mergemesh_api::{
+    DiffParameters, LogParameters, VersionDiff, VersionPage, WaitParameters, WaitResult,
+};
+
+use super::validate_page_limit;
+use crate::{
+    download::create_json_response,
+    error::HttpResult,
+    extract::{PoolPath, QueryParameters},
+    state::SharedState,
+};
+
+/// List the versions that this node has published, latest first
+#[utoipa::path(
+    get, path = "/v1/pools/{pool}/log", params(PoolPath, LogParameters),
+    responses((status = 200, description = "One page", body = VersionPage)),
+)]
+pub async fn list_versions(
+    State(state): SharedState,
+    PoolPath { pool }: PoolPath,
+    QueryParameters(parameters): QueryParameters<LogParameters>,
+) -> HttpResult<Response> {
+    validate_page_limit(parameters.limit)?;
+    let permit = state.listing_limit.acquire_permit()?;
+    Ok(create_json_response(&state.node.list_versions(&pool, parameters).await?, permit))
+}
+
+/// Compare the sets of two versions
+#[utoipa::path(
+    get, path = "/v1/pools/{pool}/diff", params(PoolPath, DiffParameters),
+    responses((status = 200, description = "The difference", body = VersionDiff)),
+)]
+pub async fn diff_versions(
+    State(state): SharedState,
+    PoolPath { pool }: PoolPath,
+    QueryParameters(parameters): QueryParameters<DiffParameters>,
+) -> HttpResult<Response> {
+    let permit = state.listing_limit.acquire_permit()?;
+    Ok(create_json_response(&state.node.diff_versions(&pool, parameters).await?, permit))
+}
+
+/// Wait until this node, or every reachable node, serves a push or a retraction
+#[utoipa::path(
+    get, path = "/v1/pools/{pool}/wait", params(PoolPath, WaitParameters),
+    responses((status = 200, description = "Complete, or timed out", body = WaitResult)),
+)]
+pub async fn wait_for_write(
+    State(state): SharedState,
+    PoolPath { pool }: PoolPath,
+    QueryParameters(parameters): QueryParameters<WaitParameters>,
+) -> HttpResult<Json<WaitResult>> {
+    let _permit = state.event_stream_limit.acquire_permit()?;
+    Ok(Json(state.node.wait_for_write(&pool, parameters).await?))
+}

@@ -1,0 +1,134 @@
+//! Merges a version that is not the served one. One derivation runs at a time, on threads of the
+//! lowest priority, and never takes the disk space that is reserved for publishing.
+
+use std::{io, sync::Arc, time::Duration};
+
+use mergemesh_api::{ApiError, ErrorCode};
+use mergemesh_merge::{MergeError, compute_model_size, merge_set};
+use mergemesh_protocol::Event;
+use mergemesh_store::{BlobWriter, is_disk_full};
+use mergemesh_tensor::{ChunkSource, Layout};
+use mergemesh_types::Hash;
+use tokio::{sync::Mutex, time::Instant};
+
+use super::{SingleFlight, VersionDescription};
+use crate::{
+    Node, OpenBlob,
+    driver::{Driver, run_and_wait},
+};
+
+const MAX_QUEUED_DERIVATIONS: usize = 8;
+const DERIVE_THREAD_NICENESS: i32 = 19;
+const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(5);
+const PAYLOAD_POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+pub(super) struct Deriver {
+    queue: SingleFlight<OpenBlob>,
+    running: Mutex<()>,
+    thread_count: usize,
+}
+
+impl Deriver {
+    pub fn new(thread_count: usize) -> Self {
+        let queue = SingleFlight::new(MAX_QUEUED_DERIVATIONS, "derivations of other versions");
+        Self { queue, running: Mutex::new(()), thread_count }
+    }
+}
+
+fn convert_io_error(error: io::Error) -> ApiError {
+    let code = if is_disk_full(&error) { ErrorCode::DiskFull } else { ErrorCode::Internal };
+    ApiError::new(code, format!("this node cannot write the version's model: {error}"))
+}
+
+impl Node {
+    /// Returns the model of `description`, and caches it.
+    pub(crate) async fn derive_model(
+        &self,
+        description: &VersionDescription,
+    ) -> Result<OpenBlob, ApiError> {
+        let key = (description.pool_id, description.set_digest);
+        let (driver, description) = (self.0.clone(), description.clone());
+        let task = async move {
+            driver.wait_for_payloads(&description).await?;
+            let _running = driver.archive.deriver.running.lock().await;
+            let (merge_driver, merged) = (driver.clone(), description.clone());
+            let model = run_and_wait(move || merge_driver.merge_description(&merged)).await?;
+            driver.cache_version(&description, Some(&model));
+            Ok(model)
+        };
+        self.0.archive.deriver.queue.run_task(&self.0, key, task).await
+    }
+}
+
+impl Driver {
+    async fn wait_for_payloads(&self, description: &VersionDescription) -> Result<(), ApiError> {
+        let deadline = Instant::now() + PAYLOAD_TIMEOUT;
+        let mut missing = description.contributions.to_vec();
+        loop {
+            // A retracted payload will not arrive, and fails the merge.
+            missing = self.map_in_batches(description.pool_id, &missing, |core, set, entry| {
+                let hash = &entry.payload_hash;
+                (core.get_file(hash).is_none() && set.get_live(hash).is_some()).then_some(*entry)
+            });
+            let Some(first) = missing.first() else { return Ok(()) };
+            if Instant::now() > deadline {
+                let id = first.contribution_id;
+                let message =
+                    format!("this node is still fetching contribution {id} of the version");
+                return Err(ApiError::new(ErrorCode::CatchingUp, message));
+            }
+            tokio::time::sleep(PAYLOAD_POLL_INTERVAL).await;
+        }
+    }
+
+    fn convert_merge_error(self: &Arc<Self>, error: MergeError) -> ApiError {
+        let MergeError::UnreadablePayload { payload_hash, .. } = &error else {
+            return ApiError::new(ErrorCode::Internal, error);
+        };
+        let file = self.lock_state().core.get_file(payload_hash);
+        file.into_iter().for_each(|file| self.handle_event(Event::FileUnreadable(file)));
+        ApiError::new(ErrorCode::CatchingUp, error)
+    }
+
+    fn merge_description(
+        self: &Arc<Self>,
+        description: &VersionDescription,
+    ) -> Result<OpenBlob, ApiError> {
+        let VersionDescription { pool_id, set_digest, model_hash, recipe, contributions, .. } =
+            description;
+        let base_hash = recipe.get_base_payload_hash();
+        let read_base = || {
+            let base = self.open_blob(&base_hash)?;
+            let size = compute_model_size(&Layout::read(&base)?)?;
+            Ok::<_, mergemesh_tensor::IngestError>((base, size))
+        };
+        let (base, size) = read_base()
+            .map_err(|error| self.convert_merge_error(MergeError::for_payload(base_hash, error)))?;
+        let name = format!("models/{pool_id}.derived.{:016x}", rand::random::<u64>());
+        self.disk.reserve.admit_payload(size).map_err(convert_io_error)?;
+        let (writer, path) = BlobWriter::create(&self.disk.directory.get_path(&name), size)
+            .map_err(convert_io_error)?;
+        writer.allocate().map_err(convert_io_error)?;
+
+        // The threads end with the derivation, so an idle node has none.
+        let thread_pool = rayon::ThreadPoolBuilder::new()
+            .num_threads(self.archive.deriver.thread_count)
+            .thread_name(|index| format!("derive-{index}"))
+            .start_handler(|_| _ = rustix::process::nice(DERIVE_THREAD_NICENESS))
+            .build()
+            .map_err(|error| ApiError::new(ErrorCode::Internal, error))?;
+        let open_payload =
+            |hash: &Hash| Ok(Arc::new(self.open_blob(hash)?) as Arc<dyn ChunkSource>);
+        let merged = merge_set(recipe, &base, contributions, &open_payload, &thread_pool, &writer)
+            .map_err(|error| self.convert_merge_error(error))?;
+        if merged.model.hash != *model_hash {
+            let message = format!(
+                "version {set_digest} was published with model hash {model_hash}, but this node derived {}",
+                merged.model.hash
+            );
+            return Err(ApiError::new(ErrorCode::Internal, message));
+        }
+        let reader = writer.into_reader(*model_hash).map_err(convert_io_error)?;
+        Ok(OpenBlob::for_model(reader, *pool_id, path))
+    }
+}

@@ -1,0 +1,146 @@
+//! Appends publications to the pools' version logs, on a thread other than the publisher's.
+
+use std::{
+    collections::{HashMap, VecDeque, hash_map::Entry},
+    fs, io,
+    path::PathBuf,
+    sync::{Arc, Mutex, PoisonError},
+    time::{Duration, SystemTime},
+};
+
+use mergemesh_api::{ApiError, ErrorCode};
+use mergemesh_store::{Publication, VersionLog};
+use mergemesh_types::{Contribution, Hash};
+use tokio::sync::Semaphore;
+
+use crate::{
+    Node, PublishedVersion,
+    driver::{Driver, run_and_wait},
+};
+
+/// While the disk is stalled, older publications than these are left out of the history.
+const MAX_QUEUED_COUNT: usize = 64;
+
+type Logs = HashMap<Hash, VersionLog>;
+
+pub(crate) struct History {
+    directory: PathBuf,
+    queue: Mutex<VecDeque<QueuedVersion>>,
+    logs: Mutex<Logs>,
+    /// Keeps readers from occupying threads while they wait for `logs`.
+    read_permit: Arc<Semaphore>,
+}
+
+struct QueuedVersion {
+    pool_id: Hash,
+    publication: Publication,
+    contributions: Arc<[Contribution]>,
+}
+
+impl History {
+    pub fn new(directory: PathBuf) -> Self {
+        let read_permit = Arc::new(Semaphore::new(1));
+        Self { directory, queue: Mutex::default(), logs: Mutex::default(), read_permit }
+    }
+
+    fn open_log<'a>(&self, logs: &'a mut Logs, pool_id: Hash) -> io::Result<&'a mut VersionLog> {
+        Ok(match logs.entry(pool_id) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                entry.insert(VersionLog::open(self.directory.join(pool_id.to_string()))?)
+            }
+        })
+    }
+
+    /// Appends the queue first, so `read` sees every version that has been served. It blocks.
+    fn read_logs<T>(&self, read: impl FnOnce(&mut Logs) -> T) -> T {
+        let mut logs = self.logs.lock().unwrap_or_else(PoisonError::into_inner);
+        let queue = std::mem::take(&mut *self.queue.lock().unwrap_or_else(PoisonError::into_inner));
+        for QueuedVersion { pool_id, publication, contributions } in queue {
+            let result = self.open_log(&mut logs, pool_id).and_then(|log| {
+                // A repaired model file is published again under its old sequence number.
+                if publication.sequence <= log.get_last_sequence() {
+                    return Ok(());
+                }
+                log.append(publication, contributions)
+            });
+            if let Err(error) = result {
+                tracing::warn!(%error, "cannot append to the version history");
+            }
+        }
+        read(&mut logs)
+    }
+
+    pub fn append_queued_versions(&self) {
+        self.read_logs(|_| ());
+    }
+
+    /// Returns the last sequence number that an earlier process stored, or 0. It blocks.
+    pub fn read_last_sequence(&self, pool_id: Hash) -> u64 {
+        self.read_logs(|logs| self.open_log(logs, pool_id).map_or(0, |log| log.get_last_sequence()))
+    }
+
+    pub fn remove_pool(&self, pool_id: Hash) {
+        self.read_logs(|logs| {
+            logs.remove(&pool_id);
+            let _ = fs::remove_dir_all(self.directory.join(pool_id.to_string()));
+        });
+    }
+}
+
+impl Driver {
+    /// Takes constant time, and does no I/O.
+    pub fn record_publication(self: &Arc<Self>, pool_id: Hash, version: &PublishedVersion) {
+        let publication = Publication {
+            sequence: version.sequence,
+            unix_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+            set_digest: version.set_digest,
+            model_hash: version.get_model_hash(),
+        };
+        let mut queue = self.archive.history.queue.lock().unwrap_or_else(PoisonError::into_inner);
+        if queue.is_empty() {
+            self.run_blocking(|driver| driver.archive.history.append_queued_versions());
+        } else if queue.len() == MAX_QUEUED_COUNT {
+            queue.pop_front();
+        }
+        let contributions = version.contributions.clone();
+        queue.push_back(QueuedVersion { pool_id, publication, contributions });
+        self.archive.publication.notify_waiters();
+    }
+}
+
+impl Node {
+    pub(crate) async fn read_history<T: Send + 'static>(
+        &self,
+        pool_id: Hash,
+        read: impl FnOnce(&mut VersionLog) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let permit = self.0.archive.history.read_permit.clone().acquire_owned().await;
+        let driver = self.0.clone();
+        let result = run_and_wait(move || {
+            let (history, _permit) = (&driver.archive.history, permit);
+            history.read_logs(|logs| read(history.open_log(logs, pool_id)?))
+        });
+        result.await.map_err(|error| {
+            ApiError::new(ErrorCode::Internal, format!("cannot read the version history: {error}"))
+        })
+    }
+}
+
+/// Removes the histories of pools that were deleted while this node was down.
+pub(crate) async fn remove_deleted_histories(driver: Arc<Driver>) {
+    while !driver.lock_state().core.is_caught_up() {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    driver.run_blocking(|driver| {
+        for entry in fs::read_dir(&driver.archive.history.directory).into_iter().flatten().flatten()
+        {
+            let Ok(pool_id) = entry.file_name().to_string_lossy().parse() else { continue };
+            let is_deleted = (driver.lock_state().core.get_pools().get_pool(&pool_id))
+                .is_some_and(|pool| pool.is_deleted());
+            if is_deleted {
+                driver.archive.history.remove_pool(pool_id);
+            }
+        }
+    });
+}

@@ -1,0 +1,126 @@
+//! Fetching a manifest from the fleet: a search finds one holder, and only that node sends it.
+
+use std::time::Duration;
+
+use mergemesh_api::{ApiError, ErrorCode};
+use mergemesh_protocol::QueryScope;
+use mergemesh_types::{Contribution, Hash, Weight};
+use serde::{Deserialize, Serialize};
+
+use super::{Question, decode_rows};
+use crate::{Node, VersionDescription};
+
+/// 36 bytes each. The control connection carries a page, and records wait behind it.
+const PAGE_ENTRY_COUNT: usize = 8192;
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(4);
+const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Payload hashes are left out: the digest does not cover them, and the records have them.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ManifestPage {
+    model_hash: Hash,
+    entries: Vec<(Hash, Weight)>,
+}
+
+impl Node {
+    pub(super) async fn has_manifest(&self, pool_id: Hash, set_digest: Hash) -> bool {
+        self.0.archive.cache.get_entry(pool_id, set_digest).is_some()
+            || (self.read_history(pool_id, move |log| log.find_segment(&set_digest)).await)
+                .is_ok_and(|segment| segment.is_some())
+    }
+
+    pub(super) async fn read_manifest_page(
+        &self,
+        pool_id: Hash,
+        set_digest: Hash,
+        first_index: usize,
+    ) -> Option<ManifestPage> {
+        let description = self.find_local_description(pool_id, set_digest).await?;
+        let entries = description.contributions.iter().skip(first_index).take(PAGE_ENTRY_COUNT);
+        let entries = entries.map(|entry| (entry.contribution_id, entry.weight)).collect();
+        Some(ManifestPage { model_hash: description.model_hash, entries })
+    }
+
+    /// Returns a description that matches `set_digest`.
+    pub(crate) async fn fetch_description(
+        &self,
+        pool_id: Hash,
+        set_digest: Hash,
+    ) -> Result<VersionDescription, ApiError> {
+        let question = Question::HasManifest { pool_id, set_digest };
+        // Most digests are published by many nodes, so the peers are asked before the fleet.
+        for scope in [QueryScope::AnyPeer, QueryScope::AnyNode, QueryScope::AnyNode] {
+            let is_flood = scope == QueryScope::AnyNode;
+            let result = self.query_fleet(scope, &question, SEARCH_TIMEOUT).await;
+            if !result.rows.is_empty() {
+                let download = self.download_description(pool_id, set_digest, result.route);
+                if let Some(description) = download.await? {
+                    return Ok(description);
+                }
+            } else if is_flood && !result.is_partial {
+                let message = format!(
+                    "no reachable node has version {set_digest} of this pool in its history"
+                );
+                return Err(ApiError::new(ErrorCode::VersionNotFound, message));
+            }
+        }
+        let message = format!(
+            "the search for version {set_digest} was cut short by a rate limit or a node failure"
+        );
+        Err(ApiError::new(ErrorCode::Overloaded, message))
+    }
+
+    /// Returns `None` if the holder at the end of `route` fails, or sends another set.
+    async fn download_description(
+        &self,
+        pool_id: Hash,
+        set_digest: Hash,
+        route: Vec<Hash>,
+    ) -> Result<Option<VersionDescription>, ApiError> {
+        let mut contributions = Vec::new();
+        loop {
+            let first_index = contributions.len();
+            let question = Question::ManifestPage { pool_id, set_digest, first_index };
+            let scope = QueryScope::Route(route.clone());
+            let result = self.query_fleet(scope, &question, PAGE_TIMEOUT).await;
+            let Some((_, page)) = decode_rows::<ManifestPage>(&result).next() else {
+                return Ok(None);
+            };
+            contributions.extend(self.complete_entries(pool_id, &page.entries).await?);
+            if page.entries.len() < PAGE_ENTRY_COUNT {
+                let set = contributions.into();
+                return Ok(self.0.verify_description(pool_id, set_digest, page.model_hash, set));
+            }
+        }
+    }
+
+    /// Adds each entry's payload hash from this node's records.
+    async fn complete_entries(
+        &self,
+        pool_id: Hash,
+        entries: &[(Hash, Weight)],
+    ) -> Result<Vec<Contribution>, ApiError> {
+        let look_up = || {
+            self.0
+                .map_in_batches(pool_id, entries, |_, set, &(contribution_id, weight)| {
+                    let tag = set.get_tag(&contribution_id).ok_or(contribution_id);
+                    Some(tag.map(|tag| Contribution {
+                        contribution_id,
+                        payload_hash: tag.payload_hash,
+                        weight,
+                    }))
+                })
+                .into_iter()
+                .collect::<Result<Vec<_>, _>>()
+        };
+        if let Ok(contributions) = look_up() {
+            return Ok(contributions);
+        }
+        self.refresh_records().await;
+        look_up().map_err(|id| {
+            let message =
+                format!("this node has not received contribution {id} of the version yet");
+            ApiError::new(ErrorCode::CatchingUp, message)
+        })
+    }
+}

@@ -1,0 +1,93 @@
+//! The questions that a node asks the fleet, and its answers to them.
+
+mod manifest;
+mod report;
+mod wait;
+
+use std::{sync::Arc, time::Duration};
+
+use mergemesh_protocol::{
+    Event, MAX_QUERY_TIMEOUT, QueryId, QueryRequest, QueryResult, QueryScope,
+};
+use mergemesh_types::Hash;
+pub use report::{FleetAnswers, NodeReport, PoolReport, ServedReport};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::sync::oneshot;
+pub(crate) use wait::Condition;
+
+use crate::{Node, driver::Driver};
+
+/// The encoding is positional: append variants.
+#[derive(Serialize, Deserialize)]
+enum Question {
+    Report,
+    /// Answered as soon as the condition holds, or else after `timeout`.
+    Serves {
+        pool_id: Hash,
+        condition: Condition,
+        timeout: Duration,
+    },
+    HasManifest {
+        pool_id: Hash,
+        set_digest: Hash,
+    },
+    ManifestPage {
+        pool_id: Hash,
+        set_digest: Hash,
+        first_index: usize,
+    },
+}
+
+fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("questions and answers are serializable")
+}
+
+fn decode_rows<T: DeserializeOwned>(result: &QueryResult) -> impl Iterator<Item = (Hash, T)> {
+    result.rows.iter().filter_map(|row| Some((row.node_id, postcard::from_bytes(&row.value).ok()?)))
+}
+
+impl Driver {
+    pub fn start_answer(self: &Arc<Self>, query_id: QueryId, question: Vec<u8>) {
+        let node = Node(self.clone());
+        self.spawn(async move {
+            let answer = tokio::time::timeout(MAX_QUERY_TIMEOUT, node.answer_question(&question));
+            let value = answer.await.ok().flatten();
+            node.0.handle_event(Event::QueryAnswered { query_id, value });
+        });
+    }
+}
+
+impl Node {
+    async fn query_fleet(
+        &self,
+        scope: QueryScope,
+        question: &Question,
+        timeout: Duration,
+    ) -> QueryResult {
+        let request = QueryRequest { scope, question: encode_value(question), timeout };
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut state = self.0.lock_state();
+            let request_id = state.allocate_id();
+            state.query_waiters.insert(request_id, sender);
+            self.0.handle_locked_event(&mut state, Event::Query { request_id, request });
+        }
+        let result = self.0.shutdown.run_until_cancelled(receiver).await.and_then(Result::ok);
+        result.unwrap_or(QueryResult { is_partial: true, ..QueryResult::default() })
+    }
+
+    async fn answer_question(&self, question: &[u8]) -> Option<Vec<u8>> {
+        Some(match postcard::from_bytes(question).ok()? {
+            Question::Report => encode_value(&self.create_report()),
+            Question::Serves { pool_id, condition, timeout } => {
+                encode_value(&self.answer_serves(pool_id, condition, timeout).await)
+            }
+            Question::HasManifest { pool_id, set_digest } => {
+                self.has_manifest(pool_id, set_digest).await.then(Vec::new)?
+            }
+            Question::ManifestPage { pool_id, set_digest, first_index } => {
+                encode_value(&self.read_manifest_page(pool_id, set_digest, first_index).await?)
+            }
+        })
+    }
+}

@@ -1,0 +1,247 @@
+//! Writing, listing and reading pins. A pin's manifest blob is its contributions, in postcard.
+
+use std::{io, time::Duration};
+
+use mergemesh_api::{
+    ApiError, ErrorCode, PinCreated, PinDeleted, PinEntry, PinList, PinParameters, PinState,
+    PoolAddress, Principal, UnpinParameters, VersionParameters, VersionSelector, validate_pin_name,
+};
+use mergemesh_crdt::{Pin, PinElement, PinSet};
+use mergemesh_protocol::{Core, Event, WriteRequest};
+use mergemesh_store::TemporaryPath;
+use mergemesh_tensor::{ChunkSink, ChunkSource, chunk::hash_chunk};
+use mergemesh_types::{BlobFile, BlobRef, Contribution, Hash, count_chunks};
+use tokio::time::Instant;
+
+use super::{Access, POLL_INTERVAL, upload::convert_disk_error, writes::wait_for_ack};
+use crate::{
+    Node, OpenBlob, ResolvedVersion, VersionDescription,
+    driver::{Driver, run_and_wait},
+};
+
+/// How long a read waits for a pin's file that this node is still fetching.
+const PIN_FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+fn get_pins(core: &Core, pool_id: Hash) -> Option<&PinSet> {
+    core.get_pools().get_pool(&pool_id).map(|pool| &pool.pins)
+}
+
+fn create_entry(core: &Core, pins: &PinSet, element: &PinElement) -> Option<PinEntry> {
+    let (record, pin) = element.pin.as_ref()?;
+    let is_held = pin.get_blobs().iter().all(|blob| core.get_file(&blob.hash).is_some());
+    let state = match element.get_live() {
+        None => PinState::Unpinned,
+        Some(_) if is_held => PinState::Live,
+        Some(_) => PinState::Pending,
+    };
+    let live_count = pins.iter_named(&pin.name).filter_map(PinElement::get_live).count();
+    Some(PinEntry {
+        name: pin.name.clone(),
+        set_digest: pin.set_digest,
+        model_hash: pin.model.hash,
+        revision: pin.revision,
+        team: pin.team.clone(),
+        pinned_at_ms: record.get_timestamp_ms(),
+        state,
+        conflict: state != PinState::Unpinned && live_count > 1,
+    })
+}
+
+/// Copies `source` into the payload store, durably, since it may replace a replica's file.
+fn stage_blob(
+    driver: &Driver,
+    blob: BlobRef,
+    source: &dyn ChunkSource,
+) -> io::Result<(BlobFile, TemporaryPath)> {
+    let (upload, mut buffer) = (driver.disk.blobs.create_upload(blob.size)?, Vec::new());
+    for index in 0..count_chunks(blob.size) {
+        let chunk = source.read_chunk(index, &mut buffer)?;
+        upload.write_chunk(index, chunk, &hash_chunk(blob.size, index, chunk))?;
+    }
+    let (file, path) = upload.finish(blob);
+    Ok((file, driver.disk.blobs.sync_upload(file, path)?))
+}
+
+fn read_contributions(manifest: &OpenBlob) -> io::Result<Vec<Contribution>> {
+    let (mut bytes, mut buffer) = (Vec::new(), Vec::new());
+    for index in 0..count_chunks(manifest.get_blob().size) {
+        bytes.extend_from_slice(manifest.get_reader().read_chunk(index, &mut buffer)?);
+    }
+    postcard::from_bytes(&bytes).map_err(io::Error::other)
+}
+
+impl Node {
+    pub async fn pin_version(
+        &self,
+        address: &PoolAddress,
+        name: &str,
+        principal: &Principal,
+        parameters: PinParameters,
+    ) -> Result<PinCreated, ApiError> {
+        validate_pin_name(name)?;
+        let selector = VersionSelector::parse(parameters.version.as_deref())?;
+        let is_digest_explicit = matches!(selector, VersionSelector::Digest(_));
+        let version = VersionParameters { version: parameters.version, ..Default::default() };
+        let ResolvedVersion { description, model } =
+            self.resolve_version(address, &version, Access::New).await?;
+        let VersionDescription { pool_id, set_digest, model_hash, contributions, .. } = description;
+        let driver = self.0.clone();
+        let stage_files = move || {
+            let bytes = postcard::to_stdvec(&contributions).map_err(io::Error::other)?;
+            let manifest = BlobRef { hash: Hash::hash_bytes(&bytes), size: bytes.len() as u64 };
+            let staged_model = stage_blob(&driver, model.get_blob(), model.get_reader())
+                .inspect_err(|error| {
+                    if error.kind() == io::ErrorKind::InvalidData {
+                        model.report_read_error(&driver, error);
+                    }
+                })?;
+            Ok([stage_blob(&driver, manifest, &bytes)?, staged_model])
+        };
+        let uploads = run_and_wait(stage_files).await.map_err(convert_disk_error)?;
+        let pin = Pin {
+            pool_id,
+            name: name.to_owned(),
+            set_digest,
+            revision: parameters.revision.unwrap_or(0),
+            manifest: uploads[0].0.blob,
+            model: uploads[1].0.blob,
+            team: principal.team.clone(),
+        };
+        let result = {
+            let mut state = self.0.lock_state();
+            for (file, path) in uploads {
+                path.keep_file();
+                self.0.handle_locked_event(
+                    &mut state,
+                    Event::FileUploaded { file, is_durable: true, upload_key: None },
+                );
+            }
+            self.start_write(&mut state, WriteRequest::Pin { pin, is_digest_explicit })
+        };
+        let ack = wait_for_ack(result).await?;
+        Ok(PinCreated {
+            name: name.to_owned(),
+            set_digest,
+            model_hash,
+            revision: ack.revision,
+            duplicate: ack.is_duplicate,
+            replicas: ack.replicas.to_vec(),
+        })
+    }
+
+    pub async fn unpin_version(
+        &self,
+        address: &PoolAddress,
+        name: &str,
+        parameters: UnpinParameters,
+    ) -> Result<PinDeleted, ApiError> {
+        validate_pin_name(name)?;
+        let UnpinParameters { version: set_digest, revision } = parameters;
+        let pool_id = self.resolve_pool(address).await?;
+        let request = WriteRequest::Unpin { pool_id, name: name.to_owned(), set_digest, revision };
+        let ack = self.write(request).await?;
+        Ok(PinDeleted { name: name.to_owned(), replicas: ack.replicas.to_vec() })
+    }
+
+    pub async fn list_pins(&self, address: &PoolAddress) -> Result<PinList, ApiError> {
+        let pool_id = self.resolve_pool(address).await?;
+        let core = &self.0.lock_state().core;
+        let entries = get_pins(core, pool_id).into_iter().flat_map(|pins| {
+            pins.iter_elements().filter_map(move |element| create_entry(core, pins, element))
+        });
+        Ok(PinList { pins: entries.collect() })
+    }
+
+    pub(super) async fn resolve_pin_name(
+        &self,
+        pool_id: Hash,
+        name: &str,
+    ) -> Result<Hash, ApiError> {
+        self.look_up_with_refresh(|core| {
+            let elements = get_pins(core, pool_id).into_iter().flat_map(|pins| pins.iter_named(name));
+            let digests: Vec<_> =
+                elements.filter_map(PinElement::get_live).map(|pin| pin.set_digest).collect();
+            match digests[..] {
+                [set_digest] => Ok(set_digest),
+                [] => {
+                    let message = format!("the pool has no pin named {name}");
+                    Err(ApiError::new(ErrorCode::VersionNotFound, message))
+                }
+                _ => {
+                    let digests: Vec<_> = digests.iter().map(Hash::to_string).collect();
+                    let message = format!(
+                        "several versions were pinned as {name}; use a digest, or unpin all but one of {}",
+                        digests.join(", ")
+                    );
+                    Err(ApiError::new(ErrorCode::Conflict, message))
+                }
+            }
+        })
+        .await
+    }
+
+    pub(super) fn find_pin(&self, pool_id: Hash, set_digest: Hash) -> Option<Pin> {
+        let core = &self.0.lock_state().core;
+        get_pins(core, pool_id)?.iter_live().find(|pin| pin.set_digest == set_digest).cloned()
+    }
+
+    /// The client may have just pinned the version through another node.
+    pub(super) async fn find_pin_with_refresh(
+        &self,
+        pool_id: Hash,
+        set_digest: Hash,
+    ) -> Option<Pin> {
+        if self.find_pin(pool_id, set_digest).is_none() {
+            self.refresh_records().await;
+        }
+        self.find_pin(pool_id, set_digest)
+    }
+
+    pub(super) async fn wait_for_pinned_blob(
+        &self,
+        pin: &Pin,
+        hash: Hash,
+    ) -> Result<OpenBlob, ApiError> {
+        let deadline = Instant::now() + PIN_FETCH_TIMEOUT;
+        while Instant::now() < deadline {
+            if let Ok(blob) = self.open_payload(hash).await {
+                return Ok(blob);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        let message = format!("this node is still fetching the files of pin {}", pin.name);
+        Err(ApiError::new(ErrorCode::CatchingUp, message))
+    }
+
+    /// Returns `None` unless the version is pinned and this node holds its manifest.
+    pub(super) async fn read_pinned_description(
+        &self,
+        pool_id: Hash,
+        set_digest: Hash,
+    ) -> Option<VersionDescription> {
+        let pin = self.find_pin(pool_id, set_digest)?;
+        let (driver, manifest) = (self.0.clone(), self.open_payload(pin.manifest.hash).await.ok()?);
+        run_and_wait(move || {
+            let read = read_contributions(&manifest);
+            let contributions =
+                read.inspect_err(|error| manifest.report_read_error(&driver, error)).ok()?;
+            driver.verify_description(pool_id, set_digest, pin.model.hash, contributions.into())
+        })
+        .await
+    }
+
+    /// Returns `None` unless the version is pinned.
+    pub(super) async fn wait_for_pinned_description(
+        &self,
+        pool_id: Hash,
+        set_digest: Hash,
+    ) -> Result<Option<VersionDescription>, ApiError> {
+        let Some(pin) = self.find_pin_with_refresh(pool_id, set_digest).await else {
+            return Ok(None);
+        };
+        self.wait_for_pinned_blob(&pin, pin.manifest.hash).await?;
+        let description = self.read_pinned_description(pool_id, set_digest).await;
+        let message = format!("this node is repairing the manifest of pin {}", pin.name);
+        description.map(Some).ok_or_else(|| ApiError::new(ErrorCode::CatchingUp, message))
+    }
+}

@@ -1,0 +1,199 @@
+//! Resolves a request's `version`: `latest`, a set digest or a pin's name.
+
+use std::time::Duration;
+
+use mergemesh_api::{ApiError, ErrorCode, PoolAddress, VersionParameters, VersionSelector};
+use mergemesh_types::Hash;
+use tokio::time::Instant;
+
+use crate::{Node, ResolvedVersion, VersionDescription, fleet::Condition};
+
+/// How long a read waits for a version that reflects a write.
+const CONDITION_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// An unpinned version with a retracted contribution is gone, unless it is still `latest`.
+    New,
+    /// The request continues a download, which a retraction does not end while the file is cached.
+    Resumed,
+}
+
+enum Target {
+    Latest(ResolvedVersion),
+    Digest { pool_id: Hash, set_digest: Hash },
+}
+
+fn describe_gone(set_digest: Hash, retracted: &[Hash]) -> ApiError {
+    let mut message = format!(
+        "version {set_digest} is not pinned and needs retracted contribution {}",
+        retracted[0]
+    );
+    if retracted.len() > 1 {
+        message += &format!(" and {} more, which its manifest lists", retracted.len() - 1);
+    }
+    ApiError::new(ErrorCode::VersionGone, message)
+}
+
+impl Node {
+    async fn find_target(
+        &self,
+        address: &PoolAddress,
+        parameters: &VersionParameters,
+    ) -> Result<Target, ApiError> {
+        let selector = VersionSelector::parse(parameters.version.as_deref())?;
+        let condition = Condition { includes: parameters.includes, excludes: parameters.excludes };
+        let has_condition = condition.includes.or(condition.excludes).is_some();
+        if has_condition && selector != VersionSelector::Latest {
+            let message = "includes and excludes apply only to version=latest";
+            return Err(ApiError::new(ErrorCode::InvalidParameter, message));
+        }
+        let pool_id = self.resolve_pool(address).await?;
+        let version = match selector {
+            VersionSelector::Latest if has_condition => {
+                let deadline = Instant::now() + CONDITION_TIMEOUT;
+                self.wait_for_condition(pool_id, condition, deadline).await?
+            }
+            VersionSelector::Latest => self.get_version(address).await?,
+            VersionSelector::Digest(set_digest) => {
+                return Ok(Target::Digest { pool_id, set_digest });
+            }
+            VersionSelector::Pin(name) => {
+                let set_digest = self.resolve_pin_name(pool_id, name).await?;
+                return Ok(Target::Digest { pool_id, set_digest });
+            }
+        };
+        Ok(Target::Latest(ResolvedVersion::for_published(pool_id, &version)))
+    }
+
+    /// Returns a version's manifest, also if its model is gone. It never merges.
+    pub async fn describe_version(
+        &self,
+        address: &PoolAddress,
+        parameters: &VersionParameters,
+    ) -> Result<VersionDescription, ApiError> {
+        match self.find_target(address, parameters).await? {
+            Target::Latest(version) => Ok(version.description),
+            Target::Digest { pool_id, set_digest } => {
+                self.describe_digest(pool_id, set_digest).await
+            }
+        }
+    }
+
+    /// Returns a version that can be served: the latest, a pinned, a cached or a derived one.
+    pub async fn resolve_version(
+        &self,
+        address: &PoolAddress,
+        parameters: &VersionParameters,
+        access: Access,
+    ) -> Result<ResolvedVersion, ApiError> {
+        match self.find_target(address, parameters).await? {
+            Target::Latest(version) => {
+                self.0.cache_version(&version.description, Some(&version.model));
+                Ok(version)
+            }
+            Target::Digest { pool_id, set_digest } => {
+                self.resolve_digest(self.describe_digest(pool_id, set_digest).await?, access).await
+            }
+        }
+    }
+
+    fn find_served(&self, pool_id: Hash, set_digest: Hash) -> Option<ResolvedVersion> {
+        let state = self.0.lock_state();
+        let version = state.pools.get(&pool_id)?.get_served()?;
+        let is_usable = version.set_digest == set_digest && !version.model.is_corrupt();
+        is_usable.then(|| ResolvedVersion::for_published(pool_id, version))
+    }
+
+    pub(crate) async fn find_local_description(
+        &self,
+        pool_id: Hash,
+        set_digest: Hash,
+    ) -> Option<VersionDescription> {
+        if let Some(version) = self.find_served(pool_id, set_digest) {
+            return Some(version.description);
+        } else if let Some(description) = self.read_pinned_description(pool_id, set_digest).await {
+            return Some(description);
+        } else if let Some(entry) = self.0.archive.cache.get_entry(pool_id, set_digest) {
+            return Some(entry.description);
+        }
+        let stored = self.read_history(pool_id, move |log| log.read_version(&set_digest)).await;
+        let (publication, contributions) = stored.ok()??;
+        self.0.verify_description(pool_id, set_digest, publication.model_hash, contributions)
+    }
+
+    async fn describe_digest(
+        &self,
+        pool_id: Hash,
+        set_digest: Hash,
+    ) -> Result<VersionDescription, ApiError> {
+        let description = match self.find_local_description(pool_id, set_digest).await {
+            Some(description) => description,
+            None => {
+                let node = self.clone();
+                let search = async move {
+                    let description = node.fetch_description(pool_id, set_digest).await?;
+                    node.0.cache_version(&description, None);
+                    Ok(description)
+                };
+                let result =
+                    self.0.archive.searches.run_task(&self.0, (pool_id, set_digest), search);
+                match result.await {
+                    Ok(description) => description,
+                    // The search covers histories only, and a pin outlasts them.
+                    Err(error) => {
+                        self.wait_for_pinned_description(pool_id, set_digest).await?.ok_or(error)?
+                    }
+                }
+            }
+        };
+        Ok(VersionDescription { retracted: self.0.list_retracted(&description), ..description })
+    }
+
+    async fn resolve_digest(
+        &self,
+        mut description: VersionDescription,
+        access: Access,
+    ) -> Result<ResolvedVersion, ApiError> {
+        let VersionDescription { pool_id, set_digest, .. } = description;
+        let is_pinned = self.find_pin(pool_id, set_digest).is_some();
+        let is_withdrawn =
+            self.0.lock_state().pools.get(&pool_id).is_some_and(|pool| pool.is_withdrawn);
+        let is_complete = description.retracted.is_empty();
+        let served = self.find_served(pool_id, set_digest).map(|version| version.model);
+        let cached =
+            self.0.archive.cache.get_entry(pool_id, set_digest).filter(|entry| {
+                is_complete || access == Access::Resumed && entry.is_in_grace_period()
+            });
+        let local = served.or(cached.and_then(|entry| entry.model)).filter(|model| {
+            !is_pinned && !is_withdrawn && model.get_blob().hash == description.model_hash
+        });
+        if let Some(model) = local {
+            if is_complete {
+                self.0.cache_version(&description, Some(&model));
+            }
+            return Ok(ResolvedVersion { description, model });
+        } else if is_withdrawn && !is_pinned {
+            let message = "this node serves only pinned versions of the pool while its peers contradict its model";
+            return Err(ApiError::new(ErrorCode::CatchingUp, message));
+        } else if is_complete && !is_pinned {
+            let result = self.derive_model(&description).await;
+            description.retracted = self.0.list_retracted(&description);
+            if description.retracted.is_empty() {
+                return Ok(ResolvedVersion { description, model: result? });
+            }
+        }
+        let Some(pin) = self.find_pin_with_refresh(pool_id, set_digest).await else {
+            return Err(match &description.retracted[..] {
+                [] => ApiError::new(
+                    ErrorCode::CatchingUp,
+                    "the version was unpinned during the request",
+                ),
+                retracted => describe_gone(set_digest, retracted),
+            });
+        };
+        let model = self.wait_for_pinned_blob(&pin, pin.model.hash).await?;
+        description.model_hash = pin.model.hash;
+        Ok(ResolvedVersion { description, model })
+    }
+}

@@ -1,0 +1,113 @@
+//! The plans of pins and unpins, and the fetching of pinned blobs.
+
+use mergemesh_crdt::{Operation, Pin, PinElement, PinSet};
+use mergemesh_types::{BlobRef, Hash};
+
+use super::{WriteError, plan::Plan};
+use crate::Core;
+
+/// Each pin keeps one model file on every node.
+const MAX_PINS_PER_POOL: usize = 1000;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PinError {
+    #[error("pin {name} names version {set_digest}; an admin must unpin it first")]
+    NameConflict { name: String, set_digest: Hash },
+    #[error(
+        "pin {name} of version {set_digest} was unpinned; to pin it again, repin it as revision {open_revision}"
+    )]
+    Unpinned { name: String, set_digest: Hash, open_revision: u32 },
+    #[error("pin {name} was unpinned; to reuse the name, give the version as a set digest")]
+    DigestRequired { name: String },
+    #[error("neither this node nor its peers have seen pin {name} with that version and revision")]
+    NotObserved { name: String },
+    #[error("the pool has {MAX_PINS_PER_POOL} pins, which is the limit; an admin must unpin one")]
+    TooManyPins,
+}
+
+impl Core {
+    fn plan_pin_write(&self, pool_id: &Hash) -> Result<(Plan, &PinSet), WriteError> {
+        let (plan, _) = self.plan_pool_copy(pool_id)?;
+        let pool = self.pools.get_pool(pool_id).ok_or(WriteError::PoolNotFound)?;
+        Ok((Plan { subject_id: *pool_id, ..plan }, &pool.pins))
+    }
+
+    pub(super) fn plan_pin(&self, pin: &Pin, is_digest_explicit: bool) -> Result<Plan, WriteError> {
+        let (mut plan, pins) = self.plan_pin_write(&pin.pool_id)?;
+        let (name, set_digest) = (pin.name.clone(), pin.set_digest);
+        let element = pins.get_element(&name, set_digest);
+        let open_revision = element.map_or(0, PinElement::get_open_revision);
+        let existing = element.filter(|element| element.get_live().is_some());
+        let existing = existing.and_then(|element| element.pin.as_ref());
+        let namesake = pins.iter_named(&name).find_map(PinElement::get_live);
+        let error = match (existing, namesake) {
+            _ if pin.revision > open_revision => PinError::NotObserved { name },
+            // The blobs differ only if one node has computed a wrong model.
+            (Some((record, other)), _) if other.get_blobs() == pin.get_blobs() => {
+                plan.records.push(record.clone());
+                return Ok(Plan { is_duplicate: true, revision: other.revision, ..plan });
+            }
+            (_, Some(other)) => PinError::NameConflict { name, set_digest: other.set_digest },
+            _ if pin.revision < open_revision => {
+                PinError::Unpinned { name, set_digest, open_revision }
+            }
+            // A delayed retry may resolve `latest` to a digest that was never unpinned.
+            _ if !is_digest_explicit && pins.iter_named(&name).next().is_some() => {
+                PinError::DigestRequired { name }
+            }
+            _ if pins.iter_live().count() >= MAX_PINS_PER_POOL => PinError::TooManyPins,
+            _ => {
+                plan.records.push(self.create_record(&Operation::Pin(pin.clone())));
+                return Ok(Plan { revision: pin.revision, ..plan });
+            }
+        };
+        Err(error.into())
+    }
+
+    pub(super) fn plan_unpin(
+        &self,
+        pool_id: Hash,
+        name: &str,
+        selected_digest: Option<Hash>,
+        selected_revision: Option<u32>,
+    ) -> Result<Plan, WriteError> {
+        let (mut plan, pins) = self.plan_pin_write(&pool_id)?;
+        let pool_record_count = plan.records.len();
+        plan.is_duplicate = true;
+        for element in pins.iter_named(name) {
+            let Some((_, pin)) = &element.pin else { continue };
+            let (set_digest, revision) =
+                (pin.set_digest, selected_revision.unwrap_or(pin.revision));
+            if selected_digest.is_some_and(|digest| digest != set_digest) || revision > pin.revision
+            {
+                continue;
+            }
+            let existing = element.unpin.as_ref().filter(|(unpinned, _)| *unpinned >= revision);
+            plan.is_duplicate &= existing.is_some();
+            plan.records.push(existing.map(|(_, record)| record.clone()).unwrap_or_else(|| {
+                let name = name.to_owned();
+                self.create_record(&Operation::Unpin { pool_id, name, set_digest, revision })
+            }));
+        }
+        if plan.records.len() == pool_record_count {
+            return Err(PinError::NotObserved { name: name.to_owned() }.into());
+        }
+        Ok(plan)
+    }
+
+    pub(crate) fn fetch_pinned_blobs(&mut self, pool_id: &Hash) {
+        let pins = self.pools.get_pool(pool_id).into_iter().flat_map(|pool| pool.pins.iter_live());
+        for blob in pins.flat_map(Pin::get_blobs).collect::<Vec<_>>() {
+            self.fetch_blob(blob, false);
+        }
+    }
+
+    pub(crate) fn update_pinned_blobs(
+        &mut self,
+        before: Option<[BlobRef; 2]>,
+        after: Option<[BlobRef; 2]>,
+    ) {
+        after.into_iter().flatten().for_each(|blob| self.fetch_blob(blob, false));
+        before.into_iter().flatten().for_each(|blob| self.release_blob(blob.hash));
+    }
+}

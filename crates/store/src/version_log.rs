@@ -1,0 +1,286 @@
+//! One pool's history of manifests, as differences. Each segment starts with a whole set, so the
+//! oldest can be deleted, and damage loses only the rest of one segment. Nothing is fsynced.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::PathBuf,
+    sync::Arc,
+};
+
+use mergemesh_types::{Contribution, Hash, diff_contributions};
+use serde::{Deserialize, Serialize};
+
+use crate::directory::read_optional_file;
+
+const MAX_SEGMENT_COUNT: usize = 16;
+const VERSIONS_PER_SEGMENT: usize = 4096;
+/// A segment also ends once it has this many bytes.
+const MAX_SEGMENT_SIZE: u64 = 8 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Publication {
+    pub sequence: u64,
+    pub unix_ms: u64,
+    pub set_digest: Hash,
+    pub model_hash: Hash,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEntry {
+    pub publication: Publication,
+    pub contribution_count: u64,
+    pub added_count: u64,
+    pub removed_count: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Frame {
+    entry: LogEntry,
+    removed: Vec<Hash>,
+    /// In the first frame of a segment, the whole set.
+    added: Vec<Contribution>,
+}
+
+pub struct VersionLog {
+    directory: PathBuf,
+    /// By first sequence number: the prefixes of the segment's set digests, once they were needed.
+    segments: BTreeMap<u64, Option<Vec<u64>>>,
+    /// The size of the last segment, if it can be appended to.
+    open_size: Option<u64>,
+    last_sequence: u64,
+    last_set: Arc<[Contribution]>,
+}
+
+fn encode_frame(frame: &Frame) -> Vec<u8> {
+    let body = postcard::to_stdvec(frame).expect("every frame is serializable");
+    let checksum = Hash::hash_bytes(&body).get_prefix();
+    [&(body.len() as u32).to_le_bytes()[..], &checksum.to_le_bytes(), &body].concat()
+}
+
+fn decode_frame(bytes: &mut &[u8]) -> Option<Frame> {
+    let (size, rest) = bytes.split_first_chunk()?;
+    let (checksum, rest) = rest.split_first_chunk()?;
+    let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*size) as usize)?;
+    (Hash::hash_bytes(body).get_prefix() == u64::from_le_bytes(*checksum)).then_some(())?;
+    let frame = postcard::from_bytes(body).ok()?;
+    *bytes = rest;
+    Some(frame)
+}
+
+fn replay_frames(frames: &[Frame]) -> Arc<[Contribution]> {
+    let mut set = BTreeMap::new();
+    for frame in frames {
+        frame.removed.iter().for_each(|id| _ = set.remove(id));
+        set.extend(frame.added.iter().map(|added| (added.contribution_id, *added)));
+    }
+    set.into_values().collect()
+}
+
+impl VersionLog {
+    /// Reads only the last segment.
+    pub fn open(directory: PathBuf) -> io::Result<Self> {
+        let mut segments = BTreeMap::new();
+        if directory.exists() {
+            for entry in fs::read_dir(&directory)? {
+                let first_sequence = entry?.file_name().to_string_lossy().parse().ok();
+                segments.extend(first_sequence.map(|sequence| (sequence, None)));
+            }
+        }
+        let mut log =
+            Self { directory, segments, open_size: None, last_sequence: 0, last_set: Arc::new([]) };
+        if let Some(&segment) = log.segments.keys().next_back() {
+            let (frames, intact_size) = log.read_segment(segment)?;
+            let last_sequence = frames.last().map(|frame| frame.entry.publication.sequence);
+            log.last_sequence = last_sequence.unwrap_or(segment);
+            log.last_set = replay_frames(&frames);
+            log.open_size = intact_size.filter(|_| !frames.is_empty());
+        }
+        Ok(log)
+    }
+
+    pub fn get_last_sequence(&self) -> u64 {
+        self.last_sequence
+    }
+
+    fn get_segment_path(&self, segment: u64) -> PathBuf {
+        self.directory.join(format!("{segment:020}"))
+    }
+
+    /// Returns the frames before the first damaged one, and the file's size if none is damaged.
+    fn read_segment(&mut self, segment: u64) -> io::Result<(Vec<Frame>, Option<u64>)> {
+        let bytes = read_optional_file(&self.get_segment_path(segment))?.unwrap_or_default();
+        let mut rest = &bytes[..];
+        let frames: Vec<_> = std::iter::from_fn(|| decode_frame(&mut rest)).collect();
+        let prefixes = frames.iter().map(|frame| frame.entry.publication.set_digest.get_prefix());
+        self.segments.insert(segment, Some(prefixes.collect()));
+        let intact_size = rest.is_empty().then_some(bytes.len() as u64);
+        if self.segments.keys().next_back() == Some(&segment) && intact_size != self.open_size {
+            self.open_size = None;
+        }
+        Ok((frames, intact_size))
+    }
+
+    /// `contributions` are in id order. After an error, the next difference covers this one too.
+    pub fn append(
+        &mut self,
+        publication: Publication,
+        contributions: Arc<[Contribution]>,
+    ) -> io::Result<()> {
+        let (added, removed) = diff_contributions(&self.last_set, &contributions);
+        let entry = LogEntry {
+            publication,
+            contribution_count: contributions.len() as u64,
+            added_count: added.len() as u64,
+            removed_count: removed.len() as u64,
+        };
+        let open_segment =
+            self.segments.last_key_value().zip(self.open_size).filter(|((_, prefixes), size)| {
+                *size < MAX_SEGMENT_SIZE
+                    && prefixes.as_ref().is_some_and(|list| list.len() < VERSIONS_PER_SEGMENT)
+            });
+        let (segment, offset, frame) = match open_segment {
+            Some(((segment, _), size)) => {
+                let removed = removed.iter().map(|entry| entry.contribution_id).collect();
+                (*segment, size, Frame { entry, removed, added })
+            }
+            None => {
+                fs::create_dir_all(&self.directory)?;
+                let frame = Frame { entry, removed: Vec::new(), added: contributions.to_vec() };
+                (publication.sequence, 0, frame)
+            }
+        };
+        let (path, bytes) = (self.get_segment_path(segment), encode_frame(&frame));
+        let file = File::options().write(true).create(true).truncate(offset == 0).open(&path)?;
+        if let Err(error) = file.write_all_at(&bytes, offset) {
+            let _ = if offset == 0 { fs::remove_file(path) } else { file.set_len(offset) };
+            return Err(error);
+        }
+        let prefixes = self.segments.entry(segment).or_default().get_or_insert_default();
+        prefixes.push(publication.set_digest.get_prefix());
+        self.open_size = Some(offset + bytes.len() as u64);
+        (self.last_sequence, self.last_set) = (publication.sequence, contributions);
+        while self.segments.len() > MAX_SEGMENT_COUNT
+            && let Some((oldest, _)) = self.segments.pop_first()
+        {
+            fs::remove_file(self.get_segment_path(oldest))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the latest segment that lists the digest. It reads each segment at most once.
+    pub fn find_segment(&mut self, set_digest: &Hash) -> io::Result<Option<u64>> {
+        for segment in self.segments.keys().rev().copied().collect::<Vec<_>>() {
+            if self.segments[&segment].is_none() {
+                self.read_segment(segment)?;
+            }
+            if self.segments[&segment].iter().flatten().any(|id| *id == set_digest.get_prefix()) {
+                return Ok(Some(segment));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the latest publication of the digest, and its set in id order.
+    pub fn read_version(
+        &mut self,
+        set_digest: &Hash,
+    ) -> io::Result<Option<(Publication, Arc<[Contribution]>)>> {
+        let Some(segment) = self.find_segment(set_digest)? else { return Ok(None) };
+        let (frames, _) = self.read_segment(segment)?;
+        let index =
+            frames.iter().rposition(|frame| frame.entry.publication.set_digest == *set_digest);
+        Ok(index.map(|index| (frames[index].entry.publication, replay_frames(&frames[..=index]))))
+    }
+
+    /// Returns up to `limit` entries below `end_sequence` that satisfy `filter`, latest first.
+    pub fn list_entries(
+        &mut self,
+        end_sequence: u64,
+        limit: usize,
+        filter: impl Fn(&Publication) -> bool,
+    ) -> io::Result<Vec<LogEntry>> {
+        let mut segments: Vec<_> =
+            self.segments.range(..end_sequence).map(|pair| *pair.0).collect();
+        let mut entries = Vec::new();
+        while entries.len() < limit
+            && let Some(segment) = segments.pop()
+        {
+            let stored = self.read_segment(segment)?.0.into_iter().rev().map(|frame| frame.entry);
+            let selected = stored.filter(|entry| {
+                entry.publication.sequence < end_sequence && filter(&entry.publication)
+            });
+            entries.extend(selected.take(limit - entries.len()));
+        }
+        Ok(entries)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mergemesh_types::Weight;
+
+    use super::*;
+
+    fn create_digest(sequence: u64) -> Hash {
+        Hash::hash_bytes(&sequence.to_le_bytes())
+    }
+
+    /// A window of 3 ids, whose weights change at every fifth version.
+    fn create_set(sequence: u64) -> Arc<[Contribution]> {
+        let weight = Weight::try_from((1 + sequence / 5 % 2) as f32).unwrap();
+        let create_contribution =
+            |id| Contribution { contribution_id: id, payload_hash: id, weight };
+        let mut ids: Vec<_> = (sequence..sequence + 3).map(create_digest).collect();
+        ids.sort();
+        ids.into_iter().map(create_contribution).collect()
+    }
+
+    fn append_versions(log: &mut VersionLog, count: u64) {
+        for sequence in log.get_last_sequence() + 1..=log.get_last_sequence() + count {
+            let set_digest = create_digest(sequence);
+            let publication =
+                Publication { sequence, unix_ms: 0, set_digest, model_hash: set_digest };
+            log.append(publication, create_set(sequence)).unwrap();
+        }
+    }
+
+    fn has_version(log: &mut VersionLog, sequence: u64) -> bool {
+        let found = log.read_version(&create_digest(sequence)).unwrap();
+        found.inspect(|(_, set)| assert_eq!(*set, create_set(sequence))).is_some()
+    }
+
+    #[test]
+    fn keeps_the_latest_segments_across_restarts() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_log = || VersionLog::open(directory.path().join("pool")).unwrap();
+        let total = (MAX_SEGMENT_COUNT * VERSIONS_PER_SEGMENT) as u64 + 10;
+        append_versions(&mut open_log(), 7);
+        append_versions(&mut open_log(), total - 7);
+        let mut log = open_log();
+        assert_eq!(log.get_last_sequence(), total);
+        let found = [1, 4096, 4097, 9000, total].map(|sequence| has_version(&mut log, sequence));
+        assert_eq!(found, [false, false, true, true, true]);
+
+        let entries = log.list_entries(8195, 4, |_| true).unwrap();
+        let describe_entry = |entry: &LogEntry| (entry.publication.sequence, entry.added_count);
+        let described: Vec<_> = entries.iter().map(describe_entry).collect();
+        assert_eq!(described, [(8194, 1), (8193, 1), (8192, 1), (8191, 1)]);
+    }
+
+    #[test]
+    fn loses_only_the_rest_of_a_damaged_segment() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_log = || VersionLog::open(directory.path().to_owned()).unwrap();
+        let mut log = open_log();
+        append_versions(&mut log, 20);
+        let file = File::options().write(true).open(log.get_segment_path(1)).unwrap();
+        file.write_all_at(&[0xAA; 4], file.metadata().unwrap().len() - 5).unwrap();
+        let mut log = open_log();
+        assert_eq!(log.get_last_sequence(), 19);
+        append_versions(&mut log, 5);
+        assert!((1..=24).all(|sequence| has_version(&mut open_log(), sequence)));
+    }
+}
