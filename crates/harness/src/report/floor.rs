@@ -85,11 +85,8 @@ impl FloorModel {
             // Loopback traffic uses the same cores.
             (cpu_seconds + machine_size / self.link).max(3.0 * size / rates.synced_write)
         } else {
-            let region_seconds = self.link_between_regions.map_or(0.0, |rate| size / rate);
-            cpu_seconds
-                .max(machine_size / self.link)
-                .max(region_seconds)
-                .max(size / rates.synced_write)
+            // The rate between two regions is no bound: many pairs of machines can share that path.
+            cpu_seconds.max(machine_size / self.link).max(size / rates.synced_write)
         }
     }
 
