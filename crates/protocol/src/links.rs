@@ -35,6 +35,13 @@ pub(crate) struct Link {
     pub sent_probe: (u64, Duration),
 }
 
+impl Link {
+    /// Returns whether the peer has missed a heartbeat, so that others should be preferred.
+    pub fn is_quiet(&self, now: Duration) -> bool {
+        now > self.last_received + HEARTBEAT_INTERVAL * 3 / 2
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Links {
     pub open: BTreeMap<LinkId, Link>,
@@ -56,6 +63,10 @@ impl Links {
 
     pub fn get_ids(&self) -> Vec<LinkId> {
         self.open.keys().copied().collect()
+    }
+
+    pub fn is_remote_region(&self, link: LinkId) -> bool {
+        self.open.get(&link).is_none_or(|link| link.is_remote_region)
     }
 
     pub fn get_round_trip(&self, link: LinkId) -> Duration {

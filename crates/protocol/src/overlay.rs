@@ -207,7 +207,9 @@ impl Core {
             );
         }
         for ring in 0..crate::experiment::get("RINGS", if trees { 1 } else { RING_COUNT }) {
-            let get_position = |key: u64| mix_bits(key ^ mix_bits(ring + 1));
+            // The first ring is in rank order, so an importer's first backup is its neighbor.
+            let get_position =
+                |key: u64| if ring == 0 { key } else { mix_bits(key ^ mix_bits(ring)) };
             let successor = local_members
                 .iter()
                 .filter(|(key, address)| is_candidate(&neighbors, *key, address))

@@ -3,12 +3,12 @@
 //! A greeting is `MMSH`, the protocol version and the length of the rest, each 4 bytes, and then a
 //! [`Greeting`] in postcard. The first 8 bytes keep their meaning in every version.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{io, net::SocketAddr, sync::LazyLock, time::Duration};
 
 use mergemesh_auth::is_cluster_key_mismatch;
 use mergemesh_protocol::{Identity, PROTOCOL_VERSION};
 use serde::{Deserialize, Serialize};
-use socket2::{SockRef, TcpKeepalive};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpSocket, TcpStream, lookup_host},
@@ -23,6 +23,8 @@ const MAX_GREETING_SIZE: u32 = 1024;
 const LISTEN_BACKLOG: u32 = 4096;
 /// Heartbeats cover only the control connection, so the kernel watches the bulk connection.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(20);
+
+const REMOTE_RECEIVE_BUFFER_SIZE: usize = 4 << 20;
 
 pub(super) type Stream = Box<TlsStream<CountedStream>>;
 
@@ -63,6 +65,30 @@ fn prepare_stream(driver: &Driver, stream: TcpStream) -> io::Result<CountedStrea
     let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_TIME).with_interval(KEEPALIVE_TIME / 4);
     SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
     Ok(CountedStream::new(stream, driver.transport.control_traffic.clone()))
+}
+
+/// Prepares a socket for short bursts with idle time between them. Both settings are optional.
+fn tune_bulk_socket(socket: &Socket, is_remote_region: bool) {
+    // A fixed buffer turns off the kernel's autotuning, so it helps only if `rmem_max` permits it.
+    static IS_BUFFER_SIZE_PERMITTED: LazyLock<bool> = LazyLock::new(|| {
+        let probe = || {
+            let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+            socket.set_recv_buffer_size(REMOTE_RECEIVE_BUFFER_SIZE)?;
+            socket.recv_buffer_size()
+        };
+        probe().is_ok_and(|size| size >= REMOTE_RECEIVE_BUFFER_SIZE)
+    });
+    // BBR paces a burst at the rate that it has measured, which for a mostly idle link is far too low.
+    let mode = std::env::var("MERGEMESH_EXPERIMENT_CC").unwrap_or_default();
+    if mode != "bbr" && (is_remote_region || mode != "remote") {
+        let _ = socket.set_tcp_congestion(b"cubic");
+    }
+    if is_remote_region
+        && *IS_BUFFER_SIZE_PERMITTED
+        && std::env::var("MERGEMESH_EXPERIMENT_NOBUF").is_err()
+    {
+        let _ = socket.set_recv_buffer_size(REMOTE_RECEIVE_BUFFER_SIZE);
+    }
 }
 
 async fn connect_socket(driver: &Driver, address: &str) -> io::Result<TcpStream> {
@@ -149,6 +175,10 @@ async fn exchange_greetings(
     let (lane, nonce) =
         lane.or(answer.lane).ok_or_else(|| io::Error::other("the dialer named no lane"))?;
     if lane == Lane::Bulk {
+        tune_bulk_socket(
+            &SockRef::from(&stream.get_ref().0.stream),
+            answer.identity.region != driver.identity.region,
+        );
         stream.get_mut().0.traffic = driver.transport.bulk_traffic.clone();
     }
     Ok(Connection { stream, peer: answer.identity, lane, nonce })

@@ -26,7 +26,7 @@ pub(crate) struct Traffic {
 }
 
 pub(super) struct CountedStream {
-    stream: TcpStream,
+    pub stream: TcpStream,
     pub traffic: Arc<Traffic>,
     is_buffered: bool,
     /// Allocated only while it has unread bytes, so an idle connection holds no memory.

@@ -105,7 +105,7 @@ impl Core {
 
     /// Also tells a replica, unasked, which of its leased blobs this node can provide.
     pub(crate) fn handle_want(&mut self, link: LinkId, hashes: &[Hash]) {
-        let is_remote_region = self.links.open.get(&link).is_some_and(|link| link.is_remote_region);
+        let is_remote_region = self.links.is_remote_region(link);
         let hashes = hashes.iter().map(|hash| self.blobs.offers.resolve_key(*hash));
         let entries: Vec<_> = hashes
             .filter(|hash| is_remote_region || !self.blobs.seedings.contains_key(hash))
@@ -130,7 +130,7 @@ impl Core {
     }
 
     fn confirm_from_local_link(&mut self, link: LinkId, hash: Hash, availability: &Availability) {
-        if self.links.open.get(&link).is_some_and(|link| !link.is_remote_region) {
+        if !self.links.is_remote_region(link) {
             self.confirm_seeded_chunks(hash, availability);
         }
     }

@@ -144,6 +144,7 @@ impl Core {
         if !is_accepted {
             return;
         }
+        tracing::debug!(target: "trace", "offer {:.8} {:?} {}", key, offer.state, source == LinkId::LOCAL);
         let sealed_hash = match offer.state {
             OfferState::Sealed(hash) => Some(hash),
             _ => previous.and_then(|entry| entry.sealed_hash),

@@ -1,17 +1,23 @@
 //! Decides which node imports which chunk into its region, so that a payload enters about once.
 //!
-//! Chunks are dealt into stripes, and the blob's key selects one importer for each stripe among the
-//! region's members. So several connections share the long path, and the duty rotates. The members
-//! that follow an importer in rank are its backups: each starts importing when the stripe has been
-//! blocked for a time that grows with its distance. Views that differ cost time or bytes, no more.
+//! Chunks are dealt into stripes, and each stripe has one importer among the region's members, so
+//! many connections share the long path. The importers depend on the source region and not on the
+//! payload, because a TCP connection that has carried no data takes several round trips to speed up.
+//!
+//! The members that follow an importer in rank are its backups. Each starts importing when the
+//! stripe has been blocked for a time that grows with its distance. Views of the membership that
+//! differ cost time or bytes, and nothing else.
 
 use std::time::Duration;
 
-use crate::{Core, LinkId, message::Offer};
+use crate::{Core, LinkId, membership::hash_address, message::Offer};
 
-pub(super) const STRIPE_COUNT: usize = 8;
-/// How long the first backup waits, in addition to two round trips.
-const BACKUP_DELAY: Duration = Duration::from_millis(200);
+pub(super) const STRIPE_COUNT: usize = 16;
+/// How long the first backup waits, in addition to one and a half round trips.
+const BACKUP_DELAY: Duration = Duration::from_millis(300);
+/// Backups from this distance on do not count the time in which more urgent transfers progress,
+/// since the region may have the chunk and be too busy to pass it on.
+const FAR_BACKUP_DISTANCE: u32 = 4;
 
 pub(super) fn get_stripe_index(chunk_index: u32) -> usize {
     chunk_index as usize % STRIPE_COUNT
@@ -24,30 +30,40 @@ pub(super) struct Route {
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Stripe {
-    /// 0 for a node that imports the stripe; otherwise how many backup delays it waits.
-    pub tier: u32,
+    /// This node's distance in rank from the stripe's importer; 0 if it imports the stripe.
+    pub distance: u32,
     /// The peer that is asked for the stripe's chunks before it has them, which saves a round trip.
     pub upstream: Option<LinkId>,
     /// The chunks below this index have been requested from `upstream`.
     pub next_index: u32,
-    /// Since when a peer has had a chunk that this node needs but must not request from it.
+    /// Since when only peers that this node must not ask have had a chunk that it needs.
     pub blocked_since: Option<Duration>,
 }
 
 impl Stripe {
+    /// Returns whether the stripe's chunks may be requested from a holder without waiting.
+    pub fn is_open(&self, is_remote_region: bool) -> bool {
+        self.upstream.is_none() && (!is_remote_region || self.distance == 0)
+    }
+
     /// Notes that the stripe is blocked, and returns whether it has been for too long.
     pub fn check_overdue(
         &mut self,
         now: Duration,
-        not_before: Duration,
+        busy_until: Duration,
         round_trip: Duration,
     ) -> bool {
-        let since = (*self.blocked_since.get_or_insert(now)).max(not_before);
+        let since = *self.blocked_since.get_or_insert(now);
         let delay = Duration::from_millis(crate::experiment::get(
             "BACKUP",
             BACKUP_DELAY.as_millis() as u64,
-        ));
-        now > since + (delay + 2 * round_trip) * self.tier.max(1)
+        )) + round_trip * 3 / 2;
+        if self.distance < FAR_BACKUP_DISTANCE || self.upstream.is_some() {
+            now > since
+                + delay * self.distance.clamp(1, if self.upstream.is_some() { 1 } else { 4 })
+        } else {
+            now > since.max(busy_until) + delay * (self.distance.ilog2() + 2)
+        }
     }
 }
 
@@ -56,35 +72,49 @@ impl Route {
         self.stripes.iter().any(|stripe| stripe.upstream.is_some())
     }
 
-    pub fn limit_tiers(&mut self, max_tier: u32) {
-        self.stripes.iter_mut().for_each(|stripe| stripe.tier = stripe.tier.min(max_tier));
+    pub fn limit_distances(&mut self, max_distance: u32) {
+        self.stripes
+            .iter_mut()
+            .for_each(|stripe| stripe.distance = stripe.distance.min(max_distance));
     }
 }
 
 impl Core {
-    /// `key` must be the same on every node that fetches the blob.
-    pub(super) fn create_route(&self, key: u64, offer: Option<&Offer>) -> Route {
+    /// `key` selects the importers, and must be the same on every node that fetches the blob.
+    pub(super) fn create_route(&self, key: u64) -> Route {
         let (rank, member_count) = self.overlay.get_rank();
-        let is_own_region = offer.is_some_and(|offer| offer.region == self.config.identity.region);
-        let source_links = self.links.open.iter().filter(|(_, link)| {
-            link.is_remote_region
-                && link.is_peer_caught_up
-                && offer.is_some_and(|offer| offer.region == link.peer.region)
-        });
-        let source_link =
-            source_links.max_by_key(|(_, link)| link.last_received).map(|(id, _)| *id);
-        let mut route = Route::default();
-        for (index, stripe) in route.stripes.iter_mut().enumerate() {
+        let create_stripe = |index: usize| {
             let importer =
                 (key % member_count as u64) as usize + index * member_count / STRIPE_COUNT;
-            let distance = (rank + 2 * member_count - importer) % member_count
-                + usize::from(is_own_region) * 2;
-            stripe.tier = distance.checked_ilog2().map_or(0, |log| log + 1);
-            stripe.upstream = source_link.filter(|_| stripe.tier == 0);
-            stripe.next_index = index as u32;
-            if let Some(offer) = offer.filter(|_| crate::experiment::get("TREES", 0) == 1) {
+            let distance = (rank + 2 * member_count - importer) % member_count;
+            Stripe { distance: distance as u32, next_index: index as u32, ..Stripe::default() }
+        };
+        Route { stripes: std::array::from_fn(create_stripe) }
+    }
+
+    pub(super) fn create_offer_route(&self, offer: &Offer) -> Route {
+        let mut route = self.create_route(if crate::experiment::get("FIXED", 1) == 1 {
+            hash_address(&offer.region)
+        } else {
+            offer.key.get_prefix()
+        });
+        let source_links = self.links.open.iter().filter(|(_, link)| {
+            link.is_remote_region && link.is_peer_caught_up && link.peer.region == offer.region
+        });
+        // The link that this node dialed is its overlay link, which is the one that has been used.
+        let source_link = source_links
+            .max_by_key(|(_, link)| (!link.is_quiet(self.now), link.is_dialer))
+            .map(|(id, _)| *id);
+        let is_own_region = offer.region == self.config.identity.region;
+        for (index, stripe) in route.stripes.iter_mut().enumerate() {
+            if is_own_region {
+                stripe.distance += FAR_BACKUP_DISTANCE;
+            } else if stripe.distance == 0 {
+                stripe.upstream = source_link;
+            }
+            if crate::experiment::get("TREES", 0) == 1 {
                 let origin = is_own_region.then_some(offer.origin);
-                stripe.tier = stripe.tier.max(2);
+                stripe.distance = stripe.distance.max(2);
                 stripe.upstream = match self.overlay.find_tree_upstream(index % 4, origin) {
                     Some(address) => self
                         .links
@@ -93,7 +123,7 @@ impl Core {
                         .find(|(_, link)| link.peer.address == *address)
                         .map(|(id, _)| *id),
                     None => {
-                        stripe.tier = 0;
+                        stripe.distance = 0;
                         source_link
                     }
                 };

@@ -11,7 +11,8 @@ use rand::RngExt;
 
 use super::{
     route::{STRIPE_COUNT, get_stripe_index},
-    transfer::Phase,
+    scheduler::Source,
+    transfer::{Phase, Transfer},
 };
 use crate::{ChunkSet, Core, Effect, LinkId, Message, message::Availability};
 
@@ -31,6 +32,20 @@ struct Pass {
     local_link_window: u64,
     /// The last progress of a more urgent transfer. Until then, the region was busy and not blocked.
     last_progress: Duration,
+}
+
+impl Pass {
+    fn has_room(&self) -> bool {
+        self.local_bytes_in_flight
+            < crate::experiment::get("WINDOW", LOCAL_WINDOW) * CHUNK_SIZE as u64
+    }
+}
+
+/// A peer with chunks that a transfer has neither received nor requested.
+struct Candidate {
+    link: LinkId,
+    is_remote_region: bool,
+    chunks: ChunkSet,
 }
 
 impl Core {
@@ -112,117 +127,142 @@ impl Core {
 
     /// Returns whether a holder has a chunk that the transfer lacks.
     fn request_chunks(&mut self, blob_hash: Hash, pass: &mut Pass) -> bool {
-        let Some(transfer) = self.blobs.transfers.get_mut(&blob_hash) else { return false };
-        let (now, links) = (self.now, &self.links);
-        let sources = &mut self.blobs.scheduler.sources;
+        let Some(transfer) = self.blobs.transfers.get(&blob_hash) else { return false };
         let busy_until = pass.last_progress;
         if !transfer.present.is_empty() {
-            pass.last_progress = pass.last_progress.max(transfer.last_progress);
+            pass.last_progress = busy_until.max(transfer.last_progress);
         }
-        let is_remote =
-            |link: &LinkId| links.open.get(link).is_none_or(|link| link.is_remote_region);
-        let local_window = crate::experiment::get("WINDOW", LOCAL_WINDOW) * CHUNK_SIZE as u64;
-        let mut holders = transfer.holders.iter();
-        if pass.local_bytes_in_flight >= local_window
-            && !transfer.route.has_upstream()
-            && holders.any(|(link, availability)| {
-                *availability == Availability::Complete && !is_remote(link)
-            })
-        {
+        let is_complete_nearby = transfer.holders.iter().any(|(link, availability)| {
+            *availability == Availability::Complete && !self.links.is_remote_region(*link)
+        });
+        if is_complete_nearby && !pass.has_room() && !transfer.route.has_upstream() {
             return true;
         }
-
-        let needed = transfer.get_all_chunks() - &transfer.present - &transfer.requested;
-        let mut candidates: Vec<(bool, LinkId, ChunkSet)> = (transfer.holders.iter())
-            .map(|(link, availability)| {
-                (is_remote(link), *link, availability.select_chunks(&needed))
-            })
-            .filter(|(_, _, chunks)| !chunks.is_empty())
-            .collect();
+        let mut candidates = self.list_candidates(transfer);
         let is_useful = !candidates.is_empty() || !transfer.requested.is_empty();
-        candidates.retain(|(_, link, _)| now >= sources.entry(*link).or_default().avoided_until);
-        candidates.sort_by_key(|(is_remote, link, _)| (*is_remote, sources[link].latency));
-        let mut in_region = ChunkSet::new();
-        let mut blocked_stripes = [false; STRIPE_COUNT];
-        for (is_remote, link, chunks) in &candidates {
-            let chunks = if *is_remote {
-                chunks - &in_region
-            } else {
-                in_region |= chunks;
-                chunks.clone()
-            };
-            let source = sources.entry(*link).or_default();
-            let window = if *is_remote {
-                REMOTE_LINK_WINDOW * CHUNK_SIZE as u64
-            } else {
-                pass.local_link_window
-            };
-            // A seeded chunk is the region's only copy, so it does not wait for other transfers.
-            let is_exempt = *is_remote || transfer.seed_link == Some(*link);
-            let has_room = |source: &super::scheduler::Source, pass: &Pass| {
-                source.bytes_in_flight < window
-                    && (is_exempt || pass.local_bytes_in_flight < local_window)
-            };
-            if !is_remote && !has_room(source, pass) && !transfer.route.has_upstream() {
-                continue;
-            }
-            let mut ranked = Vec::new();
-            for index in (chunks - &transfer.requested)
-                .into_iter()
-                .take(CANDIDATE_COUNT * if *is_remote { STRIPE_COUNT } else { 1 })
-            {
-                let stripe = &mut transfer.route.stripes[get_stripe_index(index)];
-                if stripe.upstream.is_some() || *is_remote && stripe.tier > 0 {
-                    blocked_stripes[get_stripe_index(index)] = true;
-                    let round_trip = links
-                        .get_round_trip(stripe.upstream.filter(|_| !is_remote).unwrap_or(*link));
-                    let mut stripe_now = *stripe;
-                    if !is_remote {
-                        stripe_now.tier = 1;
-                    }
-                    let is_overdue = stripe_now.check_overdue(now, busy_until, round_trip);
-                    stripe.blocked_since = stripe_now.blocked_since;
-                    if !is_overdue {
-                        continue;
-                    }
-                    self.counters.backup_imports += 1;
-                    stripe.upstream = None;
-                    if *is_remote {
-                        stripe.tier = 0;
-                    }
-                }
-                let holder_count = candidates
-                    .iter()
-                    .filter(|(is_remote, _, chunks)| !is_remote && chunks.contains(index))
-                    .count();
-                let is_awaited = transfer.waiting_peers.contains_key(&index);
-                ranked.push((!is_awaited, holder_count, self.rng.random::<u16>(), index));
-            }
-            ranked.sort_unstable();
-            let mut indexes = Vec::new();
-            for (.., index) in ranked {
-                if !has_room(source, pass) {
-                    break;
-                }
-                let cost = source.add_request(transfer, index, now);
-                pass.local_bytes_in_flight += if *is_remote { 0 } else { cost };
-                indexes.push(index);
-            }
-            if !indexes.is_empty() {
-                let message = Message::RequestChunks { blob_hash, indexes, may_wait: false };
-                self.effects.push_back(Effect::Send { link: *link, message });
-            }
-        }
-        for (stripe, is_blocked) in transfer.route.stripes.iter_mut().zip(blocked_stripes) {
-            stripe.blocked_since = stripe.blocked_since.filter(|_| is_blocked);
-        }
         // The only holder may be behind a temporary link.
-        if let [(_, link, _)] = candidates[..]
+        if let [only] = &candidates[..]
             && transfer.holders.len() == 1
-            && now > transfer.deadline
+            && self.now > transfer.deadline
         {
-            self.links.retain_link(link, now);
+            self.links.retain_link(only.link, self.now);
+        }
+        let sources = &mut self.blobs.scheduler.sources;
+        candidates.retain(|candidate| {
+            self.now >= sources.entry(candidate.link).or_default().avoided_until
+        });
+        candidates.sort_by_key(|candidate| {
+            (candidate.is_remote_region, sources[&candidate.link].latency)
+        });
+        let mut in_region = ChunkSet::new();
+        for candidate in &mut candidates {
+            if candidate.is_remote_region {
+                candidate.chunks -= &in_region;
+            } else {
+                in_region |= &candidate.chunks;
+            }
+        }
+        self.open_overdue_stripes(blob_hash, &candidates, busy_until);
+        for candidate in &candidates {
+            self.request_from_candidate(blob_hash, candidate, &candidates, pass);
         }
         is_useful
+    }
+
+    fn list_candidates(&self, transfer: &Transfer) -> Vec<Candidate> {
+        let needed = transfer.get_all_chunks() - &transfer.present - &transfer.requested;
+        let candidates = transfer.holders.iter().map(|(link, availability)| Candidate {
+            link: *link,
+            is_remote_region: self.links.is_remote_region(*link),
+            chunks: availability.select_chunks(&needed),
+        });
+        candidates.filter(|candidate| !candidate.chunks.is_empty()).collect()
+    }
+
+    /// Stops waiting for the importer or the upstream peer of each stripe that is blocked too long.
+    fn open_overdue_stripes(
+        &mut self,
+        blob_hash: Hash,
+        candidates: &[Candidate],
+        busy_until: Duration,
+    ) {
+        let Some(transfer) = self.blobs.transfers.get_mut(&blob_hash) else { return };
+        let has_upstream = transfer.route.has_upstream();
+        let mut blocking_holders: [Option<&Candidate>; STRIPE_COUNT] = [None; STRIPE_COUNT];
+        for candidate in
+            candidates.iter().filter(|candidate| candidate.is_remote_region || has_upstream)
+        {
+            for index in
+                candidate.chunks.iter().take(CANDIDATE_COUNT * STRIPE_COUNT).map(get_stripe_index)
+            {
+                if !transfer.route.stripes[index].is_open(candidate.is_remote_region) {
+                    blocking_holders[index].get_or_insert(candidate);
+                }
+            }
+        }
+        for (stripe, holder) in transfer.route.stripes.iter_mut().zip(blocking_holders) {
+            let Some(holder) = holder else {
+                stripe.blocked_since = None;
+                continue;
+            };
+            let round_trip = self.links.get_round_trip(stripe.upstream.unwrap_or(holder.link));
+            if stripe.check_overdue(self.now, busy_until, round_trip) {
+                self.counters.backup_imports += 1;
+                if stripe.upstream.take().is_none() {
+                    stripe.distance = 0;
+                }
+            }
+        }
+    }
+
+    fn request_from_candidate(
+        &mut self,
+        blob_hash: Hash,
+        candidate: &Candidate,
+        candidates: &[Candidate],
+        pass: &mut Pass,
+    ) {
+        let Some(transfer) = self.blobs.transfers.get_mut(&blob_hash) else { return };
+        let &Candidate { link, is_remote_region, ref chunks } = candidate;
+        let source = self.blobs.scheduler.sources.entry(link).or_default();
+        let window = if is_remote_region {
+            REMOTE_LINK_WINDOW * CHUNK_SIZE as u64
+        } else {
+            pass.local_link_window
+        };
+        // A seeded chunk is the region's only copy, so it does not wait for other transfers.
+        let is_exempt = is_remote_region || transfer.seed_link == Some(link);
+        let has_room = |source: &Source, pass: &Pass| {
+            source.bytes_in_flight < window && (is_exempt || pass.has_room())
+        };
+        if !has_room(source, pass) {
+            return;
+        }
+        let is_open = |index: &u32| {
+            transfer.route.stripes[get_stripe_index(*index)].is_open(is_remote_region)
+        };
+        let unrequested =
+            (chunks - &transfer.requested).into_iter().take(CANDIDATE_COUNT * STRIPE_COUNT);
+        let rank_chunk = |index: u32| {
+            let holder_count =
+                candidates.iter().filter(|other| other.chunks.contains(index)).count();
+            let is_awaited = transfer.waiting_peers.contains_key(&index);
+            (!is_awaited, holder_count, self.rng.random::<u16>(), index)
+        };
+        let mut ranked: Vec<_> =
+            unrequested.filter(is_open).take(CANDIDATE_COUNT).map(rank_chunk).collect();
+        ranked.sort_unstable();
+        let mut indexes = Vec::new();
+        for (.., index) in ranked {
+            if !has_room(source, pass) {
+                break;
+            }
+            let cost = source.add_request(transfer, index, self.now);
+            pass.local_bytes_in_flight += if is_remote_region { 0 } else { cost };
+            indexes.push(index);
+        }
+        if !indexes.is_empty() {
+            self.send(link, Message::RequestChunks { blob_hash, indexes, may_wait: false });
+        }
     }
 }

@@ -22,7 +22,7 @@ const NOMINAL_BYTES_PER_SECOND: f64 = 100e6;
 const LEASE_PRIORITY: Duration = Duration::from_secs(2);
 
 /// A replica waits at most this many backup delays before it imports a chunk itself.
-const MAX_REPLICA_TIER: u32 = 2;
+const MAX_REPLICA_DISTANCE: u32 = 3;
 
 pub(super) struct Transfer {
     pub blob: BlobRef,
@@ -130,16 +130,15 @@ impl Core {
     /// Starts fetching the blob, unless it is held or being fetched.
     pub(crate) fn fetch_blob(&mut self, blob: BlobRef, is_leased: bool) {
         if self.is_fetch_needed(&blob) {
-            let transfer =
-                Transfer::new(blob, self.create_route(blob.hash.get_prefix(), None), self.now);
+            let transfer = Transfer::new(blob, self.create_route(blob.hash.get_prefix()), self.now);
             self.blobs.transfers.insert(blob.hash, transfer);
             self.blobs.scheduler.new_wants.push(blob.hash);
         }
         // Without an offer, no other node of the region is importing a blob that has no record yet.
-        let max_tier = if self.is_offered(&blob.hash) { MAX_REPLICA_TIER } else { 0 };
+        let max_distance = if self.is_offered(&blob.hash) { MAX_REPLICA_DISTANCE } else { 0 };
         if let Some(transfer) = self.blobs.transfers.get_mut(&blob.hash).filter(|_| is_leased) {
-            transfer.route.limit_tiers(max_tier);
-            if max_tier == 0 && !std::mem::replace(&mut transfer.is_urgent, true) {
+            transfer.route.limit_distances(max_distance);
+            if max_distance == 0 && !std::mem::replace(&mut transfer.is_urgent, true) {
                 self.blobs
                     .scheduler
                     .set_deadline(transfer, transfer.deadline.saturating_sub(LEASE_PRIORITY));
@@ -150,7 +149,7 @@ impl Core {
     /// No `Want` is needed: every neighbor has the offer before it has a chunk, and announces them all.
     pub(super) fn fetch_offered_blob(&mut self, blob: BlobRef, offer: &Offer) {
         if self.is_fetch_needed(&blob) {
-            let route = self.create_route(offer.key.get_prefix(), Some(offer));
+            let route = self.create_offer_route(offer);
             let is_sealed = offer.state != OfferState::Uploading;
             let transfer = Transfer { is_sealed, ..Transfer::new(blob, route, self.now) };
             self.blobs.scheduler.enqueue(&transfer);
@@ -265,6 +264,9 @@ impl Core {
         let Some(transfer) = self.blobs.get_transfer(file) else { return };
         transfer.is_file_durable = false;
         if transfer.phase == Phase::Receiving && transfer.present.insert(index) {
+            if self.links.open.get(&link).is_some_and(|link| link.is_remote_region) {
+                tracing::debug!(target: "trace", "import {:.8} {index}", file.blob.hash);
+            }
             transfer.record_progress(now);
             transfer.route.stripes[get_stripe_index(index)].blocked_since = None;
             let check = transfer.start_check();

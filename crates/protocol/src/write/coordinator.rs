@@ -6,9 +6,7 @@ use mergemesh_types::Hash;
 use rand::RngExt;
 
 use super::{REPLICA_COUNT, WriteAck, WriteError, WriteRequest, plan::Plan};
-use crate::{
-    Core, Effect, LinkId, Message, RequestId, links::HEARTBEAT_INTERVAL, message::ReplicaStatus,
-};
+use crate::{Core, Effect, LinkId, Message, RequestId, message::ReplicaStatus};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A replica without progress for this long, plus time for its round trips and disk, is hedged.
@@ -355,7 +353,7 @@ impl Core {
             });
             let is_eligible =
                 link.is_peer_caught_up && excluded_region != Some(&link.peer.region) && !is_used;
-            let is_quiet = self.now > link.last_received + HEARTBEAT_INTERVAL * 3 / 2;
+            let is_quiet = link.is_quiet(self.now);
             // Round trips within 10 ms count as equal, so that the load spreads.
             let distance = link.round_trip.map_or(u128::MAX, |time| time.as_millis() / 10);
             let distance = if link.is_remote_region { distance } else { 0 };
