@@ -236,6 +236,12 @@ impl Disk {
     /// Returns false if the file is missing.
     pub fn write_chunk(&mut self, file_id: u64, content_hash: Hash, index: u32) -> bool {
         let Some(file) = self.files.get_mut(&file_id) else { return false };
+        if matches!(file.name, Name::Final(_))
+            && file.is_chunk_valid(index)
+            && file.content_hash == Some(content_hash)
+        {
+            return true;
+        }
         if file.corrupt_chunks.remove(index) | file.corrupt_hashes.remove(index) {
             file.synced.remove(index);
         }

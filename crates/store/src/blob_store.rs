@@ -152,6 +152,12 @@ impl BlobStore {
         let open_partial = || File::options().write(true).open(&partial_path);
         let mut handle = open_partial();
         if is_not_found(&handle) {
+            // A hedged request may deliver a chunk again after the file's fsync.
+            let mut stored_bytes = Vec::new();
+            let stored_hash = self.append_unverified_chunk(file, index, &mut stored_bytes);
+            if stored_hash.is_ok_and(|hash| hash == *chunk_hash) && stored_bytes == bytes {
+                return Ok(());
+            }
             // A repair takes the final name away until the next fsync. Another one may have done so.
             let _ = fs::rename(self.get_final_path(file), &partial_path);
             handle = open_partial();
@@ -312,6 +318,25 @@ mod tests {
         store.delete_file(file).unwrap();
         assert_eq!(store.scan_file(file), None);
         assert!(store.sync_file(file).is_err());
+    }
+
+    #[test]
+    fn a_repair_takes_the_final_name_away_but_a_repeated_chunk_does_not() {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, _) = open_store(directory.path());
+        let file = write_blob(&store, &[0, 1, 2]);
+        store.sync_file(file).unwrap();
+        let mut bytes = Vec::new();
+        let chunk_hash = store.append_unverified_chunk(file, 0, &mut bytes).unwrap();
+        store.write_chunk(file, 0, &bytes, &chunk_hash).unwrap();
+        assert_eq!(open_store(directory.path()).1.durable, [file]);
+
+        store.open_file(file, true).unwrap().write_all_at(&[255], 0).unwrap();
+        store.write_chunk(file, 0, &bytes, &chunk_hash).unwrap();
+        assert_eq!(open_store(directory.path()).1.partial, [file]);
+        store.sync_file(file).unwrap();
+        assert_eq!(open_store(directory.path()).1.durable, [file]);
+        store.open_reader(file).unwrap().verify().unwrap();
     }
 
     #[test]
