@@ -23,6 +23,8 @@ const MAX_REMOTE_REGIONS: usize = 8;
 const MAX_CONCURRENT_DIALS: usize = 16;
 const UPDATE_INTERVAL: Duration = Duration::from_millis(200);
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// How many random members that are down the whole fleet probes in each interval.
+const MAX_FLEET_PROBES: u32 = 32;
 const MIN_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(4);
 
@@ -281,12 +283,18 @@ impl Core {
                 unlinked_regions.insert(identity.region.clone());
             }
         }
-        // The probability keeps the fleet's total rate of probes per down member constant.
-        if down_count > 0 && self.rng.random_ratio((4 * down_count).min(live_count), live_count) {
+        // The probability keeps the fleet's total rate of these probes independent of its size.
+        let fleet_probe_count = (4 * down_count).min(MAX_FLEET_PROBES).min(live_count);
+        if self.rng.random_ratio(fleet_probe_count, live_count) {
             self.dial_random_member(|_, is_live| !is_live);
         }
+        // Probing the member of the same rank restores the overlay's link as soon as the path works.
+        let (own_rank, local_count) = self.overlay.get_rank();
         for region in unlinked_regions.into_iter().sample(&mut self.rng, MAX_REMOTE_REGIONS) {
-            self.dial_random_member(|identity, is_live| !is_live && identity.region == region);
+            let members = self.membership.iter_members().filter(|member| member.1.region == region);
+            let addresses: Vec<_> = members.map(|(_, identity, _)| &identity.address).collect();
+            let address = addresses[own_rank * addresses.len() / local_count].clone();
+            self.dial(&address);
         }
     }
 }
