@@ -147,7 +147,7 @@ impl Client {
         replicas.iter().filter_map(|id| node_by_id.get(id).copied()).collect()
     }
 
-    fn get_timeout(&self) -> Duration {
+    pub(crate) fn get_timeout(&self) -> Duration {
         self.options.request_timeout + Duration::from_secs(self.workload.delta_size / 5_000_000)
     }
 
@@ -337,14 +337,18 @@ async fn read_write_response(
     Ok(parse_write_response(status, &response.bytes().await?, write))
 }
 
+pub(crate) fn parse_error(status: u16, body: &[u8]) -> Option<Response> {
+    let body = serde_json::from_slice::<ErrorBody>(body).ok();
+    body.map(|ErrorBody { error }| Response::Error {
+        status,
+        code: error.code,
+        message: error.message,
+    })
+}
+
 fn parse_write_response(status: u16, body: &[u8], write: &PreparedWrite) -> Response {
     let parsed = if status >= 400 {
-        let body = serde_json::from_slice::<ErrorBody>(body).ok();
-        body.map(|ErrorBody { error }| Response::Error {
-            status,
-            code: error.code,
-            message: error.message,
-        })
+        parse_error(status, body)
     } else {
         let is_documented = |body: &Acknowledgement| {
             let has_expected_fields = match write.kind {

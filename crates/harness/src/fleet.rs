@@ -17,7 +17,10 @@ use mergemesh_types::{Contribution, Hash};
 use reqwest::{Method, RequestBuilder, StatusCode, header::CONTENT_LENGTH};
 use serde::{Deserialize, de::DeserializeOwned};
 
-use crate::{clock::get_time, record::Download};
+use crate::{
+    clock::{Micros, get_time},
+    record::Download,
+};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -171,21 +174,27 @@ impl Fleet {
     pub async fn download_model(&self, node: usize, timeout: Duration) -> Result<Download> {
         let start = get_time();
         let request = self.build_request(Method::GET, node, &self.format_pool_path("/model"), None);
-        let mut response = send_request(request.timeout(timeout)).await?;
-        let parse_header = |name: &str| -> Result<Hash> {
-            let value =
-                response.headers().get(name).with_context(|| format!("{name} is missing"))?;
-            Ok(value.to_str()?.parse()?)
-        };
-        let set_digest = parse_header("X-Set-Digest")?;
-        let announced_hash = parse_header("X-Model-Hash")?;
-        let mut hasher = blake3::Hasher::new();
-        while let Some(chunk) = response.chunk().await? {
-            hasher.update(&chunk);
-        }
-        let (duration, computed_hash) = (get_time() - start, hasher.finalize().into());
-        Ok(Download { node, duration, set_digest, announced_hash, computed_hash })
+        hash_download(node, start, send_request(request.timeout(timeout)).await?).await
     }
+}
+
+pub(crate) async fn hash_download(
+    node: usize,
+    start: Micros,
+    mut response: reqwest::Response,
+) -> Result<Download> {
+    let parse_header = |name: &str| -> Result<Hash> {
+        let value = response.headers().get(name).with_context(|| format!("{name} is missing"))?;
+        Ok(value.to_str()?.parse()?)
+    };
+    let set_digest = parse_header("X-Set-Digest")?;
+    let announced_hash = parse_header("X-Model-Hash")?;
+    let mut hasher = blake3::Hasher::new();
+    while let Some(chunk) = response.chunk().await? {
+        hasher.update(&chunk);
+    }
+    let (duration, computed_hash) = (get_time() - start, hasher.finalize().into());
+    Ok(Download { node, duration, set_digest, announced_hash, computed_hash })
 }
 
 /// Sends `request`. An error status becomes an error that has the response body.

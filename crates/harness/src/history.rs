@@ -11,6 +11,7 @@ use crate::{
     probe::{LinkMeasurement, MachineRates},
     record::{Download, PayloadProbe, Record, RunInfo, Sample, SequenceProbe, Version, Write},
     recorder::{FILE_EXTENSION, read_records},
+    versions::{PinWrite, Pull},
 };
 
 /// A value with the start time of its request, or the arrival time of its event.
@@ -66,6 +67,8 @@ pub struct History {
     pub load_start: Option<Micros>,
     pub writes: Vec<Timed<Write>>,
     pub downloads: Vec<Timed<Download>>,
+    pub pin_writes: Vec<Timed<PinWrite>>,
+    pub pulls: Vec<Timed<Pull>>,
     pub payload_probes: Vec<Timed<PayloadProbe>>,
     pub sequence_probes: Vec<Timed<SequenceProbe>>,
     pub nodes: Vec<NodeHistory>,
@@ -84,6 +87,8 @@ impl History {
             load_start: None,
             writes: Vec::new(),
             downloads: Vec::new(),
+            pin_writes: Vec::new(),
+            pulls: Vec::new(),
             payload_probes: Vec::new(),
             sequence_probes: Vec::new(),
             faults: Vec::new(),
@@ -140,6 +145,8 @@ impl History {
             Record::LoadStart => self.load_start = self.load_start.or(Some(time)),
             Record::Write(value) => self.writes.push(Timed { time, value }),
             Record::Download(value) => self.downloads.push(Timed { time, value }),
+            Record::PinWrite(value) => self.pin_writes.push(Timed { time, value }),
+            Record::Pull(value) => self.pulls.push(Timed { time, value }),
             Record::FailedDownload(node, value) => {
                 self.get_node(node)?.failed_downloads.push(Timed { time, value })
             }

@@ -25,3 +25,4 @@ pub mod report;
 pub mod run;
 pub mod schedule;
 pub mod timeline;
+pub mod versions;

@@ -5,7 +5,14 @@ use std::fmt;
 use mergemesh_types::{Hash, derive_contribution_id};
 use serde::{Deserialize, Serialize};
 
-use crate::{clock::Micros, config::Workload, deltas::DeltaKey, faults::FaultKind, probe};
+use crate::{
+    clock::Micros,
+    config::Workload,
+    deltas::DeltaKey,
+    faults::FaultKind,
+    probe,
+    versions::{PinWrite, Pull},
+};
 
 /// The first 8 bytes of a hash. Published versions are most of a history, and a fault changes a
 /// hash without changing its prefix with probability 2^-64.
@@ -46,6 +53,8 @@ pub enum Record {
     FaultEnd(u32),
     Link(probe::LinkMeasurement),
     Rates(probe::MachineRates),
+    PinWrite(PinWrite),
+    Pull(Pull),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -93,15 +102,8 @@ impl Write {
         matches!(self.response, Response::Acknowledged { .. })
     }
 
-    /// Returns false if the product promises that this request changed nothing.
     pub fn may_take_effect(&self) -> bool {
-        match self.response {
-            Response::Acknowledged { .. } | Response::Interrupted(_) | Response::Malformed(_) => {
-                true
-            }
-            Response::Error { status, .. } => status >= 500 && status != 503 && status != 507,
-            Response::NotConnected => false,
-        }
+        self.response.may_take_effect()
     }
 
     pub fn get_error_code(&self) -> Option<&str> {
@@ -131,7 +133,20 @@ pub enum Response {
     Malformed(String),
 }
 
-/// A complete download of `latest`.
+impl Response {
+    /// Returns false if the product promises that this request changed nothing.
+    pub fn may_take_effect(&self) -> bool {
+        match *self {
+            Response::Acknowledged { .. } | Response::Interrupted(_) | Response::Malformed(_) => {
+                true
+            }
+            Response::Error { status, .. } => status >= 500 && status != 503 && status != 507,
+            Response::NotConnected => false,
+        }
+    }
+}
+
+/// A complete download of a model.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Download {
     pub node: usize,

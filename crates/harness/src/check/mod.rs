@@ -1,6 +1,7 @@
 //! Checks a history against `docs/promises.md`.
 
 mod convergence;
+mod pins;
 mod retractions;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -54,6 +55,11 @@ pub enum Check {
     Convergence,
     NoCrash,
     CompleteHistory,
+    NoLostPin,
+    UnpinIsFinal,
+    PullMatchesVersion,
+    DigestIsFound,
+    RetractionsAreNamed,
 }
 
 #[derive(Debug, Serialize)]
@@ -148,6 +154,7 @@ pub fn check_history(history: &History) -> Result<Verdict> {
     checker.check_writes();
     checker.check_versions();
     checker.check_retractions();
+    checker.check_pins();
     checker.check_final_state()?;
     let results =
         checker.tallies.into_iter().zip(Check::value_variants()).map(|(tally, &check)| {

@@ -1,5 +1,7 @@
 //! Each test adds one violation to a correct history, and requires exactly the expected checks to fail.
 
+mod pins;
+
 use mergemesh_types::{Hash, derive_contribution_id};
 
 use super::{Check::*, *};
@@ -222,6 +224,7 @@ fn correct_history_passes_and_gives_every_check_a_case() {
         builder.add_payload_probe(0, 11.0, ProbeReason::Published, false);
         builder.add_sequence_probe(1, 2);
         builder.add_download(3, 2.4, &[0, 1]);
+        builder.add_correct_pins();
     });
     let verdict = check_history(&history).unwrap();
     assert!(verdict.0.iter().all(|r| r.case_count > 0 && r.violation_count == 0), "\n{verdict}");

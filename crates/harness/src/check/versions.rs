@@ -91,11 +91,19 @@ impl Checker<'_> {
                 .iter()
                 .map(move |version| (node, version.set_digest, version.model_hash))
         });
-        let downloads = self.history.downloads.iter().map(|download| {
-            (download.node, download.set_digest.into(), download.computed_hash.into())
-        });
+        let pulled =
+            self.history.pulls.iter().filter_map(|pull| Some(&pull.result.as_ref().ok()?.download));
+        let pins = self
+            .history
+            .pin_writes
+            .iter()
+            .filter_map(|pin| Some((pin.node, pin.set_digest.into(), pin.model_hash?.into())));
+        let downloads =
+            self.history.downloads.iter().map(|timed| &timed.value).chain(pulled).map(|download| {
+                (download.node, download.set_digest.into(), download.computed_hash.into())
+            });
         let mut first_by_digest = HashMap::new();
-        for (node, digest, model_hash) in events.chain(downloads) {
+        for (node, digest, model_hash) in events.chain(downloads).chain(pins) {
             let (first_node, expected) =
                 *first_by_digest.entry(digest).or_insert((node, model_hash));
             self.require(Check::OneModelPerDigest, model_hash == expected, || {
