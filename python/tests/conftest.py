@@ -4,7 +4,17 @@ import pytest
 
 pytest.register_assert_rewrite("manifests", "product")
 
-from product import start_cluster  # noqa: E402
+from product import BINARY_PATH, start_cluster  # noqa: E402
+
+
+@pytest.fixture(scope="session", autouse=True)
+def _configure_package(tmp_path_factory):
+    cache_directory = tmp_path_factory.mktemp("cache")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("MERGEMESH_BINARY", str(BINARY_PATH))
+        patch.setenv("MERGEMESH_CACHE_DIR", str(cache_directory))
+        yield
+    shutil.rmtree(cache_directory)
 
 
 @pytest.fixture(scope="session")

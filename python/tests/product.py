@@ -11,14 +11,24 @@ from pathlib import Path
 
 import httpx
 
+import mergemesh
+
 TIMEOUT_SECONDS = 120
 REPOSITORY_ROOT = Path(__file__).parents[2]
 BINARY_PATH = Path(os.environ.get("MERGEMESH_BINARY", REPOSITORY_ROOT / "target/debug/mergemesh"))
 
 
 def create_environment():
-    """Return the environment without `MERGEMESH_*`, which could select another cluster."""
-    return {key: value for key, value in os.environ.items() if not key.startswith("MERGEMESH_")}
+    """Return the environment without the `MERGEMESH_*` that could select another cluster."""
+    return {
+        key: value
+        for key, value in os.environ.items()
+        if not key.startswith("MERGEMESH_") or key == "MERGEMESH_CACHE_DIR"
+    }
+
+
+def create_client(node):
+    return mergemesh.Client(node.url, node.admin_token)
 
 
 def run_command(*arguments, expected_status=0):
@@ -47,6 +57,7 @@ class Node:
     url: str
     admin_token: str
     http: httpx.Client
+    process_id: int
 
     def run_command(self, *arguments, expected_status=0):
         """Run a client command against this node alone, with the admin token."""
@@ -81,14 +92,15 @@ def start_cluster(data_directory, node_count, region_count=1):
             description = json.loads(process.stdout.readline())
             assert "error" not in description, description
             token = description["token"]
-            for url in description["url"].split(","):
+            for entry in description["nodes"]:
+                url = entry["url"]
                 http = httpx.Client(
                     base_url=url,
                     headers={"Authorization": f"Bearer {token}"},
                     timeout=TIMEOUT_SECONDS,
                     trust_env=False,
                 )
-                nodes.append(Node(url, token, http))
+                nodes.append(Node(url, token, http, entry["pid"]))
             yield Cluster(nodes, token, Path(description["cluster_key_file"]))
         finally:
             for node in nodes:

@@ -1,6 +1,9 @@
 //! Decides which tensors of a checkpoint or an adapter update each tensor of the base.
 
-use std::{collections::BTreeMap, fs::File};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::File,
+};
 
 use mergemesh_tensor::{CheckpointReader, PayloadError, Tensor};
 use serde::Serialize;
@@ -55,12 +58,19 @@ struct Entry {
 fn group_by_target(tensors: &[Tensor]) -> Result<BTreeMap<String, Entry>> {
     let mut entries = BTreeMap::<String, Entry>::new();
     let names = normalize_names(tensors.iter().map(|tensor| &*tensor.name));
-    for (index, name) in names.into_iter().enumerate() {
-        let slot = match parse_factor_name(&name) {
+    let name_set: BTreeSet<&String> = names.iter().collect();
+    for (index, name) in names.iter().enumerate() {
+        // With `bias="all"`, PEFT saves a saved module's bias twice more: frozen, and trained.
+        let is_redundant =
+            |segment| name.contains(segment) && name_set.contains(&name.replace(segment, "."));
+        if [".original_module.", ".modules_to_save."].into_iter().any(is_redundant) {
+            continue;
+        }
+        let slot = match parse_factor_name(name) {
             Some((module, factor)) => {
                 &mut entries.entry(format!("{module}.weight")).or_default().factors[factor as usize]
             }
-            None => &mut entries.entry(name).or_default().replacement,
+            None => &mut entries.entry(name.clone()).or_default().replacement,
         };
         if let Some(other_index) = slot.replace(index) {
             return Err(describe_collision(&tensors[other_index].name, &tensors[index].name));

@@ -1,0 +1,81 @@
+"""Runs the `mergemesh` binary, which implements conversion, failover and verification."""
+
+import functools
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+from collections.abc import Generator, Mapping, Sequence
+from importlib import metadata
+from typing import Any
+
+from mergemesh._errors import ClientError, InvalidInputError, MergemeshError, create_error
+
+_USAGE_EXIT_STATUS = 2
+
+
+@functools.cache
+def _find_bundled_binary() -> str | None:
+    try:
+        files = metadata.files("mergemesh") or []
+    except metadata.PackageNotFoundError:
+        return None
+    return next((str(file.locate()) for file in files if file.name == "mergemesh"), None)
+
+
+def find_binary() -> str:
+    path = os.environ.get("MERGEMESH_BINARY") or _find_bundled_binary() or shutil.which("mergemesh")
+    if path is None:
+        message = "the mergemesh binary is missing; install the wheel or set MERGEMESH_BINARY"
+        raise ClientError("client_error", message)
+    return path
+
+
+def format_arguments(
+    command: str, operands: Sequence[object], options: Mapping[str, object]
+) -> list[str]:
+    """Return a command line in which no operand or option value can be read as a flag."""
+    flags = []
+    for name, value in options.items():
+        flag = "--" + name.replace("_", "-")
+        if value is not None and value is not False:
+            flags.append(flag if value is True else f"{flag}={value}")
+    return [*command.split(), "--json", *flags, "--", *map(str, operands)]
+
+
+def stream_command(
+    arguments: Sequence[str], environment: Mapping[str, str]
+) -> Generator[dict[str, Any], None, None]:
+    """Yield each JSON line that the binary prints. Closing the generator stops the process."""
+    with (
+        tempfile.TemporaryFile() as stderr,
+        subprocess.Popen(
+            [find_binary(), *arguments],
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=stderr,
+            env={**os.environ, **environment},
+        ) as process,
+    ):
+        assert process.stdout is not None
+        try:
+            for line in process.stdout:
+                value = json.loads(line)
+                if "error" in value:
+                    raise create_error(value["error"]["code"], value["error"]["message"])
+                yield value
+            status = process.wait()
+        finally:
+            # SIGTERM lets the process remove its temporary files.
+            process.terminate()
+        if status != 0:
+            stderr.seek(0)
+            raise _describe_failure(status, stderr.read().decode(errors="replace").strip())
+
+
+def _describe_failure(status: int, stderr: str) -> MergemeshError:
+    if status == _USAGE_EXIT_STATUS:
+        return InvalidInputError("invalid_parameter", stderr.partition("\n")[0])
+    # The process was killed, so a write may have been sent.
+    return create_error("outcome_unknown", f"mergemesh exited with status {status}: {stderr}")

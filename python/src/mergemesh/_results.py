@@ -1,0 +1,76 @@
+from collections.abc import Mapping
+from dataclasses import dataclass, fields
+from pathlib import Path
+from typing import Any, Literal, Self
+
+
+@dataclass(frozen=True)
+class _Result:
+    @classmethod
+    def from_json(cls, values: Mapping[str, Any]) -> Self:
+        return cls(**{field.name: values[field.name] for field in fields(cls)})
+
+
+@dataclass(frozen=True)
+class Pool(_Result):
+    pool: str
+    recipe_hash: str
+    duplicate: bool
+    replicas: list[str]
+    files: list[str]
+
+
+@dataclass(frozen=True)
+class PushResult(_Result):
+    contribution_id: str
+    payload_hash: str
+    revision: int
+    duplicate: bool
+    replicas: list[str]
+
+
+@dataclass(frozen=True)
+class Contribution(_Result):
+    contribution_id: str
+    payload_hash: str
+    revision: int
+    team: str
+    weight: float
+    label: str
+    state: Literal["pending", "live", "retracted"]
+    conflict: bool
+
+
+@dataclass(frozen=True)
+class PulledModel(_Result):
+    set_digest: str
+    model_hash: str
+    size: int
+    path: Path
+    """The safetensors file."""
+
+
+@dataclass(frozen=True)
+class Pin(_Result):
+    name: str
+    set_digest: str
+    model_hash: str
+    replicas: list[str]
+
+
+@dataclass(frozen=True)
+class Version(_Result):
+    set_digest: str
+    model_hash: str
+    contribution_count: int
+    pending_count: int
+
+
+@dataclass(frozen=True)
+class VersionEvent(_Result):
+    """A published version, with the contribution ids that differ from the previous event's."""
+
+    set_digest: str
+    model_hash: str
+    added: list[str]
+    removed: list[str]

@@ -1,0 +1,106 @@
+"""The Python package against real nodes."""
+
+import os
+import signal
+import socket
+from contextlib import closing
+
+import blake3
+import numpy as np
+import pytest
+from safetensors.numpy import load_file
+
+import mergemesh
+from product import create_client, run_command, start_cluster
+
+BASE = {"weight": np.arange(64, dtype=np.float32).reshape(8, 8), "scale": np.array(1, np.float32)}
+DELTA = {"weight": np.ones((8, 8), np.float32)}
+
+
+@pytest.fixture
+def client(cluster):
+    return create_client(cluster.nodes[0])
+
+
+@pytest.fixture
+def pool(client, request):
+    return client.create_pool(request.node.name[:60], BASE, strategy="average").pool
+
+
+def test_pushes_pulls_pins_and_retracts(cluster, client, pool, tmp_path):
+    empty_digest = client.pull(pool, tmp_path / "empty").set_digest
+    # The transposed view is not contiguous, and the scalar has no dimension.
+    tuned = {"weight": (BASE["weight"].T.copy() + 2).T, "scale": np.array(3, np.float32)}
+    pushed = client.push(pool, tuned, checkpoint=True, label="--force", weight=2, wait="fleet")
+    (entry,) = client.list_contributions(pool)
+    assert (entry.contribution_id, entry.label, entry.weight) == (
+        pushed.contribution_id,
+        "--force",
+        2,
+    )
+    pin = client.pin(pool, "tuned")
+    client.retract(pool, pushed.contribution_id, wait="fleet")
+
+    other_client = create_client(cluster.nodes[3])
+    assert other_client.get_version(pool).set_digest == empty_digest
+    model = other_client.pull(pool, tmp_path / "model.safetensors", version="tuned")
+    assert blake3.blake3(model.path.read_bytes()).hexdigest() == model.model_hash == pin.model_hash
+    np.testing.assert_equal(load_file(model.path), tuned)
+
+
+def test_replaces_a_contribution(client, pool):
+    old = client.push(pool, DELTA)
+    new = client.push(pool, {"weight": 2 * DELTA["weight"]}, replaces=old.contribution_id)
+    states = {entry.contribution_id: entry.state for entry in client.list_contributions(pool)}
+    assert states == {old.contribution_id: "retracted", new.contribution_id: "live"}
+
+
+def test_raises_typed_errors(cluster, client, pool, tmp_path):
+    pushed = client.push(pool, DELTA)
+    with pytest.raises(mergemesh.ConflictError, match="weight"):
+        client.push(pool, DELTA, weight=3)
+    client.retract(pool, pushed.contribution_id)
+    with pytest.raises(mergemesh.RetractedError):
+        client.push(pool, DELTA)
+    with pytest.raises(mergemesh.NotFoundError, match="absent"):
+        client.push("absent", DELTA)
+    with pytest.raises(mergemesh.ClientError, match=r"absent\.safetensors"):
+        client.push(pool, tmp_path / "absent.safetensors")
+    for tensors, options, expected_text in [
+        (BASE, {}, "looks like a full checkpoint"),
+        ({"other": BASE["weight"]}, {}, '"other"'),
+        ({"weight": np.ones((8, 8))}, {}, "F64"),
+        ({"model": DELTA}, {}, "dict at 'model'"),
+        (DELTA, {"weight": -1}, "--weight"),
+    ]:
+        with pytest.raises(mergemesh.InvalidInputError, match=expected_text):
+            client.push(pool, tensors, **options)
+    flags = (f"--cluster-key-file={cluster.cluster_key_file}", "--team=eval", "--role=read")
+    token = run_command("token", "create", *flags)["token"]
+    with pytest.raises(mergemesh.AuthenticationError):
+        mergemesh.Client(cluster.nodes[0].url, token).retract(pool, pushed.contribution_id)
+
+
+def test_fails_over_from_a_closed_port(cluster, client, pool):
+    with socket.socket() as closed_socket:
+        closed_socket.bind(("127.0.0.1", 0))
+        closed_url = f"http://127.0.0.1:{closed_socket.getsockname()[1]}"
+        with pytest.raises(mergemesh.UnavailableError, match="cannot connect"):
+            mergemesh.Client(closed_url, cluster.admin_token).push(pool, DELTA)
+        urls = [closed_url, cluster.nodes[1].url]
+        assert len(mergemesh.Client(urls, cluster.admin_token).push(pool, DELTA).replicas) == 3
+
+
+def test_watch_continues_on_another_node(tmp_path):
+    with start_cluster(tmp_path, node_count=4) as cluster:
+        writer = create_client(cluster.nodes[1])
+        writer.create_pool("chat", BASE, strategy="average")
+        watcher = mergemesh.Client([node.url for node in cluster.nodes], cluster.admin_token)
+        with closing(watcher.watch("chat")) as events:
+            assert next(events).added == []
+            first = writer.push("chat", DELTA, wait="fleet")
+            assert next(events).added == [first.contribution_id]
+            os.kill(cluster.nodes[0].process_id, signal.SIGKILL)
+            writer.retract("chat", first.contribution_id)
+            event = next(events)
+            assert (event.added, event.removed) == ([], [first.contribution_id])
