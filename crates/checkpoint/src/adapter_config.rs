@@ -115,8 +115,9 @@ impl AdapterConfig {
         let options: LoraOptions = read_json_file(path)?;
         for (name, value) in &options.other_options {
             if name != "peft_type" && !IGNORED_OPTIONS.contains(&&**name) && is_enabled(value) {
-                let variant = if name == "use_dora" { "DoRA" } else { "a variant of LoRA" };
-                return refuse_adapter(format!("{name:?} is {value}, which selects {variant}"));
+                let effect =
+                    if name == "use_dora" { "selects DoRA" } else { "may change the update" };
+                return refuse_adapter(format!("option {name:?} is {value}, which {effect}"));
             }
         }
         if let Value::String(method) = &options.init_lora_weights

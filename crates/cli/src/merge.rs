@@ -121,7 +121,7 @@ fn prepare_inputs<'a>(
             );
             let file = arguments
                 .convert_source(&source, base.get_reader())
-                .with_context(|| format!("{path:?}"))?;
+                .with_context(|| format!("cannot convert {path:?}"))?;
             delta_paths = vec![converted_file.insert(file).path.clone()];
         } else if !arguments.force {
             check_delta(&source, &sample).with_context(|| format!("{path:?}"))?;

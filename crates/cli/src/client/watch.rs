@@ -7,14 +7,26 @@ use futures::StreamExt;
 use mergemesh_api::VersionEvent;
 use mergemesh_client::Client;
 use mergemesh_types::Hash;
+use tokio::io::{Interest, unix::AsyncFd};
 
 use super::prefix::resolve_pool;
 use crate::output::Output;
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 
-/// Prints each published version until the process is stopped or no node answers.
+/// Prints each published version until no node answers or the reader of standard output exits.
 pub async fn watch_versions(client: &Client, pool: &str, output: Output) -> Result<()> {
+    // Registration fails for a regular file, which has no reader to exit.
+    // SAFETY: this process never closes or replaces its standard output.
+    let stdout =
+        unsafe { AsyncFd::register_with_interest(std::io::stdout(), Interest::ERROR) }.ok();
+    tokio::select! {
+        result = print_versions(client, pool, output) => result,
+        Some(_) = async { stdout.as_ref()?.ready(Interest::ERROR).await.ok() } => Ok(()),
+    }
+}
+
+async fn print_versions(client: &Client, pool: &str, output: Output) -> Result<()> {
     let pool = resolve_pool(client, pool).await?;
     let (mut set_digest, mut contribution_ids) = (None, BTreeSet::new());
     loop {

@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum, builder::BoolishValueParser};
 use serde::Deserialize;
 
@@ -80,6 +80,11 @@ impl NodeSettings {
         let read = || -> Result<Self> { Ok(toml::from_str(&fs::read_to_string(path)?)?) };
         let file =
             read().with_context(|| format!("cannot read the configuration file {path:?}"))?;
+        // An empty path would resolve to the file's own directory.
+        ensure!(
+            file.data_dir.as_ref().is_none_or(|value| value != Path::new("")),
+            "data_dir is empty in {path:?}"
+        );
         let resolve = |relative_path: PathBuf| path.with_file_name("").join(relative_path);
         Ok(Self {
             data_dir: self.data_dir.or(file.data_dir.map(resolve)),
@@ -119,6 +124,9 @@ mod tests {
             ..create_flags()
         };
         assert_eq!(create_flags().apply_file(&path).unwrap(), expected);
+
+        fs::write(&path, "data_dir = ''").unwrap();
+        assert!(create_flags().apply_file(&path).unwrap_err().to_string().contains("is empty"));
 
         fs::write(&path, "regoin = 'eu'").unwrap();
         let error = create_flags().apply_file(&path).unwrap_err();

@@ -1,12 +1,16 @@
 //! Model directories, the base's files and the Hub protocol. The Python tests add the real clients.
 
-use std::fs;
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    process::Stdio,
+};
 
 use serde_json::json;
 
 use crate::support::*;
 
-const CONFIG: &str = r#"{"model_type": "test"}"#;
+const CONFIG: &str = r#"{"model_type": "test", "limit": [-Infinity, NaN]}"#;
 
 /// Writes a model whose values are a fixed ramp times `scale`, plus `offset`.
 fn write_model(cluster: &TestCluster, directory: &str, scale: f32, offset: f32) {
@@ -88,6 +92,7 @@ fn stores_files_once_and_only_under_safe_names() {
         (create_archive("modeling.py", ""), "modeling.py"),
         (create_archive("nested/config.json", ""), "nested/config.json"),
         (create_archive("spiece.model", "version https://git-lfs.github.com"), "LFS pointer"),
+        (create_archive("config.json", "{\"a\": 1,}"), "config.json is not valid JSON"),
         (archive[..520].to_vec(), "config.json is truncated"),
         (CONFIG.into(), "tar archive"),
         (Vec::new(), "got 0"),
@@ -97,8 +102,11 @@ fn stores_files_once_and_only_under_safe_names() {
     let request = cluster.build_anonymous_request(0, "PUT /v1/pools/chat/files");
     assert_error(request.bearer_auth(cluster.create_token("a", "write")), 403, "forbidden", "");
 
-    assert_eq!(send_request(build_put(0, archive.clone())).0, 201);
-    assert_eq!(send_request(build_put(1, archive)).0, 200);
+    assert_eq!(send_request(build_put(0, archive)).0, 201);
+    assert_eq!(
+        send_request(build_put(1, create_archive("./config.json", &format!("\u{feff}{CONFIG}")))).0,
+        200
+    );
     assert_error(
         build_put(2, create_archive("config.json", "{}")),
         409,
@@ -140,4 +148,16 @@ fn answers_hub_requests_with_commits_and_error_codes() {
     let request =
         cluster.build_anonymous_request(0, "GET /mergemesh/chat/resolve/main/config.json");
     assert_error(request, 401, "unauthenticated", "Bearer");
+}
+
+#[test]
+fn stops_watching_when_the_reader_exits() {
+    let cluster = TestCluster::start_with_pool();
+    let mut command = cluster.build_command("watch chat");
+    let mut process = Process(command.stdout(Stdio::piped()).spawn().unwrap());
+    let mut line = String::new();
+    BufReader::new(process.0.stdout.take().unwrap()).read_line(&mut line).unwrap();
+    let version = cluster.get_json(0, "/v1/pools/chat/version");
+    assert!(line.starts_with(get_text(&version["set_digest"])), "{line}");
+    wait_until_equal(|| process.0.try_wait().unwrap().and_then(|status| status.code()), Some(0));
 }

@@ -18,6 +18,7 @@ use mergemesh_crdt::{BundledFile, PoolFiles};
 use mergemesh_protocol::WriteRequest;
 use mergemesh_tensor::{Dtype, Ingest, IngestLimits, Layout, TensorSpec};
 use mergemesh_types::{BlobRef, Hash};
+use serde::de::IgnoredAny;
 
 use super::{OpenBlob, POLL_INTERVAL, describe_missing_pool};
 use crate::{Node, driver::run_and_wait};
@@ -28,6 +29,17 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(4);
 fn describe_invalid_archive(cause: impl ToString) -> ApiError {
     let cause = quote_text(&cause.to_string());
     ApiError::new(ErrorCode::InvalidPayload, format!("the tar archive is invalid: {cause}"))
+}
+
+/// A pool's files never change, so one that `transformers` cannot parse must not be stored. Python
+/// refuses a byte order mark, and reads and writes `NaN` and `Infinity`.
+fn normalize_json(content: Vec<u8>) -> anyhow::Result<Vec<u8>> {
+    let text = String::from_utf8(content)?;
+    let text = text.trim_start_matches('\u{feff}');
+    serde_json::from_str::<IgnoredAny>(
+        &text.replace("NaN", "0.0").replace("Infinity", "0.000000"),
+    )?;
+    Ok(text.into())
 }
 
 fn parse_archive(archive: &[u8]) -> Result<BTreeMap<String, Bytes>, ApiError> {
@@ -52,7 +64,16 @@ fn parse_archive(archive: &[u8]) -> Result<BTreeMap<String, Bytes>, ApiError> {
             return refuse_file("is truncated");
         } else if content.starts_with(b"version https://git-lfs") {
             return refuse_file("is a Git LFS pointer; run git lfs pull");
-        } else if files.insert(name.to_owned(), content.into()).is_some() {
+        }
+        if name.ends_with(".json") {
+            content = normalize_json(content).map_err(|cause| {
+                ApiError::new(
+                    ErrorCode::InvalidPayload,
+                    format!("{name} is not valid JSON: {cause}"),
+                )
+            })?;
+        }
+        if files.insert(name.to_owned(), content.into()).is_some() {
             return refuse_file("occurs twice");
         }
     }
