@@ -119,6 +119,7 @@ class Client:
         """Download `version` (a set digest or a pin; default latest), and verify its hash.
 
         `output` is a file if it ends in `.safetensors`, and otherwise a model directory.
+        An existing `lockfile` selects the version unless `version` is given; else it is written.
         """
         result = self._run_command(
             "pull",
