@@ -1,0 +1,83 @@
+//! CPU time and CPU affinity of processes and their threads.
+
+use std::{io, process::Command};
+
+use anyhow::{Context, Result, ensure};
+use procfs::process::{Process, Task};
+use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
+
+/// Returns the standard output of a command that succeeds.
+pub fn run_command(command: &mut Command) -> Result<String> {
+    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "{command:?} failed with {}: {stderr}", output.status);
+    Ok(String::from_utf8(output.stdout)?)
+}
+
+/// Includes threads that have exited. `/proc/PID/stat` would round to 10 ms.
+pub fn read_cpu_seconds(pid: u32) -> Result<f64> {
+    let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+    // SAFETY: both pointers refer to initialized local variables.
+    let is_read = unsafe {
+        libc::clock_getcpuclockid(pid as i32, &mut clock) == 0
+            && libc::clock_gettime(clock, &mut time) == 0
+    };
+    ensure!(is_read, "cannot read the CPU time of process {pid}");
+    Ok(time.tv_sec as f64 + time.tv_nsec as f64 / 1e9)
+}
+
+pub fn sum_cpu_seconds(pids: &[u32]) -> Result<f64> {
+    pids.iter().map(|pid| read_cpu_seconds(*pid)).sum()
+}
+
+pub fn list_threads(pid: u32) -> Result<Vec<Task>> {
+    Ok(Process::new(pid as i32)?.tasks()?.flatten().collect())
+}
+
+pub fn is_merge_thread(thread: &Task) -> bool {
+    thread.stat().is_ok_and(|stat| stat.comm.starts_with("merge-"))
+}
+
+/// The cores of the system under test, and all other cores.
+pub struct CoreSplit {
+    pub measured: CpuSet,
+    pub others: CpuSet,
+}
+
+impl CoreSplit {
+    pub fn new(measured_count: usize) -> Result<Self> {
+        let (mut measured, mut others) = (CpuSet::new(), sched_getaffinity(None)?);
+        let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|core| others.is_set(*core)).collect();
+        ensure!(
+            (1..cores.len()).contains(&measured_count),
+            "--cores must be at least 1 and below this machine's {}, got {measured_count}",
+            cores.len()
+        );
+        for &core in &cores[..measured_count] {
+            measured.set(core);
+            others.unset(core);
+        }
+        Ok(Self { measured, others })
+    }
+
+    /// Moves the threads for which `is_measured` holds to the measured cores, and the rest off them.
+    pub fn assign_threads(&self, pid: u32, is_measured: impl Fn(&Task) -> bool) -> Result<()> {
+        for thread in list_threads(pid)? {
+            let cores = if is_measured(&thread) { &self.measured } else { &self.others };
+            match sched_setaffinity(Pid::from_raw(thread.tid), cores) {
+                Ok(()) | Err(rustix::io::Errno::SRCH) => {}
+                Err(error) => return Err(io::Error::from(error).into()),
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs `work` on the measured cores. Processes that it starts inherit them.
+    pub fn run_on_measured_cores<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        let previous = sched_getaffinity(None)?;
+        sched_setaffinity(None, &self.measured)?;
+        let result = work();
+        sched_setaffinity(None, &previous)?;
+        result
+    }
+}
