@@ -1,5 +1,6 @@
 //! Runs the state machine. Any task or thread locks it to deliver an event, and dispatches the
-//! resulting effects before it unlocks. Dispatching never blocks: it only queues or spawns.
+//! resulting effects before it unlocks. Dispatching never blocks: it only queues, spawns or
+//! changes memory.
 
 use std::{
     collections::HashMap,
@@ -36,6 +37,7 @@ pub(crate) struct Driver {
     pub transport: Transport,
     pub merger: Merger,
     pub archive: Archive,
+    pub pack_queue: storage::PackQueue,
     pub runtime: Handle,
     state: Mutex<State>,
     start: Instant,
@@ -104,6 +106,7 @@ impl Driver {
             disk,
             transport: Transport::new(&config)?,
             merger: Merger::new(config.merge_threads),
+            pack_queue: storage::PackQueue::default(),
             runtime: Handle::current(),
             state: Mutex::new(state),
             start,
@@ -164,6 +167,19 @@ impl Driver {
             Effect::StoreRecords(records) => drop(self.record_queue.send(records)),
             Effect::SaveMembers(members) => {
                 self.run_blocking(move |driver| storage::save_members(driver, &members))
+            }
+            Effect::CreateFile(file) if self.disk.blobs.try_create_packed(file) => {
+                state.core.handle_event(read_clocks(self.start), Event::FileCreated(file));
+            }
+            Effect::CheckFile(file) if self.disk.blobs.is_staged(file) => {
+                let event = Event::FileChecked { file, is_valid: true };
+                state.core.handle_event(read_clocks(self.start), event);
+            }
+            Effect::SyncFile(file) if self.disk.blobs.is_packed(file) => {
+                storage::queue_pack_commit(self, Some(file));
+            }
+            Effect::DeleteFile(file) if self.disk.blobs.try_delete_packed(file) => {
+                storage::queue_pack_commit(self, None);
             }
             Effect::CreateFile(file) => {
                 self.run_blocking(move |driver| storage::create_file(driver, file))

@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    sync::{Arc, mpsc::Receiver},
+    sync::{Arc, Mutex, PoisonError, mpsc::Receiver},
     time::{Duration, Instant},
 };
 
@@ -124,6 +124,44 @@ pub fn scan_file(driver: &Arc<Driver>, file: BlobFile) {
 pub fn sync_file(driver: &Arc<Driver>, file: BlobFile) {
     let is_durable = report_result("fsync a payload file", driver.disk.blobs.sync_file(file));
     driver.handle_event(Event::FileSynced { file, is_durable });
+}
+
+/// The work of the pack's next commit, or `None` while no thread is committing.
+#[derive(Default)]
+pub struct PackQueue(Mutex<Option<PackBatch>>);
+
+#[derive(Default)]
+struct PackBatch {
+    is_due: bool,
+    files: Vec<BlobFile>,
+}
+
+/// Schedules a commit of the pack, which erases deleted blobs and makes any `file` durable.
+pub fn queue_pack_commit(driver: &Arc<Driver>, file: Option<BlobFile>) {
+    let mut queue = driver.pack_queue.0.lock().unwrap_or_else(PoisonError::into_inner);
+    if queue.is_none() {
+        driver.run_blocking(commit_pack);
+    }
+    let queue = queue.get_or_insert_default();
+    queue.is_due = true;
+    queue.files.extend(file);
+}
+
+fn commit_pack(driver: &Arc<Driver>) {
+    let take_batch = || {
+        let mut queue = driver.pack_queue.0.lock().unwrap_or_else(PoisonError::into_inner);
+        queue.take_if(|batch| !batch.is_due);
+        queue.as_mut().map(|batch| std::mem::take(batch).files)
+    };
+    while let Some(files) = take_batch() {
+        let blobs = &driver.disk.blobs;
+        let is_synced = report_result("fsync small payloads", blobs.commit_pack(&files));
+        let mut state = driver.lock_state();
+        for file in files {
+            let is_durable = is_synced && blobs.is_packed(file);
+            driver.handle_locked_event(&mut state, Event::FileSynced { file, is_durable });
+        }
+    }
 }
 
 pub fn delete_file(driver: &Driver, file: BlobFile) {

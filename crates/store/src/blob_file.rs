@@ -6,12 +6,13 @@ use std::{
     io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use mergemesh_tensor::chunk::{ChunkSink, ChunkSource, combine_chunk_hashes, hash_chunk};
 use mergemesh_types::{BlobRef, Hash, MAX_BLOB_SIZE, count_chunks, get_chunk_range};
 
-use crate::reserve::allocate_file;
+use crate::{pack::Pack, reserve::allocate_file};
 
 const HASH_SIZE: u64 = 32;
 const TRAILER_SIZE: u64 = HASH_SIZE + 8;
@@ -78,11 +79,21 @@ pub(crate) fn append_chunk(
 
 /// Removes its file when dropped.
 #[derive(Debug)]
-pub struct TemporaryPath(Option<PathBuf>);
+pub struct TemporaryPath(Option<Location>);
+
+#[derive(Debug)]
+enum Location {
+    File(PathBuf),
+    Pack(Arc<Pack>, u64),
+}
 
 impl TemporaryPath {
     pub fn new(path: PathBuf) -> Self {
-        Self(Some(path))
+        Self(Some(Location::File(path)))
+    }
+
+    pub(crate) fn for_packed_blob(pack: Arc<Pack>, file_id: u64) -> Self {
+        Self(Some(Location::Pack(pack, file_id)))
     }
 
     pub fn keep_file(mut self) {
@@ -92,8 +103,10 @@ impl TemporaryPath {
 
 impl Drop for TemporaryPath {
     fn drop(&mut self) {
-        if let Some(path) = &self.0 {
-            let _ = fs::remove_file(path);
+        match &self.0 {
+            Some(Location::File(path)) => drop(fs::remove_file(path)),
+            Some(Location::Pack(pack, file_id)) => drop(pack.delete_blob(*file_id)),
+            None => {}
         }
     }
 }
@@ -137,9 +150,16 @@ impl ChunkSink for BlobWriter {
 /// Reads a complete blob. Every chunk that it returns matches the blob's hash.
 #[derive(Debug)]
 pub struct BlobReader {
-    file: File,
+    content: Content,
     blob: BlobRef,
     chunk_hashes: Vec<Hash>,
+}
+
+#[derive(Debug)]
+enum Content {
+    File(File),
+    /// The verified bytes of a packed blob.
+    Memory(Vec<u8>),
 }
 
 impl BlobReader {
@@ -151,7 +171,11 @@ impl BlobReader {
                 blob.hash
             )));
         }
-        Ok(Self { file, blob, chunk_hashes })
+        Ok(Self { content: Content::File(file), blob, chunk_hashes })
+    }
+
+    pub(crate) fn from_verified_bytes(bytes: Vec<u8>, blob: BlobRef) -> Self {
+        Self { content: Content::Memory(bytes), blob, chunk_hashes: vec![blob.hash] }
     }
 
     pub fn get_blob(&self) -> BlobRef {
@@ -175,7 +199,13 @@ impl ChunkSource for BlobReader {
         let expected_hash =
             self.chunk_hashes.get(index as usize).ok_or(io::ErrorKind::InvalidInput)?;
         buffer.clear();
-        append_chunk(&self.file, self.blob.size, index, buffer)?;
+        match &self.content {
+            Content::File(file) => append_chunk(file, self.blob.size, index, buffer)?,
+            Content::Memory(bytes) => {
+                buffer.extend_from_slice(bytes);
+                return Ok(buffer);
+            }
+        }
         if hash_chunk(self.blob.size, index, buffer) != *expected_hash {
             return Err(describe_corruption(format!(
                 "chunk {index} of blob {} is corrupt",

@@ -2,7 +2,7 @@
 //!
 //! A file is created as `FILE_ID.partial`. Once it is verified it is fsynced, renamed to
 //! `HASH.SIZE.FILE_ID`, and the directory is fsynced. So a final name proves complete, durable
-//! content. The store keeps no state: a [`BlobFile`] determines both names.
+//! content, and a [`BlobFile`] determines both names. Small blobs share one file instead; see [`Pack`].
 
 use std::{
     fs::{self, File},
@@ -16,14 +16,16 @@ use mergemesh_tensor::chunk::{ChunkSink, combine_chunk_hashes, hash_chunk};
 use mergemesh_types::{BlobFile, BlobRef, Hash, MAX_BLOB_SIZE, count_chunks};
 
 use crate::{
-    BlobReader, BlobWriter, Reserve, TemporaryPath,
+    BlobReader, BlobWriter, MAX_PACKED_SIZE, Reserve, TemporaryPath,
     blob_file::{append_chunk, read_chunk_hash, read_chunk_hashes, read_trailer},
     directory::{discard_cached_pages, sync_directory},
+    pack::{Pack, SEGMENT_SIZE},
 };
 
 pub struct BlobStore {
     directory: PathBuf,
     reserve: Arc<Reserve>,
+    pack: Arc<Pack>,
 }
 
 #[derive(Debug, Default)]
@@ -35,16 +37,23 @@ pub struct StoredFiles {
 /// The file of a client's upload, whose hash is not known yet. Dropping it removes the file.
 #[derive(Debug)]
 pub struct Upload {
-    writer: BlobWriter,
+    destination: Destination,
+    blob_size: u64,
     path: TemporaryPath,
     file_id: u64,
     written_chunks: Mutex<Vec<(u32, Hash)>>,
 }
 
+#[derive(Debug)]
+enum Destination {
+    File(BlobWriter),
+    Pack(Arc<Pack>),
+}
+
 impl Upload {
     /// Describes the file under the provisional hash `key`.
     pub fn get_file(&self, key: Hash) -> BlobFile {
-        BlobFile { blob: BlobRef { hash: key, size: self.writer.blob_size }, file_id: self.file_id }
+        BlobFile { blob: BlobRef { hash: key, size: self.blob_size }, file_id: self.file_id }
     }
 
     /// Returns the index and hash of each chunk written since the last call.
@@ -59,7 +68,11 @@ impl Upload {
 
 impl ChunkSink for Upload {
     fn write_chunk(&self, index: u32, bytes: &[u8], chunk_hash: &Hash) -> io::Result<()> {
-        self.writer.write_chunk(index, bytes, chunk_hash)?;
+        match &self.destination {
+            Destination::File(writer) => writer.write_chunk(index, bytes, chunk_hash)?,
+            // The hash of a blob's only chunk is the blob's hash.
+            Destination::Pack(pack) => return pack.stage_blob(self.file_id, chunk_hash, bytes),
+        }
         self.written_chunks
             .lock()
             .unwrap_or_else(PoisonError::into_inner)
@@ -83,7 +96,8 @@ fn is_not_found<T>(result: &io::Result<T>) -> bool {
 impl BlobStore {
     /// Lists the files, and removes those of interrupted uploads.
     pub fn open(directory: PathBuf, reserve: Arc<Reserve>) -> io::Result<(Self, StoredFiles)> {
-        let mut files = StoredFiles::default();
+        let (pack, durable) = Pack::open(directory.join("packed"))?;
+        let mut files = StoredFiles { durable, partial: Vec::new() };
         for entry in fs::read_dir(&directory)? {
             let entry = entry?;
             let name = entry.file_name().to_string_lossy().into_owned();
@@ -101,7 +115,7 @@ impl BlobStore {
         }
         // The previous process may have been killed between a rename and this fsync.
         sync_directory(&directory)?;
-        Ok((Self { directory, reserve }, files))
+        Ok((Self { directory, reserve, pack: Arc::new(pack) }, files))
     }
 
     fn get_partial_path(&self, file_id: u64) -> PathBuf {
@@ -123,15 +137,62 @@ impl BlobStore {
         if is_not_found(&result) { open_partial() } else { result }
     }
 
+    /// Returns whether a blob of `size` bytes can be packed now without I/O.
+    pub fn can_pack(&self, size: u64) -> bool {
+        size <= MAX_PACKED_SIZE && self.pack.has_free_slot()
+    }
+
+    /// Does what [`Self::create_file`] does if that needs no I/O, and returns whether it did.
+    pub fn try_create_packed(&self, file: BlobFile) -> bool {
+        file.blob.size <= MAX_PACKED_SIZE && self.pack.take_slot(file.file_id)
+    }
+
+    /// Returns whether the blob got a slot in the pack.
+    fn create_packed(&self, file_id: u64, size: u64) -> bool {
+        let grow_pack =
+            || self.reserve.admit_payload(SEGMENT_SIZE as u64).and_then(|()| self.pack.grow());
+        size <= MAX_PACKED_SIZE
+            && (self.pack.take_slot(file_id) || grow_pack().is_ok() && self.pack.take_slot(file_id))
+    }
+
+    pub fn is_packed(&self, file: BlobFile) -> bool {
+        file.blob.size <= MAX_PACKED_SIZE && self.pack.contains(file.file_id)
+    }
+
+    /// Returns, without I/O, whether the blob is packed, in memory, and stored under its hash.
+    pub fn is_staged(&self, file: BlobFile) -> bool {
+        file.blob.size <= MAX_PACKED_SIZE && self.pack.is_staged(file)
+    }
+
+    /// Deletes the blob without I/O if it is packed. [`Self::commit_pack`] then erases its bytes.
+    pub fn try_delete_packed(&self, file: BlobFile) -> bool {
+        file.blob.size <= MAX_PACKED_SIZE && self.pack.delete_blob(file.file_id)
+    }
+
+    /// Erases deleted blobs, and makes those of the packed `files` durable that still exist, with
+    /// one fsync. After an error their content is unknown: delete them.
+    pub fn commit_pack(&self, files: &[BlobFile]) -> io::Result<()> {
+        self.pack.commit_blobs(&files.iter().map(|file| file.file_id).collect::<Vec<_>>())
+    }
+
     /// Its space is not allocated in advance, so a slow client holds only what it has sent.
     pub fn create_upload(&self, blob_size: u64) -> io::Result<Upload> {
         self.reserve.admit_payload(blob_size)?;
         let file_id = rand::random();
-        let (writer, path) = BlobWriter::create(&self.get_partial_path(file_id), blob_size)?;
-        Ok(Upload { writer, path, file_id, written_chunks: Mutex::default() })
+        let (destination, path) = if self.create_packed(file_id, blob_size) {
+            let path = TemporaryPath::for_packed_blob(self.pack.clone(), file_id);
+            (Destination::Pack(self.pack.clone()), path)
+        } else {
+            let (writer, path) = BlobWriter::create(&self.get_partial_path(file_id), blob_size)?;
+            (Destination::File(writer), path)
+        };
+        Ok(Upload { destination, blob_size, path, file_id, written_chunks: Mutex::default() })
     }
 
     pub fn create_file(&self, file: BlobFile) -> io::Result<()> {
+        if self.create_packed(file.file_id, file.blob.size) {
+            return Ok(());
+        }
         self.reserve.admit_payload(file.blob.size)?;
         let (writer, path) =
             BlobWriter::create(&self.get_partial_path(file.file_id), file.blob.size)?;
@@ -148,6 +209,9 @@ impl BlobStore {
         bytes: &[u8],
         chunk_hash: &Hash,
     ) -> io::Result<()> {
+        if self.is_packed(file) {
+            return self.pack.stage_blob(file.file_id, chunk_hash, bytes);
+        }
         let partial_path = self.get_partial_path(file.file_id);
         let open_partial = || File::options().write(true).open(&partial_path);
         let mut handle = open_partial();
@@ -173,6 +237,10 @@ impl BlobStore {
         index: u32,
         buffer: &mut Vec<u8>,
     ) -> io::Result<Hash> {
+        if self.is_packed(file) {
+            buffer.extend(self.pack.read_blob(file)?);
+            return Ok(file.blob.hash);
+        }
         let handle = self.open_file(file, false)?;
         append_chunk(&handle, file.blob.size, index, buffer)?;
         read_chunk_hash(&handle, file.blob.size, index)
@@ -180,12 +248,18 @@ impl BlobStore {
 
     /// Fails unless the stored chunk hashes combine into the blob's hash.
     pub fn open_reader(&self, file: BlobFile) -> io::Result<BlobReader> {
+        if self.is_packed(file) {
+            return Ok(BlobReader::from_verified_bytes(self.pack.read_blob(file)?, file.blob));
+        }
         BlobReader::new(self.open_file(file, false)?, file.blob)
     }
 
     /// Returns the indexes of the valid chunks, or `None` if the file is missing. All chunks are
     /// listed only if the blob matches its hash.
     pub fn scan_file(&self, file: BlobFile) -> Option<Vec<u32>> {
+        if self.is_packed(file) {
+            return Some(self.pack.read_blob(file).map(|_| vec![0]).unwrap_or_default());
+        }
         let BlobRef { hash, size } = file.blob;
         let handle = self.open_file(file, false);
         if is_not_found(&handle) {
@@ -232,6 +306,9 @@ impl BlobStore {
 
     /// Makes a verified file durable. After an error its content is unknown: delete it.
     pub fn sync_file(&self, file: BlobFile) -> io::Result<()> {
+        if self.is_packed(file) {
+            return self.commit_pack(&[file]);
+        }
         // A file that was created under an upload's key has that key in its trailer.
         let writer = BlobWriter { file: self.open_file(file, true)?, blob_size: file.blob.size };
         writer.write_trailer(&file.blob.hash)?;
@@ -249,13 +326,20 @@ impl BlobStore {
     pub fn sync_upload(
         &self,
         file: BlobFile,
-        _partial_path: TemporaryPath,
+        partial_path: TemporaryPath,
     ) -> io::Result<TemporaryPath> {
-        let final_path = TemporaryPath::new(self.get_final_path(file));
+        let final_path = if self.is_packed(file) {
+            partial_path
+        } else {
+            TemporaryPath::new(self.get_final_path(file))
+        };
         self.sync_file(file).map(|()| final_path)
     }
 
     pub fn delete_file(&self, file: BlobFile) -> io::Result<()> {
+        if self.try_delete_packed(file) {
+            return self.commit_pack(&[]);
+        }
         let partial_path = self.get_partial_path(file.file_id);
         for path in [&partial_path, &self.get_final_path(file), &partial_path] {
             let result = fs::remove_file(path);
@@ -299,7 +383,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let (store, _) = open_store(directory.path());
         let file = write_blob(&store, &[2, 0]);
-        store.create_upload(10).unwrap().path.keep_file();
+        store.create_upload(MAX_PACKED_SIZE + 1).unwrap().path.keep_file();
         let (store, files) = open_store(directory.path());
         assert_eq!((files.durable, files.partial), (vec![], vec![file]));
         assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 2);

@@ -6,6 +6,7 @@
 mod blob_file;
 mod blob_store;
 mod directory;
+mod pack;
 mod record_log;
 mod reserve;
 mod version_log;
@@ -13,6 +14,7 @@ mod version_log;
 pub use blob_file::{BlobReader, BlobWriter, TemporaryPath};
 pub use blob_store::{BlobStore, StoredFiles, Upload};
 pub use directory::{DataDirectory, FORMAT_VERSION};
+pub use pack::MAX_PACKED_SIZE;
 pub use record_log::RecordLog;
 pub use reserve::{Reserve, is_disk_full};
 pub use version_log::{LogEntry, Publication, VersionLog};

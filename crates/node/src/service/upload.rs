@@ -130,13 +130,16 @@ async fn write_body(
         });
         ((progress, writer), (batch, is_last)) = tokio::try_join!(write, read_batch(&mut body))?;
     }
+    // Such an upload stays in memory, and takes less time than a thread switch.
+    let is_packed = writer.get_sink().is_none()
+        && driver.disk.blobs.can_pack(batch.iter().map(|piece| piece.len() as u64).sum());
     let finish = move || {
         write_batch(&mut progress, &mut writer, batch, true)?;
         let stored = writer.finish()?;
         let (file, path) = stored.sink.finish(stored.blob);
         Ok(UploadedFile { file, path, progress })
     };
-    run_and_wait(finish).await.map_err(convert_ingest_error)
+    if is_packed { finish() } else { run_and_wait(finish).await }.map_err(convert_ingest_error)
 }
 
 impl Node {

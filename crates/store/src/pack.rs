@@ -1,0 +1,366 @@
+//! The file that holds small blobs, one in each slot of 4 KiB.
+//!
+//! A file of its own costs a blob two fsyncs that wait for the file system's journal. Here a blob
+//! is staged in memory, and one `fdatasync` of space that was written in advance commits many. A
+//! slot is a whole disk block, so a torn or failed write cannot damage another blob.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    fs::File,
+    io,
+    os::unix::fs::FileExt,
+    path::PathBuf,
+    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
+};
+
+use mergemesh_types::{BlobFile, BlobRef, Hash};
+use rustix::fs::{FallocateFlags, fallocate};
+
+use crate::directory::sync_directory;
+
+const SLOT_SIZE: usize = 4096;
+/// The blob's hash and size.
+const HEADER_SIZE: usize = 32 + 2;
+pub const MAX_PACKED_SIZE: u64 = (SLOT_SIZE - HEADER_SIZE) as u64;
+/// Disk space is taken and returned in segments.
+const SEGMENT_SLOT_COUNT: u32 = 64;
+pub(crate) const SEGMENT_SIZE: usize = SEGMENT_SLOT_COUNT as usize * SLOT_SIZE;
+/// Free slots are kept up to this count, so that steady traffic changes no file metadata.
+const MAX_FREE_SLOT_COUNT: usize = 2048;
+/// Bounds the memory of blobs that wait for a commit. Further ones get files of their own.
+const MAX_STAGED_COUNT: usize = 4096;
+
+#[derive(Debug)]
+pub(crate) struct Pack {
+    path: PathBuf,
+    /// Created with the first segment.
+    file: OnceLock<File>,
+    /// Never held during I/O.
+    state: Mutex<State>,
+    /// Held during writes and fsyncs, so that an fsync's error reaches the blobs that it affects.
+    write_lock: Mutex<()>,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    /// By file id.
+    slots: HashMap<u64, u32>,
+    /// The slot contents that are not durable yet, by file id. A new blob's is empty.
+    staged: HashMap<u64, Arc<[u8]>>,
+    free_slots: BTreeSet<u32>,
+    /// Slots of deleted blobs, which the next commit erases.
+    deleted_slots: Vec<u32>,
+    segments: BTreeSet<u32>,
+}
+
+fn get_offset(slot: u32) -> u64 {
+    u64::from(slot) * SLOT_SIZE as u64
+}
+
+fn list_slots(segment: u32) -> std::ops::Range<u32> {
+    segment * SEGMENT_SLOT_COUNT..(segment + 1) * SEGMENT_SLOT_COUNT
+}
+
+/// Returns the blob in `slot`, if its bytes match its hash.
+fn decode_slot(slot: &[u8]) -> Option<(Hash, &[u8])> {
+    let (hash, rest) = slot.split_first_chunk()?;
+    let (size, rest) = rest.split_first_chunk()?;
+    let bytes = rest.get(..u16::from_le_bytes(*size).into())?;
+    (Hash::hash_bytes(bytes).0 == *hash).then_some((Hash(*hash), bytes))
+}
+
+/// Without support for holes, the segment keeps its disk space.
+fn release_segment(file: &File, segment: u32) {
+    let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+    let _ = fallocate(file, flags, get_offset(list_slots(segment).start), SEGMENT_SIZE as u64);
+}
+
+impl Pack {
+    /// Returns the pack and its intact blobs, which are durable. It erases all other slots.
+    pub fn open(path: PathBuf) -> io::Result<(Self, Vec<BlobFile>)> {
+        let (mut state, mut blobs, cell) = (State::default(), Vec::new(), OnceLock::new());
+        if path.try_exists()? {
+            let file = File::options().read(true).write(true).open(&path)?;
+            let file_size = file.metadata()?.len();
+            for (segment, offset) in (0..).zip((0..file_size).step_by(SEGMENT_SIZE)) {
+                let mut bytes = vec![0; (file_size - offset).min(SEGMENT_SIZE as u64) as usize];
+                file.read_exact_at(&mut bytes, offset)?;
+                let has_content = bytes.iter().any(|byte| *byte != 0);
+                if has_content {
+                    blobs.extend(state.restore_segment(segment, &mut bytes));
+                    // After a failed fsync, a slot may be in the page cache only.
+                    file.write_all_at(&bytes, offset)?;
+                } else {
+                    release_segment(&file, segment);
+                }
+            }
+            file.sync_data()?;
+            cell.get_or_init(|| file);
+        }
+        Ok((Self { path, file: cell, state: Mutex::new(state), write_lock: Mutex::new(()) }, blobs))
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn get_file(&self) -> io::Result<&File> {
+        Ok(self.file.get().ok_or(io::ErrorKind::NotFound)?)
+    }
+
+    pub fn contains(&self, file_id: u64) -> bool {
+        self.lock_state().slots.contains_key(&file_id)
+    }
+
+    pub fn is_staged(&self, file: BlobFile) -> bool {
+        let state = self.lock_state();
+        state.staged.get(&file.file_id).is_some_and(|slot| slot.starts_with(&file.blob.hash.0))
+    }
+
+    pub fn has_free_slot(&self) -> bool {
+        let state = self.lock_state();
+        !state.free_slots.is_empty() && state.staged.len() < MAX_STAGED_COUNT
+    }
+
+    /// Takes a free slot without I/O, and returns whether there was one.
+    pub fn take_slot(&self, file_id: u64) -> bool {
+        let mut state = self.lock_state();
+        if state.staged.len() >= MAX_STAGED_COUNT {
+            return false;
+        }
+        let Some(slot) = state.free_slots.pop_first() else { return false };
+        state.slots.insert(file_id, slot);
+        state.staged.insert(file_id, Arc::default());
+        true
+    }
+
+    /// Adds a segment, unless a slot is free.
+    pub fn grow(&self) -> io::Result<()> {
+        let _guard = self.write_lock.lock().unwrap_or_else(PoisonError::into_inner);
+        let segment = {
+            let state = self.lock_state();
+            if !state.free_slots.is_empty() {
+                return Ok(());
+            }
+            (0..).zip(&state.segments).take_while(|(index, used)| index == *used).count() as u32
+        };
+        if self.file.get().is_none() {
+            let mut options = File::options();
+            let file = options.read(true).write(true).create(true).open(&self.path)?;
+            self.path.parent().map_or(Ok(()), sync_directory)?;
+            self.file.get_or_init(|| file);
+        }
+        let slots = list_slots(segment);
+        self.get_file()?.write_all_at(&vec![0; SEGMENT_SIZE], get_offset(slots.start))?;
+        let mut state = self.lock_state();
+        state.segments.insert(segment);
+        state.free_slots.extend(slots);
+        Ok(())
+    }
+
+    /// Sets the content of a blob in memory.
+    pub fn stage_blob(&self, file_id: u64, hash: &Hash, bytes: &[u8]) -> io::Result<()> {
+        let content = [&hash.0[..], &(bytes.len() as u16).to_le_bytes(), bytes].concat();
+        if content.len() > SLOT_SIZE {
+            return Err(io::ErrorKind::InvalidInput.into());
+        }
+        let mut state = self.lock_state();
+        state.slots.get(&file_id).ok_or(io::ErrorKind::NotFound)?;
+        state.staged.insert(file_id, content.into());
+        Ok(())
+    }
+
+    /// Returns the verified bytes of a blob.
+    pub fn read_blob(&self, file: BlobFile) -> io::Result<Vec<u8>> {
+        let (slot, staged) = {
+            let state = self.lock_state();
+            let slot = *state.slots.get(&file.file_id).ok_or(io::ErrorKind::NotFound)?;
+            (slot, state.staged.get(&file.file_id).cloned())
+        };
+        let mut stored = Vec::new();
+        if staged.is_none() {
+            stored.resize(HEADER_SIZE + file.blob.size as usize, 0);
+            self.get_file()?.read_exact_at(&mut stored, get_offset(slot))?;
+        }
+        let blob = decode_slot(staged.as_deref().unwrap_or(&stored));
+        let blob = blob.filter(|(hash, _)| *hash == file.blob.hash).ok_or_else(|| {
+            io::Error::new(
+                io::ErrorKind::InvalidData,
+                format!("blob {} is corrupt", file.blob.hash),
+            )
+        })?;
+        Ok(blob.1.to_vec())
+    }
+
+    /// Returns whether the blob was in the pack. Its bytes stay on the disk until the next commit.
+    pub fn delete_blob(&self, file_id: u64) -> bool {
+        let mut state = self.lock_state();
+        let Some(slot) = state.slots.remove(&file_id) else { return false };
+        state.staged.remove(&file_id);
+        state.deleted_slots.push(slot);
+        true
+    }
+
+    /// Erases the deleted blobs, and makes those of `file_ids` durable that still exist. After an
+    /// error their slots have unknown content: delete them.
+    pub fn commit_blobs(&self, file_ids: &[u64]) -> io::Result<()> {
+        let _guard = self.write_lock.lock().unwrap_or_else(PoisonError::into_inner);
+        let (blobs, deleted_slots) = {
+            let mut state = self.lock_state();
+            let get_blob = |id| Some((id, *state.slots.get(id)?, state.staged.get(id)?.clone()));
+            let blobs: Vec<_> = file_ids.iter().filter_map(get_blob).collect();
+            (blobs, std::mem::take(&mut state.deleted_slots))
+        };
+        let erasures = deleted_slots.iter().map(|slot| (*slot, &[][..]));
+        let contents = blobs.iter().map(|(_, slot, content)| (*slot, &content[..]));
+        if let Err(error) = self.write_slots(erasures.chain(contents).collect()) {
+            self.lock_state().deleted_slots.extend(deleted_slots);
+            return Err(error);
+        }
+        let file = self.get_file()?;
+        let empty_segments = self.lock_state().free_erased_slots(&deleted_slots);
+        empty_segments.into_iter().for_each(|segment| release_segment(file, segment));
+        if !blobs.is_empty() {
+            file.sync_data()?;
+        }
+        let mut state = self.lock_state();
+        for (file_id, _, content) in blobs {
+            // Other content that was staged meanwhile needs another commit.
+            if state.staged.get(file_id).is_some_and(|staged| *staged == content) {
+                state.staged.remove(file_id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Pads each content with zeros, and writes each run of adjacent slots with one call.
+    fn write_slots(&self, mut slots: Vec<(u32, &[u8])>) -> io::Result<()> {
+        slots.sort_unstable_by_key(|(slot, _)| *slot);
+        let runs = slots.chunk_by(|left, right| left.0 + 1 == right.0);
+        for run in runs.flat_map(|run| run.chunks(SEGMENT_SLOT_COUNT as usize)) {
+            let mut bytes = vec![0; run.len() * SLOT_SIZE];
+            for (slot, (_, content)) in bytes.chunks_mut(SLOT_SIZE).zip(run) {
+                slot[..content.len()].copy_from_slice(content);
+            }
+            self.get_file()?.write_all_at(&bytes, get_offset(run[0].0))?;
+        }
+        Ok(())
+    }
+}
+
+impl State {
+    /// Returns the intact blobs of a segment, and zeroes its other slots in `bytes`.
+    fn restore_segment(&mut self, segment: u32, bytes: &mut [u8]) -> Vec<BlobFile> {
+        self.segments.insert(segment);
+        let mut files = Vec::new();
+        for (slot, content) in list_slots(segment).zip(bytes.chunks_mut(SLOT_SIZE)) {
+            if let Some((hash, bytes)) = decode_slot(content) {
+                let file_id = rand::random();
+                self.slots.insert(file_id, slot);
+                files.push(BlobFile { blob: BlobRef { hash, size: bytes.len() as u64 }, file_id });
+            } else {
+                content.fill(0);
+                self.free_slots.insert(slot);
+            }
+        }
+        files
+    }
+
+    /// Returns the segments whose disk space is no longer needed.
+    fn free_erased_slots(&mut self, slots: &[u32]) -> Vec<u32> {
+        self.free_slots.extend(slots);
+        let segments: BTreeSet<_> = slots.iter().map(|slot| slot / SEGMENT_SLOT_COUNT).collect();
+        let release = |segment: &u32| {
+            let is_unneeded = self.free_slots.len() > MAX_FREE_SLOT_COUNT
+                && list_slots(*segment).all(|slot| self.free_slots.contains(&slot));
+            if is_unneeded {
+                self.free_slots.extract_if(list_slots(*segment), |_| true).for_each(drop);
+                self.segments.remove(segment);
+            }
+            is_unneeded
+        };
+        segments.into_iter().rev().filter(release).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, os::unix::fs::MetadataExt};
+
+    use super::*;
+
+    fn create_bytes(file_id: u64) -> Vec<u8> {
+        format!("the content of blob {file_id}.").into_bytes()
+    }
+
+    fn stage_blob(pack: &Pack, file_id: u64) -> BlobFile {
+        let bytes = create_bytes(file_id);
+        let blob = BlobRef { hash: Hash::hash_bytes(&bytes), size: bytes.len() as u64 };
+        pack.grow().unwrap();
+        assert!(pack.take_slot(file_id));
+        pack.stage_blob(file_id, &blob.hash, &bytes).unwrap();
+        BlobFile { blob, file_id }
+    }
+
+    fn list_stored_blobs(pack: &Pack) -> Vec<BlobRef> {
+        Pack::open(pack.path.clone()).unwrap().1.iter().map(|file| file.blob).collect()
+    }
+
+    fn find_blob(pack: &Pack, file_id: u64) -> Option<usize> {
+        let bytes = create_bytes(file_id);
+        fs::read(&pack.path).unwrap().windows(bytes.len()).position(|window| window == bytes)
+    }
+
+    #[test]
+    fn restores_committed_blobs_and_erases_deleted_ones() {
+        let directory = tempfile::tempdir().unwrap();
+        let (pack, _) = Pack::open(directory.path().join("packed")).unwrap();
+        let files = [0, 1, 2].map(|file_id| stage_blob(&pack, file_id));
+        pack.commit_blobs(&[0, 1]).unwrap();
+        assert_eq!(list_stored_blobs(&pack), [files[0].blob, files[1].blob]);
+        for file in files {
+            assert_eq!(pack.read_blob(file).unwrap(), create_bytes(file.file_id));
+        }
+        assert!(pack.delete_blob(0));
+        pack.commit_blobs(&[0]).unwrap();
+        assert_eq!(find_blob(&pack, 0), None);
+        assert_eq!(pack.read_blob(files[0]).unwrap_err().kind(), io::ErrorKind::NotFound);
+        let reusing_file = stage_blob(&pack, 3);
+        pack.commit_blobs(&[3]).unwrap();
+        assert_eq!(list_stored_blobs(&pack), [reusing_file.blob, files[1].blob]);
+    }
+
+    #[test]
+    fn a_flipped_byte_affects_one_blob_until_it_is_staged_again() {
+        let directory = tempfile::tempdir().unwrap();
+        let (pack, _) = Pack::open(directory.path().join("packed")).unwrap();
+        let files = [0, 1].map(|file_id| stage_blob(&pack, file_id));
+        pack.commit_blobs(&[0, 1]).unwrap();
+        for offset in 0..HEADER_SIZE + create_bytes(0).len() {
+            let byte = fs::read(&pack.path).unwrap()[offset];
+            pack.get_file().unwrap().write_all_at(&[byte ^ 1], offset as u64).unwrap();
+            assert_eq!(pack.read_blob(files[0]).unwrap_err().kind(), io::ErrorKind::InvalidData);
+            assert_eq!(list_stored_blobs(&pack), [files[1].blob]);
+            pack.stage_blob(0, &files[0].blob.hash, &create_bytes(0)).unwrap();
+            pack.commit_blobs(&[0]).unwrap();
+            assert_eq!(pack.read_blob(files[0]).unwrap(), create_bytes(0));
+        }
+    }
+
+    #[test]
+    fn returns_disk_space_below_a_blob_that_stays() {
+        let directory = tempfile::tempdir().unwrap();
+        let (pack, _) = Pack::open(directory.path().join("packed")).unwrap();
+        let file_ids: Vec<_> = (0..MAX_STAGED_COUNT as u64).collect();
+        let files: Vec<_> = file_ids.iter().map(|file_id| stage_blob(&pack, *file_id)).collect();
+        pack.grow().unwrap();
+        assert!(!pack.take_slot(u64::MAX), "the staged blobs exceed their memory limit");
+        pack.commit_blobs(&file_ids).unwrap();
+        let (last, others) = files.split_last().unwrap();
+        others.iter().for_each(|file| assert!(pack.delete_blob(file.file_id)));
+        pack.commit_blobs(&[]).unwrap();
+        let allocated_size = fs::metadata(&pack.path).unwrap().blocks() as usize * 512;
+        assert!(allocated_size <= MAX_FREE_SLOT_COUNT * SLOT_SIZE + SEGMENT_SIZE);
+        assert_eq!(list_stored_blobs(&pack), [last.blob]);
+    }
+}
