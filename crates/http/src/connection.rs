@@ -20,6 +20,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use crate::{
     error::HttpError,
     limits::{ConcurrencyLimit, Limits},
+    sendfile::SendfileStream,
     write_timeout::WriteTimeoutStream,
 };
 
@@ -78,7 +79,7 @@ pub(crate) async fn accept_connections(
 impl ConnectionContext {
     async fn serve_socket(&self, socket: TcpStream) -> anyhow::Result<()> {
         socket.set_nodelay(true)?;
-        let stream = WriteTimeoutStream::new(socket, &self.limits);
+        let stream = WriteTimeoutStream::new(SendfileStream(socket), &self.limits);
         match &self.tls {
             None => self.serve_stream(stream).await,
             Some(acceptor) => {

@@ -12,6 +12,7 @@ mod middleware;
 mod openapi;
 mod range;
 mod routes;
+mod sendfile;
 mod state;
 mod tls;
 mod upload;

@@ -19,7 +19,7 @@ use mergemesh_auth::ClusterKey;
 pub use mergemesh_protocol::Counters;
 use mergemesh_protocol::{Identity, RestoredState};
 use mergemesh_store::{BlobStore, DataDirectory, RecordLog, Reserve};
-pub use service::{Access, NodeMetrics, OpenBlob, OpenPoolFile};
+pub use service::{Access, NodeMetrics, OpenBlob, OpenPoolFile, find_memory_file};
 pub use transport::bind_listener;
 pub use versions::{PublishedVersion, Subscription};
 

@@ -4,19 +4,20 @@ use std::{
     io,
     ops::Range,
     sync::{
-        Arc,
+        Arc, Mutex, PoisonError, Weak,
         atomic::{AtomicBool, Ordering},
     },
 };
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, StreamExt, future::OptionFuture, stream};
 use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_protocol::Event;
 use mergemesh_store::{BlobReader, TemporaryPath};
 use mergemesh_tensor::ChunkSource;
 use mergemesh_types::{BlobFile, BlobRef, CHUNK_SIZE, Hash, get_chunk_range};
 
+use super::shared_memory::{SEGMENT_SIZE, SegmentCache};
 use crate::{
     Node,
     driver::{Driver, run_and_wait},
@@ -30,6 +31,7 @@ struct OpenFile {
     reader: BlobReader,
     origin: Origin,
     is_corrupt: AtomicBool,
+    segment_cache: Mutex<Weak<SegmentCache>>,
 }
 
 enum Origin {
@@ -39,7 +41,12 @@ enum Origin {
 
 impl OpenBlob {
     fn new(reader: BlobReader, origin: Origin) -> Self {
-        Self(Arc::new(OpenFile { reader, origin, is_corrupt: AtomicBool::new(false) }))
+        Self(Arc::new(OpenFile {
+            reader,
+            origin,
+            is_corrupt: AtomicBool::new(false),
+            segment_cache: Mutex::default(),
+        }))
     }
 
     pub(crate) fn for_model(reader: BlobReader, pool_id: Hash, path: TemporaryPath) -> Self {
@@ -67,6 +74,14 @@ impl OpenBlob {
                 Origin::Model { pool_id, .. } => Event::ModelCorrupt { pool_id },
             });
         }
+    }
+
+    /// Returns the cache of the blob's running downloads.
+    fn join_downloads(&self) -> Arc<SegmentCache> {
+        let mut current = self.0.segment_cache.lock().unwrap_or_else(PoisonError::into_inner);
+        let cache = current.upgrade().unwrap_or_default();
+        *current = Arc::downgrade(&cache);
+        cache
     }
 
     /// Returns the part of chunk `index` that lies in `range`.
@@ -100,6 +115,32 @@ impl Node {
 
     /// Streams `range` of the blob, which must lie within it. A corrupt chunk yields an error.
     pub fn read_blob(
+        &self,
+        blob: OpenBlob,
+        range: Range<u64>,
+    ) -> impl Stream<Item = io::Result<Bytes>> + Send + use<> {
+        let (node, cache) = (self.clone(), blob.join_downloads());
+        let segment_indexes = range.start / SEGMENT_SIZE..range.end.div_ceil(SEGMENT_SIZE);
+        let read_segment = move |index| {
+            let start = index * SEGMENT_SIZE;
+            let whole = start..blob.get_blob().size.min(start + SEGMENT_SIZE);
+            let part = range.start.max(whole.start)..range.end.min(whole.end);
+            // For a single download or a short range, a copy costs more than it saves.
+            let should_load = Arc::strong_count(&cache) > 1 && part == whole;
+            let segment = cache.get_segment(&blob, index as u32, should_load);
+            let chunks = node.read_chunks(blob.clone(), part.clone());
+            async move {
+                let Some(bytes) = OptionFuture::from(segment).await.flatten() else {
+                    return chunks.left_stream();
+                };
+                let bytes = bytes.slice((part.start - start) as usize..(part.end - start) as usize);
+                stream::iter([Ok(bytes)]).right_stream()
+            }
+        };
+        stream::iter(segment_indexes).map(read_segment).buffered(2).flatten()
+    }
+
+    fn read_chunks(
         &self,
         blob: OpenBlob,
         range: Range<u64>,

@@ -8,6 +8,7 @@ mod pins;
 mod reads;
 mod resolve;
 mod revocations;
+mod shared_memory;
 mod upload;
 mod writes;
 
@@ -20,6 +21,7 @@ use mergemesh_api::{ApiError, ErrorCode, PoolAddress};
 use mergemesh_protocol::{Core, Event, PinError, WriteError};
 use mergemesh_types::Hash;
 pub use resolve::Access;
+pub use shared_memory::find_memory_file;
 use tokio::sync::oneshot;
 
 use crate::Node;
