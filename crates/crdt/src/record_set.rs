@@ -8,6 +8,10 @@ use crate::Record;
 /// honest, so it does not need to resist chosen collisions.
 pub type RecordRoot = Hash;
 
+fn toggle_id(root: RecordRoot, id: &Hash) -> RecordRoot {
+    Hash(std::array::from_fn(|index| root.0[index] ^ id.0[index]))
+}
+
 /// A grow-only set of records.
 #[derive(Clone, Default)]
 pub struct RecordSet {
@@ -27,7 +31,7 @@ impl RecordSet {
         let sort_key = record.get_sort_key();
         self.is_unsorted |= self.sort_keys.last().is_some_and(|last| *last > sort_key);
         self.sort_keys.push(sort_key);
-        self.root.0.iter_mut().zip(record.get_id().0).for_each(|(root, byte)| *root ^= byte);
+        self.root = toggle_id(self.root, record.get_id());
         true
     }
 
@@ -50,6 +54,23 @@ impl RecordSet {
             self.sort_keys.sort();
         }
         &self.sort_keys
+    }
+
+    /// Iterates in ascending order over the records whose sort key exceeds `key`, provided that the
+    /// other records have `root`.
+    pub fn iter_tail(
+        &mut self,
+        key: Option<(u64, Hash)>,
+        root: RecordRoot,
+    ) -> Option<impl ExactSizeIterator<Item = &Record>> {
+        let start = self.get_sort_keys().partition_point(|other| Some(*other) <= key);
+        let (head, tail) = self.sort_keys.split_at(start);
+        let (keys, initial_root) =
+            if head.len() < tail.len() { (head, RecordRoot::default()) } else { (tail, self.root) };
+        let head_root = keys.iter().fold(initial_root, |root, (_, id)| toggle_id(root, id));
+        let get_record =
+            |(_, id): &(u64, Hash)| self.records.get(id).expect("each key has a record");
+        (head_root == root).then(|| tail.iter().map(get_record))
     }
 
     /// Iterates in an order that does not depend on the process's hash seed.

@@ -225,6 +225,12 @@ impl Core {
             Message::QueryAnswer { query_id, result, is_final } => {
                 self.handle_query_answer(link, query_id, result, is_final);
             }
+            Message::TailRequest { step, newest_key, root } => {
+                self.handle_tail_request(link, step, newest_key, root);
+            }
+            Message::TailResponse { step, records, is_complete } => {
+                self.handle_tail_response(link, step, records, is_complete);
+            }
             Message::Prepare { write_id, blobs } => self.handle_prepare(link, write_id, blobs),
             Message::Commit { write_id, records } => self.handle_commit(link, write_id, records),
             Message::Release { write_id } => self.release_lease((link, write_id)),

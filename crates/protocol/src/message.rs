@@ -134,6 +134,19 @@ pub enum Message {
     CorruptChunk {
         blob_hash: Hash,
     },
+
+    /// Asks for the records after the sender's newest one, if the receiver's others have `root`.
+    TailRequest {
+        step: u64,
+        newest_key: Option<(u64, Hash)>,
+        root: RecordRoot,
+    },
+    /// `records` is empty, and not complete, if the older records differ.
+    TailResponse {
+        step: u64,
+        records: Vec<Record>,
+        is_complete: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! Anti-entropy. Heartbeats carry the root of the sender's records. A node that sees a root that it
-//! has never had itself finds the differences with negentropy, and pulls the records that it lacks.
+//! has never had itself pulls the records that it lacks. Usually those are the newest, so it first asks
+//! for the tail after its own newest record. If older records differ too, negentropy finds them.
 //!
 //! The responder is stateless, and the initiator has one request in flight per session, which
 //! bounds memory on both sides. Sessions run one at a time, so a record is fetched once.
@@ -60,11 +61,30 @@ struct Session {
     coverage: Coverage,
     /// The request in flight, and when it was sent.
     step: Option<(u64, Duration)>,
+    search: Search,
     /// The next negentropy query; empty once all differences are known.
     query: Vec<u8>,
     missing_ids: VecDeque<Hash>,
     /// The records of the last response, which must be stored before the next request.
     received_ids: Vec<Hash>,
+}
+
+#[derive(Clone, Copy)]
+enum Search {
+    /// The last tail request carried `previous_root`. Repeating it would give the same answer.
+    Tail { previous_root: Option<RecordRoot> },
+    /// `Session::query` and `Session::missing_ids` describe the remaining work.
+    Query,
+}
+
+/// Returns as many of the first `records` as one response may carry.
+fn collect_step_records<'a>(records: impl Iterator<Item = &'a Record>) -> Vec<Record> {
+    let mut byte_count = 0;
+    let records = records.take(MAX_RECORDS_PER_STEP).take_while(|record| {
+        byte_count += record.as_bytes().len() + 1;
+        byte_count <= MAX_RECORD_BYTES_PER_STEP
+    });
+    records.cloned().collect()
 }
 
 impl Coverage {
@@ -94,6 +114,18 @@ impl AntiEntropy {
     pub fn is_fetching(&self, now: Duration) -> bool {
         self.iter_sessions()
             .any(|session| session.step.is_none_or(|step| now < step.1 + HEDGE_DELAY))
+    }
+
+    fn get_session(&mut self, link: LinkId) -> Option<&mut Session> {
+        self.peers.get_mut(&link)?.session.as_mut()
+    }
+
+    /// Returns the session, if it is waiting for the response to `step`.
+    fn finish_step(&mut self, link: LinkId, step: u64, records: &[Record]) -> Option<&mut Session> {
+        let session = self.get_session(link)?;
+        session.step.take_if(|expected| expected.0 == step)?;
+        session.received_ids = records.iter().map(|record| *record.get_id()).collect();
+        Some(session)
     }
 
     fn iter_sessions(&self) -> impl Iterator<Item = &Session> {
@@ -164,15 +196,13 @@ impl Core {
         let idle_peers = anti_entropy.peers.iter().filter(|(_, peer)| peer.session.is_none());
         let due = idle_peers.filter_map(|(link, peer)| Some((peer.target?.due, *link)));
         let Some((_, link)) = due.filter(|(due, _)| *due <= self.now).min() else { return };
-        let storage = SortKeys(self.records.get_sort_keys());
-        let query =
-            Negentropy::borrowed(&storage, FRAME_SIZE_LIMIT).and_then(|mut state| state.initiate());
         let peer = self.anti_entropy.peers.entry(link).or_default();
-        let (Some(target), Ok(query)) = (peer.target.take(), query) else { return };
+        let Some(target) = peer.target.take() else { return };
         peer.session = Some(Session {
             coverage: target.coverage,
             step: None,
-            query,
+            search: Search::Tail { previous_root: None },
+            query: Vec::new(),
             missing_ids: VecDeque::new(),
             received_ids: Vec::new(),
         });
@@ -203,6 +233,22 @@ impl Core {
             return;
         }
         session.missing_ids.retain(is_unstored);
+        if let Search::Tail { previous_root } = session.search {
+            let (root, keys) = (self.records.get_root(), self.records.get_sort_keys());
+            if previous_root != Some(root) {
+                let newest_key = keys.last().copied();
+                session.search = Search::Tail { previous_root: Some(root) };
+                return self.send_step(link, |step| Message::TailRequest {
+                    step,
+                    newest_key,
+                    root,
+                });
+            }
+            let query = Negentropy::borrowed(&SortKeys(keys), FRAME_SIZE_LIMIT)
+                .and_then(|mut state| state.initiate());
+            let Ok(query) = query else { return self.abort_session(link) };
+            (session.search, session.query) = (Search::Query, query);
+        }
         if session.query.is_empty() && session.missing_ids.is_empty() {
             peer.coverage.merge(session.coverage);
             peer.session = None;
@@ -212,11 +258,51 @@ impl Core {
             session.missing_ids.iter().take(MAX_RECORDS_PER_STEP).copied().collect();
         let has_backlog = session.missing_ids.len() > record_ids.len();
         let query = if has_backlog { Vec::new() } else { std::mem::take(&mut session.query) };
+        self.send_step(link, |step| Message::SyncRequest { step, query, record_ids });
+    }
+
+    fn send_step(&mut self, link: LinkId, create_request: impl FnOnce(u64) -> Message) {
         self.anti_entropy.last_step += 1;
         let step = self.anti_entropy.last_step;
-        session.step = Some((step, self.now));
+        if let Some(session) = self.anti_entropy.get_session(link) {
+            session.step = Some((step, self.now));
+        }
         self.links.retain_link(link, self.now);
-        self.send(link, Message::SyncRequest { step, query, record_ids });
+        self.send(link, create_request(step));
+    }
+
+    pub(crate) fn handle_tail_request(
+        &mut self,
+        link: LinkId,
+        step: u64,
+        newest_key: Option<(u64, Hash)>,
+        root: RecordRoot,
+    ) {
+        let tail = self.records.iter_tail(newest_key, root);
+        let tail_count = tail.as_ref().map(ExactSizeIterator::len);
+        let records = collect_step_records(tail.into_iter().flatten());
+        let is_complete = tail_count == Some(records.len());
+        self.links.retain_link(link, self.now);
+        self.send(link, Message::TailResponse { step, records, is_complete });
+    }
+
+    pub(crate) fn handle_tail_response(
+        &mut self,
+        link: LinkId,
+        step: u64,
+        records: Vec<Record>,
+        is_complete: bool,
+    ) {
+        let root = self.records.get_root();
+        let Some(session) = self.anti_entropy.finish_step(link, step, &records) else { return };
+        if is_complete {
+            session.search = Search::Query;
+        } else if records.is_empty() {
+            // Broadcasts may change the root during every round trip, so the tail is not tried again.
+            session.search = Search::Tail { previous_root: Some(root) };
+        }
+        self.receive_synced_records(link, records);
+        self.advance_sync();
     }
 
     pub(crate) fn handle_sync_request(
@@ -236,13 +322,9 @@ impl Core {
                 Err(error) => return tracing::warn!(%error, "ignoring a malformed sync query"),
             }
         }
-        let mut byte_count = 0;
         let requested = record_ids.iter().filter_map(|id| self.records.get_record(id));
-        let records = requested.take_while(|record| {
-            byte_count += record.as_bytes().len() + 1;
-            byte_count <= MAX_RECORD_BYTES_PER_STEP
-        });
-        let message = Message::SyncResponse { step, answer, records: records.cloned().collect() };
+        let message =
+            Message::SyncResponse { step, answer, records: collect_step_records(requested) };
         self.links.retain_link(link, self.now);
         self.send(link, message);
     }
@@ -254,12 +336,7 @@ impl Core {
         answer: &[u8],
         records: Vec<Record>,
     ) {
-        let session = self.anti_entropy.peers.get_mut(&link).and_then(|peer| peer.session.as_mut());
-        let Some(session) = session else { return };
-        if session.step.take_if(|expected| expected.0 == step).is_none() {
-            return;
-        }
-        session.received_ids = records.iter().map(|record| *record.get_id()).collect();
+        let Some(session) = self.anti_entropy.finish_step(link, step, &records) else { return };
         if !answer.is_empty() {
             let storage = SortKeys(self.records.get_sort_keys());
             let mut needed_ids = Vec::new();
