@@ -5,7 +5,7 @@
 use std::{
     collections::HashMap,
     io,
-    sync::{Arc, Mutex, MutexGuard, mpsc},
+    sync::{Arc, Mutex, MutexGuard, atomic::AtomicBool, mpsc},
     time::{Duration, Instant, SystemTime},
 };
 
@@ -38,6 +38,7 @@ pub(crate) struct Driver {
     pub merger: Merger,
     pub archive: Archive,
     pub pack_queue: storage::PackQueue,
+    pub is_writing_back: AtomicBool,
     pub runtime: Handle,
     state: Mutex<State>,
     start: Instant,
@@ -106,6 +107,7 @@ impl Driver {
             disk,
             transport: Transport::new(&config)?,
             merger: Merger::new(config.merge_threads),
+            is_writing_back: AtomicBool::new(false),
             pack_queue: storage::PackQueue::default(),
             runtime: Handle::current(),
             state: Mutex::new(state),

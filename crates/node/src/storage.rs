@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    sync::{Arc, Mutex, PoisonError, mpsc::Receiver},
+    sync::{Arc, Mutex, PoisonError, atomic::Ordering, mpsc::Receiver},
     time::{Duration, Instant},
 };
 
@@ -17,6 +17,7 @@ use crate::{
 };
 
 pub const MEMBERS_FILE: &str = "members";
+const WRITEBACK_CHUNK_COUNT: u32 = 16;
 
 /// Logs a failure, and returns whether there was none.
 fn report_result(action: &str, result: io::Result<()>) -> bool {
@@ -124,6 +125,22 @@ pub fn scan_file(driver: &Arc<Driver>, file: BlobFile) {
 pub fn sync_file(driver: &Arc<Driver>, file: BlobFile) {
     let is_durable = report_result("fsync a payload file", driver.disk.blobs.sync_file(file));
     driver.handle_event(Event::FileSynced { file, is_durable });
+}
+
+/// Returns whether the arrival of chunk `index` should start writeback, which is about every 4 MiB.
+pub fn is_writeback_due(index: u32) -> bool {
+    index % WRITEBACK_CHUNK_COUNT == WRITEBACK_CHUNK_COUNT - 1
+}
+
+/// Overlaps the disk's work with the transfer. It does nothing while an earlier call is waiting for
+/// the disk, which is then busy anyway.
+pub fn start_writeback(driver: &Arc<Driver>, file: BlobFile) {
+    if !driver.is_writing_back.swap(true, Ordering::Relaxed) {
+        driver.run_blocking(move |driver| {
+            driver.disk.blobs.start_writeback(file);
+            driver.is_writing_back.store(false, Ordering::Relaxed);
+        });
+    }
 }
 
 /// The work of the pack's next commit, or `None` while no thread is committing.

@@ -7,7 +7,7 @@
 use std::{
     fs::{self, File},
     io,
-    os::unix::fs::FileExt,
+    os::{fd::AsRawFd, unix::fs::FileExt},
     path::PathBuf,
     sync::{Arc, Mutex, PoisonError},
 };
@@ -302,6 +302,18 @@ impl BlobStore {
         let table: Vec<u8> = chunk_hashes.iter().flat_map(|hash| hash.0).collect();
         let handle = self.open_file(file, true)?;
         handle.write_all_at(&table, file.blob.size).and_then(|()| handle.sync_data())
+    }
+
+    /// Starts writing the file's chunks to the disk, which shortens a later [`Self::sync_file`]. That
+    /// call still reports any error, since this one waits for no result.
+    pub fn start_writeback(&self, file: BlobFile) {
+        if let Ok(handle) = self.open_file(file, false) {
+            let size = file.blob.size as i64;
+            // SAFETY: the descriptor is open, and the call reads no memory.
+            unsafe {
+                libc::sync_file_range(handle.as_raw_fd(), 0, size, libc::SYNC_FILE_RANGE_WRITE)
+            };
+        }
     }
 
     /// Makes a verified file durable. After an error its content is unknown: delete it.

@@ -14,6 +14,7 @@ use super::convert_write_error;
 use crate::{
     Node,
     driver::{Driver, run_and_wait},
+    storage,
 };
 
 /// The body is processed in batches of this size, one while the next arrives.
@@ -49,6 +50,9 @@ impl Progress {
             });
             key
         });
+        if chunks.iter().any(|(index, _)| storage::is_writeback_due(*index)) {
+            storage::start_writeback(&self.driver, upload.get_file(upload_key));
+        }
         let indexes = chunks.iter().map(|(index, _)| *index).collect();
         self.driver.handle_event(Event::UploadProgress { upload_key, indexes });
     }

@@ -16,7 +16,7 @@ use tokio::{
 use tokio_rustls::TlsStream;
 
 use super::connection::Stream;
-use crate::driver::Driver;
+use crate::{driver::Driver, storage};
 
 const HEADER_SIZE: usize = 72;
 
@@ -129,5 +129,9 @@ fn store_chunk(driver: &Arc<Driver>, link: LinkId, header: &ChunkHeader, bytes: 
     } else {
         Event::ChunkStored { link, file, index }
     };
-    driver.handle_event(event);
+    let mut state = driver.lock_state();
+    if storage::is_writeback_due(index) && state.core.is_likely_replica(&file.blob.hash) {
+        storage::start_writeback(driver, file);
+    }
+    driver.handle_locked_event(&mut state, event);
 }

@@ -57,6 +57,11 @@ impl Core {
         self.blobs.offers.protected.contains_key(hash)
     }
 
+    pub(crate) fn get_offer_origin(&self, hash: &Hash) -> Option<u64> {
+        let Offers { protected, entries, .. } = &self.blobs.offers;
+        Some(entries.get(protected.get(hash)?)?.offer.origin)
+    }
+
     /// Ends the protection of a blob whose record has arrived, so that a retraction stops it.
     pub(crate) fn end_offer_protection(&mut self, hash: &Hash) {
         self.blobs.offers.protected.remove(hash);

@@ -21,7 +21,7 @@ use mergemesh_types::{BlobRef, Hash, Weight};
 pub use pins::PinError;
 pub(crate) use replica::Lease;
 
-use crate::Core;
+use crate::{Core, membership::hash_address};
 
 pub const REPLICA_COUNT: usize = 3;
 
@@ -128,6 +128,15 @@ pub enum WriteError {
 }
 
 impl Core {
+    /// Returns whether a write is likely to wait for this node's fsync of the blob. The node that
+    /// receives an upload selects the other replicas among its peers.
+    pub fn is_likely_replica(&self, blob_hash: &Hash) -> bool {
+        let is_peer = |origin| {
+            self.links.open.values().any(|link| hash_address(&link.peer.address) == origin)
+        };
+        self.get_offer_origin(blob_hash).is_some_and(is_peer) || self.is_leased(blob_hash)
+    }
+
     /// Returns the number of writes that this node coordinates.
     pub fn count_writes(&self) -> usize {
         self.writes.len()
