@@ -22,7 +22,7 @@ pub(crate) fn compute_term(weight: Weight, value: f32) -> i128 {
 
 /// Rounds to the nearest f64. The i64 conversion is one instruction; the i128 one is a call.
 #[inline]
-fn convert_to_f64(value: i128) -> f64 {
+pub(crate) fn convert_to_f64(value: i128) -> f64 {
     #[cold]
     #[inline(never)]
     fn convert_wide(value: i128) -> f64 {
@@ -33,7 +33,7 @@ fn convert_to_f64(value: i128) -> f64 {
 
 /// Turns an element's exact sums into the model's element.
 pub(crate) struct Finalizer {
-    scale: f64,
+    pub scale: f64,
     /// Whether the divisor is per element (normalized `ties`), and so is not part of `scale`.
     pub uses_agreeing_weight: bool,
 }
@@ -58,7 +58,6 @@ impl Finalizer {
     }
 
     /// Replaces the base's `element` with the model's.
-    #[inline(always)]
     pub fn update_element(
         &self,
         dtype: FloatDtype,

@@ -1,32 +1,29 @@
 //! Layer 2: the model as a pure function of a recipe and a set of contributions.
 //! `docs/merge-spec.md` defines every byte.
 //!
-//! [`merge_set`] recomputes a model from stored payloads, [`merge_files`] and
-//! [`merge_locked_files`] do the same from files, and [`mod@reference`] is the test oracle.
+//! [`Engine`] merges stored payloads incrementally, [`merge_files`] and [`merge_locked_files`] run
+//! it once on files, and [`mod@reference`] is the test oracle.
 
 mod arithmetic;
-mod delta;
+mod engine;
 mod error;
 mod manifest;
 mod mask;
-mod merge;
 mod offline;
 mod parameters;
+mod plan;
 mod recipe;
 pub mod reference;
-mod sums;
-mod tile;
-mod trim;
 
+pub use engine::{
+    Engine, EngineOptions, MemoryBudget, MergedModel, OpenPayload, TEMPORARY_CHECKPOINT_SUFFIX,
+    Tuning, list_simd_levels,
+};
 pub use error::MergeError;
 pub use manifest::{Manifest, compute_set_digest};
-pub use merge::{
-    MAX_CONTRIBUTION_COUNT, MergedModel, OpenPayload, compute_model_size, create_thread_pool,
-    merge_set,
-};
 pub use offline::{
     CheckpointPaths, DeltaFile, OfflineError, OfflineMerge, merge_files, merge_locked_files,
 };
 pub use parameters::{Density, MaskMode, RecipeError, Strategy};
-pub use rayon::ThreadPool;
+pub use plan::{MAX_CONTRIBUTION_COUNT, compute_model_size};
 pub use recipe::{Recipe, RecipeOptions, SPEC_VERSION};

@@ -1,13 +1,14 @@
 //! The masks of randomized drop. `journal/merge-arithmetic.md` records how the PRF was chosen.
 
-use std::ops::Range;
-
 use mergemesh_types::Hash;
 
 use crate::{Density, MaskMode, Recipe};
 
 /// The count of elements that share a key.
 pub(crate) const BLOCK_LENGTH: u64 = 1 << 16;
+
+/// `auto` redraws a set of at most this many contributions for each of the `J` offsets.
+pub(crate) const REDRAWN_SET_SIZE_PER_ROTATION: usize = 16;
 
 const MULTIPLIERS: [u32; 4] = [0x9e37_79b1, 0x85eb_ca6b, 0xc2b2_ae35, 0x27d4_eb2f];
 
@@ -37,6 +38,7 @@ pub(crate) struct Masks {
 }
 
 /// The keys of one block of one tensor, which all contributions share.
+#[derive(Clone, Copy)]
 pub(crate) struct BlockMask {
     position_key: Hash,
     threshold: u32,
@@ -59,7 +61,7 @@ impl Masks {
         let percent = u32::from(recipe.get_density().get_percent());
         let rotation_count = 100u32.div_ceil(percent.min(100 - percent));
         let is_rotating = match recipe.get_mask() {
-            MaskMode::Auto => contribution_count > 16 * rotation_count as usize,
+            MaskMode::Auto => contribution_count > REDRAWN_SET_SIZE_PER_ROTATION * rotation_count as usize,
             MaskMode::Redraw => false,
             MaskMode::Rotate => true,
         };
@@ -68,6 +70,25 @@ impl Masks {
             threshold: ((u64::from(percent) << 32) / 100) as u32,
             rotation_count: is_rotating.then_some(rotation_count),
         })
+    }
+
+    /// Returns masks whose positions are those of `rotate` in every set, if `recipe` can rotate.
+    pub fn for_accumulators(recipe: &Recipe) -> Option<Self> {
+        Self::new(recipe, Hash::default(), usize::MAX)
+    }
+
+    pub fn is_rotating(&self) -> bool {
+        self.rotation_count.is_some()
+    }
+
+    /// Returns `J`, or 1 for `redraw`.
+    pub fn get_rotation_count(&self) -> usize {
+        self.rotation_count.unwrap_or(1) as usize
+    }
+
+    /// Returns the distance between two consecutive offsets.
+    pub fn get_offset_step(&self) -> u32 {
+        self.rotation_count.map_or(0, |count| ((1u64 << 32) / u64::from(count)) as u32)
     }
 
     pub fn derive_block(&self, tensor_name: &str, block_index: u64) -> BlockMask {
@@ -82,7 +103,7 @@ impl Masks {
         let rotation = self.rotation_count.map(|count| Rotation {
             prf: Prf::new(derive_key(b"mergemesh offset v1\0", digest)),
             count,
-            step: ((1u64 << 32) / u64::from(count)) as u32,
+            step: self.get_offset_step(),
         });
         BlockMask { position_key, threshold: self.threshold, rotation }
     }
@@ -90,45 +111,26 @@ impl Masks {
 
 impl BlockMask {
     pub fn derive_position_prf(&self, contribution_id: &Hash) -> Prf {
-        Prf::new(Hash::hash_parts(&[&self.position_key.0, &contribution_id.0]))
+        Prf::new(Hash::hash_bytes([self.position_key.0, contribution_id.0].as_flattened()))
     }
 
     #[inline(always)]
     pub fn compute_offset(&self, counter: u32) -> u32 {
         self.rotation.map_or(0, |Rotation { prf, count, step }| {
-            (((prf.evaluate(counter) >> 8) * count) >> 24) * step
+            ((prf.evaluate(counter) >> 8).wrapping_mul(count) >> 24).wrapping_mul(step)
         })
+    }
+
+    #[inline(always)]
+    pub fn compute_offsets(self, mut counter: u32, offsets: &mut [u32]) {
+        for offset in offsets {
+            *offset = self.compute_offset(counter);
+            counter = counter.wrapping_add(1);
+        }
     }
 
     #[inline(always)]
     pub fn is_kept(&self, position: u32, offset: u32) -> bool {
         position.wrapping_sub(offset) < self.threshold
-    }
-}
-
-/// The mask of a run of elements inside one block, with its offsets computed once.
-pub(crate) struct SpanMask {
-    block: BlockMask,
-    first_counter: u32,
-    offsets: Vec<u32>,
-}
-
-impl SpanMask {
-    pub fn new(masks: &Masks, tensor_name: &str, elements: Range<u64>) -> Self {
-        let block = masks.derive_block(tensor_name, elements.start / BLOCK_LENGTH);
-        let first_counter = (elements.start % BLOCK_LENGTH) as u32;
-        let counters = first_counter..first_counter + (elements.end - elements.start) as u32;
-        let offsets = counters.map(|counter| block.compute_offset(counter)).collect();
-        Self { block, first_counter, offsets }
-    }
-
-    /// Zeroes the dropped `values`, which start `start` elements into the span.
-    pub fn drop_values(&self, contribution_id: &Hash, start: usize, values: &mut [f32]) {
-        let prf = self.block.derive_position_prf(contribution_id);
-        let first_counter = self.first_counter + start as u32;
-        for (index, (value, &offset)) in values.iter_mut().zip(&self.offsets[start..]).enumerate() {
-            let position = prf.evaluate(first_counter.wrapping_add(index as u32));
-            *value = if self.block.is_kept(position, offset) { *value } else { 0.0 };
-        }
     }
 }

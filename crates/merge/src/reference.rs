@@ -12,8 +12,7 @@ use crate::{
     MergeError, OpenPayload, Recipe, Strategy,
     arithmetic::{compute_integer_weight, compute_term},
     mask::BLOCK_LENGTH,
-    merge::MergePlan,
-    trim::{count_kept, get_magnitude},
+    plan::{SetPlan, count_kept, create_model_layout, get_magnitude, sort_set},
 };
 
 #[derive(Clone, Copy, Default)]
@@ -24,27 +23,32 @@ struct ElementSums {
     negative_weight: i128,
 }
 
-/// Returns the model file that [`crate::merge_set`] must write for the same arguments.
+/// Returns the model file that [`crate::Engine::merge_set`] must write.
 pub fn fold_set(
     recipe: &Recipe,
     base: &dyn ChunkSource,
     contributions: &[Contribution],
     open_payload: &OpenPayload<'_>,
 ) -> Result<Vec<u8>, MergeError> {
-    let plan = MergePlan::new(recipe, base, contributions)?;
-    let tensors = plan.model_layout.get_tensors();
+    let contributions = sort_set(contributions)?;
+    let plan = SetPlan::new(recipe, &contributions);
+    let base_hash = recipe.get_base_payload_hash();
+    let base_layout = Layout::read(base).map_err(|error| MergeError::for_payload(base_hash, error))?;
+    let model_layout = create_model_layout(&base_layout, &plan.set_digest)
+        .map_err(|error| MergeError::for_payload(base_hash, error))?;
+    let tensors = model_layout.get_tensors();
     let mut sums: Vec<Vec<ElementSums>> = (tensors.iter())
         .map(|tensor| vec![ElementSums::default(); tensor.count_elements() as usize])
         .collect();
-    for contribution in &plan.contributions {
-        add_contribution(recipe, &plan, contribution, open_payload, &mut sums)
+    for contribution in &contributions {
+        add_contribution(recipe, &plan, &base_layout, contribution, open_payload, &mut sums)
             .map_err(|error| MergeError::for_payload(contribution.payload_hash, error))?;
     }
 
     let base_bytes = read_payload(base)
-        .map_err(|error| MergeError::for_payload(recipe.get_base_payload_hash(), error))?;
-    let base_data = &base_bytes[plan.base_layout.get_header().len()..];
-    let mut model = [plan.model_layout.get_header(), base_data].concat();
+        .map_err(|error| MergeError::for_payload(base_hash, error))?;
+    let base_data = &base_bytes[base_layout.get_header().len()..];
+    let mut model = [model_layout.get_header(), base_data].concat();
     for (tensor, sums) in tensors.iter().zip(sums) {
         let Some(dtype) = tensor.dtype.to_float() else { continue };
         let data = &mut model[tensor.range.start as usize..tensor.range.end as usize];
@@ -65,7 +69,8 @@ pub fn fold_set(
 
 fn add_contribution(
     recipe: &Recipe,
-    plan: &MergePlan,
+    plan: &SetPlan,
+    base_layout: &Layout,
     contribution: &Contribution,
     open_payload: &OpenPayload<'_>,
     sums: &mut [Vec<ElementSums>],
@@ -73,8 +78,8 @@ fn add_contribution(
     let payload = read_payload(&*open_payload(&contribution.payload_hash)?)?;
     let weight = contribution.weight;
     for tensor in Layout::read(&payload)?.get_tensors() {
-        let base_index = plan.base_layout.match_delta_tensor(tensor)?;
-        let base_dtype = plan.base_layout.get_tensors()[base_index].dtype;
+        let base_index = base_layout.match_delta_tensor(tensor)?;
+        let base_dtype = base_layout.get_tensors()[base_index].dtype;
         let (Some(dtype), Some(_)) = (tensor.dtype.to_float(), base_dtype.to_float()) else {
             continue;
         };
@@ -106,7 +111,7 @@ fn add_contribution(
 /// Returns whether each of `values` is kept.
 fn select_elements(
     recipe: &Recipe,
-    plan: &MergePlan,
+    plan: &SetPlan,
     contribution: &Contribution,
     tensor_name: &str,
     values: &[f32],

@@ -5,6 +5,7 @@ use std::{
     io::{self, BufRead, BufReader},
     os::unix::fs::FileExt,
     path::Path,
+    sync::Arc,
 };
 
 use mergemesh_types::get_chunk_range;
@@ -18,9 +19,15 @@ use crate::{
 /// and file sizes are validated; to validate elements, feed the chunks to an [`crate::Ingest`].
 #[derive(Debug)]
 pub struct CheckpointReader {
-    layout: Layout,
     shards: Vec<File>,
-    /// The shard index and file offset of each tensor of `layout`.
+    layout: Arc<CheckpointLayout>,
+}
+
+/// The parsed headers of a checkpoint's files.
+#[derive(Debug)]
+pub struct CheckpointLayout {
+    canonical: Layout,
+    /// The shard index and file offset of each tensor of `canonical`.
     locations: Vec<(usize, u64)>,
 }
 
@@ -38,11 +45,21 @@ impl CheckpointReader {
                 locations[index] = (shard_index, range.start);
             }
         }
-        Ok(Self { layout, shards, locations })
+        Ok(Self { shards, layout: Arc::new(CheckpointLayout { canonical: layout, locations }) })
+    }
+
+    /// Closes the files, and returns what [`Self::reopen`] needs.
+    pub fn close(self) -> Arc<CheckpointLayout> {
+        self.layout
+    }
+
+    /// Opens the same `shard_paths` again without parsing them. It does not detect changed files.
+    pub fn reopen(shard_paths: &[impl AsRef<Path>], layout: Arc<CheckpointLayout>) -> io::Result<Self> {
+        Ok(Self { shards: shard_paths.iter().map(File::open).collect::<io::Result<_>>()?, layout })
     }
 
     pub fn get_layout(&self) -> &Layout {
-        &self.layout
+        &self.layout.canonical
     }
 
     /// Fills `target` from byte `offset` of the tensor at `tensor_index` in the layout.
@@ -52,7 +69,7 @@ impl CheckpointReader {
         offset: u64,
         target: &mut [u8],
     ) -> io::Result<()> {
-        let (shard_index, file_offset) = self.locations[tensor_index];
+        let (shard_index, file_offset) = self.layout.locations[tensor_index];
         self.shards[shard_index].read_exact_at(target, file_offset + offset)
     }
 }
@@ -80,19 +97,37 @@ fn read_file_header(file: &File) -> Result<FileHeader, IngestError> {
 
 impl ChunkSource for CheckpointReader {
     fn get_size(&self) -> u64 {
-        self.layout.get_size()
+        self.get_layout().get_size()
     }
 
     fn read_chunk<'a>(&'a self, index: u32, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
         let range = get_chunk_range(self.get_size(), index);
         buffer.resize((range.end - range.start) as usize, 0);
-        self.layout.copy_header(range.start, buffer);
-        for (tensor_index, overlap) in self.layout.find_overlaps(range.clone()) {
-            let skipped_size = overlap.start - self.layout.get_tensors()[tensor_index].range.start;
-            let target =
-                (overlap.start - range.start) as usize..(overlap.end - range.start) as usize;
-            self.read_tensor_bytes(tensor_index, skipped_size, &mut buffer[target])?;
-        }
+        self.read_unverified(range.start, buffer)?;
         Ok(buffer)
+    }
+
+    fn read_unverified(&self, offset: u64, target: &mut [u8]) -> io::Result<()> {
+        let CheckpointLayout { canonical, locations } = &*self.layout;
+        canonical.copy_header(offset, target);
+        let overlaps = canonical.find_overlaps(offset..offset + target.len() as u64);
+        let pieces: Vec<_> = overlaps
+            .map(|(tensor_index, overlap)| {
+                let (shard_index, file_offset) = locations[tensor_index];
+                let skipped_size = overlap.start - canonical.get_tensors()[tensor_index].range.start;
+                let range = (overlap.start - offset) as usize..(overlap.end - offset) as usize;
+                (shard_index, file_offset + skipped_size, range)
+            })
+            .collect();
+        // Tensors that are adjacent in their file are read with one call.
+        let runs = pieces.chunk_by(|left, right| {
+            left.0 == right.0 && left.1 + left.2.len() as u64 == right.1
+        });
+        for run in runs {
+            let (shard_index, file_offset, first_range) = &run[0];
+            let range = first_range.start..run[run.len() - 1].2.end;
+            self.shards[*shard_index].read_exact_at(&mut target[range], *file_offset)?;
+        }
+        Ok(())
     }
 }

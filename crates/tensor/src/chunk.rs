@@ -13,9 +13,19 @@ pub trait ChunkSource: Send + Sync {
     /// Returns chunk `index`, either borrowed from `self` or read into `buffer`. A source with
     /// stored hashes verifies the bytes, and reports a mismatch as [`io::ErrorKind::InvalidData`].
     fn read_chunk<'a>(&'a self, index: u32, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]>;
+
+    /// Fills `target` with the bytes from `offset` on. A source may skip its verification here, so
+    /// the caller must check the bytes in another way.
+    fn read_unverified(&self, offset: u64, target: &mut [u8]) -> io::Result<()> {
+        let range = offset..offset + target.len() as u64;
+        visit_ranges(self, [((), range)], &mut Vec::new(), |(), offset, piece| {
+            target[offset as usize..][..piece.len()].copy_from_slice(piece);
+            Ok(())
+        })
+    }
 }
 
-/// Receives each chunk of one blob once, in any order and from any thread.
+/// Receives the chunks of one blob, in any order and from any thread.
 pub trait ChunkSink: Send + Sync {
     /// `chunk_hash` is the result of [`hash_chunk`] for `bytes`.
     fn write_chunk(&self, index: u32, bytes: &[u8], chunk_hash: &Hash) -> io::Result<()>;
@@ -34,7 +44,7 @@ impl ChunkSource for Vec<u8> {
 
 /// Reads chunk `index` of `source`, and reports a wrong length as [`io::ErrorKind::InvalidData`].
 pub fn read_whole_chunk<'a>(
-    source: &'a dyn ChunkSource,
+    source: &'a (impl ChunkSource + ?Sized),
     index: u32,
     buffer: &'a mut Vec<u8>,
 ) -> io::Result<&'a [u8]> {
@@ -50,7 +60,7 @@ pub fn read_whole_chunk<'a>(
 /// Calls `visit(tag, offset_in_range, bytes)` for each tagged byte range of `source`, in pieces that
 /// end at chunk boundaries. Ranges in ascending order read each chunk once.
 pub fn visit_ranges<T, E: From<io::Error>>(
-    source: &dyn ChunkSource,
+    source: &(impl ChunkSource + ?Sized),
     ranges: impl IntoIterator<Item = (T, Range<u64>)>,
     buffer: &mut Vec<u8>,
     mut visit: impl FnMut(&T, u64, &[u8]) -> Result<(), E>,

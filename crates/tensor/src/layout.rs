@@ -145,14 +145,18 @@ impl Layout {
 
     /// Reads the layout of a stored payload, and checks that it is canonical.
     pub fn read(source: &dyn ChunkSource) -> Result<Self, IngestError> {
-        Ok(Self::parse(&Self::read_header(source)?, source.get_size())?)
+        let mut buffer = Vec::new();
+        let header = Self::read_header(source, read_whole_chunk(source, 0, &mut buffer)?)?;
+        Ok(Self::parse(&header, source.get_size())?)
     }
 
     /// Reads a payload's header without parsing it, so that a caller can cache [`Self::parse`].
-    pub fn read_header(source: &dyn ChunkSource) -> Result<Vec<u8>, IngestError> {
+    pub fn read_header(source: &dyn ChunkSource, first_chunk: &[u8]) -> Result<Vec<u8>, IngestError> {
         let (mut header, mut buffer) = (HeaderBuffer::default(), Vec::new());
         for index in 0..count_chunks(source.get_size()) {
-            if let Some(bytes) = header.feed(&mut read_whole_chunk(source, index, &mut buffer)?)? {
+            let mut chunk =
+                if index == 0 { first_chunk } else { read_whole_chunk(source, index, &mut buffer)? };
+            if let Some(bytes) = header.feed(&mut chunk)? {
                 return Ok(bytes);
             }
         }

@@ -16,7 +16,7 @@ mod sink;
 mod writer;
 
 pub use assembler::{ChunkAssembler, SpillStore, TemporarySpill};
-pub use checkpoint::CheckpointReader;
+pub use checkpoint::{CheckpointLayout, CheckpointReader};
 pub use chunk::{ChunkSink, ChunkSource};
 pub use dtype::{Dtype, FloatDtype, TERM_LIMIT};
 pub use error::{IngestError, PayloadError};

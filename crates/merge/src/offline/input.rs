@@ -1,5 +1,6 @@
-//! Checkpoints on disk as merge inputs. They are read in place: once to validate and hash them,
-//! and again, verified against those hashes, to merge them.
+//! Checkpoints on disk as merge inputs. They are read in place: once to validate, hash and index
+//! them, and again, checked against that index, to merge them. So a file that a training job is
+//! still rewriting gives an error, not a wrong model.
 
 use std::{
     fmt, io,
@@ -7,13 +8,10 @@ use std::{
     sync::Arc,
 };
 
-use mergemesh_tensor::{
-    CheckpointReader, ChunkSource, Ingest, IngestError, Layout,
-    chunk::{combine_chunk_hashes, hash_chunk},
-};
-use mergemesh_types::{Hash, count_chunks};
+use mergemesh_tensor::{CheckpointLayout, CheckpointReader, ChunkSource, IngestError};
+use mergemesh_types::Hash;
 
-use crate::OfflineError;
+use crate::{OfflineError, engine::PayloadIndex};
 
 /// The files of one checkpoint: a safetensors file, or all of its shards.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,58 +43,26 @@ impl fmt::Display for CheckpointPaths {
 pub(super) struct Input {
     pub paths: CheckpointPaths,
     pub payload_hash: Hash,
-    chunk_hashes: Arc<[Hash]>,
+    layout: Arc<CheckpointLayout>,
 }
 
 impl Input {
+    /// `scan_payload` must compute the payload's hash.
     pub fn scan(
         paths: &CheckpointPaths,
-        mut ingest: Ingest,
-    ) -> Result<(Self, Arc<Layout>), OfflineError> {
-        let scan_chunks = || -> Result<_, IngestError> {
+        scan_payload: impl FnOnce(&CheckpointReader) -> Result<PayloadIndex, IngestError>,
+    ) -> Result<(Self, PayloadIndex), OfflineError> {
+        let scan_files = || {
             let reader = CheckpointReader::open(&paths.0)?;
-            let (mut buffer, mut chunk_hashes) = (Vec::new(), Vec::new());
-            for index in 0..count_chunks(reader.get_size()) {
-                let chunk = reader.read_chunk(index, &mut buffer)?;
-                ingest.feed(chunk, &mut |_, _| Ok(()))?;
-                chunk_hashes.push(hash_chunk(reader.get_size(), index, chunk));
-            }
-            Ok((chunk_hashes, ingest.finish()?))
+            Ok((scan_payload(&reader)?, reader.close()))
         };
-        let (chunk_hashes, layout) =
-            scan_chunks().map_err(|cause| OfflineError::Input { paths: paths.clone(), cause })?;
-        let payload_hash = combine_chunk_hashes(&chunk_hashes);
-        Ok((Self { paths: paths.clone(), payload_hash, chunk_hashes: chunk_hashes.into() }, layout))
+        let (index, layout) =
+            scan_files().map_err(|cause| OfflineError::Input { paths: paths.clone(), cause })?;
+        let payload_hash = index.computed_hash.expect("the scan has `must_hash`");
+        Ok((Self { paths: paths.clone(), payload_hash, layout }, index))
     }
 
     pub fn open_source(&self) -> io::Result<Arc<dyn ChunkSource>> {
-        let reader = CheckpointReader::open(&self.paths.0).map_err(io::Error::other)?;
-        Ok(Arc::new(VerifiedReader { reader, chunk_hashes: Arc::clone(&self.chunk_hashes) }))
-    }
-}
-
-/// Detects a file that is rewritten during the merge, as by a training job that is still running.
-struct VerifiedReader {
-    reader: CheckpointReader,
-    chunk_hashes: Arc<[Hash]>,
-}
-
-impl ChunkSource for VerifiedReader {
-    fn get_size(&self) -> u64 {
-        self.reader.get_size()
-    }
-
-    fn read_chunk<'a>(&'a self, index: u32, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
-        let chunk = self.reader.read_chunk(index, buffer)?;
-        if chunk.is_empty()
-            || self.chunk_hashes.get(index as usize)
-                != Some(&hash_chunk(self.get_size(), index, chunk))
-        {
-            return Err(io::Error::new(
-                io::ErrorKind::InvalidData,
-                "the file changed during the merge",
-            ));
-        }
-        Ok(chunk)
+        Ok(Arc::new(CheckpointReader::reopen(&self.paths.0, self.layout.clone())?))
     }
 }

@@ -8,21 +8,19 @@ use std::{
     io,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
-    sync::Arc,
 };
 
-use mergemesh_tensor::{FileSink, Ingest, IngestError, IngestLimits, Layout};
-use mergemesh_types::{Contribution, Hash, MAX_BLOB_SIZE, Weight, derive_contribution_id};
-use rayon::{ThreadPool, prelude::*};
+use mergemesh_tensor::{FileSink, IngestError};
+use mergemesh_types::{Contribution, Hash, Weight, derive_contribution_id};
 use tempfile::NamedTempFile;
 
 pub use self::input::CheckpointPaths;
 use self::input::Input;
 use crate::{
-    Manifest, MergeError, Recipe, RecipeError, RecipeOptions, compute_set_digest, merge_set,
+    Engine, EngineOptions, Manifest, MergeError, Recipe, RecipeError, RecipeOptions, Tuning,
+    compute_set_digest,
+    engine::{Indexer, PayloadIndex, ScanOptions, map_in_parallel},
 };
-
-const LIMITS: IngestLimits = IngestLimits { max_payload_size: MAX_BLOB_SIZE };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DeltaFile {
@@ -64,19 +62,19 @@ pub enum OfflineError {
 }
 
 /// Merges `deltas`, each as revision 0, and atomically writes the model to `output_path`.
-/// Deltas with the same tensors count once, as on a node.
+/// Deltas with the same tensors count once, as on a node. A `thread_count` of 0 is one per core.
 pub fn merge_files(
     options: &RecipeOptions,
     base: &CheckpointPaths,
     deltas: &[DeltaFile],
-    thread_pool: &ThreadPool,
+    thread_count: usize,
     output_path: &Path,
 ) -> Result<OfflineMerge, OfflineError> {
     options.validate()?;
     let output = Output::create(output_path, base, deltas)?;
-    let (base, base_layout) = Input::scan(base, Ingest::for_base(LIMITS))?;
+    let (base, indexer, base_index) = scan_base(base, thread_count)?;
     let recipe = Recipe::new(base.payload_hash, options)?;
-    let inputs = scan_deltas(&base_layout, deltas, thread_pool)?;
+    let (engine, inputs) = scan_deltas(&recipe, &base, indexer, base_index, deltas)?;
 
     let (mut distinct_deltas, mut skipped_deltas) = (BTreeMap::new(), Vec::new());
     for (input, delta) in inputs.iter().zip(deltas) {
@@ -95,7 +93,7 @@ pub fn merge_files(
         weight: delta.weight,
     });
     let manifest =
-        output.write_model(recipe, contributions.collect(), &base, &inputs, thread_pool)?;
+        output.write_model(&engine, recipe, contributions.collect(), &base, &inputs)?;
     output.persist_model()?;
     Ok(OfflineMerge { manifest, skipped_deltas })
 }
@@ -106,7 +104,7 @@ pub fn merge_locked_files(
     lockfile: &Manifest,
     base: &CheckpointPaths,
     deltas: &[CheckpointPaths],
-    thread_pool: &ThreadPool,
+    thread_count: usize,
     output_path: &Path,
 ) -> Result<OfflineMerge, OfflineError> {
     let Manifest { set_digest, model_hash, recipe, contributions } = lockfile;
@@ -126,38 +124,74 @@ pub fn merge_locked_files(
         .map(|paths| DeltaFile { paths: paths.clone(), weight: Weight::MIN })
         .collect();
     let output = Output::create(output_path, base, &deltas)?;
-    let (base, base_layout) = Input::scan(base, Ingest::for_base(LIMITS))?;
+    let (base, indexer, base_index) = scan_base(base, thread_count)?;
     let (expected, actual) = (recipe.get_base_payload_hash(), base.payload_hash);
     if expected != actual {
         return Err(OfflineError::WrongBase { paths: base.paths, expected, actual });
     }
     let mut missing: BTreeSet<Hash> =
         contributions.iter().map(|entry| entry.payload_hash).collect();
-    let (inputs, skipped): (Vec<_>, Vec<_>) = (scan_deltas(&base_layout, &deltas, thread_pool)?)
-        .into_iter()
-        .partition(|input| missing.remove(&input.payload_hash));
+    let (engine, inputs) = scan_deltas(recipe, &base, indexer, base_index, &deltas)?;
+    let (inputs, skipped): (Vec<_>, Vec<_>) =
+        inputs.into_iter().partition(|input| missing.remove(&input.payload_hash));
     if let Some(&first) = contributions.iter().find(|entry| missing.contains(&entry.payload_hash)) {
         return Err(OfflineError::MissingDeltas { missing_count: missing.len(), first });
     }
 
     let manifest =
-        output.write_model(*recipe, contributions.clone(), &base, &inputs, thread_pool)?;
+        output.write_model(&engine, *recipe, contributions.clone(), &base, &inputs)?;
     check_field("model_hash", *model_hash, manifest.model_hash)?;
     output.persist_model()?;
     let skipped_deltas = skipped.into_iter().map(|input| input.paths).collect();
     Ok(OfflineMerge { manifest, skipped_deltas })
 }
 
+fn scan_base(
+    paths: &CheckpointPaths,
+    thread_count: usize,
+) -> Result<(Input, Indexer, PayloadIndex), OfflineError> {
+    let mut created_indexer = None;
+    let (input, index) = Input::scan(paths, |reader| {
+        let indexer = Indexer::new(reader.get_layout().clone(), thread_count, Tuning::default());
+        let options = ScanOptions { thread_count: indexer.divide_threads(1).1, must_hash: true };
+        Ok(created_indexer.insert(indexer).scan_base(reader, options)?)
+    })?;
+    Ok((input, created_indexer.expect("the scan succeeded"), index))
+}
+
+/// Returns an engine that has the index of each of `deltas`, so that it hashes none again.
 fn scan_deltas(
-    base_layout: &Arc<Layout>,
+    recipe: &Recipe,
+    base: &Input,
+    mut indexer: Indexer,
+    base_index: PayloadIndex,
     deltas: &[DeltaFile],
-    thread_pool: &ThreadPool,
-) -> Result<Vec<Input>, OfflineError> {
-    let scan_delta = |delta: &DeltaFile| {
-        let ingest = Ingest::for_delta(Arc::clone(base_layout), delta.weight, LIMITS);
-        Ok(Input::scan(&delta.paths, ingest)?.0)
+) -> Result<(Engine, Vec<Input>), OfflineError> {
+    indexer.set_recipe(recipe);
+    let (outer_count, thread_count) = indexer.divide_threads(deltas.len());
+    let options = ScanOptions { thread_count, must_hash: true };
+    let scanned = map_in_parallel(outer_count, deltas.len(), || (), |(), index| {
+        let DeltaFile { paths, weight } = &deltas[index];
+        Input::scan(paths, |reader| indexer.scan_delta(reader, *weight, options))
+    })?;
+    let engine = Engine::with_base(recipe, indexer, base_index, EngineOptions::default())
+        .map_err(|error| name_input(error, |_| base))?;
+    let insert_index = |(input, index): (Input, PayloadIndex)| {
+        engine.insert_index(input.payload_hash, index);
+        input
     };
-    thread_pool.install(|| deltas.par_iter().map(scan_delta).collect())
+    let inputs = scanned.into_iter().map(insert_index).collect();
+    Ok((engine, inputs))
+}
+
+/// Replaces the payload hash in `error` with the paths of its input.
+fn name_input<'a>(error: MergeError, find_input: impl Fn(&Hash) -> &'a Input) -> OfflineError {
+    let (payload_hash, cause) = match error {
+        MergeError::UnreadablePayload { payload_hash, cause } => (payload_hash, cause.into()),
+        MergeError::InvalidPayload { payload_hash, cause } => (payload_hash, cause.into()),
+        error => return OfflineError::Merge(error),
+    };
+    OfflineError::Input { paths: find_input(&payload_hash).paths.clone(), cause }
 }
 
 /// A temporary file beside the output path. Dropping it deletes it.
@@ -190,37 +224,21 @@ impl<'a> Output<'a> {
 
     fn write_model(
         &self,
+        engine: &Engine,
         recipe: Recipe,
         mut contributions: Vec<Contribution>,
         base: &Input,
         deltas: &[Input],
-        thread_pool: &ThreadPool,
     ) -> Result<Manifest, OfflineError> {
         contributions.sort_unstable_by_key(|contribution| contribution.contribution_id);
         let inputs: BTreeMap<Hash, &Input> =
             deltas.iter().chain([base]).map(|input| (input.payload_hash, input)).collect();
-        let name_input = |payload_hash, cause| OfflineError::Input {
-            paths: inputs[&payload_hash].paths.clone(),
-            cause,
-        };
-        let base_source =
-            base.open_source().map_err(|cause| name_input(base.payload_hash, cause.into()))?;
         let open_payload = |payload_hash: &Hash| inputs[payload_hash].open_source();
-        let sink = FileSink(self.file.as_file());
-        let merged =
-            merge_set(&recipe, &*base_source, &contributions, &open_payload, thread_pool, &sink)
-                .map_err(|error| match error {
-                    MergeError::UnreadablePayload { payload_hash, cause } => {
-                        name_input(payload_hash, cause.into())
-                    }
-                    MergeError::InvalidPayload { payload_hash, cause } => {
-                        name_input(payload_hash, cause.into())
-                    }
-                    MergeError::Sink(cause) => {
-                        OfflineError::Output { path: self.path.to_owned(), cause }
-                    }
-                    error => OfflineError::Merge(error),
-                })?;
+        let result = engine.merge_set(&contributions, &open_payload, &FileSink(self.file.as_file()));
+        let merged = result.map_err(|error| match error {
+            MergeError::Sink(cause) => OfflineError::Output { path: self.path.to_owned(), cause },
+            error => name_input(error, |payload_hash| inputs[payload_hash]),
+        })?;
         let (set_digest, model_hash) = (merged.set_digest, merged.model.hash);
         Ok(Manifest { set_digest, model_hash, recipe, contributions })
     }

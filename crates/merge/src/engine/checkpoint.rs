@@ -1,0 +1,172 @@
+//! The checkpoint file: each tile's sums, then a manifest, its size and its hash.
+//! `docs/disk-format.md` describes the bytes. Nothing in it is used before it is verified, so a torn
+//! or damaged file costs only a rebuild.
+
+use std::{
+    fs::File,
+    io::{self, Write},
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::Arc,
+};
+
+use mergemesh_types::Hash;
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+use super::{
+    snapshot::{Snapshot, intern_snapshot},
+    sums::TileSums,
+};
+
+/// Changes whenever the meaning of a tile's bytes does.
+const LAYOUT_VERSION: u32 = 1;
+const TRAILER_SIZE: u64 = 8 + 32;
+/// Writes are synced in pieces, so that a write's fsync never waits behind more than this.
+const SYNC_INTERVAL: u64 = 4 << 20;
+
+/// Names the files of checkpoints that are not complete.
+pub const TEMPORARY_CHECKPOINT_SUFFIX: &str = ".partial";
+
+#[derive(Serialize, Deserialize)]
+struct TileEntry {
+    offset: u64,
+    snapshot_index: usize,
+    narrow_checksum: u64,
+    wide_checksum: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct CheckpointManifest {
+    format: Hash,
+    /// Merges continue while a checkpoint is written, so its tiles may describe different sets.
+    snapshots: Vec<Arc<Snapshot>>,
+    tiles: Vec<TileEntry>,
+}
+
+/// Identifies everything that determines the position and meaning of a sum.
+pub(super) fn identify_format(recipe_hash: &Hash, tile_size: u64) -> Hash {
+    Hash::hash_parts(&[&LAYOUT_VERSION.to_le_bytes(), &recipe_hash.0, &tile_size.to_le_bytes()])
+}
+
+fn describe_damage(message: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message.to_string())
+}
+
+pub(super) struct Checkpoint {
+    file: File,
+    manifest: CheckpointManifest,
+}
+
+impl Checkpoint {
+    pub fn open(path: &Path, format: &Hash) -> io::Result<Self> {
+        let file = File::open(path)?;
+        let trailer_offset = file.metadata()?.len().saturating_sub(TRAILER_SIZE);
+        let mut trailer = [[0; 8]; TRAILER_SIZE as usize / 8];
+        file.read_exact_at(trailer.as_flattened_mut(), trailer_offset)?;
+        // A damaged size must not cause a large allocation, so it is stored with its complement.
+        let [size, complement] = [0, 1].map(|index| u32::from_le_bytes(trailer[0].as_chunks().0[index]));
+        let offset = (trailer_offset.checked_sub(size.into()).filter(|_| size == !complement))
+            .ok_or_else(|| describe_damage("the size of the manifest is corrupt"))?;
+        let mut bytes = vec![0; size as usize];
+        file.read_exact_at(&mut bytes, offset)?;
+        if Hash::hash_bytes(&bytes).0 != trailer[1..].as_flattened() {
+            return Err(describe_damage("the manifest does not match its hash"));
+        }
+        let manifest: CheckpointManifest = postcard::from_bytes(&bytes).map_err(describe_damage)?;
+        if manifest.format != *format {
+            return Err(describe_damage("the file has another recipe or layout"));
+        }
+        Ok(Self { file, manifest })
+    }
+
+    pub fn get_snapshots(&self) -> &[Arc<Snapshot>] {
+        &self.manifest.snapshots
+    }
+
+    pub fn get_snapshot(&self, tile_index: usize) -> &Arc<Snapshot> {
+        &self.manifest.snapshots[self.manifest.tiles[tile_index].snapshot_index]
+    }
+
+    /// Overwrites `sums`, which has the tile's shape. After an error its content is undefined.
+    pub fn read_tile(&self, tile_index: usize, sums: &mut TileSums) -> io::Result<()> {
+        let TileEntry { offset, narrow_checksum, wide_checksum, .. } = self.manifest.tiles[tile_index];
+        let read_part = |bytes: &mut [u8], offset, checksum| {
+            self.file.read_exact_at(bytes, offset)?;
+            match crc_fast::crc64_nvme(bytes) == checksum {
+                true => Ok(()),
+                false => Err(describe_damage(format!("tile {tile_index} does not match its checksum"))),
+            }
+        };
+        let (sum_count, narrow_size) = (sums.shape.count_sums(), size_of_val(sums.get_narrow()));
+        read_part(sums.narrow.grow_to(narrow_size), offset, narrow_checksum)?;
+        if let Some(checksum) = wide_checksum {
+            sums.wide.resize(sum_count, 0);
+            read_part(bytemuck::cast_slice_mut(&mut sums.wide), offset + narrow_size as u64, checksum)?;
+        }
+        Ok(())
+    }
+}
+
+/// Dropping it removes the incomplete file.
+pub(super) struct CheckpointWriter {
+    file: NamedTempFile,
+    manifest: CheckpointManifest,
+    /// The bytes of tiles that are added but not yet written.
+    pending: Vec<u8>,
+    written_size: u64,
+    synced_size: u64,
+}
+
+impl CheckpointWriter {
+    pub fn create(path: &Path, format: Hash) -> io::Result<Self> {
+        let directory = path.parent().unwrap_or(Path::new("."));
+        let file = tempfile::Builder::new().suffix(TEMPORARY_CHECKPOINT_SUFFIX).tempfile_in(directory)?;
+        let manifest = CheckpointManifest { format, snapshots: Vec::new(), tiles: Vec::new() };
+        Ok(Self { file, manifest, pending: Vec::new(), written_size: 0, synced_size: 0 })
+    }
+
+    /// Copies the next tile. It does no I/O, since the caller may hold the tile's lock.
+    pub fn add_tile(&mut self, snapshot: &Arc<Snapshot>, sums: &TileSums) {
+        let offset = self.written_size + self.pending.len() as u64;
+        let mut add_part = |bytes: &[u8]| {
+            self.pending.extend_from_slice(bytes);
+            crc_fast::crc64_nvme(bytes)
+        };
+        let narrow_checksum = add_part(bytemuck::cast_slice(sums.get_narrow()));
+        let wide_checksum = (!sums.wide.is_empty()).then(|| add_part(bytemuck::cast_slice(&sums.wide)));
+        let snapshot_index = intern_snapshot(&mut self.manifest.snapshots, snapshot);
+        self.manifest.tiles.push(TileEntry { offset, snapshot_index, narrow_checksum, wide_checksum });
+    }
+
+    /// Unless `is_cached`, evicts what it syncs from the page cache, where payloads are more useful.
+    pub fn write_pending(&mut self, is_cached: bool) -> io::Result<()> {
+        self.file.write_all(&self.pending)?;
+        self.written_size += self.pending.len() as u64;
+        self.pending.clear();
+        if self.written_size - self.synced_size >= SYNC_INTERVAL {
+            self.file.as_file().sync_data()?;
+            #[cfg(target_os = "linux")]
+            if !is_cached {
+                let advice = rustix::fs::Advice::DontNeed;
+                let _ = rustix::fs::fadvise(self.file.as_file(), self.synced_size, None, advice);
+            }
+            self.synced_size = self.written_size;
+        }
+        Ok(())
+    }
+
+    /// Appends the manifest and syncs the file.
+    pub fn write_manifest(&mut self) -> io::Result<()> {
+        let bytes = postcard::to_stdvec(&self.manifest).map_err(io::Error::other)?;
+        let size = u32::try_from(bytes.len()).map_err(io::Error::other)?;
+        let hash = Hash::hash_bytes(&bytes);
+        self.file.write_all(&[&bytes, &size.to_le_bytes()[..], &(!size).to_le_bytes(), &hash.0].concat())?;
+        self.file.as_file().sync_data()
+    }
+
+    /// Replaces the file at `path`. If a crash undoes that, the earlier checkpoint is still right.
+    pub fn persist_checkpoint(self, path: &Path) -> io::Result<Checkpoint> {
+        Ok(Checkpoint { file: self.file.persist(path)?, manifest: self.manifest })
+    }
+}

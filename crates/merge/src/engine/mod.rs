@@ -1,0 +1,314 @@
+//! The incremental merge. `docs/merge-engine.md` explains the design.
+//!
+//! The model file is divided into tiles. A tile's accumulators carry the set that they describe, and
+//! are in memory, in the checkpoint, or absent, which is the empty set. A merge takes each tile from
+//! the best of these and applies the difference, so an incremental update, a restart, a rebuild and
+//! a direct merge are one code path.
+
+mod cache;
+mod checkpoint;
+mod index;
+mod kernels;
+mod options;
+mod parallel;
+mod pass;
+mod persist;
+mod snapshot;
+mod sums;
+mod tile;
+mod trim;
+mod update;
+mod workers;
+
+use std::{collections::BTreeSet, io, path::PathBuf, sync::Arc};
+
+use mergemesh_tensor::{ChunkSink, ChunkSource, Layout};
+use mergemesh_types::{BlobRef, CHUNK_SIZE, Contribution, Hash};
+use parking_lot::Mutex;
+
+use self::{
+    cache::IndexCache,
+    checkpoint::{Checkpoint, identify_format},
+    options::Reservation,
+    pass::Pass,
+    snapshot::Snapshot,
+    sums::{Planes, Shape, TileSums},
+    tile::{Tile, TileMask},
+    update::{PassError, Updater},
+};
+pub use self::{
+    checkpoint::TEMPORARY_CHECKPOINT_SUFFIX,
+    options::{EngineOptions, MemoryBudget, Tuning, list_simd_levels},
+};
+pub(crate) use self::{
+    index::{Indexer, PayloadIndex, ScanOptions},
+    parallel::map_in_parallel,
+};
+use crate::{
+    MaskMode, MergeError, Recipe,
+    arithmetic::Finalizer,
+    mask::{Masks, REDRAWN_SET_SIZE_PER_ROTATION},
+    plan::{SetPlan, create_model_layout, sort_set},
+};
+
+/// The sums that one delta updates in one tile. With the delta's bytes, they fit in the L2 cache.
+const TILE_SUMS_SIZE: usize = 512 << 10;
+const MIN_DEFAULT_TILE_SIZE: usize = 16 << 10;
+
+/// Opens the canonical payload with a given hash. It may be called many times for one payload.
+/// [`ChunkSource::read_chunk`] must verify the bytes against the hash.
+pub type OpenPayload<'a> = dyn Fn(&Hash) -> io::Result<Arc<dyn ChunkSource>> + Sync + 'a;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MergedModel {
+    pub set_digest: Hash,
+    /// The model hash and the file's size.
+    pub model: BlobRef,
+    /// The count of deltas that were read.
+    pub delta_count: usize,
+    /// Whether accumulators were read from the checkpoint.
+    pub is_restored: bool,
+}
+
+struct ResidentTile {
+    snapshot: Arc<Snapshot>,
+    sums: TileSums,
+    reservation: Reservation,
+}
+
+#[derive(Default)]
+struct State {
+    /// The set of the last successful merge.
+    latest: Option<Arc<Snapshot>>,
+    is_accumulating: bool,
+    capacity: usize,
+    checkpoint: Option<Arc<Checkpoint>>,
+    checkpoint_path: Option<PathBuf>,
+    damaged_checkpoint_count: u64,
+}
+
+/// Merges successive sets of one recipe, and reuses the sums of earlier ones.
+pub struct Engine {
+    recipe: Recipe,
+    indexer: Indexer,
+    base_index: PayloadIndex,
+    /// Its header has the zero digest, at `digest_offset`.
+    model_layout: Layout,
+    digest_offset: usize,
+    planes: Planes,
+    /// The masks of the accumulators, if the recipe drops at random.
+    accumulator_masks: Option<Masks>,
+    tile_size: u64,
+    format: Hash,
+    memory_budget: Arc<MemoryBudget>,
+    tiles: Vec<Mutex<Option<ResidentTile>>>,
+    index_cache: Mutex<IndexCache>,
+    state: Mutex<State>,
+    merge_lock: Mutex<()>,
+    checkpoint_file_lock: Mutex<()>,
+}
+
+impl Engine {
+    /// Scans the base, and opens the checkpoint if there is a valid one.
+    pub fn open(
+        recipe: &Recipe,
+        open_payload: &OpenPayload<'_>,
+        options: EngineOptions,
+    ) -> Result<Self, MergeError> {
+        let base_hash = recipe.get_base_payload_hash();
+        let scan_base = || {
+            let base = open_payload(&base_hash)?;
+            let indexer = Indexer::new(Layout::read(&*base)?, options.thread_count, options.tuning);
+            let thread_count = indexer.divide_threads(1).1;
+            let base_index = indexer.scan_base(&*base, ScanOptions { thread_count, must_hash: false })?;
+            Ok::<_, mergemesh_tensor::IngestError>((indexer, base_index))
+        };
+        let (indexer, base_index) = scan_base().map_err(|error| MergeError::for_payload(base_hash, error))?;
+        Self::with_base(recipe, indexer, base_index, options)
+    }
+
+    pub(crate) fn with_base(
+        recipe: &Recipe,
+        mut indexer: Indexer,
+        base_index: PayloadIndex,
+        options: EngineOptions,
+    ) -> Result<Self, MergeError> {
+        indexer.set_recipe(recipe);
+        let create_layout = |digest| {
+            create_model_layout(&indexer.base_layout, &Hash([digest; 32]))
+                .map_err(|error| MergeError::for_payload(recipe.get_base_payload_hash(), error))
+        };
+        let (model_layout, other_layout) = (create_layout(0)?, create_layout(0xff)?);
+        let header_bytes = model_layout.get_header().iter().zip(other_layout.get_header());
+        let digest_offset = header_bytes.take_while(|(left, right)| left == right).count();
+        let planes = match recipe.get_strategy().has_sign_election() {
+            false => Planes::Terms,
+            true if Finalizer::new(recipe, &[]).uses_agreeing_weight => Planes::SignedTermsAndWeights,
+            true => Planes::SignedTerms,
+        };
+        let accumulator_masks = Masks::for_accumulators(recipe);
+        let tile_size = options.tuning.tile_size.unwrap_or_else(|| {
+            let group_count = accumulator_masks.as_ref().map_or(1, Masks::get_rotation_count);
+            // An F32 element has 8 bytes in each plane.
+            let size = TILE_SUMS_SIZE / (2 * planes as usize * group_count);
+            size.clamp(MIN_DEFAULT_TILE_SIZE, CHUNK_SIZE / 2)
+        });
+        let tile_size = tile_size.next_power_of_two().clamp(64, CHUNK_SIZE) as u64;
+        let format = identify_format(&recipe.compute_hash(), tile_size);
+
+        let mut state = State { checkpoint_path: options.checkpoint_path, ..State::default() };
+        let checkpoint = state.checkpoint_path.as_ref().map(|path| Checkpoint::open(path, &format));
+        let mut damage = None;
+        match checkpoint {
+            Some(Ok(checkpoint)) => {
+                let capacities = checkpoint.get_snapshots().iter().map(|snapshot| snapshot.capacity);
+                state.capacity = capacities.max().unwrap_or(0);
+                state.is_accumulating = true;
+                state.checkpoint = Some(Arc::new(checkpoint));
+            }
+            Some(Err(error)) if error.kind() != io::ErrorKind::NotFound => damage = Some(error),
+            _ => {}
+        }
+        let engine = Self {
+            recipe: *recipe,
+            indexer,
+            base_index,
+            digest_offset,
+            planes,
+            accumulator_masks,
+            tile_size,
+            format,
+            memory_budget: options.memory_budget,
+            tiles: (0..model_layout.get_size().div_ceil(tile_size)).map(|_| Mutex::new(None)).collect(),
+            model_layout,
+            index_cache: Mutex::default(),
+            state: Mutex::new(state),
+            merge_lock: Mutex::default(),
+            checkpoint_file_lock: Mutex::default(),
+        };
+        damage.inspect(|error| engine.discard_damaged_checkpoint(error));
+        Ok(engine)
+    }
+
+    /// Returns the size in bytes of every model of this engine.
+    pub fn get_model_size(&self) -> u64 {
+        self.model_layout.get_size()
+    }
+
+    /// Returns how many checkpoints failed verification since the last call.
+    pub fn take_damaged_checkpoint_count(&self) -> u64 {
+        std::mem::take(&mut self.state.lock().damaged_checkpoint_count)
+    }
+
+    pub(crate) fn insert_index(&self, payload_hash: Hash, index: PayloadIndex) {
+        self.index_cache.lock().insert_index(payload_hash, Arc::new(index));
+    }
+
+    /// Merges `contributions`, which have distinct ids and may be in any order, and writes the model
+    /// file to `sink`, which may receive a chunk more than once. `open_payload` is asked for the base,
+    /// for members of the set, and for contributions to subtract; only the last may be missing.
+    ///
+    /// An error or a panic leaves the engine usable, and every accumulator right for its own set.
+    pub fn merge_set(
+        &self,
+        contributions: &[Contribution],
+        open_payload: &OpenPayload<'_>,
+        sink: &dyn ChunkSink,
+    ) -> Result<MergedModel, MergeError> {
+        let _merge_guard = self.merge_lock.lock();
+        let contributions = sort_set(contributions)?;
+        let plan = SetPlan::new(&self.recipe, &contributions);
+        let (capacity, is_accumulating) = self.choose_accumulators(contributions.len());
+        let target = Arc::new(Snapshot { contributions, capacity });
+        let base_hash = self.recipe.get_base_payload_hash();
+        let base = open_payload(&base_hash).map_err(|error| MergeError::for_payload(base_hash, error))?;
+
+        let mut lost_payloads = BTreeSet::new();
+        loop {
+            let run_pass = || {
+                let updater = Updater::new(self, &target, open_payload, &lost_payloads);
+                let pass = Pass::prepare(self, &plan, updater, is_accumulating)?;
+                let model = pass.write_model(&*base, sink)?;
+                let (delta_count, is_restored) = (pass.updater.count_deltas(), pass.is_restored());
+                self.release_caches(pass);
+                Ok(MergedModel { set_digest: plan.set_digest, model, delta_count, is_restored })
+            };
+            match run_pass() {
+                Ok(merged) => {
+                    self.state.lock().latest = Some(target);
+                    return Ok(merged);
+                }
+                Err(PassError::Merge(error)) => return Err(error),
+                Err(PassError::DamagedCheckpoint(error)) => self.discard_damaged_checkpoint(&error),
+                Err(PassError::LostPayload(payload_hash, error)) => {
+                    tracing::warn!(%error, "cannot subtract a contribution; rebuilding accumulators");
+                    lost_payloads.insert(payload_hash);
+                }
+            }
+        }
+    }
+
+    /// Returns the capacity of the sums for a set of `set_size`, and whether to keep them.
+    fn choose_accumulators(&self, set_size: usize) -> (usize, bool) {
+        let Tuning { must_accumulate, min_capacity, .. } = self.indexer.tuning;
+        let mut state = self.state.lock();
+        if set_size > state.capacity || state.capacity == 0 {
+            state.capacity = (4 * set_size).max(min_capacity).next_power_of_two();
+        }
+        // Reading and writing a plane costs about as much as adding two deltas.
+        let direct_limit = match (&self.accumulator_masks, self.recipe.get_mask()) {
+            (Some(_), MaskMode::Redraw) => return (state.capacity, false),
+            (Some(masks), MaskMode::Auto) => REDRAWN_SET_SIZE_PER_ROTATION * masks.get_rotation_count(),
+            _ => 2 * self.count_planes(),
+        };
+        // With hysteresis, a set that crosses the limit back and forth is not rebuilt each time.
+        let limit = if state.is_accumulating { direct_limit / 2 } else { direct_limit };
+        let has_storage = self.memory_budget.get_limit() > 0 || state.checkpoint_path.is_some();
+        state.is_accumulating = has_storage && (must_accumulate || set_size > limit);
+        (state.capacity, state.is_accumulating)
+    }
+
+    /// Bounds the memory that stays allocated, except for what the next pass would need again.
+    fn release_caches(&self, pass: Pass<'_>) {
+        let is_repeated = pass.is_repeated();
+        let delta_count = if is_repeated { pass.updater.count_deltas() } else { 1 };
+        self.indexer.workers.release_scratches(pass.estimate_traffic(delta_count));
+        let _pass_with_indexes = is_repeated.then_some(pass);
+        let size_limit = (self.get_model_size() as usize / 4).clamp(1 << 20, 32 << 20);
+        self.index_cache.lock().evict_unused(size_limit);
+    }
+
+    fn discard_damaged_checkpoint(&self, error: &io::Error) {
+        tracing::warn!(%error, "the checkpoint is damaged; rebuilding accumulators");
+        self.state.lock().damaged_checkpoint_count += 1;
+        self.delete_checkpoint();
+    }
+
+    fn create_header(&self, set_digest: &Hash) -> Vec<u8> {
+        let (mut header, digest) = (self.model_layout.get_header().to_vec(), set_digest.to_string());
+        header[self.digest_offset..][..digest.len()].copy_from_slice(digest.as_bytes());
+        header
+    }
+
+    fn create_tile(&self, tile_index: usize) -> Tile<'_> {
+        let start = tile_index as u64 * self.tile_size;
+        let range = start..self.get_model_size().min(start + self.tile_size);
+        Tile::new(self.indexer.tuning.simd_level, &self.model_layout, range)
+    }
+
+    fn count_groups(&self) -> usize {
+        self.accumulator_masks.as_ref().map_or(1, Masks::get_rotation_count)
+    }
+
+    fn count_planes(&self) -> usize {
+        self.planes as usize * self.count_groups()
+    }
+
+    fn get_shape(&self, tile: &Tile<'_>) -> Shape {
+        Shape { planes: self.planes, group_count: self.count_groups(), plane_length: tile.plane_length }
+    }
+
+    fn derive_accumulator_mask(&self, tile: &Tile<'_>) -> Option<TileMask> {
+        self.accumulator_masks.as_ref().map(|masks| tile.derive_mask(masks, false))
+    }
+}

@@ -1,0 +1,119 @@
+//! The resources of an engine. No option affects a model's bytes.
+
+use std::{
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+};
+
+use fearless_simd::Level;
+
+#[derive(Clone, Debug, Default)]
+pub struct EngineOptions {
+    /// The most threads that one merge uses, or 0 for one per core.
+    pub thread_count: usize,
+    /// The memory for accumulators. The default has none, which suits a single merge.
+    pub memory_budget: Arc<MemoryBudget>,
+    /// The checkpoint file. Without one, accumulators exist only in memory.
+    pub checkpoint_path: Option<PathBuf>,
+    pub tuning: Tuning,
+}
+
+/// Overrides the engine's heuristics, so that tests reach every path with small inputs.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    pub simd_level: Level,
+    /// The bytes of the model in one tile, rounded to a power of two from 64 to the chunk size.
+    /// By default a tile's sums fit in the L2 cache.
+    pub tile_size: Option<usize>,
+    /// A thread is started for each this many bytes of memory traffic.
+    pub bytes_per_thread: u64,
+    /// A tensor of more bytes is read again for each step of its trim instead of being buffered.
+    pub max_buffered_tensor_size: u64,
+    /// Keeps accumulators and checkpoints even where a direct merge is cheaper.
+    pub must_accumulate: bool,
+    /// The contribution count for which new i64 sums leave room, at least.
+    pub min_capacity: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            simd_level: Level::new(),
+            tile_size: None,
+            bytes_per_thread: 8 << 20,
+            max_buffered_tensor_size: 4 << 20,
+            must_accumulate: false,
+            min_capacity: 1 << 16,
+        }
+    }
+}
+
+/// Returns every SIMD level that this CPU supports, the widest first.
+pub fn list_simd_levels() -> Vec<Level> {
+    let best = Level::new();
+    #[cfg(target_arch = "x86_64")]
+    let levels = [
+        best.as_avx512().map(Level::Avx512),
+        best.as_avx2().map(Level::Avx2),
+        best.as_sse4_2().map(Level::Sse4_2),
+        best.as_sse2().map(Level::Sse2),
+    ];
+    #[cfg(not(target_arch = "x86_64"))]
+    let levels = [Some(best)];
+    levels.into_iter().flatten().collect()
+}
+
+/// Bounds the bytes of accumulators in memory, over all engines that share it.
+#[derive(Debug, Default)]
+pub struct MemoryBudget {
+    limit: usize,
+    used_size: AtomicUsize,
+}
+
+impl MemoryBudget {
+    pub fn new(limit: usize) -> Arc<Self> {
+        Arc::new(Self { limit, used_size: AtomicUsize::new(0) })
+    }
+
+    pub fn get_used_size(&self) -> usize {
+        self.used_size.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn get_limit(&self) -> usize {
+        self.limit
+    }
+
+    pub(super) fn reserve_memory(self: &Arc<Self>, size: usize) -> Option<Reservation> {
+        let mut reservation = Reservation { budget: self.clone(), size: 0 };
+        reservation.try_resize(size).then_some(reservation)
+    }
+}
+
+/// A part of a budget, which is returned when this is dropped.
+pub(super) struct Reservation {
+    budget: Arc<MemoryBudget>,
+    size: usize,
+}
+
+impl Reservation {
+    /// Returns false, and changes nothing, if the budget does not allow `size`.
+    pub fn try_resize(&mut self, size: usize) -> bool {
+        let MemoryBudget { limit, used_size } = &*self.budget;
+        let resize = |used: usize| Some(used - self.size + size).filter(|total| total <= limit);
+        let is_resized = size == self.size
+            || used_size.fetch_update(Ordering::Relaxed, Ordering::Relaxed, resize).is_ok();
+        if is_resized {
+            self.size = size;
+        }
+        is_resized
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.try_resize(0);
+    }
+}

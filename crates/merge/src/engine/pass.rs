@@ -1,0 +1,222 @@
+//! One merge: each tile is updated and finalized, and each chunk hashed and written, in one pass.
+
+use std::{ops::Range, sync::Arc};
+
+use fearless_simd::dispatch;
+use mergemesh_tensor::{
+    ChunkSink, ChunkSource,
+    chunk::{combine_chunk_hashes, hash_chunk},
+};
+use mergemesh_types::{BlobRef, Hash, count_chunks, get_chunk_range};
+
+use super::{
+    Engine, ResidentTile,
+    checkpoint::Checkpoint,
+    snapshot::Change,
+    sums::{Shape, TileSums},
+    tile::{Tile, TileMask},
+    update::{PassError, Updater},
+    workers::{AlignedBuffer, Scratch},
+};
+use crate::{MergeError, plan::SetPlan};
+
+/// Where a tile's accumulators come from, with the changes that they need.
+enum Origin {
+    Memory(Arc<[Change]>),
+    Checkpoint(Arc<[Change]>),
+    Empty,
+}
+
+pub(super) struct Pass<'a> {
+    engine: &'a Engine,
+    plan: &'a SetPlan,
+    pub updater: Updater<'a>,
+    checkpoint: Option<Arc<Checkpoint>>,
+    /// One for each tile, or empty if the set is merged directly.
+    origins: Vec<Origin>,
+    /// The whole set, or empty if no tile needs it.
+    additions: Arc<[Change]>,
+    /// Whether the model needs masks that the accumulators don't have.
+    is_redrawn: bool,
+}
+
+impl<'a> Pass<'a> {
+    pub fn prepare(
+        engine: &'a Engine,
+        plan: &'a SetPlan,
+        mut updater: Updater<'a>,
+        is_accumulating: bool,
+    ) -> Result<Self, PassError> {
+        let checkpoint = engine.get_checkpoint();
+        let mut origins = Vec::new();
+        for (tile_index, slot) in engine.tiles.iter().enumerate() {
+            let resident_snapshot = slot.lock().as_ref().map(|tile| tile.snapshot.clone());
+            let mut origin = None;
+            if let Some(snapshot) = resident_snapshot.filter(|_| is_accumulating) {
+                origin = updater.prepare_changes(&snapshot, true)?.map(Origin::Memory);
+            }
+            if origin.is_none() {
+                *slot.lock() = None;
+            }
+            if let Some(checkpoint) = checkpoint.as_ref().filter(|_| is_accumulating && origin.is_none()) {
+                let snapshot = checkpoint.get_snapshot(tile_index);
+                origin = updater.prepare_changes(snapshot, true)?.map(Origin::Checkpoint);
+            }
+            origins.extend(is_accumulating.then(|| origin.unwrap_or(Origin::Empty)));
+        }
+        let is_redrawn = plan.masks.as_ref().is_some_and(|masks| !masks.is_rotating());
+        let needs_set = is_redrawn
+            || !is_accumulating
+            || origins.iter().any(|origin| matches!(origin, Origin::Empty));
+        let additions = if needs_set { updater.prepare_additions(true)? } else { Arc::default() };
+        Ok(Self { engine, plan, updater, checkpoint, origins, additions, is_redrawn })
+    }
+
+    /// Estimates the bytes of memory traffic of a pass that reads `delta_count` deltas.
+    pub fn estimate_traffic(&self, delta_count: usize) -> u64 {
+        let plane_count = if self.origins.is_empty() { 0 } else { self.engine.count_planes() };
+        self.engine.get_model_size().saturating_mul((3 + 2 * plane_count + delta_count) as u64)
+    }
+
+    pub fn write_model(
+        &self,
+        base: &dyn ChunkSource,
+        sink: &dyn ChunkSink,
+    ) -> Result<BlobRef, PassError> {
+        let size = self.engine.get_model_size();
+        let header = self.engine.create_header(&self.plan.set_digest);
+        let merge_chunk = |scratch: &mut Scratch, index: usize| -> Result<Hash, PassError> {
+            let range = get_chunk_range(size, index as u32);
+            let mut output = std::mem::take(&mut scratch.output);
+            let bytes = output.grow_to((range.end - range.start) as usize);
+            self.read_base(base, &header, range.clone(), bytes, &mut scratch.input)?;
+            let tile_size = self.engine.tile_size as usize;
+            let first_tile = range.start as usize / tile_size;
+            for (tile_index, bytes) in (first_tile..).zip(bytes.chunks_mut(tile_size)) {
+                self.merge_tile(tile_index, bytes, scratch)?;
+            }
+            let chunk_hash = hash_chunk(size, index as u32, bytes);
+            sink.write_chunk(index as u32, bytes, &chunk_hash).map_err(MergeError::Sink)?;
+            scratch.output = output;
+            Ok(chunk_hash)
+        };
+        let workers = &self.engine.indexer.workers;
+        let thread_count = workers.count_threads(self.estimate_traffic(self.updater.count_deltas()));
+        let chunk_hashes = workers.map_items(thread_count, count_chunks(size) as usize, merge_chunk)?;
+        Ok(BlobRef { hash: combine_chunk_hashes(&chunk_hashes), size })
+    }
+
+    /// Fills `bytes`, which is `range` of the model, with the model's header and the base's data.
+    fn read_base(
+        &self,
+        base: &dyn ChunkSource,
+        header: &[u8],
+        range: Range<u64>,
+        bytes: &mut [u8],
+        buffer: &mut AlignedBuffer,
+    ) -> Result<(), MergeError> {
+        let header = header.get(range.start as usize..).unwrap_or_default();
+        let (header_bytes, data) = bytes.split_at_mut(header.len().min(bytes.len()));
+        header_bytes.copy_from_slice(&header[..header_bytes.len()]);
+        if !data.is_empty() {
+            // The two files differ only in their headers, so their data sections end together.
+            let Engine { indexer, base_index, recipe, .. } = self.engine;
+            let end = range.end - (self.engine.get_model_size() - indexer.base_layout.get_size());
+            let base_data = (base_index.read_range(base, end - data.len() as u64..end, buffer))
+                .map_err(|error| MergeError::for_payload(recipe.get_base_payload_hash(), error))?;
+            data.copy_from_slice(base_data);
+        }
+        Ok(())
+    }
+
+    fn merge_tile(
+        &self,
+        tile_index: usize,
+        bytes: &mut [u8],
+        scratch: &mut Scratch,
+    ) -> Result<(), PassError> {
+        let Self { engine, plan, .. } = self;
+        let tile = engine.create_tile(tile_index);
+        let mask = plan.masks.as_ref().map(|masks| tile.derive_mask(masks, masks.is_rotating()));
+        // The lock makes a checkpoint wait, so it sees the tile before or after its update.
+        let mut slot = engine.tiles[tile_index].lock();
+        let transient = self.update_accumulators(tile_index, &tile, mask.as_ref(), &mut slot, scratch)?;
+        let accumulators = slot.as_ref().map(|resident| &resident.sums).or(transient.as_ref());
+        match accumulators.filter(|_| !self.is_redrawn) {
+            Some(sums) if mask.is_none() => {
+                tile.finalize_bytes(sums, &plan.finalizer, bytes, &mut scratch.batch);
+            }
+            accumulators => {
+                let shape = Shape { group_count: 1, ..engine.get_shape(&tile) };
+                let mut sums = TileSums::new(shape, scratch.spare_sums.pop().unwrap_or_default());
+                match accumulators.zip(mask.as_ref()) {
+                    Some((groups, TileMask { offsets, offset_step, .. })) => {
+                        let level = engine.indexer.tuning.simd_level;
+                        dispatch!(level, _ => groups.gather_groups(offsets, *offset_step, &mut sums));
+                    }
+                    None => {
+                        self.updater.apply_changes(&self.additions, &tile, mask.as_ref(), &mut sums, scratch)?;
+                    }
+                }
+                tile.finalize_bytes(&sums, &plan.finalizer, bytes, &mut scratch.batch);
+                scratch.spare_sums.push(sums.narrow);
+            }
+        }
+        scratch.spare_sums.extend(transient.map(|sums| sums.narrow));
+        Ok(())
+    }
+
+    /// Leaves the tile's accumulators for the target set in `slot`, or returns them if the memory
+    /// budget has no room. Does neither if a direct merge of the tile is better.
+    fn update_accumulators(
+        &self,
+        tile_index: usize,
+        tile: &Tile<'_>,
+        mask: Option<&TileMask>,
+        slot: &mut Option<ResidentTile>,
+        scratch: &mut Scratch,
+    ) -> Result<Option<TileSums>, PassError> {
+        let (engine, shape) = (self.engine, self.engine.get_shape(tile));
+        let Some(origin) = self.origins.get(tile_index) else { return Ok(None) };
+        // Emptying the slot first means that an error or a panic leaves no half-updated sums.
+        let (mut sums, reservation) = match slot.take() {
+            Some(ResidentTile { sums, reservation, .. }) => (sums, Some(reservation)),
+            None => {
+                let reservation = engine.memory_budget.reserve_memory(shape.count_sums() * size_of::<i64>());
+                let buffer = match (&reservation, origin) {
+                    (Some(_), _) => AlignedBuffer::default(),
+                    (None, Origin::Checkpoint(_)) if !self.is_redrawn => {
+                        scratch.spare_sums.pop().unwrap_or_default()
+                    }
+                    (None, _) => return Ok(None),
+                };
+                (TileSums::new(shape, buffer), reservation)
+            }
+        };
+        let changes = match (origin, &self.checkpoint) {
+            (Origin::Memory(changes), _) => changes,
+            (Origin::Checkpoint(changes), Some(checkpoint)) => {
+                checkpoint.read_tile(tile_index, &mut sums).map_err(PassError::DamagedCheckpoint)?;
+                changes
+            }
+            _ => &self.additions,
+        };
+        let rotating_mask = self.is_redrawn.then(|| engine.derive_accumulator_mask(tile)).flatten();
+        self.updater.apply_changes(changes, tile, rotating_mask.as_ref().or(mask), &mut sums, scratch)?;
+        let resize = |mut reservation: super::options::Reservation| {
+            reservation.try_resize(sums.compute_size()).then_some(reservation)
+        };
+        let Some(reservation) = reservation.and_then(resize) else { return Ok(Some(sums)) };
+        *slot = Some(ResidentTile { snapshot: self.updater.target.clone(), sums, reservation });
+        Ok(None)
+    }
+
+    pub fn is_restored(&self) -> bool {
+        self.origins.iter().any(|origin| matches!(origin, Origin::Checkpoint(_)))
+    }
+
+    /// Returns whether the next pass will read the same deltas again. Call it after this one.
+    pub fn is_repeated(&self) -> bool {
+        self.is_redrawn || self.engine.tiles.iter().any(|slot| slot.lock().is_none())
+    }
+}

@@ -1,0 +1,147 @@
+//! When a checkpoint is written, and how that runs beside merges.
+
+use std::{collections::BTreeSet, fs, io, path::Path, sync::Arc};
+
+use super::{
+    Engine, OpenPayload,
+    checkpoint::{Checkpoint, CheckpointWriter},
+    snapshot::Snapshot,
+    sums::TileSums,
+    update::{PassError, Updater},
+};
+
+/// A checkpoint is kept only if the set's payloads are this many times its size. Otherwise a
+/// rebuild is hardly slower than reading it.
+const MIN_SET_TO_CHECKPOINT_RATIO: u64 = 4;
+
+impl Engine {
+    pub(super) fn get_checkpoint(&self) -> Option<Arc<Checkpoint>> {
+        self.state.lock().checkpoint.clone()
+    }
+
+    /// Returns whether there is a checkpoint, which may need payloads that have left the set.
+    pub fn has_checkpoint(&self) -> bool {
+        self.get_checkpoint().is_some()
+    }
+
+    /// Returns the size in bytes of all accumulators, without i128 parts and padding.
+    pub fn estimate_accumulator_size(&self) -> u64 {
+        let tensors = self.model_layout.get_tensors().iter();
+        let floats = tensors.filter(|tensor| tensor.dtype.to_float().is_some());
+        let element_count: u64 = floats.map(|tensor| tensor.count_elements()).sum();
+        element_count * (self.count_planes() * size_of::<i64>()) as u64
+    }
+
+    /// Makes the checkpoint independent of every payload that left the set before the last merge:
+    /// writes a new one, keeps the old one if it lacks only a few additions, or deletes it if the
+    /// set is too small to need one. Returns whether it wrote one. After an error there is none.
+    ///
+    /// `admit_size` may refuse the disk space. Merges can run meanwhile, and wait only while one
+    /// tile is copied. Only one call may run at a time.
+    pub fn update_checkpoint(
+        &self,
+        open_payload: &OpenPayload<'_>,
+        admit_size: impl FnOnce(u64) -> io::Result<()>,
+    ) -> io::Result<bool> {
+        let (path, target, is_accumulating) = {
+            let state = self.state.lock();
+            (state.checkpoint_path.clone(), state.latest.clone(), state.is_accumulating)
+        };
+        let (Some(path), Some(target)) = (path, target) else { return Ok(false) };
+        let size = self.estimate_accumulator_size();
+        let set_size = self.get_model_size().saturating_mul(target.contributions.len() as u64);
+        let must_accumulate = self.indexer.tuning.must_accumulate;
+        if !is_accumulating || !must_accumulate && set_size < MIN_SET_TO_CHECKPOINT_RATIO * size {
+            self.delete_checkpoint();
+            return Ok(false);
+        }
+        let max_addition_count = if must_accumulate { 0 } else { 2 * self.count_planes() };
+        let is_recent = |snapshot: &Arc<Snapshot>| {
+            let changes = snapshot.list_changes(&target);
+            snapshot.capacity == target.capacity
+                && changes.len() <= max_addition_count
+                && !changes.iter().any(|change| change.is_removal)
+        };
+        if self.get_checkpoint().is_some_and(|old| old.get_snapshots().iter().all(is_recent)) {
+            return Ok(false);
+        }
+        let result = admit_size(size).and_then(|()| {
+            self.write_checkpoint(&path, &target, open_payload).map_err(|error| match error {
+                PassError::DamagedCheckpoint(error) => error,
+                PassError::LostPayload(_, error) | PassError::Merge(error) => io::Error::other(error),
+            })
+        });
+        result.inspect_err(|_| self.delete_checkpoint()).map(|()| true)
+    }
+
+    fn write_checkpoint(
+        &self,
+        path: &Path,
+        target: &Arc<Snapshot>,
+        open_payload: &OpenPayload<'_>,
+    ) -> Result<(), PassError> {
+        let describe = PassError::DamagedCheckpoint;
+        let mut writer = CheckpointWriter::create(path, self.format).map_err(describe)?;
+        let (previous, lost_payloads) = (self.get_checkpoint(), BTreeSet::new());
+        let mut updater = Updater::new(self, target, open_payload, &lost_payloads);
+        let mut guard = self.indexer.workers.take_scratch();
+        let scratch = &mut guard.0;
+        for (tile_index, slot) in self.tiles.iter().enumerate() {
+            if self.state.lock().checkpoint_path.is_none() {
+                return Err(describe(io::ErrorKind::Interrupted.into()));
+            }
+            let is_resident =
+                slot.lock().as_ref().map(|tile| writer.add_tile(&tile.snapshot, &tile.sums)).is_some();
+            if !is_resident {
+                let tile = self.create_tile(tile_index);
+                let buffer = scratch.spare_sums.pop().unwrap_or_default();
+                let mut sums = TileSums::new(self.get_shape(&tile), buffer);
+                let mut changes = None;
+                if let Some(previous) = &previous {
+                    changes = updater.prepare_changes(previous.get_snapshot(tile_index), false)?;
+                    if changes.is_some() {
+                        previous.read_tile(tile_index, &mut sums).map_err(describe)?;
+                    }
+                }
+                let changes = changes.map_or_else(|| updater.prepare_additions(false), Ok)?;
+                let mask = self.derive_accumulator_mask(&tile);
+                updater.apply_changes(&changes, &tile, mask.as_ref(), &mut sums, scratch)?;
+                writer.add_tile(target, &sums);
+                scratch.spare_sums.push(sums.narrow);
+            }
+            writer.write_pending(!is_resident).map_err(describe)?;
+        }
+        writer.write_manifest().map_err(describe)?;
+        // This lock keeps a closed engine from replacing its successor's file.
+        let _file_guard = self.checkpoint_file_lock.lock();
+        if self.state.lock().checkpoint_path.is_some() {
+            let checkpoint = writer.persist_checkpoint(path).map_err(describe)?;
+            self.state.lock().checkpoint = Some(Arc::new(checkpoint));
+        }
+        Ok(())
+    }
+
+    pub fn delete_checkpoint(&self) {
+        self.remove_checkpoint(false);
+    }
+
+    /// Deletes the checkpoint, and prevents this engine from writing another.
+    pub fn close_checkpoint(&self) {
+        self.remove_checkpoint(true);
+    }
+
+    fn remove_checkpoint(&self, is_closing: bool) {
+        let _file_guard = self.checkpoint_file_lock.lock();
+        let (_checkpoint, path) = {
+            let mut state = self.state.lock();
+            let path = state.checkpoint_path.clone();
+            state.checkpoint_path.take_if(|_| is_closing);
+            (state.checkpoint.take(), path)
+        };
+        if let Some(Err(error)) = path.map(fs::remove_file)
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            tracing::warn!(%error, "cannot delete a checkpoint");
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! One tile: a range of the model file whose sums are updated and finalized while they are in cache.
+
+use std::{io, ops::Range};
+
+use fearless_simd::{Level, dispatch};
+use mergemesh_tensor::{ChunkSource, FloatDtype, Layout};
+use mergemesh_types::Hash;
+
+use super::{
+    index::{BLOCK_SIZE, PayloadIndex},
+    kernels::{self, decode_values},
+    sums::{Addend, TileSums},
+    trim::Trim,
+    workers::{AlignedBuffer, BatchScratch},
+};
+use crate::{
+    arithmetic::Finalizer,
+    mask::{BLOCK_LENGTH, BlockMask, Masks},
+};
+
+/// Values are decoded, selected and summed in batches that stay in the L1 cache.
+const BATCH_LENGTH: usize = 1024;
+/// Each span's sums start on a cache line.
+const SPAN_ALIGNMENT: usize = 8;
+
+/// Consecutive elements of one float tensor, inside one tile and one mask block.
+struct Span {
+    tensor_index: usize,
+    dtype: FloatDtype,
+    elements: Range<u64>,
+    /// The offset of the span's bytes in the tile.
+    byte_offset: usize,
+    /// The index of the span's first element in each plane.
+    sum_index: usize,
+}
+
+impl Span {
+    fn count_elements(&self) -> usize {
+        (self.elements.end - self.elements.start) as usize
+    }
+
+    fn get_first_counter(&self) -> u32 {
+        (self.elements.start % BLOCK_LENGTH) as u32
+    }
+}
+
+pub(super) struct Tile<'a> {
+    level: Level,
+    model: &'a Layout,
+    spans: Vec<Span>,
+    pub plane_length: usize,
+}
+
+/// The random drop of one tile.
+pub(super) struct TileMask {
+    /// One for each span.
+    blocks: Vec<BlockMask>,
+    /// Each element's offset in the current set, or empty where there is none to apply.
+    pub offsets: Vec<u32>,
+    /// The distance between the offsets of two consecutive groups of sums.
+    pub offset_step: u32,
+}
+
+/// A delta that is added to or subtracted from a tile.
+pub(super) struct DeltaInput<'a> {
+    pub contribution_id: &'a Hash,
+    pub source: &'a dyn ChunkSource,
+    pub index: &'a PayloadIndex,
+    pub addend: Addend,
+}
+
+/// The part of a delta that belongs to one span.
+struct Piece {
+    span_index: usize,
+    dtype: FloatDtype,
+    trim: Option<Trim>,
+    range: Range<u64>,
+}
+
+impl<'a> Tile<'a> {
+    /// `range` is a range of the file that `model` describes, and splits no element.
+    pub fn new(level: Level, model: &'a Layout, range: Range<u64>) -> Self {
+        let (mut spans, mut plane_length) = (Vec::new(), 0);
+        for (tensor_index, overlap) in model.find_overlaps(range.clone()) {
+            let tensor = &model.get_tensors()[tensor_index];
+            let Some(dtype) = tensor.dtype.to_float() else { continue };
+            let element_size = dtype.get_size() as u64;
+            let get_index = |offset| (offset - tensor.range.start) / element_size;
+            let (mut start, end) = (get_index(overlap.start), get_index(overlap.end));
+            while start < end {
+                let elements = start..end.min((start + 1).next_multiple_of(BLOCK_LENGTH));
+                let byte_offset = (tensor.range.start + start * element_size - range.start) as usize;
+                start = elements.end;
+                let span = Span { tensor_index, dtype, elements, byte_offset, sum_index: plane_length };
+                plane_length += span.count_elements().next_multiple_of(SPAN_ALIGNMENT);
+                spans.push(span);
+            }
+        }
+        Self { level, model, spans, plane_length }
+    }
+
+    /// Without `has_offsets`, the mask serves `redraw` or the update of `rotate`'s accumulators.
+    pub fn derive_mask(&self, masks: &Masks, has_offsets: bool) -> TileMask {
+        let derive_block = |span: &Span| {
+            let name = &self.model.get_tensors()[span.tensor_index].name;
+            masks.derive_block(name, span.elements.start / BLOCK_LENGTH)
+        };
+        let blocks: Vec<BlockMask> = self.spans.iter().map(derive_block).collect();
+        let mut offsets = vec![0; if has_offsets { self.plane_length } else { 0 }];
+        for (span, block) in self.spans.iter().zip(&blocks).filter(|_| has_offsets) {
+            let offsets = &mut offsets[span.sum_index..][..span.count_elements()];
+            dispatch!(self.level, _ => block.compute_offsets(span.get_first_counter(), offsets));
+        }
+        TileMask { blocks, offsets, offset_step: masks.get_offset_step() }
+    }
+
+    /// Adds the part of `delta` that falls in this tile to `sums`.
+    pub fn add_delta(
+        &self,
+        delta: &DeltaInput<'_>,
+        mask: Option<&TileMask>,
+        sums: &mut TileSums,
+        input: &mut AlignedBuffer,
+        scratch: &mut BatchScratch,
+    ) -> io::Result<()> {
+        let mut pieces = Vec::with_capacity(self.spans.len());
+        for (span_index, span) in self.spans.iter().enumerate() {
+            let Some((tensor, trim)) = delta.index.find_tensor(span.tensor_index) else { continue };
+            let get_offset = |index| tensor.range.start + index * tensor.dtype.get_size() as u64;
+            let range = get_offset(span.elements.start)..get_offset(span.elements.end);
+            pieces.push(Piece { span_index, dtype: tensor.dtype, trim, range });
+        }
+        // A delta with other dtypes than the base has another data order.
+        pieces.sort_unstable_by_key(|piece| piece.range.start);
+        for run in pieces.chunk_by(|left, right| right.range.start - left.range.end < BLOCK_SIZE) {
+            let range = run[0].range.start..run[run.len() - 1].range.end;
+            let bytes = delta.index.read_range(delta.source, range.clone(), input)?;
+            for piece in run {
+                let get_offset = |offset| (offset - range.start) as usize;
+                let bytes = &bytes[get_offset(piece.range.start)..get_offset(piece.range.end)];
+                dispatch!(self.level, _ => self.add_piece(delta, piece, bytes, mask, sums, scratch));
+            }
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn add_piece(
+        &self,
+        DeltaInput { contribution_id, addend, .. }: &DeltaInput<'_>,
+        piece: &Piece,
+        bytes: &[u8],
+        mask: Option<&TileMask>,
+        sums: &mut TileSums,
+        scratch: &mut BatchScratch,
+    ) {
+        let span = &self.spans[piece.span_index];
+        let mask = mask.map(|mask| {
+            let block = mask.blocks[piece.span_index];
+            (mask, block, block.derive_position_prf(contribution_id))
+        });
+        let batches = bytes.chunks(BATCH_LENGTH * piece.dtype.get_size());
+        for (start, batch) in (0..).step_by(BATCH_LENGTH).zip(batches) {
+            let values = decode_values(piece.dtype, batch, &mut scratch.decoded);
+            let selected = scratch.selected.grow_to(values.len());
+            let sum_index = span.sum_index + start;
+            let Some((mask, block, prf)) = mask else {
+                let values = match piece.trim {
+                    Some(trim) => {
+                        trim.select_values(span.elements.start + start as u64, values, selected);
+                        selected
+                    }
+                    None => values,
+                };
+                sums.add_values(0, sum_index, values, addend);
+                continue;
+            };
+            let positions = scratch.positions.grow_to(values.len());
+            kernels::draw_positions(prf, span.get_first_counter() + start as u32, positions);
+            for group in 0..sums.shape.group_count {
+                if sums.shape.group_count == 1 && !mask.offsets.is_empty() {
+                    let pairs = positions.iter().zip(&mask.offsets[sum_index..]);
+                    let flags = pairs.map(|(&position, &offset)| block.is_kept(position, offset));
+                    kernels::select_values(values, flags, selected);
+                } else {
+                    let offset = group as u32 * mask.offset_step;
+                    let flags = positions.iter().map(|&position| block.is_kept(position, offset));
+                    kernels::select_values(values, flags, selected);
+                }
+                sums.add_values(group, sum_index, selected, addend);
+            }
+        }
+    }
+
+    /// Replaces the base's elements in the tile's `bytes` with the model's.
+    pub fn finalize_bytes(
+        &self,
+        sums: &TileSums,
+        finalizer: &Finalizer,
+        bytes: &mut [u8],
+        scratch: &mut BatchScratch,
+    ) {
+        for span in &self.spans {
+            let size = span.count_elements() * span.dtype.get_size();
+            let bytes = &mut bytes[span.byte_offset..][..size];
+            dispatch!(self.level, _ => finalize_span(span, sums, finalizer, bytes, scratch));
+        }
+    }
+}
+
+#[inline(always)]
+fn finalize_span(
+    &Span { dtype, sum_index, .. }: &Span,
+    sums: &TileSums,
+    finalizer: &Finalizer,
+    bytes: &mut [u8],
+    BatchScratch { decoded, selected, .. }: &mut BatchScratch,
+) {
+    if dtype == FloatDtype::F32 {
+        return sums.finalize_values(finalizer, dtype, sum_index, bytemuck::cast_slice_mut(bytes));
+    }
+    for (start, batch) in (sum_index..).step_by(BATCH_LENGTH).zip(bytes.chunks_mut(2 * BATCH_LENGTH)) {
+        let length = decode_values(dtype, batch, decoded).len();
+        let values = &mut decoded[..length];
+        sums.finalize_values(finalizer, dtype, start, values);
+        kernels::encode_halves(dtype, values, bytemuck::cast_slice_mut(batch), selected.grow_to(length));
+    }
+}

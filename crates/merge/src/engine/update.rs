@@ -1,0 +1,181 @@
+//! Brings the sums of a tile, from whichever set they describe, to those of a target set.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+};
+
+use mergemesh_tensor::{ChunkSource, IngestError};
+use mergemesh_types::Hash;
+
+use super::{
+    Engine, OpenPayload,
+    index::{PayloadIndex, ScanOptions},
+    parallel::map_in_parallel,
+    snapshot::{Change, Snapshot},
+    sums::{Addend, TileSums},
+    tile::{DeltaInput, Tile, TileMask},
+    workers::Scratch,
+};
+use crate::MergeError;
+
+/// This many deltas stay open for a whole pass. The others are opened once per tile, so a pass
+/// holds at most this many sources plus the base and one per thread.
+const MAX_RETAINED_SOURCE_COUNT: usize = 128;
+
+/// Why a pass failed. After the first two, it can be repeated without the cause.
+pub(super) enum PassError {
+    DamagedCheckpoint(io::Error),
+    /// A payload that is only needed for a subtraction is missing or corrupt.
+    LostPayload(Hash, MergeError),
+    Merge(MergeError),
+}
+
+impl From<MergeError> for PassError {
+    fn from(error: MergeError) -> Self {
+        Self::Merge(error)
+    }
+}
+
+impl Change {
+    fn describe_failure(&self, error: impl Into<IngestError>) -> PassError {
+        let payload_hash = self.contribution.payload_hash;
+        let error = MergeError::for_payload(payload_hash, error);
+        if self.is_removal { PassError::LostPayload(payload_hash, error) } else { error.into() }
+    }
+}
+
+struct OpenDelta {
+    index: Arc<PayloadIndex>,
+    retained_source: Option<Arc<dyn ChunkSource>>,
+}
+
+pub(super) struct Updater<'a> {
+    engine: &'a Engine,
+    pub target: &'a Arc<Snapshot>,
+    open_payload: &'a OpenPayload<'a>,
+    /// Payloads that cannot be subtracted.
+    lost_payloads: &'a BTreeSet<Hash>,
+    /// The changes from each snapshot that was asked about, or `None` if it is of no use.
+    differences: Vec<(Arc<Snapshot>, Option<Arc<[Change]>>)>,
+    additions: Option<Arc<[Change]>>,
+    deltas: BTreeMap<Hash, OpenDelta>,
+}
+
+impl<'a> Updater<'a> {
+    pub fn new(
+        engine: &'a Engine,
+        target: &'a Arc<Snapshot>,
+        open_payload: &'a OpenPayload<'a>,
+        lost_payloads: &'a BTreeSet<Hash>,
+    ) -> Self {
+        let (differences, additions, deltas) = Default::default();
+        Self { engine, target, open_payload, lost_payloads, differences, additions, deltas }
+    }
+
+    pub fn count_deltas(&self) -> usize {
+        self.deltas.len()
+    }
+
+    /// Prepares the changes from the empty set.
+    pub fn prepare_additions(&mut self, is_parallel: bool) -> Result<Arc<[Change]>, PassError> {
+        if let Some(additions) = &self.additions {
+            return Ok(additions.clone());
+        }
+        let additions: Arc<[Change]> = self.target.list_additions().into();
+        self.open_deltas(&additions, is_parallel)?;
+        Ok(self.additions.insert(additions).clone())
+    }
+
+    /// Prepares the changes from `snapshot`, unless they are impossible or cost more than a rebuild.
+    pub fn prepare_changes(
+        &mut self,
+        snapshot: &Arc<Snapshot>,
+        is_parallel: bool,
+    ) -> Result<Option<Arc<[Change]>>, PassError> {
+        let known = self.differences.iter().find(|(other, _)| Arc::ptr_eq(other, snapshot));
+        if let Some((_, changes)) = known {
+            return Ok(changes.clone());
+        }
+        let changes = snapshot.list_changes(self.target);
+        let is_lost = |change: &Change| {
+            change.is_removal && self.lost_payloads.contains(&change.contribution.payload_hash)
+        };
+        let is_useful = snapshot.capacity == self.target.capacity
+            && (changes.len() < self.target.contributions.len()
+                || self.engine.indexer.tuning.must_accumulate)
+            && !changes.iter().any(is_lost);
+        let changes = is_useful.then(|| Arc::<[Change]>::from(changes));
+        self.open_deltas(changes.as_deref().unwrap_or_default(), is_parallel)?;
+        self.differences.push((snapshot.clone(), changes.clone()));
+        Ok(changes)
+    }
+
+    /// Scans the deltas that have no index yet, and validates all, before any sum is changed.
+    fn open_deltas(&mut self, changes: &[Change], is_parallel: bool) -> Result<(), PassError> {
+        let Engine { indexer, index_cache, .. } = self.engine;
+        let cached: Vec<_> = {
+            let mut cache = index_cache.lock();
+            changes.iter().map(|change| cache.get_index(&change.contribution.payload_hash)).collect()
+        };
+        let scan_count = cached.iter().filter(|index| index.is_none()).count();
+        let (outer_count, thread_count) =
+            if is_parallel { indexer.divide_threads(scan_count) } else { (1, 1) };
+        let options = ScanOptions { thread_count, must_hash: false };
+        let open_delta = |position: usize| -> Result<OpenDelta, IngestError> {
+            let contribution = &changes[position].contribution;
+            let source = (self.open_payload)(&contribution.payload_hash)?;
+            let index = match cached[position].clone() {
+                Some(index) => {
+                    indexer.validate_terms(&index, &*source, contribution.weight)?;
+                    index
+                }
+                None => {
+                    let index = Arc::new(indexer.scan_delta(&*source, contribution.weight, options)?);
+                    index_cache.lock().insert_index(contribution.payload_hash, index.clone());
+                    index
+                }
+            };
+            let is_retained = self.deltas.len() + position < MAX_RETAINED_SOURCE_COUNT;
+            Ok(OpenDelta { index, retained_source: is_retained.then_some(source) })
+        };
+        let deltas = map_in_parallel(outer_count, changes.len(), || (), |(), position| {
+            open_delta(position).map_err(|error| changes[position].describe_failure(error))
+        })?;
+        for (change, delta) in changes.iter().zip(deltas) {
+            self.deltas.entry(change.contribution.payload_hash).or_insert(delta);
+        }
+        Ok(())
+    }
+
+    /// Applies prepared `changes`. After an error, `sums` describes no set and must be dropped.
+    pub fn apply_changes(
+        &self,
+        changes: &[Change],
+        tile: &Tile<'_>,
+        mask: Option<&TileMask>,
+        sums: &mut TileSums,
+        scratch: &mut Scratch,
+    ) -> Result<(), PassError> {
+        for change in changes.iter().filter(|_| tile.plane_length > 0) {
+            let Change { contribution, is_removal } = change;
+            let OpenDelta { index, retained_source } = &self.deltas[&contribution.payload_hash];
+            let mut add_delta = |source: &dyn ChunkSource| {
+                let (planes, capacity) = (sums.shape.planes, self.target.capacity);
+                let addend =
+                    Addend::new(contribution.weight, *is_removal, index.max_magnitude, planes, capacity);
+                let contribution_id = &contribution.contribution_id;
+                let delta = DeltaInput { contribution_id, source, index, addend };
+                tile.add_delta(&delta, mask, sums, &mut scratch.input, &mut scratch.batch)
+            };
+            let result = match retained_source {
+                Some(source) => add_delta(&**source),
+                None => (self.open_payload)(&contribution.payload_hash).and_then(|source| add_delta(&*source)),
+            };
+            result.map_err(|error| change.describe_failure(error))?;
+        }
+        sums.shrink_sums();
+        Ok(())
+    }
+}
