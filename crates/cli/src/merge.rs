@@ -9,8 +9,8 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use mergemesh_checkpoint::{Source, check_delta, read_json_file, sample_base};
 use mergemesh_merge::{
-    CheckpointPaths, DeltaFile, Manifest, OfflineMerge, Recipe, RecipeOptions, create_thread_pool,
-    merge_files, merge_locked_files,
+    CheckpointPaths, DeltaFile, Manifest, OfflineMerge, Recipe, RecipeOptions, merge_files,
+    merge_locked_files,
 };
 use mergemesh_types::Weight;
 use serde_json::json;
@@ -47,7 +47,8 @@ pub struct MergeArguments {
 pub fn run_merge(arguments: MergeArguments, output: Output) -> Result<()> {
     let MergeArguments { base, recipe, threads, lockfile, output: output_path, input, deltas } =
         arguments;
-    let thread_pool = create_thread_pool(threads.map_or(0, NonZeroUsize::get))?;
+    let thread_count = threads.map_or(0, NonZeroUsize::get);
+    let thread_pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?;
     let base = Source::open_base(&base)?;
     // A lockfile identifies its deltas by hash, which leaves nothing to guess.
     let input = InputArguments { force: input.force || lockfile.is_some(), ..input };
@@ -62,14 +63,14 @@ pub fn run_merge(arguments: MergeArguments, output: Output) -> Result<()> {
                 &manifest,
                 &base,
                 &Vec::from_iter(deltas),
-                &thread_pool,
+                thread_count,
                 &output_path,
             )?
         }
         None => {
             let deltas: Vec<_> =
                 deltas.map(|paths| DeltaFile { paths, weight: Weight::ONE }).collect();
-            merge_files(&recipe.into(), &base, &deltas, &thread_pool, &output_path)?
+            merge_files(&recipe.into(), &base, &deltas, thread_count, &output_path)?
         }
     };
     let mut rows = format_fields!(

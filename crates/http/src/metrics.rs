@@ -67,6 +67,7 @@ impl Metrics {
             ("links", "Links to other nodes", internals.link_count as u64),
             ("payloads", "Verified bases and deltas on disk", internals.held_blob_count as u64),
             ("transfers", "Payloads being fetched", internals.transfer_count as u64),
+            ("accumulator_bytes", "Accumulators in memory", internals.accumulator_size as u64),
             (
                 "withdrawn_pools",
                 "Pools not served because peers contradict the model",
@@ -75,7 +76,9 @@ impl Metrics {
         ] {
             registry.register(name, help, ConstGauge::new(value));
         }
-        let counters = internals.counters;
+        let (counters, merge_counters) = (internals.counters, internals.merge_counters);
+        let merge_seconds = ConstCounter::new(merge_counters.merge_time.as_secs_f64());
+        registry.register_with_unit("merge", "Time spent in merges", Unit::Seconds, merge_seconds);
         for (name, help, value) in [
             ("sync_sessions", "Record reconciliations", counters.sync_sessions),
             ("hedged_replicas", "Replicas added to a slow write", counters.hedged_replicas),
@@ -89,6 +92,10 @@ impl Metrics {
                 counters.divergence_alarms,
             ),
             ("rebuilds", "Models merged again from verified payloads", counters.rebuilds),
+            ("merges", "Finished merges", merge_counters.merges),
+            ("merged_deltas", "Deltas that merges read", merge_counters.merged_deltas),
+            ("checkpoints", "Checkpoints written", merge_counters.checkpoints),
+            ("checkpoint_reads", "Merges that read a checkpoint", merge_counters.checkpoint_reads),
         ] {
             registry.register(name, help, ConstCounter::new(value));
         }

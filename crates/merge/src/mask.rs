@@ -61,7 +61,9 @@ impl Masks {
         let percent = u32::from(recipe.get_density().get_percent());
         let rotation_count = 100u32.div_ceil(percent.min(100 - percent));
         let is_rotating = match recipe.get_mask() {
-            MaskMode::Auto => contribution_count > REDRAWN_SET_SIZE_PER_ROTATION * rotation_count as usize,
+            MaskMode::Auto => {
+                contribution_count > REDRAWN_SET_SIZE_PER_ROTATION * rotation_count as usize
+            }
             MaskMode::Redraw => false,
             MaskMode::Rotate => true,
         };

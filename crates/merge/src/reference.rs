@@ -33,7 +33,8 @@ pub fn fold_set(
     let contributions = sort_set(contributions)?;
     let plan = SetPlan::new(recipe, &contributions);
     let base_hash = recipe.get_base_payload_hash();
-    let base_layout = Layout::read(base).map_err(|error| MergeError::for_payload(base_hash, error))?;
+    let base_layout =
+        Layout::read(base).map_err(|error| MergeError::for_payload(base_hash, error))?;
     let model_layout = create_model_layout(&base_layout, &plan.set_digest)
         .map_err(|error| MergeError::for_payload(base_hash, error))?;
     let tensors = model_layout.get_tensors();
@@ -45,8 +46,8 @@ pub fn fold_set(
             .map_err(|error| MergeError::for_payload(contribution.payload_hash, error))?;
     }
 
-    let base_bytes = read_payload(base)
-        .map_err(|error| MergeError::for_payload(base_hash, error))?;
+    let base_bytes =
+        read_payload(base).map_err(|error| MergeError::for_payload(base_hash, error))?;
     let base_data = &base_bytes[base_layout.get_header().len()..];
     let mut model = [model_layout.get_header(), base_data].concat();
     for (tensor, sums) in tensors.iter().zip(sums) {

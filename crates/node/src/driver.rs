@@ -25,7 +25,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use crate::{
     Disk, NodeConfig,
     archive::{self, Archive},
-    merger::Merger,
+    merger::{self, Merger},
     storage,
     transport::{self, LinkHandle, OutgoingChunk, Transport},
     versions::PoolVersions,
@@ -106,9 +106,9 @@ impl Driver {
             archive: Archive::new(&disk, config.version_cache_size, config.merge_threads),
             disk,
             transport: Transport::new(&config)?,
-            merger: Merger::new(config.merge_threads),
             is_writing_back: AtomicBool::new(false),
             pack_queue: storage::PackQueue::default(),
+            merger: Merger::new(&config),
             runtime: Handle::current(),
             state: Mutex::new(state),
             start,
@@ -124,6 +124,7 @@ impl Driver {
         driver.spawn(driver.clone().run_timer());
         driver.spawn(storage::scrub_models(driver.clone(), scrub_interval));
         driver.spawn(archive::remove_deleted_histories(driver.clone()));
+        driver.spawn(merger::maintain_checkpoints(driver.clone(), scrub_interval));
         Ok(driver)
     }
 
@@ -218,7 +219,7 @@ impl Driver {
             Effect::RemovePool { pool_id } => {
                 let removed = state.pools.remove(&pool_id);
                 self.run_blocking(move |driver| {
-                    drop(removed);
+                    removed.and_then(|pool| pool.merger).inspect(|pool| driver.drop_engine(pool));
                     driver.archive.history.remove_pool(pool_id);
                 });
                 self.evict_pool(pool_id);

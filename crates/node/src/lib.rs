@@ -19,6 +19,7 @@ use mergemesh_auth::ClusterKey;
 pub use mergemesh_protocol::Counters;
 use mergemesh_protocol::{Identity, RestoredState};
 use mergemesh_store::{BlobStore, DataDirectory, RecordLog, Reserve};
+pub use merger::MergeCounters;
 pub use service::{Access, NodeMetrics, OpenBlob, OpenPoolFile, find_memory_file};
 pub use transport::bind_listener;
 pub use versions::{PublishedVersion, Subscription};
@@ -26,6 +27,8 @@ pub use versions::{PublishedVersion, Subscription};
 use crate::driver::Driver;
 
 pub const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
+pub const DEFAULT_MERGE_MEMORY: usize = 512 << 20;
+pub const DEFAULT_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(45);
 
 pub struct NodeConfig {
     pub data_directory: PathBuf,
@@ -36,6 +39,10 @@ pub struct NodeConfig {
     pub region: String,
     pub seeds: Vec<String>,
     pub merge_threads: usize,
+    /// The most bytes of accumulators that stay in memory, over all pools.
+    pub merge_memory: usize,
+    /// The longest delay from a merge to the start of its checkpoint.
+    pub checkpoint_interval: Duration,
     /// The shortest time between two verifications of each stored file.
     pub scrub_interval: Duration,
     /// The most bytes of model files to keep for versions that clients asked for recently.
@@ -85,6 +92,7 @@ pub(crate) struct Disk {
 
 fn open_disk(config: &NodeConfig) -> Result<(Disk, RecordLog, RestoredState)> {
     let directory = DataDirectory::open(&config.data_directory)?;
+    merger::delete_incomplete_checkpoints(&directory)?;
     let reserve = Arc::new(Reserve::open(&directory.get_path("reserve"))?);
     let (blobs, files) = BlobStore::open(directory.get_path("payloads"), reserve.clone())?;
     let (record_log, records) = RecordLog::open(&directory.get_path("records.log"))?;

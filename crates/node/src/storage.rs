@@ -92,7 +92,10 @@ pub async fn scrub_models(driver: Arc<Driver>, interval: Duration) {
 pub fn drop_version(driver: &Driver, version: Arc<PublishedVersion>) {
     drop(version);
     // Takes back the space that the reserve lent to the new model, if the disk is full.
-    let _ = driver.disk.reserve.refill();
+    if driver.disk.reserve.refill().is_err() {
+        driver.delete_cached_files();
+        let _ = driver.disk.reserve.refill();
+    }
 }
 
 pub fn save_members(driver: &Driver, members: &[Arc<Member>]) {

@@ -8,7 +8,7 @@ use mergemesh_tensor::Layout;
 use mergemesh_types::{Contribution, Hash};
 use tokio::sync::broadcast;
 
-use crate::OpenBlob;
+use crate::{OpenBlob, merger::PoolMerger};
 
 /// A subscriber that falls this many versions behind is disconnected.
 const EVENT_BACKLOG: usize = 256;
@@ -85,12 +85,21 @@ pub(crate) struct PoolVersions {
     pub is_withdrawn: bool,
     pub events: broadcast::Sender<Arc<VersionEvent>>,
     pub base_layout: Option<Arc<Layout>>,
+    /// Created by the first merge.
+    pub merger: Option<Arc<PoolMerger>>,
 }
 
 impl Default for PoolVersions {
     fn default() -> Self {
         let events = broadcast::Sender::new(EVENT_BACKLOG);
-        Self { candidate: None, latest: None, is_withdrawn: false, events, base_layout: None }
+        Self {
+            candidate: None,
+            latest: None,
+            is_withdrawn: false,
+            events,
+            base_layout: None,
+            merger: None,
+        }
     }
 }
 

@@ -4,9 +4,9 @@
 use std::{
     fs::{self, File},
     io,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use mergemesh_tensor::chunk::{ChunkSink, ChunkSource, combine_chunk_hashes, hash_chunk};
@@ -96,6 +96,11 @@ impl TemporaryPath {
         Self(Some(Location::Pack(pack, file_id)))
     }
 
+    /// Returns `None` for a packed blob.
+    pub fn get_path(&self) -> Option<&Path> {
+        if let Some(Location::File(path)) = &self.0 { Some(path) } else { None }
+    }
+
     pub fn keep_file(mut self) {
         self.0 = None;
     }
@@ -125,6 +130,17 @@ impl BlobWriter {
         Ok((Self { file, blob_size }, TemporaryPath::new(path.to_owned())))
     }
 
+    /// Opens the allocated file of another blob of `blob_size` bytes, unless it has a second name.
+    pub fn overwrite(path: &Path, blob_size: u64) -> io::Result<Self> {
+        let file = File::options().read(true).write(true).open(path)?;
+        let metadata = file.metadata()?;
+        if metadata.nlink() != 1 || metadata.len() != get_trailer_offset(blob_size) + TRAILER_SIZE {
+            let message = format!("{} has another size or a hard link", path.display());
+            return Err(io::Error::other(message));
+        }
+        Ok(Self { file, blob_size })
+    }
+
     /// Allocates the whole file, so that later writes cannot find the disk full.
     pub fn allocate(&self) -> io::Result<()> {
         allocate_file(&self.file, get_trailer_offset(self.blob_size) + TRAILER_SIZE)
@@ -152,7 +168,7 @@ impl ChunkSink for BlobWriter {
 pub struct BlobReader {
     content: Content,
     blob: BlobRef,
-    chunk_hashes: Vec<Hash>,
+    chunk_hashes: OnceLock<Vec<Hash>>,
 }
 
 #[derive(Debug)]
@@ -164,18 +180,32 @@ enum Content {
 
 impl BlobReader {
     pub(crate) fn new(file: File, blob: BlobRef) -> io::Result<Self> {
-        let chunk_hashes = read_chunk_hashes(&file, blob.size)?;
+        let reader = Self::new_lazy(file, blob);
+        reader.load_chunk_hashes()?;
+        Ok(reader)
+    }
+
+    pub(crate) fn new_lazy(file: File, blob: BlobRef) -> Self {
+        Self { content: Content::File(file), blob, chunk_hashes: OnceLock::new() }
+    }
+
+    fn load_chunk_hashes(&self) -> io::Result<&[Hash]> {
+        if let Some(chunk_hashes) = self.chunk_hashes.get() {
+            return Ok(chunk_hashes);
+        }
+        let Content::File(file) = &self.content else { unreachable!("a packed blob has its hash") };
+        let (blob, chunk_hashes) = (self.blob, read_chunk_hashes(file, self.blob.size)?);
         if combine_chunk_hashes(&chunk_hashes) != blob.hash {
             return Err(describe_corruption(format!(
                 "the chunk hashes of blob {} are corrupt",
                 blob.hash
             )));
         }
-        Ok(Self { content: Content::File(file), blob, chunk_hashes })
+        Ok(self.chunk_hashes.get_or_init(|| chunk_hashes))
     }
 
     pub(crate) fn from_verified_bytes(bytes: Vec<u8>, blob: BlobRef) -> Self {
-        Self { content: Content::Memory(bytes), blob, chunk_hashes: vec![blob.hash] }
+        Self { content: Content::Memory(bytes), blob, chunk_hashes: vec![blob.hash].into() }
     }
 
     pub fn get_blob(&self) -> BlobRef {
@@ -197,7 +227,7 @@ impl ChunkSource for BlobReader {
 
     fn read_chunk<'a>(&'a self, index: u32, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
         let expected_hash =
-            self.chunk_hashes.get(index as usize).ok_or(io::ErrorKind::InvalidInput)?;
+            self.load_chunk_hashes()?.get(index as usize).ok_or(io::ErrorKind::InvalidInput)?;
         buffer.clear();
         match &self.content {
             Content::File(file) => append_chunk(file, self.blob.size, index, buffer)?,
@@ -213,5 +243,14 @@ impl ChunkSource for BlobReader {
             )));
         }
         Ok(buffer)
+    }
+
+    fn read_unverified(&self, offset: u64, target: &mut [u8]) -> io::Result<()> {
+        match &self.content {
+            Content::File(file) => file.read_exact_at(target, offset),
+            Content::Memory(bytes) => {
+                io::Read::read_exact(&mut bytes.get(offset as usize..).unwrap_or_default(), target)
+            }
+        }
     }
 }

@@ -254,6 +254,14 @@ impl BlobStore {
         BlobReader::new(self.open_file(file, false)?, file.blob)
     }
 
+    /// Defers the check of [`Self::open_reader`], which grows with the blob, to the first chunk read.
+    pub fn open_lazy_reader(&self, file: BlobFile) -> io::Result<BlobReader> {
+        if self.is_packed(file) {
+            return self.open_reader(file);
+        }
+        Ok(BlobReader::new_lazy(self.open_file(file, false)?, file.blob))
+    }
+
     /// Returns the indexes of the valid chunks, or `None` if the file is missing. All chunks are
     /// listed only if the blob matches its hash.
     pub fn scan_file(&self, file: BlobFile) -> Option<Vec<u32>> {

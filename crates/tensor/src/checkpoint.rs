@@ -54,7 +54,10 @@ impl CheckpointReader {
     }
 
     /// Opens the same `shard_paths` again without parsing them. It does not detect changed files.
-    pub fn reopen(shard_paths: &[impl AsRef<Path>], layout: Arc<CheckpointLayout>) -> io::Result<Self> {
+    pub fn reopen(
+        shard_paths: &[impl AsRef<Path>],
+        layout: Arc<CheckpointLayout>,
+    ) -> io::Result<Self> {
         Ok(Self { shards: shard_paths.iter().map(File::open).collect::<io::Result<_>>()?, layout })
     }
 
@@ -114,15 +117,15 @@ impl ChunkSource for CheckpointReader {
         let pieces: Vec<_> = overlaps
             .map(|(tensor_index, overlap)| {
                 let (shard_index, file_offset) = locations[tensor_index];
-                let skipped_size = overlap.start - canonical.get_tensors()[tensor_index].range.start;
+                let skipped_size =
+                    overlap.start - canonical.get_tensors()[tensor_index].range.start;
                 let range = (overlap.start - offset) as usize..(overlap.end - offset) as usize;
                 (shard_index, file_offset + skipped_size, range)
             })
             .collect();
         // Tensors that are adjacent in their file are read with one call.
-        let runs = pieces.chunk_by(|left, right| {
-            left.0 == right.0 && left.1 + left.2.len() as u64 == right.1
-        });
+        let runs = pieces
+            .chunk_by(|left, right| left.0 == right.0 && left.1 + left.2.len() as u64 == right.1);
         for run in runs {
             let (shard_index, file_offset, first_range) = &run[0];
             let range = first_range.start..run[run.len() - 1].2.end;

@@ -151,11 +151,17 @@ impl Layout {
     }
 
     /// Reads a payload's header without parsing it, so that a caller can cache [`Self::parse`].
-    pub fn read_header(source: &dyn ChunkSource, first_chunk: &[u8]) -> Result<Vec<u8>, IngestError> {
+    pub fn read_header(
+        source: &dyn ChunkSource,
+        first_chunk: &[u8],
+    ) -> Result<Vec<u8>, IngestError> {
         let (mut header, mut buffer) = (HeaderBuffer::default(), Vec::new());
         for index in 0..count_chunks(source.get_size()) {
-            let mut chunk =
-                if index == 0 { first_chunk } else { read_whole_chunk(source, index, &mut buffer)? };
+            let mut chunk = if index == 0 {
+                first_chunk
+            } else {
+                read_whole_chunk(source, index, &mut buffer)?
+            };
             if let Some(bytes) = header.feed(&mut chunk)? {
                 return Ok(bytes);
             }

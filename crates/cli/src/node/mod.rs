@@ -17,7 +17,8 @@ use mergemesh_api::{quote_text, validate_region_name};
 use mergemesh_auth::{ClusterKey, TokenAuthority};
 use mergemesh_http::{HttpConfig, Limits, load_tls_config, serve_http};
 use mergemesh_node::{
-    DEFAULT_SCRUB_INTERVAL, DEFAULT_VERSION_CACHE_SIZE, Node, NodeConfig, bind_listener,
+    DEFAULT_CHECKPOINT_INTERVAL, DEFAULT_MERGE_MEMORY, DEFAULT_SCRUB_INTERVAL,
+    DEFAULT_VERSION_CACHE_SIZE, Node, NodeConfig, bind_listener,
 };
 use settings::{LogFormat, NodeSettings};
 use tokio::net::unix::pipe;
@@ -133,6 +134,14 @@ fn create_node_config(settings: &NodeSettings) -> Result<NodeConfig> {
         version_cache_size: settings
             .version_cache_mib
             .map_or(DEFAULT_VERSION_CACHE_SIZE, |size| u64::from(size) << 20),
+        merge_memory: settings
+            .merge_memory
+            .map_or(DEFAULT_MERGE_MEMORY, |mebibytes| (mebibytes as usize) << 20),
+        checkpoint_interval: settings
+            .checkpoint_interval
+            .map_or(DEFAULT_CHECKPOINT_INTERVAL, |seconds| {
+                Duration::from_secs(seconds.get().into())
+            }),
         scrub_interval: settings
             .scrub_interval
             .map_or(DEFAULT_SCRUB_INTERVAL, |seconds| Duration::from_secs(seconds.get().into())),

@@ -47,6 +47,12 @@ pub struct NodeSettings {
     /// Threads that compute merges [default: the core count]
     #[arg(long, env = "MERGEMESH_MERGE_THREADS", value_name = "N")]
     pub merge_threads: Option<NonZeroUsize>,
+    /// The limit on the merge's accumulators in memory, over all pools [default: 512]
+    #[arg(long, env = "MERGEMESH_MERGE_MEMORY", value_name = "MIB")]
+    pub merge_memory: Option<u32>,
+    /// The longest delay from a merge to its checkpoint [default: 45]
+    #[arg(long, env = "MERGEMESH_CHECKPOINT_INTERVAL", value_name = "SECONDS")]
+    pub checkpoint_interval: Option<NonZeroU32>,
     /// Threads that serve sockets [default: the core count, at most 8]
     #[arg(long, env = "MERGEMESH_IO_THREADS", value_name = "N")]
     pub io_threads: Option<NonZeroUsize>,
@@ -95,6 +101,8 @@ impl NodeSettings {
             region: self.region.or(file.region),
             seed: if self.seed.is_empty() { file.seed } else { self.seed },
             merge_threads: self.merge_threads.or(file.merge_threads),
+            merge_memory: self.merge_memory.or(file.merge_memory),
+            checkpoint_interval: self.checkpoint_interval.or(file.checkpoint_interval),
             io_threads: self.io_threads.or(file.io_threads),
             scrub_interval: self.scrub_interval.or(file.scrub_interval),
             version_cache_mib: self.version_cache_mib.or(file.version_cache_mib),

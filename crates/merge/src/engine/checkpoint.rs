@@ -31,6 +31,7 @@ pub const TEMPORARY_CHECKPOINT_SUFFIX: &str = ".partial";
 #[derive(Serialize, Deserialize)]
 struct TileEntry {
     offset: u64,
+    narrow_size: usize,
     snapshot_index: usize,
     narrow_checksum: u64,
     wide_checksum: Option<u64>,
@@ -61,11 +62,20 @@ pub(super) struct Checkpoint {
 impl Checkpoint {
     pub fn open(path: &Path, format: &Hash) -> io::Result<Self> {
         let file = File::open(path)?;
+        let manifest = Self::read_manifest(&file)?;
+        if manifest.format != *format {
+            return Err(describe_damage("the file has another recipe or layout"));
+        }
+        Ok(Self { file, manifest })
+    }
+
+    fn read_manifest(file: &File) -> io::Result<CheckpointManifest> {
         let trailer_offset = file.metadata()?.len().saturating_sub(TRAILER_SIZE);
         let mut trailer = [[0; 8]; TRAILER_SIZE as usize / 8];
         file.read_exact_at(trailer.as_flattened_mut(), trailer_offset)?;
         // A damaged size must not cause a large allocation, so it is stored with its complement.
-        let [size, complement] = [0, 1].map(|index| u32::from_le_bytes(trailer[0].as_chunks().0[index]));
+        let [size, complement] =
+            [0, 1].map(|index| u32::from_le_bytes(trailer[0].as_chunks().0[index]));
         let offset = (trailer_offset.checked_sub(size.into()).filter(|_| size == !complement))
             .ok_or_else(|| describe_damage("the size of the manifest is corrupt"))?;
         let mut bytes = vec![0; size as usize];
@@ -73,11 +83,16 @@ impl Checkpoint {
         if Hash::hash_bytes(&bytes).0 != trailer[1..].as_flattened() {
             return Err(describe_damage("the manifest does not match its hash"));
         }
-        let manifest: CheckpointManifest = postcard::from_bytes(&bytes).map_err(describe_damage)?;
-        if manifest.format != *format {
-            return Err(describe_damage("the file has another recipe or layout"));
-        }
-        Ok(Self { file, manifest })
+        postcard::from_bytes(&bytes).map_err(describe_damage)
+    }
+
+    pub fn verify_file(&self) -> io::Result<()> {
+        Self::read_manifest(&self.file)?;
+        let (mut narrow, mut wide) = (Vec::new(), Vec::new());
+        self.manifest.tiles.iter().try_for_each(|entry| {
+            narrow.resize(entry.narrow_size, 0);
+            self.read_entry(entry, &mut narrow, &mut wide)
+        })
     }
 
     pub fn get_snapshots(&self) -> &[Arc<Snapshot>] {
@@ -90,21 +105,27 @@ impl Checkpoint {
 
     /// Overwrites `sums`, which has the tile's shape. After an error its content is undefined.
     pub fn read_tile(&self, tile_index: usize, sums: &mut TileSums) -> io::Result<()> {
-        let TileEntry { offset, narrow_checksum, wide_checksum, .. } = self.manifest.tiles[tile_index];
+        let narrow = sums.narrow.grow_to(size_of_val(sums.get_narrow()));
+        self.read_entry(&self.manifest.tiles[tile_index], narrow, &mut sums.wide)
+    }
+
+    fn read_entry(
+        &self,
+        entry: &TileEntry,
+        narrow: &mut [u8],
+        wide: &mut Vec<i128>,
+    ) -> io::Result<()> {
         let read_part = |bytes: &mut [u8], offset, checksum| {
             self.file.read_exact_at(bytes, offset)?;
-            match crc_fast::crc64_nvme(bytes) == checksum {
-                true => Ok(()),
-                false => Err(describe_damage(format!("tile {tile_index} does not match its checksum"))),
+            if crc_fast::crc64_nvme(bytes) == checksum {
+                return Ok(());
             }
+            Err(describe_damage(format!("the sums at offset {offset} don't match their checksum")))
         };
-        let (sum_count, narrow_size) = (sums.shape.count_sums(), size_of_val(sums.get_narrow()));
-        read_part(sums.narrow.grow_to(narrow_size), offset, narrow_checksum)?;
-        if let Some(checksum) = wide_checksum {
-            sums.wide.resize(sum_count, 0);
-            read_part(bytemuck::cast_slice_mut(&mut sums.wide), offset + narrow_size as u64, checksum)?;
-        }
-        Ok(())
+        read_part(narrow, entry.offset, entry.narrow_checksum)?;
+        let Some(checksum) = entry.wide_checksum else { return Ok(()) };
+        wide.resize(narrow.len() / size_of::<i64>(), 0);
+        read_part(bytemuck::cast_slice_mut(wide), entry.offset + narrow.len() as u64, checksum)
     }
 }
 
@@ -121,7 +142,8 @@ pub(super) struct CheckpointWriter {
 impl CheckpointWriter {
     pub fn create(path: &Path, format: Hash) -> io::Result<Self> {
         let directory = path.parent().unwrap_or(Path::new("."));
-        let file = tempfile::Builder::new().suffix(TEMPORARY_CHECKPOINT_SUFFIX).tempfile_in(directory)?;
+        let file =
+            tempfile::Builder::new().suffix(TEMPORARY_CHECKPOINT_SUFFIX).tempfile_in(directory)?;
         let manifest = CheckpointManifest { format, snapshots: Vec::new(), tiles: Vec::new() };
         Ok(Self { file, manifest, pending: Vec::new(), written_size: 0, synced_size: 0 })
     }
@@ -134,9 +156,17 @@ impl CheckpointWriter {
             crc_fast::crc64_nvme(bytes)
         };
         let narrow_checksum = add_part(bytemuck::cast_slice(sums.get_narrow()));
-        let wide_checksum = (!sums.wide.is_empty()).then(|| add_part(bytemuck::cast_slice(&sums.wide)));
+        let wide_checksum =
+            (!sums.wide.is_empty()).then(|| add_part(bytemuck::cast_slice(&sums.wide)));
+        let narrow_size = size_of_val(sums.get_narrow());
         let snapshot_index = intern_snapshot(&mut self.manifest.snapshots, snapshot);
-        self.manifest.tiles.push(TileEntry { offset, snapshot_index, narrow_checksum, wide_checksum });
+        self.manifest.tiles.push(TileEntry {
+            offset,
+            narrow_size,
+            snapshot_index,
+            narrow_checksum,
+            wide_checksum,
+        });
     }
 
     /// Unless `is_cached`, evicts what it syncs from the page cache, where payloads are more useful.
@@ -161,7 +191,9 @@ impl CheckpointWriter {
         let bytes = postcard::to_stdvec(&self.manifest).map_err(io::Error::other)?;
         let size = u32::try_from(bytes.len()).map_err(io::Error::other)?;
         let hash = Hash::hash_bytes(&bytes);
-        self.file.write_all(&[&bytes, &size.to_le_bytes()[..], &(!size).to_le_bytes(), &hash.0].concat())?;
+        self.file.write_all(
+            &[&bytes, &size.to_le_bytes()[..], &(!size).to_le_bytes(), &hash.0].concat(),
+        )?;
         self.file.as_file().sync_data()
     }
 

@@ -255,8 +255,9 @@ impl Indexer {
         let end = start + bytes.len() as u64;
         let later = &tensors[tensors.partition_point(|tensor| tensor.range.end <= start)..];
         let overlapping = &later[..later.partition_point(|tensor| tensor.range.start < end)];
-        let runs = overlapping
-            .chunk_by(|left, right| left.dtype == right.dtype && left.range.end == right.range.start);
+        let runs = overlapping.chunk_by(|left, right| {
+            left.dtype == right.dtype && left.range.end == right.range.start
+        });
         let magnitudes = runs.map(|run| {
             let run_start = run[0].range.start.max(start) - start;
             let run_end = run[run.len() - 1].range.end.min(end) - start;
@@ -278,17 +279,23 @@ impl Indexer {
         source: &dyn ChunkSource,
         weight: Weight,
     ) -> Result<(), IngestError> {
-        let is_valid = |value: f32| f64::from(value.abs()) * f64::from(weight.to_f32()) < TERM_LIMIT;
+        let is_valid =
+            |value: f32| f64::from(value.abs()) * f64::from(weight.to_f32()) < TERM_LIMIT;
         if is_valid(index.max_magnitude) {
             return Ok(());
         }
         for tensor in &index.table.tensors {
             let (mut refused, mut first_index) = (None, 0);
-            index.visit_values(source, tensor, &mut self.workers.take_scratch().0, &mut |values| {
-                let mut elements = (first_index..).zip(values.iter().copied());
-                refused = refused.or_else(|| elements.find(|&(_, value)| !is_valid(value)));
-                first_index += values.len() as u64;
-            })?;
+            index.visit_values(
+                source,
+                tensor,
+                &mut self.workers.take_scratch().0,
+                &mut |values| {
+                    let mut elements = (first_index..).zip(values.iter().copied());
+                    refused = refused.or_else(|| elements.find(|&(_, value)| !is_valid(value)));
+                    first_index += values.len() as u64;
+                },
+            )?;
             if let Some((index, value)) = refused {
                 let name = &self.base_layout.get_tensors()[tensor.base_index].name;
                 let error = PayloadError::for_refused_element(name, index, value, weight.to_f32());
@@ -307,8 +314,9 @@ impl Indexer {
         thread_count: usize,
     ) -> io::Result<Vec<Trim>> {
         let Tuning { simd_level, max_buffered_tensor_size, .. } = self.tuning;
-        let is_buffered =
-            |tensor: &DeltaTensor| tensor.range.end - tensor.range.start <= max_buffered_tensor_size;
+        let is_buffered = |tensor: &DeltaTensor| {
+            tensor.range.end - tensor.range.start <= max_buffered_tensor_size
+        };
         // Tensors that start in the same chunk are read together.
         let get_chunk = |tensor: &DeltaTensor| tensor.range.start / CHUNK_SIZE as u64;
         let groups: Vec<&[DeltaTensor]> = (index.table.tensors)

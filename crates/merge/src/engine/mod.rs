@@ -120,10 +120,12 @@ impl Engine {
             let base = open_payload(&base_hash)?;
             let indexer = Indexer::new(Layout::read(&*base)?, options.thread_count, options.tuning);
             let thread_count = indexer.divide_threads(1).1;
-            let base_index = indexer.scan_base(&*base, ScanOptions { thread_count, must_hash: false })?;
+            let base_index =
+                indexer.scan_base(&*base, ScanOptions { thread_count, must_hash: false })?;
             Ok::<_, mergemesh_tensor::IngestError>((indexer, base_index))
         };
-        let (indexer, base_index) = scan_base().map_err(|error| MergeError::for_payload(base_hash, error))?;
+        let (indexer, base_index) =
+            scan_base().map_err(|error| MergeError::for_payload(base_hash, error))?;
         Self::with_base(recipe, indexer, base_index, options)
     }
 
@@ -143,7 +145,9 @@ impl Engine {
         let digest_offset = header_bytes.take_while(|(left, right)| left == right).count();
         let planes = match recipe.get_strategy().has_sign_election() {
             false => Planes::Terms,
-            true if Finalizer::new(recipe, &[]).uses_agreeing_weight => Planes::SignedTermsAndWeights,
+            true if Finalizer::new(recipe, &[]).uses_agreeing_weight => {
+                Planes::SignedTermsAndWeights
+            }
             true => Planes::SignedTerms,
         };
         let accumulator_masks = Masks::for_accumulators(recipe);
@@ -161,7 +165,8 @@ impl Engine {
         let mut damage = None;
         match checkpoint {
             Some(Ok(checkpoint)) => {
-                let capacities = checkpoint.get_snapshots().iter().map(|snapshot| snapshot.capacity);
+                let capacities =
+                    checkpoint.get_snapshots().iter().map(|snapshot| snapshot.capacity);
                 state.capacity = capacities.max().unwrap_or(0);
                 state.is_accumulating = true;
                 state.checkpoint = Some(Arc::new(checkpoint));
@@ -179,7 +184,9 @@ impl Engine {
             tile_size,
             format,
             memory_budget: options.memory_budget,
-            tiles: (0..model_layout.get_size().div_ceil(tile_size)).map(|_| Mutex::new(None)).collect(),
+            tiles: (0..model_layout.get_size().div_ceil(tile_size))
+                .map(|_| Mutex::new(None))
+                .collect(),
             model_layout,
             index_cache: Mutex::default(),
             state: Mutex::new(state),
@@ -221,7 +228,8 @@ impl Engine {
         let (capacity, is_accumulating) = self.choose_accumulators(contributions.len());
         let target = Arc::new(Snapshot { contributions, capacity });
         let base_hash = self.recipe.get_base_payload_hash();
-        let base = open_payload(&base_hash).map_err(|error| MergeError::for_payload(base_hash, error))?;
+        let base =
+            open_payload(&base_hash).map_err(|error| MergeError::for_payload(base_hash, error))?;
 
         let mut lost_payloads = BTreeSet::new();
         loop {
@@ -239,7 +247,7 @@ impl Engine {
                     return Ok(merged);
                 }
                 Err(PassError::Merge(error)) => return Err(error),
-                Err(PassError::DamagedCheckpoint(error)) => self.discard_damaged_checkpoint(&error),
+                Err(PassError::Checkpoint(error)) => self.discard_damaged_checkpoint(&error),
                 Err(PassError::LostPayload(payload_hash, error)) => {
                     tracing::warn!(%error, "cannot subtract a contribution; rebuilding accumulators");
                     lost_payloads.insert(payload_hash);
@@ -258,7 +266,9 @@ impl Engine {
         // Reading and writing a plane costs about as much as adding two deltas.
         let direct_limit = match (&self.accumulator_masks, self.recipe.get_mask()) {
             (Some(_), MaskMode::Redraw) => return (state.capacity, false),
-            (Some(masks), MaskMode::Auto) => REDRAWN_SET_SIZE_PER_ROTATION * masks.get_rotation_count(),
+            (Some(masks), MaskMode::Auto) => {
+                REDRAWN_SET_SIZE_PER_ROTATION * masks.get_rotation_count()
+            }
             _ => 2 * self.count_planes(),
         };
         // With hysteresis, a set that crosses the limit back and forth is not rebuilt each time.
@@ -285,7 +295,8 @@ impl Engine {
     }
 
     fn create_header(&self, set_digest: &Hash) -> Vec<u8> {
-        let (mut header, digest) = (self.model_layout.get_header().to_vec(), set_digest.to_string());
+        let (mut header, digest) =
+            (self.model_layout.get_header().to_vec(), set_digest.to_string());
         header[self.digest_offset..][..digest.len()].copy_from_slice(digest.as_bytes());
         header
     }
@@ -305,7 +316,11 @@ impl Engine {
     }
 
     fn get_shape(&self, tile: &Tile<'_>) -> Shape {
-        Shape { planes: self.planes, group_count: self.count_groups(), plane_length: tile.plane_length }
+        Shape {
+            planes: self.planes,
+            group_count: self.count_groups(),
+            plane_length: tile.plane_length,
+        }
     }
 
     fn derive_accumulator_mask(&self, tile: &Tile<'_>) -> Option<TileMask> {

@@ -12,18 +12,18 @@ use mergemesh_types::{BlobRef, Hash, count_chunks, get_chunk_range};
 use super::{
     Engine, ResidentTile,
     checkpoint::Checkpoint,
-    snapshot::Change,
+    options::Reservation,
     sums::{Shape, TileSums},
     tile::{Tile, TileMask},
-    update::{PassError, Updater},
+    update::{Changes, PassError, Updater},
     workers::{AlignedBuffer, Scratch},
 };
 use crate::{MergeError, plan::SetPlan};
 
 /// Where a tile's accumulators come from, with the changes that they need.
 enum Origin {
-    Memory(Arc<[Change]>),
-    Checkpoint(Arc<[Change]>),
+    Memory(Changes),
+    Checkpoint(Changes),
     Empty,
 }
 
@@ -35,7 +35,7 @@ pub(super) struct Pass<'a> {
     /// One for each tile, or empty if the set is merged directly.
     origins: Vec<Origin>,
     /// The whole set, or empty if no tile needs it.
-    additions: Arc<[Change]>,
+    additions: Changes,
     /// Whether the model needs masks that the accumulators don't have.
     is_redrawn: bool,
 }
@@ -58,7 +58,9 @@ impl<'a> Pass<'a> {
             if origin.is_none() {
                 *slot.lock() = None;
             }
-            if let Some(checkpoint) = checkpoint.as_ref().filter(|_| is_accumulating && origin.is_none()) {
+            if let Some(checkpoint) =
+                checkpoint.as_ref().filter(|_| is_accumulating && origin.is_none())
+            {
                 let snapshot = checkpoint.get_snapshot(tile_index);
                 origin = updater.prepare_changes(snapshot, true)?.map(Origin::Checkpoint);
             }
@@ -101,8 +103,10 @@ impl<'a> Pass<'a> {
             Ok(chunk_hash)
         };
         let workers = &self.engine.indexer.workers;
-        let thread_count = workers.count_threads(self.estimate_traffic(self.updater.count_deltas()));
-        let chunk_hashes = workers.map_items(thread_count, count_chunks(size) as usize, merge_chunk)?;
+        let thread_count =
+            workers.count_threads(self.estimate_traffic(self.updater.count_deltas()));
+        let chunk_hashes =
+            workers.map_items(thread_count, count_chunks(size) as usize, merge_chunk)?;
         Ok(BlobRef { hash: combine_chunk_hashes(&chunk_hashes), size })
     }
 
@@ -140,7 +144,8 @@ impl<'a> Pass<'a> {
         let mask = plan.masks.as_ref().map(|masks| tile.derive_mask(masks, masks.is_rotating()));
         // The lock makes a checkpoint wait, so it sees the tile before or after its update.
         let mut slot = engine.tiles[tile_index].lock();
-        let transient = self.update_accumulators(tile_index, &tile, mask.as_ref(), &mut slot, scratch)?;
+        let transient =
+            self.update_accumulators(tile_index, &tile, mask.as_ref(), &mut slot, scratch)?;
         let accumulators = slot.as_ref().map(|resident| &resident.sums).or(transient.as_ref());
         match accumulators.filter(|_| !self.is_redrawn) {
             Some(sums) if mask.is_none() => {
@@ -155,7 +160,13 @@ impl<'a> Pass<'a> {
                         dispatch!(level, _ => groups.gather_groups(offsets, *offset_step, &mut sums));
                     }
                     None => {
-                        self.updater.apply_changes(&self.additions, &tile, mask.as_ref(), &mut sums, scratch)?;
+                        self.updater.apply_changes(
+                            &self.additions,
+                            &tile,
+                            mask.as_ref(),
+                            &mut sums,
+                            scratch,
+                        )?;
                     }
                 }
                 tile.finalize_bytes(&sums, &plan.finalizer, bytes, &mut scratch.batch);
@@ -182,7 +193,8 @@ impl<'a> Pass<'a> {
         let (mut sums, reservation) = match slot.take() {
             Some(ResidentTile { sums, reservation, .. }) => (sums, Some(reservation)),
             None => {
-                let reservation = engine.memory_budget.reserve_memory(shape.count_sums() * size_of::<i64>());
+                let reservation =
+                    engine.memory_budget.reserve_memory(shape.count_sums() * size_of::<i64>());
                 let buffer = match (&reservation, origin) {
                     (Some(_), _) => AlignedBuffer::default(),
                     (None, Origin::Checkpoint(_)) if !self.is_redrawn => {
@@ -196,14 +208,20 @@ impl<'a> Pass<'a> {
         let changes = match (origin, &self.checkpoint) {
             (Origin::Memory(changes), _) => changes,
             (Origin::Checkpoint(changes), Some(checkpoint)) => {
-                checkpoint.read_tile(tile_index, &mut sums).map_err(PassError::DamagedCheckpoint)?;
+                checkpoint.read_tile(tile_index, &mut sums).map_err(PassError::Checkpoint)?;
                 changes
             }
             _ => &self.additions,
         };
         let rotating_mask = self.is_redrawn.then(|| engine.derive_accumulator_mask(tile)).flatten();
-        self.updater.apply_changes(changes, tile, rotating_mask.as_ref().or(mask), &mut sums, scratch)?;
-        let resize = |mut reservation: super::options::Reservation| {
+        self.updater.apply_changes(
+            changes,
+            tile,
+            rotating_mask.as_ref().or(mask),
+            &mut sums,
+            scratch,
+        )?;
+        let resize = |mut reservation: Reservation| {
             reservation.try_resize(sums.compute_size()).then_some(reservation)
         };
         let Some(reservation) = reservation.and_then(resize) else { return Ok(Some(sums)) };

@@ -67,8 +67,9 @@ impl Engine {
         }
         let result = admit_size(size).and_then(|()| {
             self.write_checkpoint(&path, &target, open_payload).map_err(|error| match error {
-                PassError::DamagedCheckpoint(error) => error,
-                PassError::LostPayload(_, error) | PassError::Merge(error) => io::Error::other(error),
+                PassError::Checkpoint(error) => error,
+                PassError::LostPayload(_, error) => io::Error::other(error),
+                PassError::Merge(error) => io::Error::other(error),
             })
         });
         result.inspect_err(|_| self.delete_checkpoint()).map(|()| true)
@@ -80,7 +81,7 @@ impl Engine {
         target: &Arc<Snapshot>,
         open_payload: &OpenPayload<'_>,
     ) -> Result<(), PassError> {
-        let describe = PassError::DamagedCheckpoint;
+        let describe = PassError::Checkpoint;
         let mut writer = CheckpointWriter::create(path, self.format).map_err(describe)?;
         let (previous, lost_payloads) = (self.get_checkpoint(), BTreeSet::new());
         let mut updater = Updater::new(self, target, open_payload, &lost_payloads);
@@ -90,8 +91,11 @@ impl Engine {
             if self.state.lock().checkpoint_path.is_none() {
                 return Err(describe(io::ErrorKind::Interrupted.into()));
             }
-            let is_resident =
-                slot.lock().as_ref().map(|tile| writer.add_tile(&tile.snapshot, &tile.sums)).is_some();
+            let is_resident = slot
+                .lock()
+                .as_ref()
+                .map(|tile| writer.add_tile(&tile.snapshot, &tile.sums))
+                .is_some();
             if !is_resident {
                 let tile = self.create_tile(tile_index);
                 let buffer = scratch.spare_sums.pop().unwrap_or_default();
@@ -119,6 +123,12 @@ impl Engine {
             self.state.lock().checkpoint = Some(Arc::new(checkpoint));
         }
         Ok(())
+    }
+
+    /// Reads the whole checkpoint, if there is one. Deletes it and returns false if it is damaged.
+    pub fn verify_checkpoint(&self) -> bool {
+        let result = self.get_checkpoint().map_or(Ok(()), |checkpoint| checkpoint.verify_file());
+        result.inspect_err(|error| self.discard_damaged_checkpoint(error)).is_ok()
     }
 
     pub fn delete_checkpoint(&self) {

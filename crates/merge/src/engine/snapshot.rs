@@ -27,7 +27,8 @@ impl Snapshot {
 
     /// Returns what turns this snapshot's sums into those of `target`.
     pub fn list_changes(&self, target: &Self) -> Vec<Change> {
-        let (mut old, mut new, mut changes) = (&*self.contributions, &*target.contributions, Vec::new());
+        let (mut old, mut new, mut changes) =
+            (&*self.contributions, &*target.contributions, Vec::new());
         loop {
             let order = match (old.first(), new.first()) {
                 (None, None) => return changes,
@@ -41,7 +42,9 @@ impl Snapshot {
             };
             match order {
                 Ordering::Less => changes.push(Change { contribution: old[0], is_removal: true }),
-                Ordering::Greater => changes.push(Change { contribution: new[0], is_removal: false }),
+                Ordering::Greater => {
+                    changes.push(Change { contribution: new[0], is_removal: false })
+                }
                 Ordering::Equal => {}
             }
             old = &old[usize::from(order.is_le())..];
@@ -51,7 +54,10 @@ impl Snapshot {
 }
 
 /// Returns the index of `snapshot` in `snapshots`, where it is appended if it is absent.
-pub(super) fn intern_snapshot(snapshots: &mut Vec<Arc<Snapshot>>, snapshot: &Arc<Snapshot>) -> usize {
+pub(super) fn intern_snapshot(
+    snapshots: &mut Vec<Arc<Snapshot>>,
+    snapshot: &Arc<Snapshot>,
+) -> usize {
     snapshots.iter().position(|other| Arc::ptr_eq(other, snapshot)).unwrap_or_else(|| {
         snapshots.push(snapshot.clone());
         snapshots.len() - 1

@@ -42,7 +42,9 @@ impl Shape {
     fn split_planes<T>(self, sums: &mut [T], group: usize, range: Range<usize>) -> [&mut [T]; 4] {
         let group_length = self.planes as usize * self.plane_length;
         let mut planes = sums[group * group_length..][..group_length].chunks_mut(self.plane_length);
-        std::array::from_fn(|_| planes.next().map_or(&mut [][..], |plane| &mut plane[range.clone()]))
+        std::array::from_fn(|_| {
+            planes.next().map_or(&mut [][..], |plane| &mut plane[range.clone()])
+        })
     }
 }
 
@@ -98,7 +100,13 @@ impl Addend {
         }
         kernels::add_signed_terms(values, factor, positive, negative);
         // The planes of weights may be empty.
-        kernels::add_signed_weights(values, factor, integer_weight, positive_weights, negative_weights);
+        kernels::add_signed_weights(
+            values,
+            factor,
+            integer_weight,
+            positive_weights,
+            negative_weights,
+        );
     }
 }
 
@@ -145,7 +153,13 @@ impl TileSums {
     }
 
     #[inline(never)]
-    fn add_wide_values(&mut self, group: usize, range: Range<usize>, values: &[f32], addend: &Addend) {
+    fn add_wide_values(
+        &mut self,
+        group: usize,
+        range: Range<usize>,
+        values: &[f32],
+        addend: &Addend,
+    ) {
         self.wide.resize(self.shape.count_sums(), 0);
         let sums = self.shape.split_planes(&mut self.wide, group, range);
         addend.add_values(self.shape.planes, values, sums);

@@ -89,9 +89,11 @@ impl<'a> Tile<'a> {
             let (mut start, end) = (get_index(overlap.start), get_index(overlap.end));
             while start < end {
                 let elements = start..end.min((start + 1).next_multiple_of(BLOCK_LENGTH));
-                let byte_offset = (tensor.range.start + start * element_size - range.start) as usize;
+                let byte_offset =
+                    (tensor.range.start + start * element_size - range.start) as usize;
                 start = elements.end;
-                let span = Span { tensor_index, dtype, elements, byte_offset, sum_index: plane_length };
+                let span =
+                    Span { tensor_index, dtype, elements, byte_offset, sum_index: plane_length };
                 plane_length += span.count_elements().next_multiple_of(SPAN_ALIGNMENT);
                 spans.push(span);
             }
@@ -219,10 +221,17 @@ fn finalize_span(
     if dtype == FloatDtype::F32 {
         return sums.finalize_values(finalizer, dtype, sum_index, bytemuck::cast_slice_mut(bytes));
     }
-    for (start, batch) in (sum_index..).step_by(BATCH_LENGTH).zip(bytes.chunks_mut(2 * BATCH_LENGTH)) {
+    for (start, batch) in
+        (sum_index..).step_by(BATCH_LENGTH).zip(bytes.chunks_mut(2 * BATCH_LENGTH))
+    {
         let length = decode_values(dtype, batch, decoded).len();
         let values = &mut decoded[..length];
         sums.finalize_values(finalizer, dtype, start, values);
-        kernels::encode_halves(dtype, values, bytemuck::cast_slice_mut(batch), selected.grow_to(length));
+        kernels::encode_halves(
+            dtype,
+            values,
+            bytemuck::cast_slice_mut(batch),
+            selected.grow_to(length),
+        );
     }
 }

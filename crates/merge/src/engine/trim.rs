@@ -57,7 +57,8 @@ impl Trim {
                 }
                 let count = dispatch!(level, _ => count_values(piece, |other| other == magnitude));
                 let mut equals = piece.iter().enumerate().filter(|(_, value)| is_equal(value));
-                let last = (count >= remaining_count).then(|| equals.nth(remaining_count as usize - 1));
+                let last =
+                    (count >= remaining_count).then(|| equals.nth(remaining_count as usize - 1));
                 next_index += last.flatten().map_or(piece.len(), |(index, _)| index) as u64;
                 remaining_count = remaining_count.saturating_sub(count);
             }
@@ -250,7 +251,7 @@ mod tests {
                 assert_eq!(threshold.magnitude, expected.to_bits());
                 let count = |limit: f32| sorted.partition_point(|&value| value > limit) as u64;
                 assert_eq!(threshold.larger_count, count(expected));
-                assert_eq!(threshold.equal_count, count(expected - 0.5) - count(expected));
+                assert_eq!(threshold.equal_count, count(expected.next_down()) - count(expected));
             }
         }
     }

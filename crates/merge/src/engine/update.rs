@@ -26,9 +26,9 @@ const MAX_RETAINED_SOURCE_COUNT: usize = 128;
 
 /// Why a pass failed. After the first two, it can be repeated without the cause.
 pub(super) enum PassError {
-    DamagedCheckpoint(io::Error),
+    Checkpoint(io::Error),
     /// A payload that is only needed for a subtraction is missing or corrupt.
-    LostPayload(Hash, MergeError),
+    LostPayload(Hash, Box<MergeError>),
     Merge(MergeError),
 }
 
@@ -42,9 +42,15 @@ impl Change {
     fn describe_failure(&self, error: impl Into<IngestError>) -> PassError {
         let payload_hash = self.contribution.payload_hash;
         let error = MergeError::for_payload(payload_hash, error);
-        if self.is_removal { PassError::LostPayload(payload_hash, error) } else { error.into() }
+        if self.is_removal {
+            PassError::LostPayload(payload_hash, error.into())
+        } else {
+            error.into()
+        }
     }
 }
+
+pub(super) type Changes = Arc<[Change]>;
 
 struct OpenDelta {
     index: Arc<PayloadIndex>,
@@ -58,8 +64,8 @@ pub(super) struct Updater<'a> {
     /// Payloads that cannot be subtracted.
     lost_payloads: &'a BTreeSet<Hash>,
     /// The changes from each snapshot that was asked about, or `None` if it is of no use.
-    differences: Vec<(Arc<Snapshot>, Option<Arc<[Change]>>)>,
-    additions: Option<Arc<[Change]>>,
+    differences: Vec<(Arc<Snapshot>, Option<Changes>)>,
+    additions: Option<Changes>,
     deltas: BTreeMap<Hash, OpenDelta>,
 }
 
@@ -79,11 +85,11 @@ impl<'a> Updater<'a> {
     }
 
     /// Prepares the changes from the empty set.
-    pub fn prepare_additions(&mut self, is_parallel: bool) -> Result<Arc<[Change]>, PassError> {
+    pub fn prepare_additions(&mut self, is_parallel: bool) -> Result<Changes, PassError> {
         if let Some(additions) = &self.additions {
             return Ok(additions.clone());
         }
-        let additions: Arc<[Change]> = self.target.list_additions().into();
+        let additions: Changes = self.target.list_additions().into();
         self.open_deltas(&additions, is_parallel)?;
         Ok(self.additions.insert(additions).clone())
     }
@@ -93,7 +99,7 @@ impl<'a> Updater<'a> {
         &mut self,
         snapshot: &Arc<Snapshot>,
         is_parallel: bool,
-    ) -> Result<Option<Arc<[Change]>>, PassError> {
+    ) -> Result<Option<Changes>, PassError> {
         let known = self.differences.iter().find(|(other, _)| Arc::ptr_eq(other, snapshot));
         if let Some((_, changes)) = known {
             return Ok(changes.clone());
@@ -106,7 +112,7 @@ impl<'a> Updater<'a> {
             && (changes.len() < self.target.contributions.len()
                 || self.engine.indexer.tuning.must_accumulate)
             && !changes.iter().any(is_lost);
-        let changes = is_useful.then(|| Arc::<[Change]>::from(changes));
+        let changes = is_useful.then(|| Changes::from(changes));
         self.open_deltas(changes.as_deref().unwrap_or_default(), is_parallel)?;
         self.differences.push((snapshot.clone(), changes.clone()));
         Ok(changes)
@@ -117,7 +123,10 @@ impl<'a> Updater<'a> {
         let Engine { indexer, index_cache, .. } = self.engine;
         let cached: Vec<_> = {
             let mut cache = index_cache.lock();
-            changes.iter().map(|change| cache.get_index(&change.contribution.payload_hash)).collect()
+            changes
+                .iter()
+                .map(|change| cache.get_index(&change.contribution.payload_hash))
+                .collect()
         };
         let scan_count = cached.iter().filter(|index| index.is_none()).count();
         let (outer_count, thread_count) =
@@ -132,7 +141,8 @@ impl<'a> Updater<'a> {
                     index
                 }
                 None => {
-                    let index = Arc::new(indexer.scan_delta(&*source, contribution.weight, options)?);
+                    let index =
+                        Arc::new(indexer.scan_delta(&*source, contribution.weight, options)?);
                     index_cache.lock().insert_index(contribution.payload_hash, index.clone());
                     index
                 }
@@ -140,9 +150,14 @@ impl<'a> Updater<'a> {
             let is_retained = self.deltas.len() + position < MAX_RETAINED_SOURCE_COUNT;
             Ok(OpenDelta { index, retained_source: is_retained.then_some(source) })
         };
-        let deltas = map_in_parallel(outer_count, changes.len(), || (), |(), position| {
-            open_delta(position).map_err(|error| changes[position].describe_failure(error))
-        })?;
+        let deltas = map_in_parallel(
+            outer_count,
+            changes.len(),
+            || (),
+            |(), position| {
+                open_delta(position).map_err(|error| changes[position].describe_failure(error))
+            },
+        )?;
         for (change, delta) in changes.iter().zip(deltas) {
             self.deltas.entry(change.contribution.payload_hash).or_insert(delta);
         }
@@ -163,15 +178,21 @@ impl<'a> Updater<'a> {
             let OpenDelta { index, retained_source } = &self.deltas[&contribution.payload_hash];
             let mut add_delta = |source: &dyn ChunkSource| {
                 let (planes, capacity) = (sums.shape.planes, self.target.capacity);
-                let addend =
-                    Addend::new(contribution.weight, *is_removal, index.max_magnitude, planes, capacity);
+                let addend = Addend::new(
+                    contribution.weight,
+                    *is_removal,
+                    index.max_magnitude,
+                    planes,
+                    capacity,
+                );
                 let contribution_id = &contribution.contribution_id;
                 let delta = DeltaInput { contribution_id, source, index, addend };
                 tile.add_delta(&delta, mask, sums, &mut scratch.input, &mut scratch.batch)
             };
             let result = match retained_source {
                 Some(source) => add_delta(&**source),
-                None => (self.open_payload)(&contribution.payload_hash).and_then(|source| add_delta(&*source)),
+                None => (self.open_payload)(&contribution.payload_hash)
+                    .and_then(|source| add_delta(&*source)),
             };
             result.map_err(|error| change.describe_failure(error))?;
         }

@@ -92,8 +92,7 @@ pub fn merge_files(
         payload_hash,
         weight: delta.weight,
     });
-    let manifest =
-        output.write_model(&engine, recipe, contributions.collect(), &base, &inputs)?;
+    let manifest = output.write_model(&engine, recipe, contributions.collect(), &base, &inputs)?;
     output.persist_model()?;
     Ok(OfflineMerge { manifest, skipped_deltas })
 }
@@ -138,8 +137,7 @@ pub fn merge_locked_files(
         return Err(OfflineError::MissingDeltas { missing_count: missing.len(), first });
     }
 
-    let manifest =
-        output.write_model(&engine, *recipe, contributions.clone(), &base, &inputs)?;
+    let manifest = output.write_model(&engine, *recipe, contributions.clone(), &base, &inputs)?;
     check_field("model_hash", *model_hash, manifest.model_hash)?;
     output.persist_model()?;
     let skipped_deltas = skipped.into_iter().map(|input| input.paths).collect();
@@ -170,10 +168,15 @@ fn scan_deltas(
     indexer.set_recipe(recipe);
     let (outer_count, thread_count) = indexer.divide_threads(deltas.len());
     let options = ScanOptions { thread_count, must_hash: true };
-    let scanned = map_in_parallel(outer_count, deltas.len(), || (), |(), index| {
-        let DeltaFile { paths, weight } = &deltas[index];
-        Input::scan(paths, |reader| indexer.scan_delta(reader, *weight, options))
-    })?;
+    let scanned = map_in_parallel(
+        outer_count,
+        deltas.len(),
+        || (),
+        |(), index| {
+            let DeltaFile { paths, weight } = &deltas[index];
+            Input::scan(paths, |reader| indexer.scan_delta(reader, *weight, options))
+        },
+    )?;
     let engine = Engine::with_base(recipe, indexer, base_index, EngineOptions::default())
         .map_err(|error| name_input(error, |_| base))?;
     let insert_index = |(input, index): (Input, PayloadIndex)| {
@@ -234,7 +237,8 @@ impl<'a> Output<'a> {
         let inputs: BTreeMap<Hash, &Input> =
             deltas.iter().chain([base]).map(|input| (input.payload_hash, input)).collect();
         let open_payload = |payload_hash: &Hash| inputs[payload_hash].open_source();
-        let result = engine.merge_set(&contributions, &open_payload, &FileSink(self.file.as_file()));
+        let result =
+            engine.merge_set(&contributions, &open_payload, &FileSink(self.file.as_file()));
         let merged = result.map_err(|error| match error {
             MergeError::Sink(cause) => OfflineError::Output { path: self.path.to_owned(), cause },
             error => name_input(error, |payload_hash| inputs[payload_hash]),

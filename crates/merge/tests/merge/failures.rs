@@ -8,7 +8,7 @@ use std::{
     },
 };
 
-use mergemesh_merge::{MergeError, create_thread_pool, merge_set};
+use mergemesh_merge::{Engine, EngineOptions, MergeError};
 use mergemesh_tensor::{ChunkSink, ChunkSource, Dtype, MemorySink};
 use mergemesh_types::Hash;
 
@@ -83,23 +83,32 @@ fn separates_an_unreadable_payload_from_a_sink_error() {
     let (base, delta) = (build_vector(&vec![0.0; 100_000]), build_vector(&vec![1.0; 100_000]));
     let mut set = TestSet::new("average", base.clone());
     let delta_hash = set.add_delta(delta.clone(), 1.0);
-    let pool = create_thread_pool(2).unwrap();
-    let run_merge = |base: &dyn ChunkSource, delta: Option<Arc<dyn ChunkSource>>| {
-        let open_payload = |_: &Hash| delta.clone().ok_or(io::ErrorKind::NotFound.into());
-        match merge_set(&set.recipe, base, &set.contributions, &open_payload, &pool, &FullSink) {
+    let base = Arc::new(base);
+    let run_merge = |base: Arc<dyn ChunkSource>, delta: Option<Arc<dyn ChunkSource>>| {
+        let open_payload = |hash: &Hash| match *hash == delta_hash {
+            true => delta.clone().ok_or(io::ErrorKind::NotFound.into()),
+            false => Ok(base.clone()),
+        };
+        let engine = Engine::open(&set.recipe, &open_payload, EngineOptions::default());
+        match engine
+            .and_then(|engine| engine.merge_set(&set.contributions, &open_payload, &FullSink))
+        {
             Err(MergeError::UnreadablePayload { payload_hash, .. }) => Ok(payload_hash),
             Err(MergeError::Sink(error)) => Err(error.kind()),
             other => panic!("unexpected {other:?}"),
         }
     };
-    assert_eq!(run_merge(&base, None), Ok(delta_hash));
+    assert_eq!(run_merge(base.clone(), None), Ok(delta_hash));
     for is_short in [false, true] {
         let source = FaultySource { payload: delta.clone(), is_short };
-        assert_eq!(run_merge(&base, Some(Arc::new(source))), Ok(delta_hash));
-        let source = FaultySource { payload: base.clone(), is_short };
-        assert_eq!(run_merge(&source, Some(Arc::new(delta.clone()))), Ok(Hash::hash_bytes(&base)));
+        assert_eq!(run_merge(base.clone(), Some(Arc::new(source))), Ok(delta_hash));
+        let source = FaultySource { payload: base.to_vec(), is_short };
+        assert_eq!(
+            run_merge(Arc::new(source), Some(Arc::new(delta.clone()))),
+            Ok(Hash::hash_bytes(&base))
+        );
     }
-    assert_eq!(run_merge(&base, Some(Arc::new(delta))), Err(io::ErrorKind::StorageFull));
+    assert_eq!(run_merge(base.clone(), Some(Arc::new(delta))), Err(io::ErrorKind::StorageFull));
 }
 
 #[test]
@@ -118,8 +127,9 @@ fn bounds_the_count_of_open_sources() {
         max_count.fetch_max(count_open_sources(), Ordering::Relaxed);
         set.open_payload(hash)
     };
-    let (pool, sink) = (create_thread_pool(1).unwrap(), MemorySink::default());
-    merge_set(&set.recipe, &set.base, &set.contributions, &open_payload, &pool, &sink).unwrap();
+    let options = EngineOptions { thread_count: 1, ..EngineOptions::default() };
+    let (engine, sink) = (set.open_engine(options).unwrap(), MemorySink::default());
+    engine.merge_set(&set.contributions, &open_payload, &sink).unwrap();
     assert_eq!(max_count.into_inner(), 128);
     assert_eq!(sink.into_bytes(), set.run_reference().unwrap());
 }

@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use mergemesh_merge::{
-    MergeError, Recipe, RecipeOptions, compute_model_size, create_thread_pool, merge_set, reference,
+    Engine, EngineOptions, MergeError, MergedModel, Recipe, RecipeOptions, Tuning,
+    compute_model_size, reference,
 };
 use mergemesh_tensor::{ChunkSource, Dtype, Layout, MemorySink, TensorSpec};
 use mergemesh_types::{Contribution, Hash, derive_contribution_id};
@@ -68,13 +69,15 @@ pub struct TestSet {
     pub recipe: Recipe,
     pub base: Vec<u8>,
     pub contributions: Vec<Contribution>,
-    payloads: BTreeMap<Hash, Arc<dyn ChunkSource>>,
+    pub payloads: BTreeMap<Hash, Arc<dyn ChunkSource>>,
 }
 
 impl TestSet {
     pub fn new(options: &str, base: Vec<u8>) -> Self {
         let recipe = Recipe::new(Hash::hash_bytes(&base), &parse_options(options)).unwrap();
-        Self { recipe, base, contributions: Vec::new(), payloads: BTreeMap::new() }
+        let source: Arc<dyn ChunkSource> = Arc::new(base.clone());
+        let payloads = BTreeMap::from([(recipe.get_base_payload_hash(), source)]);
+        Self { recipe, base, contributions: Vec::new(), payloads }
     }
 
     /// Adds `payload` under its first unused revision, so that a repeated payload counts again.
@@ -97,12 +100,22 @@ impl TestSet {
         reference::fold_set(&self.recipe, &self.base, &self.contributions, &open_payload)
     }
 
-    /// Returns the model file, after checking what `merge_set` reports about it.
+    pub fn open_engine(&self, options: EngineOptions) -> Result<Engine, MergeError> {
+        Engine::open(&self.recipe, &|hash| self.open_payload(hash), options)
+    }
+
+    /// Merges directly, with all of `thread_count` threads however small the input is.
     pub fn run_merge(&self, thread_count: usize) -> Result<Vec<u8>, MergeError> {
-        let (sink, pool) = (MemorySink::default(), create_thread_pool(thread_count).unwrap());
-        let open_payload = |hash: &Hash| self.open_payload(hash);
+        let tuning = Tuning { bytes_per_thread: 1, ..Tuning::default() };
+        let options = EngineOptions { thread_count, tuning, ..EngineOptions::default() };
+        Ok(self.run_engine(&self.open_engine(options)?)?.0)
+    }
+
+    /// Returns the model file, after checking what `merge_set` reports about it.
+    pub fn run_engine(&self, engine: &Engine) -> Result<(Vec<u8>, MergedModel), MergeError> {
+        let sink = MemorySink::default();
         let merged =
-            merge_set(&self.recipe, &self.base, &self.contributions, &open_payload, &pool, &sink)?;
+            engine.merge_set(&self.contributions, &|hash| self.open_payload(hash), &sink)?;
         let model = sink.into_bytes();
         assert_eq!(merged.model.hash, Hash::hash_bytes(&model));
         assert_eq!(merged.model.size, model.len() as u64);
@@ -111,7 +124,7 @@ impl TestSet {
         let metadata = header.metadata().as_ref().unwrap();
         assert_eq!(metadata["set_digest"], merged.set_digest.to_string());
         assert_eq!(metadata["format"], "pt");
-        Ok(model)
+        Ok((model, merged))
     }
 
     /// Returns the model file, after checking that `merge_set` and the reference fold agree.

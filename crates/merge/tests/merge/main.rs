@@ -1,5 +1,6 @@
 mod failures;
 mod fixture;
+mod incremental;
 mod masks;
 mod offline;
 mod oracle;

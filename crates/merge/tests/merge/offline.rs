@@ -2,7 +2,7 @@ use std::{fs, path::PathBuf};
 
 use mergemesh_merge::{
     CheckpointPaths, DeltaFile, Manifest, OfflineError, OfflineMerge, compute_set_digest,
-    create_thread_pool, merge_files, merge_locked_files,
+    merge_files, merge_locked_files,
 };
 use mergemesh_tensor::Dtype;
 use mergemesh_types::{Hash, Weight};
@@ -40,8 +40,7 @@ impl Files {
                 weight: weight.try_into().unwrap(),
             })
             .collect();
-        let pool = create_thread_pool(2).unwrap();
-        merge_files(&parse_options(OPTIONS), base, &deltas, &pool, &self.get_output_path())
+        merge_files(&parse_options(OPTIONS), base, &deltas, 2, &self.get_output_path())
     }
 }
 
@@ -108,7 +107,7 @@ fn reproduces_a_lockfile_with_its_ids_and_weights() {
     };
     let base = files.save_payload("base", &base);
     let deltas = [files.save_payload("unlisted", &unlisted), files.save_payload("delta", &delta)];
-    let (pool, output_path) = (create_thread_pool(2).unwrap(), files.get_output_path());
+    let output_path = files.get_output_path();
 
     let wrong_hash = Manifest { model_hash: Hash::default(), ..lockfile.clone() };
     let mut wrong_weight = lockfile.clone();
@@ -119,11 +118,11 @@ fn reproduces_a_lockfile_with_its_ids_and_weights() {
         (&wrong_hash, &base, &deltas, "the lockfile has model_hash"),
         (&wrong_weight, &base, &deltas, "the lockfile has set_digest"),
     ] {
-        let error = merge_locked_files(lockfile, base, deltas, &pool, &output_path).unwrap_err();
+        let error = merge_locked_files(lockfile, base, deltas, 2, &output_path).unwrap_err();
         assert!(error.to_string().contains(expected), "{error}");
         assert!(!output_path.exists());
     }
-    let result = merge_locked_files(&lockfile, &base, &deltas, &pool, &output_path).unwrap();
+    let result = merge_locked_files(&lockfile, &base, &deltas, 2, &output_path).unwrap();
     assert_eq!(result, OfflineMerge { manifest: lockfile, skipped_deltas: deltas[..1].to_vec() });
     assert_eq!(fs::read(output_path).unwrap(), model);
 }

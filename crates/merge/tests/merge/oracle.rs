@@ -10,7 +10,7 @@ use crate::fixture::{TestSet, TestTensor, build_payload, build_vector, merge_vec
 
 const FLOAT_DTYPES: [Dtype; 3] = [Dtype::F32, Dtype::BF16, Dtype::F16];
 const NAMES: [&str; 6] = ["A", "a.bias", "a.weight", "b", "z\"\n", "é"];
-const STRATEGIES: [&str; 9] = [
+pub const STRATEGIES: [&str; 9] = [
     "average",
     "task_arithmetic",
     "ties",
@@ -22,7 +22,7 @@ const STRATEGIES: [&str; 9] = [
     "dare_ties mask=rotate",
 ];
 
-fn choose<T: Copy>(rng: &mut StdRng, items: &[T]) -> T {
+pub fn choose<T: Copy>(rng: &mut StdRng, items: &[T]) -> T {
     items[rng.random_range(0..items.len())]
 }
 
@@ -43,7 +43,12 @@ fn generate_values(rng: &mut StdRng, dtype: Dtype, length: usize) -> Vec<f32> {
     (0..length).map(|_| generate_value(rng) * choose(rng, &[1.0, -1.0])).collect()
 }
 
-fn generate_set(options: &str, seed: u64, lengths: Range<usize>, delta_count: usize) -> TestSet {
+pub fn generate_set(
+    options: &str,
+    seed: u64,
+    lengths: Range<usize>,
+    delta_count: usize,
+) -> TestSet {
     let rng = &mut StdRng::seed_from_u64(seed);
     let mut base: Vec<TestTensor<'_>> = Vec::new();
     for name in NAMES {

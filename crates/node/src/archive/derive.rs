@@ -4,18 +4,18 @@
 use std::{io, sync::Arc, time::Duration};
 
 use mergemesh_api::{ApiError, ErrorCode};
-use mergemesh_merge::{MergeError, compute_model_size, merge_set};
+use mergemesh_merge::{Engine, EngineOptions, MergeError};
 use mergemesh_protocol::Event;
 use mergemesh_store::{BlobWriter, is_disk_full};
-use mergemesh_tensor::{ChunkSource, Layout};
+use mergemesh_tensor::ChunkSource;
 use mergemesh_types::Hash;
-use tokio::{sync::Mutex, time::Instant};
+use tokio::{
+    sync::{Mutex, oneshot},
+    time::Instant,
+};
 
 use super::{SingleFlight, VersionDescription};
-use crate::{
-    Node, OpenBlob,
-    driver::{Driver, run_and_wait},
-};
+use crate::{Node, OpenBlob, driver::Driver, merger::spawn_thread};
 
 const MAX_QUEUED_DERIVATIONS: usize = 8;
 const DERIVE_THREAD_NICENESS: i32 = 19;
@@ -52,7 +52,12 @@ impl Node {
             driver.wait_for_payloads(&description).await?;
             let _running = driver.archive.deriver.running.lock().await;
             let (merge_driver, merged) = (driver.clone(), description.clone());
-            let model = run_and_wait(move || merge_driver.merge_description(&merged)).await?;
+            let (sender, result) = oneshot::channel();
+            spawn_thread(&driver, "derive", DERIVE_THREAD_NICENESS, move || {
+                let _ = sender.send(merge_driver.merge_description(&merged));
+            });
+            let describe_panic = |_| ApiError::new(ErrorCode::Internal, "the derivation panicked");
+            let model = result.await.map_err(describe_panic)??;
             driver.cache_version(&description, Some(&model));
             Ok(model)
         };
@@ -96,30 +101,21 @@ impl Driver {
     ) -> Result<OpenBlob, ApiError> {
         let VersionDescription { pool_id, set_digest, model_hash, recipe, contributions, .. } =
             description;
-        let base_hash = recipe.get_base_payload_hash();
-        let read_base = || {
-            let base = self.open_blob(&base_hash)?;
-            let size = compute_model_size(&Layout::read(&base)?)?;
-            Ok::<_, mergemesh_tensor::IngestError>((base, size))
-        };
-        let (base, size) = read_base()
-            .map_err(|error| self.convert_merge_error(MergeError::for_payload(base_hash, error)))?;
+        let open_payload =
+            |hash: &Hash| Ok(Arc::new(self.open_blob(hash)?) as Arc<dyn ChunkSource>);
+        let thread_count = self.archive.deriver.thread_count;
+        let options = EngineOptions { thread_count, ..EngineOptions::default() };
+        let engine = Engine::open(recipe, &open_payload, options)
+            .map_err(|error| self.convert_merge_error(error))?;
+        let size = engine.get_model_size();
         let name = format!("models/{pool_id}.derived.{:016x}", rand::random::<u64>());
         self.disk.reserve.admit_payload(size).map_err(convert_io_error)?;
         let (writer, path) = BlobWriter::create(&self.disk.directory.get_path(&name), size)
             .map_err(convert_io_error)?;
         writer.allocate().map_err(convert_io_error)?;
 
-        // The threads end with the derivation, so an idle node has none.
-        let thread_pool = rayon::ThreadPoolBuilder::new()
-            .num_threads(self.archive.deriver.thread_count)
-            .thread_name(|index| format!("derive-{index}"))
-            .start_handler(|_| _ = rustix::process::nice(DERIVE_THREAD_NICENESS))
-            .build()
-            .map_err(|error| ApiError::new(ErrorCode::Internal, error))?;
-        let open_payload =
-            |hash: &Hash| Ok(Arc::new(self.open_blob(hash)?) as Arc<dyn ChunkSource>);
-        let merged = merge_set(recipe, &base, contributions, &open_payload, &thread_pool, &writer)
+        let merged = engine
+            .merge_set(contributions, &open_payload, &writer)
             .map_err(|error| self.convert_merge_error(error))?;
         if merged.model.hash != *model_hash {
             let message = format!(
@@ -129,6 +125,6 @@ impl Driver {
             return Err(ApiError::new(ErrorCode::Internal, message));
         }
         let reader = writer.into_reader(*model_hash).map_err(convert_io_error)?;
-        Ok(OpenBlob::for_model(reader, *pool_id, path))
+        Ok(OpenBlob::for_model(reader, *pool_id, path.into()))
     }
 }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, future::OptionFuture, stream};
 use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_protocol::Event;
-use mergemesh_store::{BlobReader, TemporaryPath};
+use mergemesh_store::BlobReader;
 use mergemesh_tensor::ChunkSource;
 use mergemesh_types::{BlobFile, BlobRef, CHUNK_SIZE, Hash, get_chunk_range};
 
@@ -21,6 +21,7 @@ use super::shared_memory::{SEGMENT_SIZE, SegmentCache};
 use crate::{
     Node,
     driver::{Driver, run_and_wait},
+    merger::ModelFile,
 };
 
 /// A payload or model file. It stays readable while any clone exists.
@@ -36,7 +37,7 @@ struct OpenFile {
 
 enum Origin {
     Payload(BlobFile),
-    Model { pool_id: Hash, _path: TemporaryPath },
+    Model { pool_id: Hash, _file: ModelFile },
 }
 
 impl OpenBlob {
@@ -49,8 +50,8 @@ impl OpenBlob {
         }))
     }
 
-    pub(crate) fn for_model(reader: BlobReader, pool_id: Hash, path: TemporaryPath) -> Self {
-        Self::new(reader, Origin::Model { pool_id, _path: path })
+    pub(crate) fn for_model(reader: BlobReader, pool_id: Hash, file: ModelFile) -> Self {
+        Self::new(reader, Origin::Model { pool_id, _file: file })
     }
 
     pub fn get_blob(&self) -> BlobRef {

@@ -18,6 +18,8 @@ use crate::Node;
 #[derive(Clone, Copy, Debug)]
 pub struct NodeMetrics {
     pub counters: Counters,
+    pub merge_counters: crate::MergeCounters,
+    pub accumulator_size: usize,
     pub link_count: usize,
     pub held_blob_count: usize,
     pub transfer_count: usize,
@@ -104,8 +106,12 @@ impl Node {
     pub fn get_metrics(&self) -> NodeMetrics {
         let core = &self.0.lock_state().core;
         let (held_blob_count, transfer_count) = core.count_blobs();
+        let (mut counters, merge_counters) = (core.get_counters(), *self.0.merger.lock_counters());
+        counters.corrupt_files += merge_counters.damaged_checkpoints;
         NodeMetrics {
-            counters: core.get_counters(),
+            counters,
+            merge_counters,
+            accumulator_size: self.0.merger.memory_budget.get_used_size(),
             link_count: core.count_links(),
             held_blob_count,
             transfer_count,

@@ -1,0 +1,365 @@
+//! An engine gives the bytes of the reference fold, whatever it has merged or suffered before.
+
+use std::{
+    fs, io,
+    os::unix::fs::FileExt,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering},
+    },
+};
+
+use mergemesh_merge::{
+    Engine, EngineOptions, MemoryBudget, MergeError, MergedModel, Tuning, list_simd_levels,
+};
+use mergemesh_tensor::{ChunkSource, MemorySink};
+use mergemesh_types::{Contribution, Hash};
+use proptest::{prelude::*, test_runner::RngSeed};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use tempfile::TempDir;
+
+use crate::{
+    fixture::{TestSet, build_vector},
+    oracle::{STRATEGIES, choose, generate_set},
+};
+
+/// An engine with a checkpoint, and the contributions that are not in its set.
+struct Subject {
+    set: TestSet,
+    absent: Vec<Contribution>,
+    options: EngineOptions,
+    engine: Engine,
+    _directory: TempDir,
+}
+
+impl Subject {
+    fn new(mut set: TestSet, thread_count: usize, memory_limit: usize, tuning: Tuning) -> Self {
+        let directory = TempDir::new().unwrap();
+        let checkpoint_path = Some(directory.path().join("checkpoint"));
+        let memory_budget = MemoryBudget::new(memory_limit);
+        let options = EngineOptions { thread_count, memory_budget, checkpoint_path, tuning };
+        let (absent, engine) =
+            (std::mem::take(&mut set.contributions), set.open_engine(options.clone()));
+        Self { set, absent, options, engine: engine.unwrap(), _directory: directory }
+    }
+
+    /// Returns a subject with default tuning that has merged `live_count` of 100 deltas.
+    fn with_vectors(options: &str, live_count: usize, memory_limit: usize) -> Self {
+        let rng = &mut StdRng::seed_from_u64(1);
+        let mut draw_vector =
+            || build_vector(&(0..70_000).map(|_| rng.random::<f32>() - 0.5).collect::<Vec<_>>());
+        let mut set = TestSet::new(options, draw_vector());
+        (0..100).for_each(|_| _ = set.add_delta(draw_vector(), 1.0));
+        let mut subject = Self::new(set, 2, memory_limit, Tuning::default());
+        (0..live_count).for_each(|_| subject.add_contribution());
+        subject.merge_checked();
+        subject
+    }
+
+    fn add_contribution(&mut self) {
+        self.set.contributions.extend(self.absent.pop());
+    }
+
+    fn retract_contribution(&mut self, index: usize) -> Contribution {
+        let contribution = self.set.contributions.remove(index);
+        self.absent.insert(0, contribution);
+        contribution
+    }
+
+    fn get_checkpoint_path(&self) -> PathBuf {
+        self.options.checkpoint_path.clone().unwrap()
+    }
+
+    fn restart_engine(&mut self) {
+        self.engine = self.set.open_engine(self.options.clone()).unwrap();
+        assert_eq!(self.options.memory_budget.get_used_size(), 0);
+    }
+
+    fn update_checkpoint(&self) -> io::Result<bool> {
+        self.engine.update_checkpoint(&|hash| self.set.open_payload(hash), |_| Ok(()))
+    }
+
+    fn flip_checkpoint_bit(&self, fraction: f64) {
+        let mut options = fs::File::options();
+        let Ok(file) = options.read(true).write(true).open(self.get_checkpoint_path()) else {
+            return;
+        };
+        let (offset, mut byte) = ((file.metadata().unwrap().len() as f64 * fraction) as u64, [0]);
+        file.read_exact_at(&mut byte, offset).unwrap();
+        file.write_all_at(&[byte[0] ^ 1 << (offset % 8)], offset).unwrap();
+    }
+
+    fn merge_checked(&self) -> MergedModel {
+        let (model, merged) = self.set.run_engine(&self.engine).unwrap();
+        assert!(model == self.set.run_reference().unwrap(), "{:?}", self.options);
+        merged
+    }
+
+    /// Merges with sources that fail or panic after `read_count` reads.
+    fn interrupt_merge(&self, read_count: usize, is_panic: bool) {
+        let remaining_count = Arc::new(AtomicUsize::new(read_count));
+        let open_payload = |hash: &Hash| -> io::Result<Arc<dyn ChunkSource>> {
+            let (source, remaining_count) = (self.set.open_payload(hash)?, remaining_count.clone());
+            Ok(Arc::new(FailingSource { source, remaining_count, is_panic }))
+        };
+        let merge = || {
+            self.engine.merge_set(&self.set.contributions, &open_payload, &MemorySink::default())
+        };
+        let _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(merge));
+    }
+}
+
+struct FailingSource {
+    source: Arc<dyn ChunkSource>,
+    remaining_count: Arc<AtomicUsize>,
+    is_panic: bool,
+}
+
+impl ChunkSource for FailingSource {
+    fn get_size(&self) -> u64 {
+        self.source.get_size()
+    }
+
+    fn read_chunk<'a>(&'a self, index: u32, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
+        let decrement = |count: usize| count.checked_sub(1);
+        match self.remaining_count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, decrement) {
+            Ok(_) => self.source.read_chunk(index, buffer),
+            // Unlike `panic!`, this prints nothing.
+            Err(_) if self.is_panic => std::panic::resume_unwind(Box::new(())),
+            Err(_) => Err(io::ErrorKind::InvalidData.into()),
+        }
+    }
+}
+
+fn run_random_history(subject: &mut Subject, rng: &mut StdRng, step_count: usize) {
+    let payloads = subject.set.payloads.clone();
+    for _ in 0..step_count {
+        let live_count = subject.set.contributions.len();
+        match rng.random_range(0..16) {
+            0..3 => (0..choose(rng, &[1, 1, 3, 20])).for_each(|_| subject.add_contribution()),
+            3..6 if live_count > 0 => {
+                let retracted = subject.retract_contribution(rng.random_range(0..live_count));
+                let mut live = subject.set.contributions.iter();
+                if rng.random_ratio(1, 5)
+                    && live.all(|other| other.payload_hash != retracted.payload_hash)
+                {
+                    subject.set.payloads.remove(&retracted.payload_hash);
+                }
+            }
+            6 if live_count > 0 => {
+                let weight = choose(rng, &[0.3, 2.0, 1e6]).try_into().unwrap();
+                subject.set.contributions[rng.random_range(0..live_count)].weight = weight;
+            }
+            7 | 8 => drop(subject.update_checkpoint()),
+            9 => subject.restart_engine(),
+            10 => subject.flip_checkpoint_bit(rng.random()),
+            11 => subject.interrupt_merge(rng.random_range(0..100), rng.random()),
+            _ => {}
+        }
+        for Contribution { payload_hash, .. } in &subject.set.contributions {
+            subject.set.payloads.insert(*payload_hash, payloads[payload_hash].clone());
+        }
+        if rng.random() {
+            subject.merge_checked();
+        }
+    }
+    subject.merge_checked();
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: 400,
+        rng_seed: RngSeed::Fixed(2),
+        failure_persistence: None,
+        ..ProptestConfig::default()
+    })]
+
+    #[test]
+    fn any_history_gives_the_reference_bytes(
+        strategy in prop::sample::select(&STRATEGIES[..]),
+        percent in prop_oneof![5..=100, Just(20), Just(50)],
+        normalize: bool,
+        max_length in prop_oneof![4 => Just(200), 1 => Just(5000)],
+        thread_count in prop_oneof![Just(1), 1..=32usize],
+        simd_level in prop::sample::select(list_simd_levels()),
+        tile_size in prop::option::weighted(0.9, prop_oneof![4 => 64..2048usize, 1 => 64..262_144usize]),
+        max_buffered_tensor_size in prop_oneof![Just(0), Just(400), Just(u64::MAX)],
+        memory_limit in prop_oneof![Just(0), 0..100_000usize, Just(usize::MAX)],
+        must_accumulate: bool,
+        min_capacity in prop_oneof![Just(1), Just(1 << 16), Just(1 << 24)],
+        seed: u64,
+    ) {
+        let options = format!("{strategy} density={} normalize={normalize}", f64::from(percent) / 100.0);
+        let set = generate_set(&options, seed, 1..max_length, 45);
+        let tuning = Tuning {
+            simd_level,
+            tile_size,
+            bytes_per_thread: 1,
+            max_buffered_tensor_size,
+            must_accumulate,
+            min_capacity,
+        };
+        let mut subject = Subject::new(set, thread_count, memory_limit, tuning);
+        run_random_history(&mut subject, &mut StdRng::seed_from_u64(seed), 30);
+        prop_assert!(subject.options.memory_budget.get_used_size() <= memory_limit);
+    }
+}
+
+#[test]
+fn every_simd_level_updates_a_model_of_many_chunks_in_parallel() {
+    let levels = list_simd_levels();
+    for (index, strategy) in STRATEGIES.into_iter().enumerate() {
+        for (level_index, &simd_level) in levels.iter().enumerate() {
+            let seed = (index * levels.len() + level_index) as u64;
+            let set = generate_set(&format!("{strategy} density=0.3"), seed, 60_000..90_000, 3);
+            let tuning = Tuning {
+                simd_level,
+                bytes_per_thread: 1,
+                must_accumulate: true,
+                ..Tuning::default()
+            };
+            let mut subject = Subject::new(set, 1 + seed as usize * 7 % 32, 8 << 20, tuning);
+            (0..2).for_each(|_| subject.add_contribution());
+            subject.set.run_engine(&subject.engine).unwrap();
+            subject.update_checkpoint().unwrap();
+            subject.add_contribution();
+            subject.retract_contribution(0);
+            subject.merge_checked();
+        }
+    }
+}
+
+#[test]
+fn a_write_or_a_restart_reads_only_the_changed_deltas() {
+    for options in
+        ["average", "ties density=0.2", "dare_linear density=0.2", "dare_ties density=0.5"]
+    {
+        for memory_limit in [usize::MAX, 1 << 20, 0] {
+            let mut subject = Subject::with_vectors(options, 90, memory_limit);
+            assert!(subject.update_checkpoint().unwrap());
+            subject.add_contribution();
+            assert_eq!(subject.merge_checked().delta_count, 1, "{options}, {memory_limit}");
+            assert!(!subject.update_checkpoint().unwrap(), "one addition is cheap to replay");
+
+            // Once the checkpoint is updated, the retracted payload is not needed.
+            let retracted = subject.retract_contribution(0);
+            assert!(subject.merge_checked().delta_count <= 2);
+            assert!(subject.update_checkpoint().unwrap());
+            subject.set.payloads.remove(&retracted.payload_hash);
+            subject.restart_engine();
+            subject.add_contribution();
+            let MergedModel { delta_count, is_restored, .. } = subject.merge_checked();
+            assert_eq!((delta_count, is_restored), (1, true), "{options}, {memory_limit}");
+        }
+    }
+}
+
+#[test]
+fn an_exploded_delta_is_added_and_retracted_without_a_rebuild() {
+    for options in ["average", "ties density=0.2", "dare_ties density=0.5 mask=rotate"] {
+        let mut subject = Subject::with_vectors(options, 20, usize::MAX);
+        let get_used_size = |subject: &Subject| subject.options.memory_budget.get_used_size();
+        let (before, narrow_size) = (subject.merge_checked().model, get_used_size(&subject));
+        let values: Vec<f32> = (0..70_000).map(|index| (index - 35_000) as f32 * 3e10).collect();
+        subject.set.add_delta(build_vector(&values), 1.0);
+        assert_eq!(subject.merge_checked().delta_count, 1);
+        assert!(get_used_size(&subject) > narrow_size);
+        subject.retract_contribution(20);
+        let after = subject.merge_checked();
+        assert_eq!((after.delta_count, after.model), (1, before));
+        assert_eq!(get_used_size(&subject), narrow_size);
+    }
+}
+
+#[test]
+fn crossing_the_switch_of_auto_rebuilds_only_once() {
+    let mut subject = Subject::with_vectors("dare_linear density=0.5", 33, usize::MAX);
+    for _ in 0..2 {
+        subject.retract_contribution(0);
+        assert_eq!(subject.merge_checked().delta_count, 33, "32 redrawn and 1 subtracted");
+        subject.add_contribution();
+        assert_eq!(subject.merge_checked().delta_count, 1);
+    }
+}
+
+#[test]
+fn every_flipped_bit_of_a_checkpoint_is_detected() {
+    let mut subject = Subject::with_vectors("average", 10, usize::MAX);
+    // The last four are in the manifest, its size and its hash.
+    for fraction in [0.0, 0.3, 0.99, 0.9995, 0.99993, 0.99994, 0.999_999] {
+        for is_scrubbed in [false, true] {
+            assert!(subject.update_checkpoint().unwrap());
+            assert!(subject.engine.verify_checkpoint());
+            subject.flip_checkpoint_bit(fraction);
+            if is_scrubbed {
+                assert!(!subject.engine.verify_checkpoint());
+            } else {
+                subject.restart_engine();
+                assert!(!subject.merge_checked().is_restored);
+            }
+            assert_eq!(subject.engine.take_damaged_checkpoint_count(), 1);
+            assert!(!subject.get_checkpoint_path().exists());
+        }
+    }
+}
+
+#[test]
+fn a_payload_that_changes_after_its_scan_is_never_merged() {
+    let mut subject = Subject::with_vectors("dare_linear density=0.2 mask=redraw", 3, usize::MAX);
+    let payload_hash = subject.set.contributions[0].payload_hash;
+    let mut bytes = vec![0; subject.set.payloads[&payload_hash].get_size() as usize];
+    subject.set.payloads[&payload_hash].read_unverified(0, &mut bytes).unwrap();
+    bytes[100_000] ^= 1;
+    subject.set.payloads.insert(payload_hash, Arc::new(bytes));
+    let result = subject.set.run_engine(&subject.engine).map(drop);
+    assert!(
+        matches!(result, Err(MergeError::UnreadablePayload { payload_hash: hash, .. }) if hash == payload_hash),
+        "{result:?}"
+    );
+}
+
+#[test]
+fn a_refused_checkpoint_leaves_no_file_and_a_working_engine() {
+    let mut subject = Subject::with_vectors("average", 20, 0);
+    assert!(subject.update_checkpoint().unwrap());
+    subject.retract_contribution(0);
+    subject.merge_checked();
+    let refuse_size = |_| Err(io::ErrorKind::StorageFull.into());
+    assert!(
+        subject
+            .engine
+            .update_checkpoint(&|hash| subject.set.open_payload(hash), refuse_size)
+            .is_err()
+    );
+    assert_eq!(fs::read_dir(subject.get_checkpoint_path().parent().unwrap()).unwrap().count(), 0);
+    subject.retract_contribution(0);
+    assert_eq!(subject.merge_checked().delta_count, 18);
+}
+
+#[test]
+fn a_checkpoint_that_is_written_during_merges_restores_right_sums() {
+    let set = generate_set("ties density=0.3", 5, 5000..6000, 12);
+    let tuning = Tuning { tile_size: Some(256), must_accumulate: true, ..Tuning::default() };
+    let mut subject = Subject::new(set, 2, 300_000, tuning);
+    (0..12).for_each(|_| subject.add_contribution());
+    for _ in 0..10 {
+        subject.merge_checked();
+        let (Subject { set, engine, .. }, is_finished) = (&subject, AtomicBool::new(false));
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                for length in (8..12).cycle().take_while(|_| !is_finished.load(Ordering::Relaxed)) {
+                    let (contributions, sink) =
+                        (&set.contributions[..length], MemorySink::default());
+                    engine.merge_set(contributions, &|hash| set.open_payload(hash), &sink).unwrap();
+                }
+            });
+            engine.delete_checkpoint();
+            let result = subject.update_checkpoint();
+            is_finished.store(true, Ordering::Relaxed);
+            assert!(result.unwrap());
+        });
+        subject.restart_engine();
+        assert!(subject.merge_checked().is_restored);
+    }
+}

@@ -1,0 +1,116 @@
+//! Writes, verifies and deletes the checkpoints in `pools/`, and tells the state machine when they
+//! no longer need retracted payloads.
+
+use std::{fs, io, ops::Range, path::PathBuf, sync::Arc, time::Duration};
+
+use mergemesh_merge::TEMPORARY_CHECKPOINT_SUFFIX;
+use mergemesh_protocol::Event;
+use mergemesh_store::DataDirectory;
+use mergemesh_types::Hash;
+use tokio::{sync::oneshot, time::sleep};
+
+use super::{PoolMerger, spawn_thread};
+use crate::driver::{Driver, run_and_wait};
+
+/// The delay from a merge to its checkpoint, as a share of the interval. It varies so that the
+/// nodes of a machine or a fleet don't all write at once.
+const DELAY_SHARES: Range<f64> = 0.5..1.0;
+const CHECKPOINT_THREAD_NICENESS: i32 = 10;
+const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) fn get_checkpoint_path(directory: &DataDirectory, pool_id: &Hash) -> PathBuf {
+    directory.get_path(&format!("pools/{pool_id}"))
+}
+
+/// Deletes each file of `pools/` whose name satisfies `is_obsolete`.
+fn delete_files(directory: &DataDirectory, is_obsolete: impl Fn(&str) -> bool) -> io::Result<()> {
+    for entry in fs::read_dir(directory.get_path("pools"))? {
+        let entry = entry?;
+        if entry.file_name().to_str().is_some_and(&is_obsolete) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
+}
+
+/// Deletes what a killed process was writing.
+pub fn delete_incomplete_checkpoints(directory: &DataDirectory) -> io::Result<()> {
+    delete_files(directory, |name| name.ends_with(TEMPORARY_CHECKPOINT_SUFFIX))
+}
+
+/// Deletes the checkpoints of pools that were deleted while this node was down, and then verifies
+/// the others every `scrub_interval`.
+pub async fn maintain_checkpoints(driver: Arc<Driver>, scrub_interval: Duration) {
+    while !driver.lock_state().core.is_caught_up() {
+        sleep(CATCH_UP_POLL_INTERVAL).await;
+    }
+    let sweeper = driver.clone();
+    let is_orphan = move |name: &str| {
+        name.parse().is_ok_and(|pool_id: Hash| {
+            !sweeper.lock_state().core.get_pools().iter_existing().any(|pool| *pool.0 == pool_id)
+        })
+    };
+    driver.run_blocking(move |driver| {
+        if let Err(error) = delete_files(&driver.disk.directory, is_orphan) {
+            tracing::warn!(%error, "cannot delete the checkpoints of deleted pools");
+        }
+    });
+    loop {
+        sleep(scrub_interval).await;
+        for pool in driver.list_pool_mergers() {
+            let Some(engine) = pool.get_engine() else { continue };
+            let is_damaged = run_and_wait(move || !engine.verify_checkpoint()).await;
+            driver.count_damaged_checkpoints(&pool);
+            if is_damaged {
+                driver.schedule_checkpoint(&pool);
+            }
+        }
+    }
+}
+
+impl Driver {
+    /// Starts the pool's timer, unless it is running. An idle pool has none.
+    pub(super) fn schedule_checkpoint(self: &Arc<Self>, pool: &Arc<PoolMerger>) {
+        let mut progress = pool.lock_progress();
+        progress.is_checkpoint_due = true;
+        if !std::mem::replace(&mut progress.has_timer, true) {
+            self.spawn(self.clone().run_checkpoints(pool.clone()));
+        }
+    }
+
+    async fn run_checkpoints(self: Arc<Self>, pool: Arc<PoolMerger>) {
+        loop {
+            sleep(self.merger.checkpoint_interval.mul_f64(rand::random_range(DELAY_SHARES))).await;
+            let job_number = {
+                let mut progress = pool.lock_progress();
+                (progress.is_checkpoint_due, progress.is_writing_checkpoint) = (false, true);
+                progress.finished_job_number
+            };
+            let (driver, thread_pool, (sender, thread_end)) =
+                (self.clone(), pool.clone(), oneshot::channel::<()>());
+            spawn_thread(&self, "checkpoint", CHECKPOINT_THREAD_NICENESS, move || {
+                driver.write_checkpoint(&thread_pool);
+                drop(sender);
+            });
+            let _ = thread_end.await;
+            self.handle_event(Event::MergeCheckpointed { pool_id: pool.pool_id, job_number });
+            let mut progress = pool.lock_progress();
+            (progress.has_timer, progress.is_writing_checkpoint) =
+                (progress.is_checkpoint_due, false);
+            if !progress.has_timer {
+                return;
+            }
+        }
+    }
+
+    fn write_checkpoint(&self, pool: &PoolMerger) {
+        pool.spare_model.delete_file();
+        let Some(engine) = pool.get_engine() else { return };
+        // A cache must not take the last free space from payloads.
+        let admit_size = |size: u64| self.disk.reserve.admit_payload(size.saturating_mul(2));
+        match engine.update_checkpoint(&|hash| self.open_payload(hash), admit_size) {
+            Ok(is_written) => self.merger.lock_counters().checkpoints += u64::from(is_written),
+            Err(error) => tracing::warn!(%error, pool = %pool.pool_id, "cannot write a checkpoint"),
+        }
+    }
+}

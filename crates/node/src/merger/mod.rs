@@ -1,0 +1,282 @@
+//! Executes merge jobs on low-priority threads, so that merging never delays gossip or writes.
+
+mod checkpoints;
+mod model_files;
+
+use std::{
+    io,
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc},
+    time::{Duration, Instant},
+};
+
+use mergemesh_merge::{Engine, EngineOptions, MemoryBudget, MergeError, Recipe};
+use mergemesh_protocol::{Event, MergeFailure, MergeJob, MergeOutput};
+use mergemesh_store::BlobReader;
+use mergemesh_tensor::ChunkSource;
+use mergemesh_types::Hash;
+
+use self::{checkpoints::get_checkpoint_path, model_files::SpareModel};
+pub(crate) use self::{
+    checkpoints::{delete_incomplete_checkpoints, maintain_checkpoints},
+    model_files::ModelFile,
+};
+use crate::{
+    NodeConfig, OpenBlob, PublishedVersion,
+    driver::{Driver, State},
+    versions::Candidate,
+};
+
+const MERGE_THREAD_NICENESS: i32 = 5;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MergeCounters {
+    pub merges: u64,
+    /// From the start of each job to its result.
+    pub merge_time: Duration,
+    /// Deltas that merges added, subtracted or read again.
+    pub merged_deltas: u64,
+    pub checkpoints: u64,
+    /// Merges that read accumulators from a checkpoint.
+    pub checkpoint_reads: u64,
+    pub damaged_checkpoints: u64,
+}
+
+pub(crate) struct Merger {
+    thread_count: usize,
+    pub memory_budget: Arc<MemoryBudget>,
+    checkpoint_interval: Duration,
+    counters: Mutex<MergeCounters>,
+}
+
+impl Merger {
+    pub fn new(config: &NodeConfig) -> Self {
+        Self {
+            thread_count: config.merge_threads,
+            memory_budget: MemoryBudget::new(config.merge_memory),
+            checkpoint_interval: config.checkpoint_interval,
+            counters: Mutex::default(),
+        }
+    }
+
+    pub fn lock_counters(&self) -> MutexGuard<'_, MergeCounters> {
+        self.counters.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// What the merges of one pool keep from one job to the next.
+pub(crate) struct PoolMerger {
+    pool_id: Hash,
+    spare_model: Arc<SpareModel>,
+    progress: Mutex<Progress>,
+}
+
+#[derive(Default)]
+struct Progress {
+    engine: Option<Arc<Engine>>,
+    finished_job_number: u64,
+    has_timer: bool,
+    is_checkpoint_due: bool,
+    is_writing_checkpoint: bool,
+}
+
+impl PoolMerger {
+    fn lock_progress(&self) -> MutexGuard<'_, Progress> {
+        self.progress.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn get_engine(&self) -> Option<Arc<Engine>> {
+        self.lock_progress().engine.clone()
+    }
+}
+
+/// Runs `work` on a thread of its own, so that an idle node has none. The threads that `work`
+/// starts inherit `niceness`.
+pub(crate) fn spawn_thread(
+    driver: &Driver,
+    name: &str,
+    niceness: i32,
+    work: impl FnOnce() + Send + 'static,
+) {
+    let (sender, receiver) = mpsc::channel();
+    let run_work = move || {
+        // On Linux this changes only the calling thread.
+        let _ = rustix::process::nice(niceness);
+        receiver.recv().into_iter().for_each(|work: Box<dyn FnOnce() + Send>| work());
+    };
+    let _ = std::thread::Builder::new().name(name.to_owned()).spawn(run_work);
+    // If the thread could not be created, the runtime queues the work for one of its own.
+    if let Err(mpsc::SendError(work)) = sender.send(Box::new(work)) {
+        driver.runtime.spawn_blocking(work);
+    }
+}
+
+fn describe_failure(error: impl std::fmt::Display) -> MergeFailure {
+    tracing::warn!(%error, "merge failed");
+    MergeFailure::Other
+}
+
+impl Driver {
+    pub fn start_merge(self: &Arc<Self>, state: &mut State, job: MergeJob) {
+        let definitions = state.core.get_pools().iter_existing();
+        self.disk.reserve.set_model_size(
+            definitions.map(|(_, pool, _)| pool.base.size + pool.base.size / 64).sum(),
+        );
+        let pool = state.pools.entry(job.pool_id).or_default();
+        let (discarded, previous) = (pool.candidate.take(), pool.latest.clone());
+        let merger = pool.merger.get_or_insert_with(|| {
+            let (spare_model, progress) = Default::default();
+            Arc::new(PoolMerger { pool_id: job.pool_id, spare_model, progress })
+        });
+        let (driver, merger, start) = (self.clone(), merger.clone(), Instant::now());
+        spawn_thread(self, "merge", MERGE_THREAD_NICENESS, move || {
+            drop(discarded);
+            let result =
+                catch_unwind(AssertUnwindSafe(|| driver.run_merge(&job, &merger, previous)));
+            driver.count_damaged_checkpoints(&merger);
+            {
+                let mut counters = driver.merger.lock_counters();
+                counters.merges += 1;
+                counters.merge_time += start.elapsed();
+            }
+            driver.finish_merge(&job, &merger, result.unwrap_or(Err(MergeFailure::Other)));
+        });
+    }
+
+    fn finish_merge(
+        self: &Arc<Self>,
+        job: &MergeJob,
+        merger: &Arc<PoolMerger>,
+        result: Result<Candidate, MergeFailure>,
+    ) {
+        let (pool_id, job_number) = (job.pool_id, job.number);
+        let mut state = self.lock_state();
+        let Some(pool) = state.pools.get_mut(&pool_id) else {
+            if !self.shutdown.is_cancelled() {
+                let merger = merger.clone();
+                self.run_blocking(move |driver| driver.drop_engine(&merger));
+            }
+            return;
+        };
+        let needs_retired_payloads = {
+            let mut progress = merger.lock_progress();
+            progress.finished_job_number = job_number;
+            progress.is_writing_checkpoint
+                || progress.engine.as_ref().is_some_and(|engine| engine.has_checkpoint())
+        };
+        let result = result.map(|candidate| {
+            let version = &pool.candidate.insert(candidate).version;
+            MergeOutput { set_digest: version.set_digest, model_hash: version.get_model_hash() }
+        });
+        self.handle_locked_event(&mut state, Event::MergeFinished { pool_id, result });
+        if !needs_retired_payloads {
+            self.handle_locked_event(&mut state, Event::MergeCheckpointed { pool_id, job_number });
+        }
+        self.schedule_checkpoint(merger);
+    }
+
+    /// Drops the pool's accumulators, in memory and on disk.
+    pub fn drop_engine(&self, merger: &PoolMerger) {
+        let engine = merger.lock_progress().engine.take();
+        engine.inspect(|engine| engine.close_checkpoint());
+        let _ = std::fs::remove_file(get_checkpoint_path(&self.disk.directory, &merger.pool_id));
+    }
+
+    /// Gives the disk space of every cache to the reserve and to payloads.
+    pub fn delete_cached_files(&self) {
+        for merger in self.list_pool_mergers() {
+            merger.spare_model.delete_file();
+            merger.get_engine().inspect(|engine| engine.delete_checkpoint());
+        }
+    }
+
+    fn list_pool_mergers(&self) -> Vec<Arc<PoolMerger>> {
+        self.lock_state().pools.values().filter_map(|pool| pool.merger.clone()).collect()
+    }
+
+    fn count_damaged_checkpoints(&self, merger: &PoolMerger) {
+        let count = merger.get_engine().map_or(0, |engine| engine.take_damaged_checkpoint_count());
+        self.merger.lock_counters().damaged_checkpoints += count;
+    }
+
+    pub fn open_blob(&self, hash: &Hash) -> io::Result<BlobReader> {
+        let file = self.lock_state().core.get_file(hash);
+        self.disk.blobs.open_lazy_reader(file.ok_or(io::ErrorKind::NotFound)?)
+    }
+
+    fn open_payload(&self, hash: &Hash) -> io::Result<Arc<dyn ChunkSource>> {
+        Ok(Arc::new(self.open_blob(hash)?))
+    }
+
+    fn open_engine(&self, merger: &PoolMerger, recipe: &Recipe) -> Result<Arc<Engine>, MergeError> {
+        if let Some(engine) = merger.get_engine() {
+            return Ok(engine);
+        }
+        let options = EngineOptions {
+            thread_count: self.merger.thread_count,
+            memory_budget: self.merger.memory_budget.clone(),
+            checkpoint_path: Some(get_checkpoint_path(&self.disk.directory, &merger.pool_id)),
+            ..EngineOptions::default()
+        };
+        let engine = Arc::new(Engine::open(recipe, &|hash| self.open_payload(hash), options)?);
+        Ok(merger.lock_progress().engine.insert(engine).clone())
+    }
+
+    fn run_merge(
+        &self,
+        job: &MergeJob,
+        merger: &PoolMerger,
+        previous: Option<Arc<PublishedVersion>>,
+    ) -> Result<Candidate, MergeFailure> {
+        let recipe = Recipe::from_bytes(&job.definition.recipe).map_err(describe_failure)?;
+        let base_hash = job.definition.base.hash;
+        let convert_error = |error: MergeError| {
+            let failure = match &error {
+                MergeError::UnreadablePayload { payload_hash, .. } => {
+                    MergeFailure::UnreadableBlob(*payload_hash)
+                }
+                MergeError::InvalidPayload { payload_hash, .. } if *payload_hash != base_hash => {
+                    MergeFailure::InvalidPayload(*payload_hash)
+                }
+                _ => MergeFailure::Other,
+            };
+            describe_failure(error);
+            failure
+        };
+        if job.must_rebuild {
+            self.drop_engine(merger);
+        }
+        let engine = self.open_engine(merger, &recipe).map_err(convert_error)?;
+        let path = self.disk.directory.get_path(&format!("models/{}.{}", job.pool_id, job.number));
+        let (writer, model_file) = (merger.spare_model)
+            .create_model(path, engine.get_model_size(), &self.disk.reserve)
+            .inspect_err(|_| self.delete_cached_files())
+            .map_err(describe_failure)?;
+        let merged = engine
+            .merge_set(&job.contributions, &|hash| self.open_payload(hash), &writer)
+            .map_err(convert_error)?;
+        {
+            let mut counters = self.merger.lock_counters();
+            counters.merged_deltas += merged.delta_count as u64;
+            counters.checkpoint_reads += u64::from(merged.is_restored);
+        }
+        let reader = writer.into_reader(merged.model.hash).map_err(describe_failure)?;
+
+        let is_repair = previous
+            .as_ref()
+            .is_some_and(|previous| previous.get_model_hash() == merged.model.hash);
+        let version = PublishedVersion {
+            set_digest: merged.set_digest,
+            sequence: previous.as_ref().map_or_else(
+                || self.archive.history.read_last_sequence(job.pool_id),
+                |previous| previous.sequence,
+            ) + u64::from(!is_repair),
+            recipe,
+            contributions: job.contributions.clone(),
+            model: OpenBlob::for_model(reader, job.pool_id, model_file),
+        };
+        let previous_set = previous.as_ref().map_or(&[][..], |previous| &previous.contributions);
+        let event = (!is_repair).then(|| version.create_event(previous_set));
+        Ok(Candidate { version: Arc::new(version), event })
+    }
+}
