@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use mergemesh_protocol::{Event, RequestId, WriteAck, WriteError, WriteRequest};
+use mergemesh_protocol::{
+    Event, MAX_QUERY_TIMEOUT, QueryRequest, QueryScope, RequestId, WriteAck, WriteError,
+    WriteRequest,
+};
 use mergemesh_types::BlobRef;
 
 use crate::world::World;
@@ -30,9 +33,6 @@ impl Attempt {
 
 impl World {
     pub fn send_request(&mut self, node: usize, request: WriteRequest, retry_count: u32) {
-        if self.workload.has_ended {
-            return;
-        }
         self.write_trace(Some(node), format_args!("client sends {request:?}"));
         let attempt = Attempt { node, request, retry_count, first_byte_time: self.now };
         let Some(process) = self.get_process(node) else { return self.retry_attempt(attempt) };
@@ -51,10 +51,8 @@ impl World {
 
     pub fn retry_attempt(&mut self, attempt: Attempt) {
         let Some(retry_count) = attempt.retry_count.checked_sub(1) else { return };
-        let (node, delay) = (self.draw_node(), self.draw_duration(0.05..5.0));
-        self.schedule_task(delay, move |world| {
-            world.send_request(node, attempt.request, retry_count)
-        });
+        let delay = self.draw_duration(0.05..5.0);
+        self.send_later(delay, attempt.request, retry_count);
     }
 
     pub fn start_write(&mut self, mut attempt: Attempt) {
@@ -88,11 +86,22 @@ impl World {
         }
     }
 
-    pub fn send_refresh(&mut self, node: usize) {
+    /// Starts a query to every node, or a refresh of the node's records.
+    pub fn send_lookup(&mut self, node: usize, is_query: bool) {
         self.schedule_work(node, Duration::ZERO, move |world| {
             let request_id = world.allocate_id();
-            world.observe_refresh_start(node, request_id);
-            world.deliver_event(node, Event::Refresh { request_id });
+            world.observe_request_start(node, request_id);
+            let request = QueryRequest {
+                scope: QueryScope::EveryNode,
+                question: Vec::new(),
+                timeout: MAX_QUERY_TIMEOUT,
+            };
+            let event = if is_query {
+                Event::Query { request_id, request }
+            } else {
+                Event::Refresh { request_id }
+            };
+            world.deliver_event(node, event);
         });
     }
 }

@@ -342,8 +342,10 @@ impl World {
             }
             Fault::ClonedDirectory => {
                 let source = self.draw_node();
-                let copy = self.copy_disk(source);
-                self.replace_disk(node, copy, duration / 4);
+                if !self.hosts[source].is_destroyed {
+                    let copy = self.copy_disk(source);
+                    self.replace_disk(node, copy, duration / 4);
+                }
             }
             Fault::FullDisk => {
                 let free_size = self.rng.random_range(0..self.scenario.max_payload_size / 4);
@@ -420,6 +422,9 @@ impl World {
     }
 
     fn replace_disk(&mut self, node: usize, disk: Disk, downtime: Duration) {
+        if self.hosts[node].is_destroyed {
+            return;
+        }
         self.crash_process(node, Crash { is_power_loss: false, downtime });
         self.write_trace(Some(node), format_args!("disk replaced, node id {:?}", disk.node_id));
         self.damage_disk(node, |world| world.hosts[node].disk = disk);

@@ -105,7 +105,6 @@ impl World {
         requests: Vec<WriteRequest>,
         mean_gap: Duration,
     ) -> Result<(), Violation> {
-        self.workload.has_ended = false;
         self.workload.acks.clear();
         let request_count = requests.len();
         for request in requests {
@@ -132,7 +131,7 @@ impl World {
 
     fn measure_writes(&mut self, settings: &FleetSettings) -> Result<FleetReport, Violation> {
         self.start_joined_fleet()?;
-        let pool_id = self.create_final_pool(1000)?;
+        let pool_id = self.create_pool_everywhere("measured")?;
         let create_push = |_| {
             let payload = BlobRef { hash: Hash(self.rng.random()), size: settings.delta_size };
             Push { pool_id, payload, revision: 0, weight: Weight::ONE, team: 0 }

@@ -10,7 +10,7 @@
 //! | `driver` | Executes effects as `mergemesh-node` does |
 //! | `clients`, `upload`, `workload`, `faults` | What happens to the fleet |
 //! | `oracle` | The promises, checked against the simulated disks |
-//! | `run`, `fleet` | Complete runs: with faults, and for measurements |
+//! | `run`, `fleet`, `fuzz` | Complete runs: with faults, for measurements, and with arbitrary messages |
 //!
 //! Hash maps are used for lookups only. Iterating over one would make a seed unrepeatable.
 
@@ -19,6 +19,7 @@ mod disk;
 mod driver;
 mod faults;
 mod fleet;
+mod fuzz;
 mod network;
 mod oracle;
 mod run;
@@ -29,6 +30,7 @@ mod world;
 
 pub use faults::Fault;
 pub use fleet::{FleetReport, FleetSettings, measure_fleet};
+pub use fuzz::fuzz_messages;
 pub use oracle::{Check, Violation};
 pub use run::{Report, run_scenario};
 pub use scenario::{Defect, Scenario};

@@ -1,13 +1,15 @@
 use std::{
     collections::BTreeMap,
     io::{BufWriter, stdout},
+    path::PathBuf,
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
 use mergemesh_sim::{
-    Defect, Fault, FleetSettings, Report, Scenario, Trace, measure_fleet, run_scenario,
+    Defect, Fault, FleetSettings, Report, Scenario, Trace, fuzz_messages, measure_fleet,
+    run_scenario,
 };
 use rayon::prelude::*;
 
@@ -34,6 +36,13 @@ enum Command {
         trace: bool,
         #[command(flatten)]
         overrides: Overrides,
+    },
+    /// Replay an input of the `messages` fuzz target
+    Fuzz {
+        input: PathBuf,
+        /// Print every event and effect
+        #[arg(long)]
+        trace: bool,
     },
     /// Measure time to fleet and traffic, without faults
     Fleet {
@@ -84,7 +93,8 @@ fn print_summary(reports: &[Report]) {
     println!("events: {}", sum(|report| report.event_count));
     println!("acknowledged writes: {}", sum(|report| report.ack_count));
     println!("refused writes: {}", sum(|report| report.refusal_count));
-    println!("unknown outcomes: {}", sum(|report| report.unknown_outcome_count));
+    println!("refused after more than 5 s: {}", sum(|report| report.late_refusal_count));
+println!("unknown outcomes: {}", sum(|report| report.unknown_outcome_count));
     println!("published versions: {}", sum(|report| report.version_count));
     println!("withdrawals: {}", sum(|report| report.withdrawal_count));
     println!("faults: {} {fault_counts:?}", fault_counts.values().sum::<u64>());
@@ -120,6 +130,11 @@ fn main() -> Result<()> {
             let scenario = overrides.create_scenario(seed);
             println!("{scenario:?}");
             print_summary(&[run_scenario(scenario, create_trace(trace))?]);
+        }
+        Command::Fuzz { input, trace } => {
+            let bytes = std::fs::read(&input)
+                .with_context(|| format!("cannot read {}", input.display()))?;
+            println!("{} messages delivered", fuzz_messages(&bytes, create_trace(trace))?);
         }
         Command::Fleet { settings, trace } => {
             ensure!(settings.min_rate <= settings.max_rate, "--min-rate exceeds --max-rate");

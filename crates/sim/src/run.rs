@@ -1,4 +1,4 @@
-//! A run: writes and faults, then convergence, a final write, cleanup and an idle period.
+//! A run: writes and faults, then convergence, cleanup, an idle period and a final write.
 
 use std::{
     collections::BTreeMap,
@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_crdt::{Operation, Record};
+use mergemesh_crdt::{Operation, PoolDefinition, Record};
 use mergemesh_protocol::{REPLICA_COUNT, WriteRequest};
 use mergemesh_types::{BlobRef, Hash};
 use rand::{RngExt, seq::IteratorRandom};
@@ -32,6 +32,8 @@ pub struct Report {
     pub event_count: u64,
     pub ack_count: u64,
     pub refusal_count: u64,
+/// Refusals after more than 5 s, of writes whose replicas failed midway or were reachable but stuck.
+pub late_refusal_count: u64,
     pub unknown_outcome_count: u64,
     pub version_count: u64,
     pub withdrawal_count: u64,
@@ -108,7 +110,7 @@ impl World {
         self.scenario.mean_write_gap = Duration::from_secs(15);
         self.scenario.mean_fault_gap = Duration::from_secs(30);
         self.run_for(self.faults.end_time.saturating_sub(self.now))?;
-        self.workload.has_ended = true;
+        self.end_workload();
         self.end_faults();
         // Uploads that have started become writes.
         self.run_for(CHECK_INTERVAL)?;
@@ -119,8 +121,10 @@ impl World {
                 Self::check_convergence,
             )?;
         self.wait_until(Check::NoLeak, CLEANUP_TIMEOUT, Self::check_cleanup)?;
-        self.check_final_write()?;
-        self.check_idle_traffic()
+        self.check_idle_traffic()?;
+        self.create_pool_everywhere("final")?;
+        self.wait_until(Check::Convergence, CONVERGENCE_TIMEOUT, Self::check_convergence)?;
+        self.wait_until(Check::NoLeak, CLEANUP_TIMEOUT, Self::check_cleanup).map(drop)
     }
 
     fn store_history(&mut self) {
@@ -134,20 +138,6 @@ impl World {
         self.observe_history(&records);
         for host in self.hosts.iter_mut().take(REPLICA_COUNT) {
             host.disk.log.replace_records(&records);
-        }
-    }
-
-    pub fn check_readiness(&self) -> Result<(), String> {
-        let node_count = self.hosts.len();
-        let mut processes = self.iter_processes();
-        match processes.find(|(_, process)| {
-            !process.core.is_ready()
-                || process.core.iter_members().filter(|member| member.1).count() < node_count
-        }) {
-            Some((node, _)) => {
-                Err(format!("node{node} is not ready, or does not know every member"))
-            }
-            None => Ok(()),
         }
     }
 
@@ -170,31 +160,26 @@ impl World {
         Ok(())
     }
 
-    /// Creates a pool through a random node, and waits until every node serves it.
-    pub fn create_final_pool(&mut self, size: u64) -> Result<Hash, Violation> {
-        let running_nodes: Vec<_> = self.iter_processes().map(|(node, _)| node).collect();
-        let node = running_nodes[self.rng.random_range(0..running_nodes.len())];
-        let base = BlobRef { hash: Hash(self.rng.random()), size };
-        let (name, recipe) = ("final".to_owned(), base.hash.0.to_vec());
-        self.workload.has_ended = false;
-        self.send_request(node, WriteRequest::CreatePool { name, recipe, base }, 0);
-        self.workload.has_ended = true;
-        let find_pool_id = move |world: &Self| {
-            let mut acks = world.workload.acks.iter();
-            acks.find(|ack| ack.attempt.get_upload() == Some(base)).map(|ack| ack.subject_id)
+    /// Creates a pool, with retries, and waits until every node has published it.
+    pub fn create_pool_everywhere(&mut self, name: &str) -> Result<Hash, Violation> {
+        let base = BlobRef { hash: Hash(self.rng.random()), size: 1000 };
+        let definition = PoolDefinition {
+            name: name.to_owned(),
+            recipe: base.hash.0.to_vec(),
+            base,
+            generation: 0,
         };
-        self.wait_until(Check::Availability, CONVERGENCE_TIMEOUT, |world| {
-            find_pool_id(world)
-                .map(drop)
-                .ok_or(format!("node{node} has not acknowledged a new pool"))
-        })?;
-        self.wait_until(Check::Convergence, CONVERGENCE_TIMEOUT, Self::check_convergence)?;
-        Ok(find_pool_id(self).unwrap_or_default())
-    }
+        let (pool_id, PoolDefinition { name, recipe, .. }) =
+            (definition.compute_pool_id(), definition);
+        let node = self.draw_node();
 
-    fn check_final_write(&mut self) -> Result<(), Violation> {
-        self.create_final_pool(1000)?;
-        self.wait_until(Check::NoLeak, CLEANUP_TIMEOUT, Self::check_cleanup).map(drop)
+        self.send_request(node, WriteRequest::CreatePool { name, recipe, base }, u32::MAX);
+        self.wait_until(Check::NoStall, CONVERGENCE_TIMEOUT, |world| {
+            let is_acknowledged = world.workload.pool_ids.contains(&pool_id);
+            is_acknowledged.then_some(()).ok_or("a new pool is not acknowledged")?;
+            world.check_pool_served(pool_id, 0)
+        })?;
+        Ok(pool_id)
     }
 
     fn check_idle_traffic(&mut self) -> Result<(), Violation> {
@@ -213,7 +198,6 @@ impl World {
                 format!("an idle node sends {rate} B/s"),
             );
         }
-        self.wait_until(Check::Convergence, CONVERGENCE_TIMEOUT, Self::check_convergence)?;
-        self.run_for(Duration::ZERO)
+        Ok(())
     }
 }

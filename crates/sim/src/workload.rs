@@ -18,8 +18,8 @@ const SMALL_PAYLOAD_SIZE: u64 = 100;
 
 #[derive(Default)]
 pub(crate) struct Workload {
-    /// Whether new requests and retries are dropped.
-    pub has_ended: bool,
+    /// Whether the random requests and their retries have ended.
+    has_ended: bool,
     pub pool_ids: Vec<Hash>,
     pub acks: Vec<Acknowledgement>,
     bases: Vec<BlobRef>,
@@ -92,10 +92,24 @@ impl World {
         BlobRef { hash: Hash(self.rng.random()), size }
     }
 
-    /// Starts the random requests, which continue until `Workload::has_ended`.
+    /// Starts the random requests, which continue until [`Self::end_workload`].
     pub fn start_workload(&mut self) {
         self.workload.bases = vec![self.draw_blob(), self.draw_blob()];
         self.schedule_request();
+    }
+
+    pub fn end_workload(&mut self) {
+        self.workload.has_ended = true;
+    }
+
+    /// Sends a request after `delay`, unless it is a random request and those have ended by then.
+    pub fn send_later(&mut self, delay: Duration, request: WriteRequest, retry_count: u32) {
+        let node = self.draw_node();
+        self.schedule_task(delay, move |world| {
+            if retry_count > RETRY_COUNT || !world.workload.has_ended {
+                world.send_request(node, request, retry_count);
+            }
+        });
     }
 
     fn schedule_request(&mut self) {
@@ -108,18 +122,13 @@ impl World {
         });
     }
 
-    fn send_later(&mut self, delay: Duration, request: WriteRequest) {
-        let node = self.draw_node();
-        self.schedule_task(delay, move |world| world.send_request(node, request, RETRY_COUNT));
-    }
-
     /// Some clients also send a copy through another node, at once or much later.
     fn send_with_duplicates(&mut self, request: WriteRequest) {
         while self.draw_bool(0.15) {
             let delay = self.draw_duration(0.0001..30.0);
-            self.send_later(delay, request.clone());
+            self.send_later(delay, request.clone(), RETRY_COUNT);
         }
-        self.send_later(Duration::ZERO, request);
+        self.send_later(Duration::ZERO, request, RETRY_COUNT);
     }
 
     fn draw_request(&mut self) {
@@ -145,8 +154,8 @@ impl World {
                 self.send_with_duplicates(WriteRequest::DeletePool { pool_id });
             }
             (48..50, _) => {
-                let node = self.draw_node();
-                self.send_refresh(node);
+                let (node, is_query) = (self.draw_node(), self.rng.random());
+                self.send_lookup(node, is_query);
             }
             (50..52, _) if !self.scenario.is_scale_test => {
                 for _ in 0..self.rng.random_range(3..15) {
@@ -203,7 +212,7 @@ impl World {
         self.workload.pushes.push(next);
         let revision = self.draw_bool(0.7).then_some(next.revision);
         let delay = self.draw_duration(0.01..5.0);
-        self.send_later(delay, next.create_request(revision));
+        self.send_later(delay, next.create_request(revision), RETRY_COUNT);
     }
 
     /// Pushes many payloads, then retracts them faster than a merge finishes.
@@ -212,8 +221,12 @@ impl World {
         for index in 0..self.rng.random_range(20..60) {
             let payload = BlobRef { hash: Hash(self.rng.random()), size: SMALL_PAYLOAD_SIZE };
             let push = Push { pool_id, payload, revision: 0, weight: Weight::ONE, team: 0 };
-            self.send_later(Duration::ZERO, push.create_request(Some(0)));
-            self.send_later(Duration::from_secs(5) + gap * index, push.create_retraction());
+            self.send_later(Duration::ZERO, push.create_request(Some(0)), RETRY_COUNT);
+            self.send_later(
+                Duration::from_secs(5) + gap * index,
+                push.create_retraction(),
+                RETRY_COUNT,
+            );
         }
     }
 }

@@ -190,6 +190,9 @@ impl World {
     }
 
     pub fn report_violation(&mut self, check: Check, message: String) {
+        if self.oracle.captured_messages.is_some() && check != Check::NoStall {
+            return;
+        }
         self.write_trace(None, format_args!("violation of {check:?}: {message}"));
         self.violation.get_or_insert(Violation { check, time: self.now, message });
     }

@@ -200,11 +200,17 @@ impl World {
             Effect::RemovePool { pool_id } => {
                 self.get_process(node).map(|process| process.pools.remove(&pool_id));
             }
-            Effect::AnswerQuery { .. } | Effect::QueryFinished { .. } => {
-                unreachable!("the workload starts no query")
+            Effect::AnswerQuery { query_id, question } => {
+                let (delay, value) = (self.draw_access_time(node, 0), Some(question));
+                self.schedule_work(node, delay, move |world| {
+                    world.deliver_event(node, Event::QueryAnswered { query_id, value })
+                });
+            }
+            Effect::QueryFinished { request_id, result } => {
+                self.check_query_result(node, request_id, &result)
             }
             Effect::WriteFinished { request_id, result } => self.finish_write(request_id, result),
-            Effect::RefreshFinished { request_id } => self.observe_refresh_end(node, request_id),
+            Effect::RefreshFinished { request_id } => self.observe_request_end(node, request_id),
         }
     }
 

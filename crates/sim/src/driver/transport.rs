@@ -191,7 +191,9 @@ impl World {
             if world.network.is_blocked(peer, node) {
                 return world.schedule_retransmission(node, link, timeout * 2);
             }
-            while let Some(end) = world.get_link(node, link)
+            // Until now the link was still partitioned, as far as its nodes can tell.
+world.observe_disturbance();
+while let Some(end) = world.get_link(node, link)
                 && let Some(frame) = end.stalled_frames.pop_front()
             {
                 world.deliver_frame(node, link, frame);

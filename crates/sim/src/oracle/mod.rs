@@ -15,7 +15,7 @@ use std::{
 };
 
 use mergemesh_crdt::{Operation, Record};
-use mergemesh_protocol::{Event, Message, RequestId};
+use mergemesh_protocol::{Event, MAX_QUERY_TIMEOUT, Message, QueryResult, RequestId};
 use mergemesh_types::{Hash, derive_contribution_id};
 
 pub(crate) use self::ledger::Ledger;
@@ -26,6 +26,9 @@ use self::{
     writes::Writes,
 };
 use crate::world::World;
+
+/// Without faults, requests succeed from this long after the start of the run.
+const WARM_UP_TIME: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Check {
@@ -70,6 +73,8 @@ pub(crate) struct Oracle {
     durability: Durability,
     writes: Writes,
     pub versions: Versions,
+    /// While fuzzing, every message sent. Forged messages void every check but `NoStall`.
+    pub captured_messages: Option<Vec<Message>>,
 }
 
 /// What the oracle has seen of one process.
@@ -86,7 +91,8 @@ pub(crate) struct Observation {
     contacts: Vec<Contact>,
     /// Since when each pool's served set differs from the ready set in a contribution id.
     differences: BTreeMap<(Hash, Hash), Duration>,
-    refreshes: BTreeSet<RequestId>,
+    /// The refreshes and queries that have not been answered.
+    requests: BTreeSet<RequestId>,
 }
 
 impl Oracle {
@@ -135,6 +141,9 @@ impl World {
     }
 
     pub fn observe_message(&mut self, node: usize, message: &Message) {
+        if let Some(messages) = &mut self.oracle.captured_messages {
+            messages.push(message.clone());
+        }
         if let Message::Records(records) | Message::Commit { records, .. } = message {
             self.observe_records(node, records);
         }
@@ -159,12 +168,28 @@ impl World {
         }
     }
 
-    pub fn observe_refresh_start(&mut self, node: usize, request_id: RequestId) {
-        self.get_process(node).map(|process| process.observation.refreshes.insert(request_id));
+    pub fn observe_request_start(&mut self, node: usize, request_id: RequestId) {
+        self.get_process(node).map(|process| process.observation.requests.insert(request_id));
     }
 
-    pub fn observe_refresh_end(&mut self, node: usize, request_id: RequestId) {
-        self.get_process(node).map(|process| process.observation.refreshes.remove(&request_id));
+    pub fn observe_request_end(&mut self, node: usize, request_id: RequestId) {
+        self.get_process(node).map(|process| process.observation.requests.remove(&request_id));
+    }
+
+    /// Without faults, a query to every node has every node's row.
+    pub fn check_query_result(&mut self, node: usize, request_id: RequestId, result: &QueryResult) {
+        self.observe_request_end(node, request_id);
+        let is_complete = result.rows.len() == self.hosts.len() && !result.is_partial;
+        if !is_complete && self.is_fault_free_since(self.now.saturating_sub(MAX_QUERY_TIMEOUT)) {
+            let message =
+                format!("node{node} got {} rows for query {request_id}", result.rows.len());
+            self.report_violation(Check::Availability, message);
+        }
+    }
+
+    /// Returns whether the fleet had formed by `time`, and no fault has occurred.
+    fn is_fault_free_since(&self, time: Duration) -> bool {
+        self.oracle.last_disturbance.is_none() && time >= WARM_UP_TIME
     }
 
     /// Runs the checks that depend on time.

@@ -121,9 +121,42 @@ impl World {
         }
     }
 
+    /// Fails unless every node has caught up and knows which nodes run.
+    pub fn check_readiness(&self) -> Result<(), String> {
+        let running_count = self.iter_processes().count();
+        for (node, Process { core, .. }) in self.iter_processes() {
+            let live_count = core.iter_members().filter(|(_, is_live)| *is_live).count();
+            if !core.is_caught_up() || live_count != running_count {
+                return Err(format!(
+                    "node{node} has not caught up, or counts {live_count} of {running_count} nodes"
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails unless every node serves the pool with `contribution_count` contributions.
+    pub fn check_pool_served(
+        &self,
+        pool_id: Hash,
+        contribution_count: usize,
+    ) -> Result<(), String> {
+        let is_served = |process: &Process| {
+            let served = process.pools.get(&pool_id).and_then(|pool| pool.latest.as_ref());
+            served.is_some_and(|version| version.contributions.len() == contribution_count)
+        };
+        match self.iter_processes().find(|(_, process)| !is_served(process)) {
+            Some((node, _)) => Err(format!(
+                "node{node} has not published pool {pool_id:?} with {contribution_count} contributions"
+            )),
+            None => Ok(()),
+        }
+    }
+
     /// Fails unless each node has one durable file per needed blob, and nothing left over.
     pub fn check_cleanup(&self) -> Result<(), String> {
         let (_, state) = self.find_final_state()?;
+        self.check_readiness()?;
         let mut total_link_count = 0;
         for (node, process) in self.iter_processes() {
             self.check_files(node, &state)
@@ -173,7 +206,7 @@ impl World {
         let counts = [
             ("writes", core.count_writes()),
             ("leases", core.count_leases()),
-            ("refreshes", process.observation.refreshes.len()),
+            ("unanswered refreshes or queries", process.observation.requests.len()),
             ("transfers", core.count_blobs().1.saturating_sub(state.lost_blobs.len())),
             (
                 "links that only the driver or the core knows",

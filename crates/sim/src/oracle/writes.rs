@@ -6,7 +6,7 @@ use std::{
 };
 
 use mergemesh_crdt::{Operation, Record};
-use mergemesh_protocol::{RequestId, WriteAck, WriteError, WriteRequest};
+use mergemesh_protocol::{REPLICA_COUNT, RequestId, WriteAck, WriteError, WriteRequest};
 use mergemesh_types::derive_contribution_id;
 
 use super::{durability::Subject, ledger::Tag};
@@ -15,8 +15,6 @@ use crate::{Check, clients::Attempt, world::World};
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Every write is answered within this time, whatever the other nodes do.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(180);
-/// Writes succeed and span two regions this long after the start of a run without faults.
-const WARM_UP_TIME: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub(super) struct Writes {
@@ -26,9 +24,9 @@ pub(super) struct Writes {
 }
 
 pub(super) struct PendingWrite {
-    attempt: Attempt,
-    start_time: Duration,
-}
+    attempt: Attempt, start_time: Duration,
+/// Whether its node has reached fewer than three nodes for longer than a refusal may take.
+is_refusal_overdue: bool, }
 
 impl Writes {
     /// Ends the node's writes with an unknown outcome.
@@ -73,7 +71,7 @@ impl World {
         self.oracle
             .writes
             .pending
-            .insert(request_id, PendingWrite { attempt, start_time: self.now });
+            .insert(request_id, PendingWrite { attempt, start_time: self.now, is_refusal_overdue: false });
     }
 
     /// Finds the writes behind a record that `node` is the first to send or store.
@@ -122,10 +120,6 @@ impl World {
         Some(write.attempt)
     }
 
-    fn is_fault_free_since_start(&self, write: &PendingWrite) -> bool {
-        self.oracle.last_disturbance.is_none() && write.start_time >= WARM_UP_TIME
-    }
-
     fn check_success(&mut self, write: &PendingWrite, ack: &WriteAck) {
         self.report.ack_count += 1;
         let subject = match write.attempt.request {
@@ -156,10 +150,11 @@ impl World {
             let message = format!("{:?} got {ack:?}", write.attempt.request);
             return self.report_violation(Check::CorrectResponse, message);
         };
-        self.check_ack(subject, ack, write.start_time);
+        self.check_ack(subject, ack, write.attempt.first_byte_time);
         let replicas = self.hosts.iter().filter(|host| ack.replicas.contains(&host.disk.node_id));
         let region_count = replicas.map(|host| &host.region).collect::<BTreeSet<_>>().len();
-        if self.is_fault_free_since_start(write) && region_count < self.scenario.region_count.min(2)
+        if self.is_fault_free_since(write.start_time)
+            && region_count < self.scenario.region_count.min(2)
         {
             let message =
                 format!("the replicas {:?} of {subject:?} are in one region", ack.replicas);
@@ -177,10 +172,11 @@ impl World {
                 | WriteError::OutcomeUnknown { .. }
                 | WriteError::CatchingUp,
                 _,
-            ) if self.is_fault_free_since_start(write) => {
+            ) if self.is_fault_free_since(write.start_time) => {
                 self.report_violation(Check::Availability, message);
             }
-            (WriteError::Refused { .. }, _) => self.report.refusal_count += 1,
+            (WriteError::Refused { .. }, _) if write.is_refusal_overdue => { self.report_violation(Check::PromptRefusal, message); }
+(WriteError::Refused { .. }, _) => { self.report.refusal_count += 1; self.report.late_refusal_count += u64::from(duration > REFUSAL_TIMEOUT); }
             (WriteError::OutcomeUnknown { .. }, _) => self.report.unknown_outcome_count += 1,
             (WriteError::Retracted { contribution_id, .. }, WriteRequest::Push { pool_id, .. }) => {
                 let tag = self.oracle.get_tag(*pool_id, contribution_id);
@@ -201,37 +197,21 @@ impl World {
     }
 
     pub(super) fn check_pending_writes(&mut self) {
-        let mut violation = None;
-        for (request_id, write) in &self.oracle.writes.pending {
+        let undisturbed_time = self.now - self.oracle.last_disturbance.unwrap_or_default();
+        let mut pending = std::mem::take(&mut self.oracle.writes.pending);
+        for (request_id, write) in &mut pending {
             let node = write.attempt.node;
-            let Some(process) = self.hosts[node].process.as_ref() else { continue };
+            let process = self.hosts[node].process.as_ref();
+            let Some(process) = process.filter(|process| process.paused_tasks.is_none()) else { continue };
             let duration = self.now - write.start_time.max(process.observation.last_impairment);
-            let undisturbed_time = self.now - self.oracle.last_disturbance.unwrap_or_default();
-            let check = if process.paused_tasks.is_some() {
-                continue;
-            } else if duration > ANSWER_TIMEOUT {
-                Check::NoStall
-            } else if duration.min(undisturbed_time) > REFUSAL_TIMEOUT
-                && self.count_reachable_ids(node) < mergemesh_protocol::REPLICA_COUNT
+            write.is_refusal_overdue |= duration.min(undisturbed_time) > REFUSAL_TIMEOUT
                 && self.is_node_healthy(node)
-                && !self
-                    .oracle
-                    .writes
-                    .unconfirmed_records
-                    .iter()
-                    .any(|(_, ids)| ids.contains(request_id))
-            {
-                Check::PromptRefusal
-            } else {
-                continue;
-            };
-            violation = Some((
-                check,
-                format!("node{node} has not answered write {request_id} for {duration:?}"),
-            ));
+                && self.count_reachable_ids(node) < REPLICA_COUNT;
+            if duration > ANSWER_TIMEOUT {
+                let message = format!("node{node} has not answered write {request_id} for {duration:?}");
+                self.report_violation(Check::NoStall, message);
+            }
         }
-        if let Some((check, message)) = violation {
-            self.report_violation(check, message);
-        }
+        self.oracle.writes.pending = pending;
     }
 }
