@@ -130,6 +130,11 @@ impl File {
         }
     }
 
+    pub fn discard_cached_pages(&mut self) {
+        self.sync_chunks(true);
+        self.evict_clean_pages();
+    }
+
     fn evict_clean_pages(&mut self) {
         let remaining = &self.synced | &self.dirty;
         self.was_damaged |= remaining != self.cached;
@@ -205,8 +210,7 @@ impl Disk {
         self.log.sync_frames(|| true);
         self.log.evict_clean_pages();
         for file in self.files.values_mut().filter(|file| matches!(file.name, Name::Partial(_))) {
-            file.sync_chunks(true);
-            file.evict_clean_pages();
+            file.discard_cached_pages();
         }
         self.sync_directory();
         let (records, members) = (self.log.read_records(), self.members.to_vec());

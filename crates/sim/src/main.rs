@@ -94,7 +94,7 @@ fn print_summary(reports: &[Report]) {
     println!("acknowledged writes: {}", sum(|report| report.ack_count));
     println!("refused writes: {}", sum(|report| report.refusal_count));
     println!("refused after more than 5 s: {}", sum(|report| report.late_refusal_count));
-println!("unknown outcomes: {}", sum(|report| report.unknown_outcome_count));
+    println!("unknown outcomes: {}", sum(|report| report.unknown_outcome_count));
     println!("published versions: {}", sum(|report| report.version_count));
     println!("withdrawals: {}", sum(|report| report.withdrawal_count));
     println!("faults: {} {fault_counts:?}", fault_counts.values().sum::<u64>());

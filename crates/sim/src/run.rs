@@ -32,8 +32,8 @@ pub struct Report {
     pub event_count: u64,
     pub ack_count: u64,
     pub refusal_count: u64,
-/// Refusals after more than 5 s, of writes whose replicas failed midway or were reachable but stuck.
-pub late_refusal_count: u64,
+    /// Refusals after more than 5 s, of writes whose replicas failed midway or were reachable but stuck.
+    pub late_refusal_count: u64,
     pub unknown_outcome_count: u64,
     pub version_count: u64,
     pub withdrawal_count: u64,

@@ -324,7 +324,7 @@ impl BlobStore {
         }
     }
 
-    /// Makes a verified file durable. After an error its content is unknown: delete it.
+    /// Makes a verified file durable. After an error its content is unknown: scan or delete it.
     pub fn sync_file(&self, file: BlobFile) -> io::Result<()> {
         if self.is_packed(file) {
             return self.commit_pack(&[file]);
@@ -332,7 +332,7 @@ impl BlobStore {
         // A file that was created under an upload's key has that key in its trailer.
         let writer = BlobWriter { file: self.open_file(file, true)?, blob_size: file.blob.size };
         writer.write_trailer(&file.blob.hash)?;
-        writer.file.sync_all()?;
+        writer.file.sync_all().inspect_err(|_| discard_cached_pages(&writer.file))?;
         let final_path = self.get_final_path(file);
         let result = fs::rename(self.get_partial_path(file.file_id), &final_path);
         // A file that was synced before has its final name already.

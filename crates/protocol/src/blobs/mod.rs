@@ -42,6 +42,9 @@ const ORPHAN_RETENTION: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub(crate) struct Blobs {
     held: BTreeMap<Hash, HeldBlob>,
+    /// The file of each blob that was durable until a read failed, and has not been fsynced since.
+    /// It may be a replica's copy and still intact, so only a durable file replaces it.
+    repaired_files: BTreeMap<Hash, u64>,
     transfers: BTreeMap<Hash, Transfer>,
     scheduler: Scheduler,
     offers: Offers,
@@ -79,6 +82,10 @@ impl Blobs {
 
     pub fn is_held(&self, hash: &Hash) -> bool {
         self.held.contains_key(hash)
+    }
+
+    fn is_being_repaired(&self, file: BlobFile) -> bool {
+        self.repaired_files.get(&file.blob.hash) == Some(&file.file_id)
     }
 
     fn get_held(&mut self, file: BlobFile) -> Option<&mut HeldBlob> {
@@ -160,7 +167,9 @@ impl Core {
         if let Some(replaced) = replaced_held.or(replaced_transfer).filter(|other| *other != file) {
             self.emit(Effect::DeleteFile(replaced));
         }
-        if !is_durable {
+        if is_durable {
+            self.blobs.repaired_files.remove(&hash);
+        } else {
             self.blobs.sync_queue.push_back((self.now + SYNC_DELAY, hash));
         }
         if let Some(transfer) = transfer {
@@ -200,6 +209,9 @@ impl Core {
     /// Turns a held blob back into a transfer.
     fn demote_blob(&mut self, hash: Hash) {
         let Some(held) = self.blobs.held.remove(&hash) else { return };
+        if held.durability == Durability::Durable {
+            self.blobs.repaired_files.insert(hash, held.file.file_id);
+        }
         self.resume_transfer(held.file, held.durability == Durability::Durable);
         self.handle_blob_lost(hash);
         self.release_blob(hash);
@@ -301,13 +313,19 @@ impl Core {
                 self.demote_blob(hash);
             }
             if self.blobs.get_transfer(file).is_some() {
-                self.restart_transfer(hash, None);
+                if self.blobs.is_being_repaired(file) {
+                    // The driver has dropped the cached pages, so a scan finds what the disk holds.
+                    self.scan_blob(hash);
+                } else {
+                    self.restart_transfer(hash, None);
+                }
                 self.suspend_transfer(hash);
             }
         } else if let Some(held) = self.blobs.get_held(file) {
             // A repair during the fsync resets the state, since its chunks may not be covered.
             if held.durability == Durability::Syncing {
                 held.durability = Durability::Durable;
+                self.blobs.repaired_files.remove(&hash);
                 self.advance_blob_leases(&hash);
             }
         }

@@ -121,7 +121,8 @@ impl Core {
 
     pub(crate) fn update_own_offer(&mut self, key: Hash, state: OfferState) {
         if let Some(Entry { offer, .. }) = self.blobs.offers.entries.get(&key) {
-            let offer = Offer { sequence: offer.sequence.saturating_add(1), state, ..offer.clone() };
+            let offer =
+                Offer { sequence: offer.sequence.saturating_add(1), state, ..offer.clone() };
             self.handle_offer(LinkId::LOCAL, offer);
         }
     }

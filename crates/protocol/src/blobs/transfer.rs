@@ -166,8 +166,10 @@ impl Core {
         let (phase, present_count) = (transfer.phase, transfer.present.len());
         let other = self.blobs.transfers.get(&hash);
         let is_redundant = self.blobs.is_held(&hash)
-            || other
-                .is_some_and(|other| other.is_file_durable || other.present.len() >= present_count);
+            || other.is_some_and(|other| {
+                other.get_file().is_some_and(|file| self.blobs.is_being_repaired(file))
+                    || other.present.len() >= present_count
+            });
         if is_redundant {
             let file = self.remove_transfer(&key).and_then(|transfer| transfer.get_file());
             return self

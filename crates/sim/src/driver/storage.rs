@@ -202,8 +202,13 @@ impl World {
         self.run_disk_work(node, duration, sync_content, move |world, is_renamed| {
             let sync_directory = move |world: &mut Self| {
                 let is_durable = is_renamed && !world.draw_sync_error(node);
+                let disk = &mut world.hosts[node].disk;
                 if is_durable {
-                    world.hosts[node].disk.sync_directory();
+                    disk.sync_directory();
+                } else if let Some(state) =
+                    disk.files.get_mut(&file.file_id).filter(|_| !is_renamed)
+                {
+                    state.discard_cached_pages();
                 }
                 is_durable
             };

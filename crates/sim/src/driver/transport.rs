@@ -192,8 +192,8 @@ impl World {
                 return world.schedule_retransmission(node, link, timeout * 2);
             }
             // Until now the link was still partitioned, as far as its nodes can tell.
-world.observe_disturbance();
-while let Some(end) = world.get_link(node, link)
+            world.observe_disturbance();
+            while let Some(end) = world.get_link(node, link)
                 && let Some(frame) = end.stalled_frames.pop_front()
             {
                 world.deliver_frame(node, link, frame);

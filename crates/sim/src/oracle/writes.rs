@@ -24,9 +24,11 @@ pub(super) struct Writes {
 }
 
 pub(super) struct PendingWrite {
-    attempt: Attempt, start_time: Duration,
-/// Whether its node has reached fewer than three nodes for longer than a refusal may take.
-is_refusal_overdue: bool, }
+    attempt: Attempt,
+    start_time: Duration,
+    /// Whether its node has reached fewer than three nodes for longer than a refusal may take.
+    is_refusal_overdue: bool,
+}
 
 impl Writes {
     /// Ends the node's writes with an unknown outcome.
@@ -68,10 +70,10 @@ fn is_origin(request: &WriteRequest, operation: &Operation) -> bool {
 
 impl World {
     pub fn observe_write(&mut self, request_id: RequestId, attempt: Attempt) {
-        self.oracle
-            .writes
-            .pending
-            .insert(request_id, PendingWrite { attempt, start_time: self.now, is_refusal_overdue: false });
+        self.oracle.writes.pending.insert(
+            request_id,
+            PendingWrite { attempt, start_time: self.now, is_refusal_overdue: false },
+        );
     }
 
     /// Finds the writes behind a record that `node` is the first to send or store.
@@ -175,8 +177,13 @@ impl World {
             ) if self.is_fault_free_since(write.start_time) => {
                 self.report_violation(Check::Availability, message);
             }
-            (WriteError::Refused { .. }, _) if write.is_refusal_overdue => { self.report_violation(Check::PromptRefusal, message); }
-(WriteError::Refused { .. }, _) => { self.report.refusal_count += 1; self.report.late_refusal_count += u64::from(duration > REFUSAL_TIMEOUT); }
+            (WriteError::Refused { .. }, _) if write.is_refusal_overdue => {
+                self.report_violation(Check::PromptRefusal, message);
+            }
+            (WriteError::Refused { .. }, _) => {
+                self.report.refusal_count += 1;
+                self.report.late_refusal_count += u64::from(duration > REFUSAL_TIMEOUT);
+            }
             (WriteError::OutcomeUnknown { .. }, _) => self.report.unknown_outcome_count += 1,
             (WriteError::Retracted { contribution_id, .. }, WriteRequest::Push { pool_id, .. }) => {
                 let tag = self.oracle.get_tag(*pool_id, contribution_id);
@@ -202,13 +209,16 @@ impl World {
         for (request_id, write) in &mut pending {
             let node = write.attempt.node;
             let process = self.hosts[node].process.as_ref();
-            let Some(process) = process.filter(|process| process.paused_tasks.is_none()) else { continue };
+            let Some(process) = process.filter(|process| process.paused_tasks.is_none()) else {
+                continue;
+            };
             let duration = self.now - write.start_time.max(process.observation.last_impairment);
             write.is_refusal_overdue |= duration.min(undisturbed_time) > REFUSAL_TIMEOUT
                 && self.is_node_healthy(node)
                 && self.count_reachable_ids(node) < REPLICA_COUNT;
             if duration > ANSWER_TIMEOUT {
-                let message = format!("node{node} has not answered write {request_id} for {duration:?}");
+                let message =
+                    format!("node{node} has not answered write {request_id} for {duration:?}");
                 self.report_violation(Check::NoStall, message);
             }
         }
