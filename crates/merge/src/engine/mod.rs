@@ -7,6 +7,7 @@
 
 mod cache;
 mod checkpoint;
+mod derive;
 mod index;
 mod kernels;
 mod options;
@@ -284,6 +285,10 @@ impl Engine {
         let delta_count = if is_repeated { pass.updater.count_deltas() } else { 1 };
         self.indexer.workers.release_scratches(pass.estimate_traffic(delta_count));
         let _pass_with_indexes = is_repeated.then_some(pass);
+        self.evict_indexes();
+    }
+
+    fn evict_indexes(&self) {
         let size_limit = (self.get_model_size() as usize / 4).clamp(1 << 20, 32 << 20);
         self.index_cache.lock().evict_unused(size_limit);
     }

@@ -35,12 +35,19 @@ pub(super) struct Pass<'a> {
     /// One for each tile, or empty if the set is merged directly.
     origins: Vec<Origin>,
     /// The whole set, or empty if no tile needs it.
-    additions: Changes,
+    pub additions: Changes,
     /// Whether the model needs masks that the accumulators don't have.
-    is_redrawn: bool,
+    pub is_redrawn: bool,
 }
 
 impl<'a> Pass<'a> {
+    /// Returns a pass that reads no accumulators itself.
+    pub fn without_origins(engine: &'a Engine, plan: &'a SetPlan, updater: Updater<'a>) -> Self {
+        let is_redrawn = plan.masks.as_ref().is_some_and(|masks| !masks.is_rotating());
+        let (checkpoint, origins, additions) = Default::default();
+        Self { engine, plan, updater, checkpoint, origins, additions, is_redrawn }
+    }
+
     pub fn prepare(
         engine: &'a Engine,
         plan: &'a SetPlan,
@@ -66,12 +73,14 @@ impl<'a> Pass<'a> {
             }
             origins.extend(is_accumulating.then(|| origin.unwrap_or(Origin::Empty)));
         }
-        let is_redrawn = plan.masks.as_ref().is_some_and(|masks| !masks.is_rotating());
-        let needs_set = is_redrawn
+        let mut pass = Self::without_origins(engine, plan, updater);
+        let needs_set = pass.is_redrawn
             || !is_accumulating
             || origins.iter().any(|origin| matches!(origin, Origin::Empty));
-        let additions = if needs_set { updater.prepare_additions(true)? } else { Arc::default() };
-        Ok(Self { engine, plan, updater, checkpoint, origins, additions, is_redrawn })
+        if needs_set {
+            pass.additions = pass.updater.prepare_additions(true)?;
+        }
+        Ok(Self { checkpoint, origins, ..pass })
     }
 
     /// Estimates the bytes of memory traffic of a pass that reads `delta_count` deltas.
@@ -87,20 +96,10 @@ impl<'a> Pass<'a> {
     ) -> Result<BlobRef, PassError> {
         let size = self.engine.get_model_size();
         let header = self.engine.create_header(&self.plan.set_digest);
-        let merge_chunk = |scratch: &mut Scratch, index: usize| -> Result<Hash, PassError> {
-            let range = get_chunk_range(size, index as u32);
-            let mut output = std::mem::take(&mut scratch.output);
-            let bytes = output.grow_to((range.end - range.start) as usize);
-            self.read_base(base, &header, range.clone(), bytes, &mut scratch.input)?;
-            let tile_size = self.engine.tile_size as usize;
-            let first_tile = range.start as usize / tile_size;
-            for (tile_index, bytes) in (first_tile..).zip(bytes.chunks_mut(tile_size)) {
-                self.merge_tile(tile_index, bytes, scratch)?;
-            }
-            let chunk_hash = hash_chunk(size, index as u32, bytes);
-            sink.write_chunk(index as u32, bytes, &chunk_hash).map_err(MergeError::Sink)?;
-            scratch.output = output;
-            Ok(chunk_hash)
+        let merge_chunk = |scratch: &mut Scratch, index: usize| {
+            self.write_chunk(base, &header, index, sink, scratch, |tile_index, bytes, scratch| {
+                self.merge_tile(tile_index, bytes, scratch)
+            })
         };
         let workers = &self.engine.indexer.workers;
         let thread_count =
@@ -108,6 +107,32 @@ impl<'a> Pass<'a> {
         let chunk_hashes =
             workers.map_items(thread_count, count_chunks(size) as usize, merge_chunk)?;
         Ok(BlobRef { hash: combine_chunk_hashes(&chunk_hashes), size })
+    }
+
+    /// Reads chunk `index` of the base, lets `merge_tile` change each tile, and returns its hash.
+    pub fn write_chunk(
+        &self,
+        base: &dyn ChunkSource,
+        header: &[u8],
+        index: usize,
+        sink: &dyn ChunkSink,
+        scratch: &mut Scratch,
+        mut merge_tile: impl FnMut(usize, &mut [u8], &mut Scratch) -> Result<(), PassError>,
+    ) -> Result<Hash, PassError> {
+        let size = self.engine.get_model_size();
+        let range = get_chunk_range(size, index as u32);
+        let mut output = std::mem::take(&mut scratch.output);
+        let bytes = output.grow_to((range.end - range.start) as usize);
+        self.read_base(base, header, range.clone(), bytes, &mut scratch.input)?;
+        let tile_size = self.engine.tile_size as usize;
+        let first_tile = range.start as usize / tile_size;
+        for (tile_index, bytes) in (first_tile..).zip(bytes.chunks_mut(tile_size)) {
+            merge_tile(tile_index, bytes, scratch)?;
+        }
+        let chunk_hash = hash_chunk(size, index as u32, bytes);
+        sink.write_chunk(index as u32, bytes, &chunk_hash).map_err(MergeError::Sink)?;
+        scratch.output = output;
+        Ok(chunk_hash)
     }
 
     /// Fills `bytes`, which is `range` of the model, with the model's header and the base's data.
@@ -139,22 +164,40 @@ impl<'a> Pass<'a> {
         bytes: &mut [u8],
         scratch: &mut Scratch,
     ) -> Result<(), PassError> {
-        let Self { engine, plan, .. } = self;
-        let tile = engine.create_tile(tile_index);
-        let mask = plan.masks.as_ref().map(|masks| tile.derive_mask(masks, masks.is_rotating()));
+        let tile = self.engine.create_tile(tile_index);
+        let mask = self.derive_mask(&tile);
         // The lock makes a checkpoint wait, so it sees the tile before or after its update.
-        let mut slot = engine.tiles[tile_index].lock();
+        let mut slot = self.engine.tiles[tile_index].lock();
         let transient =
             self.update_accumulators(tile_index, &tile, mask.as_ref(), &mut slot, scratch)?;
         let accumulators = slot.as_ref().map(|resident| &resident.sums).or(transient.as_ref());
+        self.finalize_tile(&tile, mask.as_ref(), accumulators, bytes, scratch)?;
+        scratch.spare_sums.extend(transient.map(|sums| sums.narrow));
+        Ok(())
+    }
+
+    pub fn derive_mask(&self, tile: &Tile<'_>) -> Option<TileMask> {
+        self.plan.masks.as_ref().map(|masks| tile.derive_mask(masks, masks.is_rotating()))
+    }
+
+    /// Turns the base's `bytes` into the model's, from the target set's `accumulators` or directly.
+    pub fn finalize_tile(
+        &self,
+        tile: &Tile<'_>,
+        mask: Option<&TileMask>,
+        accumulators: Option<&TileSums>,
+        bytes: &mut [u8],
+        scratch: &mut Scratch,
+    ) -> Result<(), PassError> {
+        let Self { engine, plan, .. } = self;
         match accumulators.filter(|_| !self.is_redrawn) {
             Some(sums) if mask.is_none() => {
                 tile.finalize_bytes(sums, &plan.finalizer, bytes, &mut scratch.batch);
             }
             accumulators => {
-                let shape = Shape { group_count: 1, ..engine.get_shape(&tile) };
+                let shape = Shape { group_count: 1, ..engine.get_shape(tile) };
                 let mut sums = TileSums::new(shape, scratch.spare_sums.pop().unwrap_or_default());
-                match accumulators.zip(mask.as_ref()) {
+                match accumulators.zip(mask) {
                     Some((groups, TileMask { offsets, offset_step, .. })) => {
                         let level = engine.indexer.tuning.simd_level;
                         dispatch!(level, _ => groups.gather_groups(offsets, *offset_step, &mut sums));
@@ -162,8 +205,8 @@ impl<'a> Pass<'a> {
                     None => {
                         self.updater.apply_changes(
                             &self.additions,
-                            &tile,
-                            mask.as_ref(),
+                            tile,
+                            mask,
                             &mut sums,
                             scratch,
                         )?;
@@ -173,7 +216,6 @@ impl<'a> Pass<'a> {
                 scratch.spare_sums.push(sums.narrow);
             }
         }
-        scratch.spare_sums.extend(transient.map(|sums| sums.narrow));
         Ok(())
     }
 

@@ -96,6 +96,17 @@ impl Subject {
         merged
     }
 
+    /// Derives the set, which leaves the engine as it was.
+    fn derive_checked(&self) -> MergedModel {
+        let (sink, open_payload) =
+            (MemorySink::default(), |hash: &Hash| self.set.open_payload(hash));
+        let merged = self.engine.derive_set(&self.set.contributions, &open_payload, &sink).unwrap();
+        let model = sink.into_bytes();
+        assert!(model == self.set.run_reference().unwrap(), "{:?}", self.options);
+        assert_eq!(merged.model.hash, Hash::hash_bytes(&model));
+        merged
+    }
+
     /// Merges with sources that fail or panic after `read_count` reads.
     fn interrupt_merge(&self, read_count: usize, is_panic: bool) {
         let remaining_count = Arc::new(AtomicUsize::new(read_count));
@@ -162,6 +173,8 @@ fn run_random_history(subject: &mut Subject, rng: &mut StdRng, step_count: usize
         }
         if rng.random() {
             subject.merge_checked();
+        } else {
+            subject.derive_checked();
         }
     }
     subject.merge_checked();
@@ -362,4 +375,47 @@ fn a_checkpoint_that_is_written_during_merges_restores_right_sums() {
         subject.restart_engine();
         assert!(subject.merge_checked().is_restored);
     }
+}
+
+#[test]
+fn derives_another_set_from_its_difference_and_keeps_the_accumulators() {
+    for (options, memory_limit) in
+        [("ties density=0.2", usize::MAX), ("dare_ties density=0.5", usize::MAX), ("average", 0)]
+    {
+        let mut subject = Subject::with_vectors(options, 60, memory_limit);
+        subject.update_checkpoint().unwrap();
+        let served = subject.set.contributions.clone();
+        subject.add_contribution();
+        (0..2).for_each(|index| _ = subject.retract_contribution(index));
+        let derived = subject.derive_checked();
+        assert_eq!((derived.delta_count, derived.is_restored), (3, memory_limit == 0), "{options}");
+        subject.set.contributions = served;
+        assert_eq!(subject.merge_checked().delta_count, 0, "{options}");
+    }
+}
+
+#[test]
+fn derives_a_set_while_merges_change_the_accumulators() {
+    let subject = Subject::with_vectors("ties density=0.2", 60, usize::MAX);
+    let Subject { set, engine, absent, .. } = &subject;
+    let (expected, is_finished) =
+        (Hash::hash_bytes(&set.run_reference().unwrap()), AtomicBool::new(false));
+    let open_payload = |hash: &Hash| set.open_payload(hash);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for step in 0..200 {
+                let other = [&set.contributions[step % 7..], &absent[..step % 11]].concat();
+                engine.merge_set(&other, &open_payload, &MemorySink::default()).unwrap();
+            }
+            is_finished.store(true, Ordering::Relaxed);
+        });
+        loop {
+            let derived =
+                engine.derive_set(&set.contributions, &open_payload, &MemorySink::default());
+            assert_eq!(derived.unwrap().model.hash, expected);
+            if is_finished.load(Ordering::Relaxed) {
+                break;
+            }
+        }
+    });
 }

@@ -1,5 +1,5 @@
-//! Merges a version that is not the served one. One derivation runs at a time, on threads of the
-//! lowest priority, and never takes the disk space that is reserved for publishing.
+//! Merges a version that is not the served one. One derivation runs at a time, at a lower
+//! priority than publishing, and never takes the disk space that is reserved for publishing.
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -18,7 +18,8 @@ use super::{SingleFlight, VersionDescription};
 use crate::{Node, OpenBlob, driver::Driver, merger::spawn_thread};
 
 const MAX_QUEUED_DERIVATIONS: usize = 8;
-const DERIVE_THREAD_NICENESS: i32 = 19;
+/// Not the lowest priority, since the threads briefly hold locks that publishing needs.
+const DERIVE_THREAD_NICENESS: i32 = 10;
 const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 const PAYLOAD_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -103,10 +104,16 @@ impl Driver {
             description;
         let open_payload =
             |hash: &Hash| Ok(Arc::new(self.open_blob(hash)?) as Arc<dyn ChunkSource>);
-        let thread_count = self.archive.deriver.thread_count;
-        let options = EngineOptions { thread_count, ..EngineOptions::default() };
-        let engine = Engine::open(recipe, &open_payload, options)
-            .map_err(|error| self.convert_merge_error(error))?;
+        let open_new_engine = || {
+            let thread_count = self.archive.deriver.thread_count;
+            let options = EngineOptions { thread_count, ..EngineOptions::default() };
+            Engine::open(recipe, &open_payload, options)
+                .map(Arc::new)
+                .map_err(|error| self.convert_merge_error(error))
+        };
+        let merger = self.lock_state().pools.get(pool_id).and_then(|pool| pool.merger.clone());
+        let engine =
+            merger.and_then(|merger| merger.get_engine()).map_or_else(open_new_engine, Ok)?;
         let size = engine.get_model_size();
         let name = format!("models/{pool_id}.derived.{:016x}", rand::random::<u64>());
         self.disk.reserve.admit_payload(size).map_err(convert_io_error)?;
@@ -114,9 +121,18 @@ impl Driver {
             .map_err(convert_io_error)?;
         writer.allocate().map_err(convert_io_error)?;
 
-        let merged = engine
-            .merge_set(contributions, &open_payload, &writer)
-            .map_err(|error| self.convert_merge_error(error))?;
+        let derive_with = |engine: Arc<Engine>| {
+            engine
+                .derive_set(contributions, &open_payload, &writer)
+                .map_err(|error| self.convert_merge_error(error))
+        };
+        let (start, mut merged) = (Instant::now(), derive_with(engine)?);
+        if merged.model.hash != *model_hash {
+            tracing::error!(%set_digest, "a derived model has the wrong hash; merging its whole set");
+            merged = derive_with(open_new_engine()?)?;
+        }
+        let (delta_count, duration) = (merged.delta_count, start.elapsed());
+        tracing::debug!(%set_digest, delta_count, ?duration, "derived a version");
         if merged.model.hash != *model_hash {
             let message = format!(
                 "version {set_digest} was published with model hash {model_hash}, but this node derived {}",

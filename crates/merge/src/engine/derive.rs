@@ -1,0 +1,197 @@
+//! Merges a set from copies of the accumulators, beside the merges that update them.
+//!
+//! Each tile is copied with the set that it describes at that moment, so a concurrent merge waits
+//! at most for the copy of one tile, and only changes which differences are applied.
+
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering},
+    },
+};
+
+use mergemesh_tensor::{ChunkSink, ChunkSource, chunk::combine_chunk_hashes};
+use mergemesh_types::{BlobRef, Contribution, Hash, count_chunks};
+
+use super::{
+    Engine, MergedModel, OpenPayload,
+    checkpoint::Checkpoint,
+    parallel::map_in_parallel,
+    pass::Pass,
+    snapshot::Snapshot,
+    sums::TileSums,
+    tile::Tile,
+    update::{Changes, PassError, Updater},
+    workers::{Scratch, ScratchGuard},
+};
+use crate::{
+    MergeError,
+    plan::{SetPlan, sort_set},
+};
+
+/// Each thread keeps its own deltas open, and the cores are for merges.
+const MAX_THREAD_COUNT: usize = 4;
+
+struct Derivation<'a> {
+    engine: &'a Engine,
+    plan: &'a SetPlan,
+    target: &'a Arc<Snapshot>,
+    open_payload: &'a OpenPayload<'a>,
+    lost_payloads: &'a BTreeSet<Hash>,
+    checkpoint: Option<Arc<Checkpoint>>,
+    is_restored: AtomicBool,
+}
+
+impl Engine {
+    /// Like [`Engine::merge_set`], but leaves the accumulators and the checkpoint unchanged, and may
+    /// run during a merge. It reads only the deltas by which the set differs from theirs, unless a
+    /// direct merge reads fewer or the set's masks are redrawn.
+    pub fn derive_set(
+        &self,
+        contributions: &[Contribution],
+        open_payload: &OpenPayload<'_>,
+        sink: &dyn ChunkSink,
+    ) -> Result<MergedModel, MergeError> {
+        let contributions = sort_set(contributions)?;
+        let plan = SetPlan::new(&self.recipe, &contributions);
+        let capacity = self.state.lock().capacity.max(contributions.len().next_power_of_two());
+        let target = Arc::new(Snapshot { contributions, capacity });
+        let base_hash = self.recipe.get_base_payload_hash();
+        let base =
+            open_payload(&base_hash).map_err(|error| MergeError::for_payload(base_hash, error))?;
+        let (mut lost_payloads, mut is_checkpoint_usable) = (BTreeSet::new(), true);
+        loop {
+            let derivation = Derivation {
+                engine: self,
+                plan: &plan,
+                target: &target,
+                open_payload,
+                lost_payloads: &lost_payloads,
+                checkpoint: self.get_checkpoint().filter(|_| is_checkpoint_usable),
+                is_restored: AtomicBool::new(false),
+            };
+            match derivation.write_model(&*base, sink) {
+                Ok(merged) => {
+                    self.evict_indexes();
+                    return Ok(merged);
+                }
+                Err(PassError::Merge(error)) => return Err(error),
+                Err(PassError::Checkpoint(_)) => is_checkpoint_usable = false,
+                Err(PassError::LostPayload(payload_hash, _)) => {
+                    _ = lost_payloads.insert(payload_hash)
+                }
+            }
+        }
+    }
+}
+
+impl<'a> Derivation<'a> {
+    fn create_pass(&self) -> Pass<'a> {
+        let updater = Updater::new(self.engine, self.target, self.open_payload, self.lost_payloads);
+        Pass::without_origins(self.engine, self.plan, updater)
+    }
+
+    fn write_model(
+        &self,
+        base: &dyn ChunkSource,
+        sink: &dyn ChunkSink,
+    ) -> Result<MergedModel, PassError> {
+        let (engine, workers) = (self.engine, &self.engine.indexer.workers);
+        let (size, set_digest) = (engine.get_model_size(), self.plan.set_digest);
+        // This scans the deltas once and keeps their indexes cached, so that no thread scans again.
+        let mut first_pass = self.create_pass();
+        let last_index = engine.tiles.len() - 1;
+        let tile = engine.create_tile(last_index);
+        self.load_tile(&mut first_pass, last_index, &tile, &mut workers.take_scratch().0, true)?;
+
+        let header = engine.create_header(&set_digest);
+        let delta_count = AtomicUsize::new(first_pass.updater.count_deltas());
+        let traffic_size = first_pass.estimate_traffic(first_pass.updater.count_deltas());
+        let derive_chunk = |(pass, scratch): &mut (Pass<'a>, ScratchGuard<'_>), index| {
+            let derive_tile = |tile_index, bytes: &mut [u8], scratch: &mut Scratch| {
+                self.derive_tile(pass, tile_index, bytes, scratch)
+            };
+            let hash =
+                first_pass.write_chunk(base, &header, index, sink, &mut scratch.0, derive_tile);
+            delta_count.fetch_max(pass.updater.count_deltas(), Ordering::Relaxed);
+            hash
+        };
+        let chunk_hashes = map_in_parallel(
+            workers.count_threads(traffic_size).min(MAX_THREAD_COUNT),
+            count_chunks(size) as usize,
+            || (self.create_pass(), workers.take_scratch()),
+            derive_chunk,
+        )?;
+        Ok(MergedModel {
+            set_digest,
+            model: BlobRef { hash: combine_chunk_hashes(&chunk_hashes), size },
+            delta_count: delta_count.into_inner(),
+            is_restored: self.is_restored.load(Ordering::Relaxed),
+        })
+    }
+
+    /// Returns a copy of the tile's accumulators and the changes that they need. If there is none
+    /// of use, it prepares `pass` for a direct merge.
+    fn load_tile(
+        &self,
+        pass: &mut Pass<'a>,
+        tile_index: usize,
+        tile: &Tile<'_>,
+        scratch: &mut Scratch,
+        is_parallel: bool,
+    ) -> Result<Option<(TileSums, Changes)>, PassError> {
+        if !pass.is_redrawn {
+            let shape = self.engine.get_shape(tile);
+            // The pages are touched before the lock is taken.
+            let mut sums = TileSums::new(shape, scratch.spare_sums.pop().unwrap_or_default());
+            let snapshot = self.engine.tiles[tile_index].lock().as_ref().map(|resident| {
+                sums.narrow.grow_to(shape.count_sums()).copy_from_slice(resident.sums.get_narrow());
+                sums.wide.clone_from(&resident.sums.wide);
+                resident.snapshot.clone()
+            });
+            if let Some(snapshot) = snapshot
+                && let Some(changes) = pass.updater.prepare_changes(&snapshot, is_parallel)?
+            {
+                return Ok(Some((sums, changes)));
+            }
+            if let Some(checkpoint) = &self.checkpoint
+                && let Some(changes) = pass
+                    .updater
+                    .prepare_changes(checkpoint.get_snapshot(tile_index), is_parallel)?
+            {
+                let mut sums = TileSums::new(shape, sums.narrow);
+                checkpoint.read_tile(tile_index, &mut sums).map_err(PassError::Checkpoint)?;
+                self.is_restored.store(true, Ordering::Relaxed);
+                return Ok(Some((sums, changes)));
+            }
+            scratch.spare_sums.push(sums.narrow);
+        }
+        pass.additions = pass.updater.prepare_additions(is_parallel)?;
+        Ok(None)
+    }
+
+    fn derive_tile(
+        &self,
+        pass: &mut Pass<'a>,
+        tile_index: usize,
+        bytes: &mut [u8],
+        scratch: &mut Scratch,
+    ) -> Result<(), PassError> {
+        let tile = self.engine.create_tile(tile_index);
+        let mask = pass.derive_mask(&tile);
+        let mut copy = self.load_tile(pass, tile_index, &tile, scratch, false)?;
+        if let Some((sums, changes)) = &mut copy {
+            pass.updater.apply_changes(changes, &tile, mask.as_ref(), sums, scratch)?;
+        }
+        pass.finalize_tile(
+            &tile,
+            mask.as_ref(),
+            copy.as_ref().map(|(sums, _)| sums),
+            bytes,
+            scratch,
+        )?;
+        scratch.spare_sums.extend(copy.map(|(sums, _)| sums.narrow));
+        Ok(())
+    }
+}
