@@ -80,11 +80,12 @@ class Cluster:
 
 
 @contextmanager
-def start_cluster(data_directory, node_count, region_count=1):
+def start_cluster(data_directory, node_count, region_count=1, environment=None):
     """Yield a `Cluster` whose nodes are all ready, and stop it on exit."""
     flags = [f"--nodes={node_count}", f"--regions={region_count}", f"--data-dir={data_directory}"]
     command = [BINARY_PATH, "cluster", "up", "--json", *flags]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, env=create_environment()) as process:
+    environment = create_environment() | (environment or {})
+    with subprocess.Popen(command, stdout=subprocess.PIPE, env=environment) as process:
         nodes = []
         try:
             is_readable, _, _ = select.select([process.stdout], [], [], TIMEOUT_SECONDS)

@@ -62,7 +62,9 @@ pub(crate) async fn authenticate_request(
             }))
         });
     }
-    Ok(next.run(request).await.map(|body| match body.size_hint().exact() {
+    let mut response = next.run(request).await;
+    response.extensions_mut().insert(claims.clone());
+    Ok(response.map(|body| match body.size_hint().exact() {
         Some(_) => body,
         None => Body::from_stream(body.into_data_stream().take_until(wait_until_invalid())),
     }))

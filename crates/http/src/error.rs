@@ -32,7 +32,8 @@ impl IntoResponse for HttpError {
             tracing::error!(error = ?self.0.message, "request failed");
         }
         let status = StatusCode::from_u16(code.get_http_status()).expect("a valid status");
-        let mut response = (status, Json(ErrorResponse { error: self.0 })).into_response();
+        let mut response = (status, Json(ErrorResponse { error: self.0.clone() })).into_response();
+        response.extensions_mut().insert(self.0);
         let headers = response.headers_mut();
         match code {
             ErrorCode::Unauthenticated => {

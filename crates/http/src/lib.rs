@@ -31,6 +31,8 @@ use tokio_util::sync::CancellationToken;
 
 /// How long requests in progress may take after the shutdown has begun.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// For the error responses of the writes that exceeded `DRAIN_TIMEOUT`.
+const ABORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct HttpConfig {
     pub token_authority: TokenAuthority,
@@ -50,8 +52,11 @@ pub async fn serve_http(
     let router = routes::create_router(state.clone());
     let context = ConnectionContext { router, tls: tls.map(Into::into), limits, shutdown };
     accept_connections(listener, context, &state.tasks).await;
+    tracing::info!("shutting down");
     state.tasks.close();
     if tokio::time::timeout(DRAIN_TIMEOUT, state.tasks.wait()).await.is_err() {
         tracing::warn!("aborting requests that did not end within {DRAIN_TIMEOUT:?}");
+        state.drain_deadline.cancel();
+        let _ = tokio::time::timeout(ABORT_TIMEOUT, state.tasks.wait()).await;
     }
 }

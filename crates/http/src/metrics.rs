@@ -1,12 +1,14 @@
 //! Prometheus metrics.
 
-use std::{sync::atomic::AtomicU64, time::Duration};
+use std::{fmt, sync::atomic::AtomicU64, time::Duration};
 
 use axum::http::{Method, StatusCode};
-use mergemesh_node::Node;
+use mergemesh_api::ErrorCode;
+use mergemesh_node::{LATENCY_BOUNDS, LatencyHistogram, Node};
 use prometheus_client::{
-    encoding::{EncodeLabelSet, text::encode},
+    encoding::{EncodeLabelSet, EncodeMetric, MetricEncoder, NoLabelSet, text::encode},
     metrics::{
+        MetricType,
         counter::{ConstCounter, Counter},
         family::Family,
         gauge::{ConstGauge, Gauge},
@@ -24,16 +26,76 @@ struct RequestLabels {
 
 pub(crate) struct Metrics {
     request_durations: Family<RequestLabels, Histogram>,
+    writes: Family<[(&'static str, &'static str); 1], Counter>,
+}
+
+const WRITE_OUTCOMES: [&str; 7] = [
+    "acknowledged",
+    "rejected",
+    "refused",
+    "outcome_unknown",
+    "catching_up",
+    "overloaded",
+    "disk_full",
+];
+
+#[derive(Debug)]
+struct ConstHistogram(LatencyHistogram);
+
+impl EncodeMetric for ConstHistogram {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        let LatencyHistogram { counts, sum } = self.0;
+        let buckets: Vec<_> = LATENCY_BOUNDS.into_iter().zip(counts).collect();
+        encoder.encode_histogram::<NoLabelSet>(
+            sum.as_secs_f64(),
+            counts.iter().sum(),
+            &buckets,
+            None,
+        )
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
+    }
+}
+
+fn register_pool_metrics(registry: &mut Registry, node: &Node) {
+    let [lags, digests] = [(); 2].map(|()| Family::<_, Gauge<f64, AtomicU64>>::default());
+    for pool in node.get_pool_metrics() {
+        let labels = [("pool", pool.address)];
+        lags.get_or_create(&labels).set(pool.publish_lag.as_secs_f64());
+        // As a label, each digest would add a series on every node. 48 bits are exact in an f64.
+        if let Some(digest) = pool.set_digest {
+            let prefix = u64::from_be_bytes(digest.0.as_chunks().0[0]) >> 16;
+            digests.get_or_create(&labels).set(prefix as f64);
+        }
+    }
+    let help = "Age of the oldest stored write that the served version does not reflect";
+    registry.register_with_unit("publish_lag", help, Unit::Seconds, lags);
+    registry.register("served_digest", "The first 12 hex digits of the served set digest", digests);
 }
 
 impl Default for Metrics {
     fn default() -> Self {
         let create_histogram = || Histogram::new(exponential_buckets(0.001, 4.0, 10));
-        Self { request_durations: Family::new_with_constructor(create_histogram) }
+        // A series that starts at 1 has no increase, so its first event would raise no alert.
+        let writes = Family::default();
+        WRITE_OUTCOMES.iter().for_each(|name| drop(writes.get_or_create(&[("outcome", *name)])));
+        Self { request_durations: Family::new_with_constructor(create_histogram), writes }
     }
 }
 
 impl Metrics {
+    pub fn record_write(&self, error_code: Option<ErrorCode>) {
+        let outcome = match error_code {
+            None => "acknowledged",
+            Some(ErrorCode::Internal) => "outcome_unknown",
+            Some(code) if WRITE_OUTCOMES.contains(&code.into()) => code.into(),
+            Some(_) => "rejected",
+        };
+        self.writes.get_or_create(&[("outcome", outcome)]).inc();
+    }
+
     pub fn record_request(
         &self,
         method: &Method,
@@ -80,6 +142,7 @@ impl Metrics {
         let merge_seconds = ConstCounter::new(merge_counters.merge_time.as_secs_f64());
         registry.register_with_unit("merge", "Time spent in merges", Unit::Seconds, merge_seconds);
         for (name, help, value) in [
+            ("published_versions", "Versions published, in all pools", counters.published_versions),
             ("sync_sessions", "Record reconciliations", counters.sync_sessions),
             ("hedged_replicas", "Replicas added to a slow write", counters.hedged_replicas),
             ("hedged_chunks", "Chunks requested from a second source", counters.hedged_chunks),
@@ -98,6 +161,23 @@ impl Metrics {
             ("checkpoint_reads", "Merges that read a checkpoint", merge_counters.checkpoint_reads),
         ] {
             registry.register(name, help, ConstCounter::new(value));
+        }
+
+        registry.register("writes", "Writes that this node coordinated", self.writes.clone());
+        registry.register_with_unit(
+            "publish_latency",
+            "Time from storing a push or retraction until serving it",
+            Unit::Seconds,
+            ConstHistogram(counters.publish_latency),
+        );
+        register_pool_metrics(&mut registry, node);
+        if let Ok((available_size, size)) = node.get_disk_space() {
+            for (name, help, value) in [
+                ("disk_available", "Free space for the data directory", available_size),
+                ("disk_size", "Size of the data directory's file system", size),
+            ] {
+                registry.register_with_unit(name, help, Unit::Bytes, ConstGauge::new(value));
+            }
         }
 
         let traffic = Family::<_, Counter>::default();

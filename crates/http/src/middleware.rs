@@ -10,6 +10,7 @@ use axum::{
     middleware::Next,
     response::Response,
 };
+use mergemesh_api::{ApiError, TokenClaims};
 
 use crate::state::SharedState;
 
@@ -36,6 +37,29 @@ pub(crate) async fn observe_request(
     }
     let route = route.as_ref().map_or("unmatched", MatchedPath::as_str);
     state.metrics.record_request(&method, route, status, duration);
-    tracing::debug!(%method, path = ?uri.path(), status = status.as_u16(), ?duration, "request");
+
+    let claims = response.extensions().get::<TokenClaims>();
+    let error = response.extensions().get::<ApiError>();
+    macro_rules! log_request {
+        ($level:ident) => {
+            tracing::$level!(
+                method = method.as_str(),
+                path = uri.path(),
+                status = status.as_u16(),
+                duration_ms = duration.as_micros() as f64 / 1000.0,
+                team = claims.map(|claims| &claims.principal.team),
+                token_id = claims.map(|claims| &claims.token_id),
+                error_code = error.map(|error| <&str>::from(error.code)),
+                error = error.map(|error| &error.message),
+                "request",
+            )
+        };
+    }
+    // Authenticated writes form the audit log. Nobody without a token can fill it.
+    if claims.is_some() && !method.is_safe() {
+        log_request!(info)
+    } else {
+        log_request!(debug)
+    }
     response
 }

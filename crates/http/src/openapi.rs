@@ -4,7 +4,8 @@ use mergemesh_api::ErrorResponse;
 use utoipa::{
     OpenApi, ToSchema,
     openapi::{
-        self, Content, Ref, ResponseBuilder,
+        self, Content, Ref, RefOr, Response, ResponseBuilder,
+        path::Operation,
         security::{Http, HttpAuthScheme, SecurityScheme},
     },
 };
@@ -35,10 +36,25 @@ pub(crate) fn complete_document(paths: openapi::OpenApi) -> openapi::OpenApi {
         .content("application/json", error_content)
         .build();
     for item in document.paths.paths.values_mut() {
+        item.head = item.get.as_ref().and_then(derive_head_operation);
         let operations = [&mut item.get, &mut item.put, &mut item.post, &mut item.delete];
         for operation in operations.into_iter().flatten() {
             operation.responses.responses.insert("default".into(), error_response.clone().into());
         }
     }
     document
+}
+
+/// Returns the `HEAD` operation of a file download, which is a `GET` that supports ranges.
+fn derive_head_operation(get: &Operation) -> Option<Operation> {
+    let mut head = get.responses.responses.contains_key("206").then(|| get.clone())?;
+    head.operation_id = head.operation_id.map(|id| format!("{id}_headers"));
+    head.summary = head.summary.map(|summary| format!("{summary}: the headers only"));
+    head.responses.responses.insert("default".into(), Response::new("An error").into());
+    for response in head.responses.responses.values_mut() {
+        if let RefOr::T(response) = response {
+            response.content.clear();
+        }
+    }
+    Some(head)
 }

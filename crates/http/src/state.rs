@@ -22,8 +22,10 @@ pub(crate) struct ServerState {
     pub listing_limit: ConcurrencyLimit,
     pub event_stream_limit: ConcurrencyLimit,
     write_limit: ConcurrencyLimit,
-    pub metrics: Metrics,
+    pub metrics: Arc<Metrics>,
     pub shutdown: CancellationToken,
+    /// Cancelled when the requests in progress have outlasted the shutdown's timeout.
+    pub drain_deadline: CancellationToken,
     /// Connections and writes, which the shutdown waits for.
     pub tasks: TaskTracker,
 }
@@ -44,8 +46,9 @@ impl ServerState {
             listing_limit: ConcurrencyLimit::new(limits.max_listings, "concurrent listings"),
             event_stream_limit: ConcurrencyLimit::new(limits.max_event_streams, "event streams"),
             write_limit: ConcurrencyLimit::new(limits.max_writes, "concurrent writes"),
-            metrics: Metrics::default(),
+            metrics: Arc::default(),
             shutdown,
+            drain_deadline: CancellationToken::new(),
             tasks: TaskTracker::new(),
         }
     }
@@ -56,12 +59,18 @@ impl ServerState {
         T: Send + 'static,
         F: Future<Output = Result<T, ApiError>> + Send + 'static,
     {
-        let permit = self.write_limit.acquire_permit()?;
-        let write = write(self.node.clone());
+        let permit = (self.write_limit.acquire_permit())
+            .inspect_err(|error| self.metrics.record_write(Some(error.code)))?;
+        let (write, metrics) = (write(self.node.clone()), self.metrics.clone());
         let task = self.tasks.spawn(async move {
-            let _permit = permit;
-            write.await
+            let (result, _permit) = (write.await, permit);
+            metrics.record_write(result.as_ref().err().map(|error| error.code));
+            result
         });
-        task.await.map_err(|error| ApiError::new(ErrorCode::OutcomeUnknown, error))?
+        let result = self.drain_deadline.run_until_cancelled(task).await.ok_or_else(|| {
+            let message = "this node is shutting down; retry the write at another node";
+            ApiError::new(ErrorCode::OutcomeUnknown, message)
+        })?;
+        result.map_err(|error| ApiError::new(ErrorCode::OutcomeUnknown, error))?
     }
 }

@@ -16,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 pub use archive::{DEFAULT_VERSION_CACHE_SIZE, ResolvedVersion, VersionDescription};
 pub use fleet::{FleetAnswers, NodeReport, PoolReport, ServedReport};
 use mergemesh_auth::ClusterKey;
-pub use mergemesh_protocol::Counters;
+pub use mergemesh_protocol::{Counters, LATENCY_BOUNDS, LatencyHistogram};
 use mergemesh_protocol::{Identity, RestoredState};
 use mergemesh_store::{BlobStore, DataDirectory, RecordLog, Reserve};
 pub use merger::MergeCounters;

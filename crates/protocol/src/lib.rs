@@ -24,6 +24,7 @@ mod effect;
 mod event;
 mod experiment;
 mod gossip;
+mod lag;
 mod links;
 mod machine;
 mod membership;
@@ -36,6 +37,7 @@ mod write;
 
 pub use effect::{Effect, MergeJob};
 pub use event::{Event, MergeFailure, MergeOutput};
+pub use lag::{LATENCY_BOUNDS, LatencyHistogram};
 pub use links::LinkId;
 pub use machine::{Config, Core, Counters, Now, RestoredState};
 pub use membership::Member;

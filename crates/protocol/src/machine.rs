@@ -69,6 +69,9 @@ pub struct Counters {
     pub discarded_merges: u64,
     pub divergence_alarms: u64,
     pub rebuilds: u64,
+    pub published_versions: u64,
+    /// From storing a push or a retraction until publishing a version that reflects it.
+    pub publish_latency: crate::LatencyHistogram,
 }
 
 pub struct Core {

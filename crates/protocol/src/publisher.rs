@@ -19,7 +19,7 @@ use mergemesh_types::{Contribution, Hash, derive_contribution_id};
 
 use crate::{
     Core, Effect, MergeFailure, MergeJob, MergeOutput, divergence::Divergence,
-    gossip::decode_removal,
+    gossip::decode_removal, lag::UnpublishedWrites,
 };
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -54,6 +54,7 @@ pub(crate) struct Publisher {
     pub must_rebuild: bool,
     next_attempt: Duration,
     pub divergence: Divergence,
+    unpublished: UnpublishedWrites,
 }
 
 fn find_contribution<'a>(set: &'a [Contribution], id: &Hash) -> Option<&'a Contribution> {
@@ -61,6 +62,12 @@ fn find_contribution<'a>(set: &'a [Contribution], id: &Hash) -> Option<&'a Contr
 }
 
 impl Publisher {
+    fn record_write(&mut self, id: Hash, is_live: bool, now: Duration) {
+        let published = self.published.as_deref().unwrap_or_default();
+        let is_published = find_contribution(published, &id).is_some();
+        self.unpublished.record_write(id, is_live, is_published, now);
+    }
+
     fn is_ready(&self, id: &Hash) -> bool {
         self.changes
             .get(id)
@@ -103,6 +110,12 @@ impl Core {
         self.is_caught_up() && self.publishers.values().all(|publisher| !publisher.delays_readiness)
     }
 
+    /// Returns the age of the oldest stored write that the pool's served version does not reflect.
+    pub fn get_publish_lag(&self, pool_id: &Hash) -> Duration {
+        let publisher = self.publishers.get(pool_id);
+        publisher.map_or(Duration::ZERO, |publisher| publisher.unpublished.get_lag(self.now))
+    }
+
     pub(crate) fn start_publishers(&mut self) {
         let pool_ids: Vec<_> = self.pools.iter_existing().map(|(pool_id, ..)| *pool_id).collect();
         for pool_id in pool_ids {
@@ -128,6 +141,7 @@ impl Core {
             if self.blobs.is_held(&live.contribution.payload_hash) {
                 publisher.set_ready(live.contribution.contribution_id, Some(live.contribution));
             } else {
+                publisher.record_write(live.contribution.contribution_id, true, self.now);
                 missing_blobs.push(live.get_payload());
             }
         }
@@ -174,6 +188,7 @@ impl Core {
         if let Some(LiveContribution { contribution, .. }) =
             before.filter(|_| get_id(before) != get_id(after))
         {
+            publisher.record_write(contribution.contribution_id, false, self.now);
             publisher.set_ready(contribution.contribution_id, None);
             if base_hash != Some(contribution.payload_hash) {
                 publisher.required_blobs.remove(&contribution.payload_hash);
@@ -182,6 +197,7 @@ impl Core {
         }
         if let Some(live) = after {
             let Contribution { contribution_id, payload_hash, .. } = live.contribution;
+            publisher.record_write(contribution_id, true, self.now);
             if self.blobs.is_held(&payload_hash) || publisher.is_ready(&contribution_id) {
                 publisher.set_ready(contribution_id, Some(live.contribution));
             }
@@ -317,6 +333,12 @@ impl Core {
         if !publisher.divergence.is_withdrawn() {
             publisher.published = Some(publisher.merged.clone());
             publisher.delays_readiness = false;
+            let is_published = |id: &Hash| find_contribution(&publisher.merged, id).is_some();
+            let histogram = &mut self.counters.publish_latency;
+            publisher.unpublished.record_publication(is_published, self.now, histogram);
+            self.counters.published_versions += 1;
+            let MergeOutput { set_digest, model_hash } = output;
+            tracing::info!(%pool_id, %set_digest, %model_hash, "published a version");
             self.emit(Effect::Publish { pool_id });
         }
         self.store_deferred_records();

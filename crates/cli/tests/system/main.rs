@@ -7,6 +7,7 @@ mod commands;
 mod http_api;
 mod limits;
 mod node;
+mod shutdown;
 mod support;
 mod tokens;
 mod versions;

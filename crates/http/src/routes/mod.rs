@@ -65,13 +65,21 @@ fn define_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(status::get_health))
         .routes(routes!(status::get_readiness))
         .routes(routes!(status::get_metrics))
+        .routes(routes!(get_openapi_document))
+}
+
+/// Get this document
+#[utoipa::path(
+    get, path = "/openapi.json",
+    responses((status = 200, description = "The OpenAPI document", body = Object)),
+)]
+async fn get_openapi_document() -> Json<utoipa::openapi::OpenApi> {
+    // It is rebuilt on request instead of occupying every node's memory.
+    Json(complete_document(define_routes().into_openapi()))
 }
 
 pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
-    // The document is rebuilt on request instead of occupying every node's memory.
-    let get_document = async || Json(complete_document(define_routes().into_openapi()));
     Router::from(define_routes())
-        .route("/openapi.json", get(get_document))
         .fallback(reject_path)
         .method_not_allowed_fallback(reject_method)
         .layer(from_fn_with_state(state.clone(), authenticate_request))

@@ -4,6 +4,7 @@ mod base;
 mod blobs;
 mod listing;
 mod log;
+mod monitoring;
 mod pins;
 mod reads;
 mod resolve;

@@ -136,8 +136,10 @@ impl Node {
         let (label, requester) = (parameters.label, create_requester(principal));
         let request = WriteRequest::Push { pool_id, payload, revision, weight, label, requester };
         let ack = self.write_upload(upload, request).await?;
+        let (contribution_id, team, size) = (ack.subject_id, &principal.team, payload.size);
+        tracing::info!(pool = %address, %contribution_id, team, size, "pushed a contribution");
         Ok(PushResponse {
-            contribution_id: ack.subject_id,
+            contribution_id,
             payload_hash: payload.hash,
             revision: ack.revision,
             duplicate: ack.is_duplicate,

@@ -1,0 +1,48 @@
+//! Each pool's publishing state and the disk's space, for metrics.
+
+use std::{io, time::Duration};
+
+use mergemesh_protocol::Core;
+use mergemesh_types::Hash;
+
+use crate::Node;
+
+pub struct PoolMetrics {
+    pub address: String,
+    pub set_digest: Option<Hash>,
+    pub publish_lag: Duration,
+}
+
+/// Returns each pool's id and its shortest unambiguous address, ordered by address.
+pub(crate) fn list_pool_addresses(core: &Core) -> Vec<(String, Hash)> {
+    let iter_pools = || core.get_pools().iter_existing();
+    let mut addresses = Vec::new();
+    for (pool_id, definition, _) in iter_pools() {
+        let mut address = definition.name.clone();
+        if iter_pools().filter(|(_, other, _)| other.name == address).count() > 1 {
+            address += &format!("@{}", definition.compute_recipe_hash());
+        }
+        addresses.push((address, *pool_id));
+    }
+    addresses.sort();
+    addresses
+}
+
+impl Node {
+    pub fn get_pool_metrics(&self) -> Vec<PoolMetrics> {
+        let state = self.0.lock_state();
+        let create_metrics = |(address, pool_id)| {
+            let served = state.pools.get(&pool_id).and_then(|versions| versions.get_served());
+            let set_digest = served.map(|version| version.set_digest);
+            PoolMetrics { address, set_digest, publish_lag: state.core.get_publish_lag(&pool_id) }
+        };
+        list_pool_addresses(&state.core).into_iter().map(create_metrics).collect()
+    }
+
+    /// Returns the available and the total bytes of the data directory's file system.
+    pub fn get_disk_space(&self) -> io::Result<(u64, u64)> {
+        let statistics = rustix::fs::statvfs(self.0.disk.directory.get_path("."))?;
+        let convert_to_bytes = |blocks: u64| blocks.saturating_mul(statistics.f_frsize);
+        Ok((convert_to_bytes(statistics.f_bavail), convert_to_bytes(statistics.f_blocks)))
+    }
+}

@@ -1,0 +1,56 @@
+# Prometheus alerting rules. docs/operations.md says what to do about each.
+groups:
+  - name: mergemesh
+    rules:
+      - alert: MergemeshDivergence
+        expr: increase(mergemesh_divergence_alarms_total[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A peer reported another model hash for the same set digest.
+      - alert: MergemeshPoolWithdrawn
+        expr: mergemesh_withdrawn_pools > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: This node stopped serving a pool, because two peers contradict its model.
+      - alert: MergemeshWritesFailing
+        expr: increase(mergemesh_writes_total{outcome=~"refused|outcome_unknown|disk_full"}[5m]) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: This node cannot make writes durable on 3 nodes.
+      - alert: MergemeshPublishLag
+        expr: mergemesh_publish_lag_seconds > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A stored write has not been served for over 60 seconds.
+      - alert: MergemeshFleetDisagrees
+        expr: max by (pool) (mergemesh_served_digest) != min by (pool) (mergemesh_served_digest) and on () max(changes(mergemesh_records[2m])) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Nodes serve different versions although no write has arrived for 2 minutes.
+      - alert: MergemeshMembersDown
+        expr: mergemesh_members < 0.9 * max_over_time(mergemesh_members[1d])
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: This node considers over 10% of the fleet down, as in a partition.
+      - alert: MergemeshNotReady
+        expr: mergemesh_ready == 0 or up{job="mergemesh"} == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: This node is down or has not caught up.
+      - alert: MergemeshDiskLow
+        expr: mergemesh_disk_available_bytes < 0.15 * mergemesh_disk_size_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Under 15% of the data directory's disk is free.
+      - alert: MergemeshCorruptFiles
+        expr: increase(mergemesh_corrupt_files_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A stored file failed verification.
