@@ -99,7 +99,9 @@ def test_responses_match_their_openapi_schemas(monitored_cluster):
         responses = item.get("get", {}).get("responses", {})
         if "application/json" not in responses.get("200", {}).get("content", {}):
             continue
-        response = http.get(path.format(pool="chat", revision="main", contribution_id=entry["contribution_id"]))
+        response = http.get(
+            path.format(pool="chat", revision="main", contribution_id=entry["contribution_id"])
+        )
         described = responses.get(str(response.status_code), responses["default"])
         schema = described["content"]["application/json"]["schema"]
         jsonschema.validate(response.json(), {**schema, "components": document["components"]})

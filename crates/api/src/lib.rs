@@ -3,6 +3,7 @@
 mod base;
 mod contribution;
 mod error;
+mod fleet;
 mod history;
 mod name;
 mod pin;
@@ -22,6 +23,10 @@ pub use contribution::{
     PageParameters, PushParameters, PushResponse, RetractResponse, Revision,
 };
 pub use error::{ApiError, ErrorCode, ErrorResponse};
+pub use fleet::{
+    FleetNode, FleetPool, FleetStatus, FleetVersion, NodePoolStatus, NodeState, RecentPush,
+    TeamContributions,
+};
 pub use history::{DiffParameters, LogParameters, VersionDiff, VersionEntry, VersionPage};
 pub use name::{
     MAX_LABEL_LENGTH, MAX_NAME_LENGTH, PoolAddress, parse_hash, quote_text, validate_label,

@@ -1,11 +1,15 @@
 //! An operator's requests.
 
-use mergemesh_api::{RevocationList, RevocationParameters, RevocationResponse};
+use mergemesh_api::{FleetStatus, RevocationList, RevocationParameters, RevocationResponse};
 use reqwest::Method;
 
 use crate::{Client, ClientError, failover::Operation};
 
 impl Client {
+    pub async fn get_fleet_status(&self) -> Result<FleetStatus, ClientError> {
+        self.get_json(&["fleet"]).await
+    }
+
     pub async fn revoke_tokens(
         &self,
         parameters: &RevocationParameters,

@@ -19,7 +19,7 @@ use crate::{
     state::{ServerState, SharedState},
 };
 
-const PUBLIC_PATHS: [&str; 2] = ["/healthz", "/readyz"];
+const PUBLIC_PATHS: [&str; 3] = ["/", "/healthz", "/readyz"];
 
 /// Returns whether `request` changes nothing and reveals no tensors, labels or teams. An operator
 /// needs these answers most while a node cannot catch up.

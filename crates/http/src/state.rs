@@ -9,6 +9,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use crate::{
     limits::{ConcurrencyLimit, Limits},
     metrics::Metrics,
+    routes::FleetCache,
 };
 
 pub(crate) type SharedState = State<Arc<ServerState>>;
@@ -23,6 +24,7 @@ pub(crate) struct ServerState {
     pub event_stream_limit: ConcurrencyLimit,
     write_limit: ConcurrencyLimit,
     pub metrics: Arc<Metrics>,
+    pub fleet_cache: FleetCache,
     pub shutdown: CancellationToken,
     /// Cancelled when the requests in progress have outlasted the shutdown's timeout.
     pub drain_deadline: CancellationToken,
@@ -47,6 +49,7 @@ impl ServerState {
             event_stream_limit: ConcurrencyLimit::new(limits.max_event_streams, "event streams"),
             write_limit: ConcurrencyLimit::new(limits.max_writes, "concurrent writes"),
             metrics: Arc::default(),
+            fleet_cache: FleetCache::default(),
             shutdown,
             drain_deadline: CancellationToken::new(),
             tasks: TaskTracker::new(),

@@ -6,7 +6,7 @@ use mergemesh_types::Hash;
 
 /// The upper bounds of a [`LatencyHistogram`]'s buckets, in seconds.
 pub const LATENCY_BOUNDS: [f64; 12] =
-    [0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 15.0, 60.0, f64::MAX];
+    [0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 15.0, 60.0, f64::INFINITY];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct LatencyHistogram {

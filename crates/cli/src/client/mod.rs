@@ -1,6 +1,7 @@
 //! The commands that call a node's HTTP API.
 
 mod contributions;
+mod fleet;
 mod pool;
 mod prefix;
 mod progress;
@@ -64,7 +65,11 @@ pub enum ClientCommand {
     #[command(flatten)]
     Version(versions::VersionCommand),
     /// Show a node's status
-    Status,
+    Status {
+        /// Show every region, the served versions and the nodes that are behind
+        #[arg(long)]
+        fleet: bool,
+    },
 }
 
 pub async fn run_command(
@@ -89,7 +94,8 @@ pub async fn run_command(
             contributions::list_contributions(client, &pool, output).await
         }
         ClientCommand::Version(command) => versions::run_command(client, command, output).await,
-        ClientCommand::Status => show_status(client, output).await,
+        ClientCommand::Status { fleet: true } => fleet::show_fleet_status(client, output).await,
+        ClientCommand::Status { fleet: false } => show_status(client, output).await,
     }
 }
 

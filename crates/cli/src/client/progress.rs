@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use indicatif::{ProgressBar, ProgressStyle};
+use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
 use mergemesh_client::ProgressCallback;
 
 const TEMPLATE: &str =
@@ -22,9 +22,11 @@ pub fn create_progress_callback() -> Option<ProgressCallback> {
         }
         let bar = current_bar.get_or_insert_with(|| {
             let style = ProgressStyle::with_template(TEMPLATE).expect("the template is valid");
-            let bar = ProgressBar::new(size).with_style(style).with_position(position);
+            let bar = ProgressBar::hidden().with_style(style).with_position(position);
             // The bytes that a resumed download already has do not count toward the rate.
+            bar.tick();
             bar.reset_eta();
+            bar.set_draw_target(ProgressDrawTarget::stderr());
             bar
         });
         bar.update(|state| {

@@ -4,6 +4,7 @@
 mod base;
 mod contributions;
 mod events;
+mod fleet;
 mod history;
 mod hub;
 mod pins;
@@ -20,6 +21,7 @@ use axum::{
     middleware::from_fn_with_state,
     routing::get,
 };
+pub(crate) use fleet::FleetCache;
 use mergemesh_api::{ErrorCode, MAX_PAGE_LIMIT, quote_text};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -61,6 +63,8 @@ fn define_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(pins::create_pin, pins::delete_pin))
         .routes(routes!(events::stream_events))
         .routes(routes!(revocations::revoke_tokens, revocations::list_revocations))
+        .routes(routes!(fleet::get_fleet_status))
+        .routes(routes!(fleet::get_fleet_page))
         .routes(routes!(status::get_status))
         .routes(routes!(status::get_health))
         .routes(routes!(status::get_readiness))

@@ -2,6 +2,7 @@
 
 mod manifest;
 mod report;
+mod status;
 mod wait;
 
 use std::{sync::Arc, time::Duration};

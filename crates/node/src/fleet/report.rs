@@ -35,6 +35,7 @@ pub struct PoolReport {
     pub served: Option<ServedReport>,
     /// Live contributions whose payloads the node lacks.
     pub pending_count: u64,
+    pub publish_lag_ms: u64,
     /// Whether the node has stopped serving the pool because peers contradict its model.
     pub is_withdrawn: bool,
 }
@@ -63,6 +64,7 @@ impl Node {
                     contribution_count: version.contributions.len() as u64,
                 }),
                 pending_count: core.count_missing_payloads(pool_id) as u64,
+                publish_lag_ms: core.get_publish_lag(pool_id).as_millis() as u64,
                 is_withdrawn: versions.is_some_and(|versions| versions.is_withdrawn),
             }
         };

@@ -28,7 +28,7 @@ pub(crate) struct Condition {
     pub excludes: Option<Hash>,
 }
 
-fn convert_identity(identity: Identity) -> NodeIdentity {
+pub(super) fn convert_identity(identity: Identity) -> NodeIdentity {
     let Identity { node_id, address, region } = identity;
     NodeIdentity { node_id, address: address.to_string(), region: region.to_string() }
 }

@@ -1,0 +1,97 @@
+use mergemesh_types::Hash;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::NodeIdentity;
+
+/// The fleet as one node sees it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FleetStatus {
+    /// When the answers were collected, as an RFC 3339 time. They are cached for a few seconds.
+    pub queried_at: String,
+    #[schema(value_type = String)]
+    pub queried_by: Hash,
+    /// Ordered by region and address.
+    pub nodes: Vec<FleetNode>,
+    pub pools: Vec<FleetPool>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum NodeState {
+    Ready,
+    CatchingUp,
+    /// The node did not answer, but is not considered down.
+    Silent,
+    Down,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FleetNode {
+    #[serde(flatten)]
+    pub identity: NodeIdentity,
+    pub state: NodeState,
+    /// Null if the node did not answer.
+    pub record_count: Option<u64>,
+    /// Since the node's start.
+    pub divergence_alarm_count: u64,
+    /// One entry for each of the status's `pools`. Null if the node did not report that pool.
+    pub pools: Vec<Option<NodePoolStatus>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NodePoolStatus {
+    /// The index of the served version in the pool's `versions`. Null if none is served.
+    pub version_index: Option<usize>,
+    /// Live contributions whose payloads the node lacks.
+    pub pending_count: u64,
+    /// The age of the oldest write that the node has stored and does not serve.
+    pub lag_seconds: f64,
+    /// Whether the node has stopped serving the pool because peers contradict its model.
+    pub withdrawn: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FleetPool {
+    /// The name, or `name@recipe_hash` if several pools have it.
+    pub pool: String,
+    /// The served versions, the most common first.
+    pub versions: Vec<FleetVersion>,
+    /// Ordered by name.
+    pub teams: Vec<TeamContributions>,
+    /// The latest pushes, latest first.
+    pub recent_pushes: Vec<RecentPush>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FleetVersion {
+    #[schema(value_type = String)]
+    pub set_digest: Hash,
+    #[schema(value_type = String)]
+    pub model_hash: Hash,
+    pub contribution_count: u64,
+    pub node_count: u64,
+    /// Whether another node serves this set digest with another model hash.
+    pub divergent: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TeamContributions {
+    pub team: String,
+    /// Contributions that are not retracted, pending ones included.
+    pub live_count: u64,
+    pub live_size: u64,
+    pub retracted_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RecentPush {
+    /// Unix time, by the clock of the node that took the push.
+    pub pushed_at_ms: u64,
+    #[schema(value_type = String)]
+    pub contribution_id: Hash,
+    pub team: String,
+    pub label: String,
+    pub retracted: bool,
+}

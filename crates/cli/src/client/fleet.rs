@@ -1,0 +1,131 @@
+//! `status --fleet`.
+
+use std::cmp::Reverse;
+
+use anyhow::Result;
+use mergemesh_api::{FleetNode, FleetStatus, NodeState};
+use mergemesh_client::Client;
+
+use crate::output::Output;
+
+const MAX_NODE_ROW_COUNT: usize = 15;
+
+type Rows = Vec<Vec<String>>;
+
+macro_rules! format_row {
+    ($($cell:expr),* $(,)?) => { vec![$($cell.to_string()),*] };
+}
+
+pub async fn show_fleet_status(client: &Client, output: Output) -> Result<()> {
+    let status = client.get_fleet_status().await?;
+    let source = format!("Seen from node {:.12} at {}", status.queried_by, status.queried_at);
+    let tables = [
+        vec![vec![source]],
+        format_regions(&status),
+        format_versions(&status),
+        format_problems(&status),
+    ];
+    output.print_result(&status, tables.join(&Vec::new()))
+}
+
+fn get_lag_seconds(node: &FleetNode) -> f64 {
+    node.pools.iter().flatten().map(|pool| pool.lag_seconds).fold(0.0, f64::max)
+}
+
+fn count_pending_payloads(node: &FleetNode) -> u64 {
+    node.pools.iter().flatten().map(|pool| pool.pending_count).sum()
+}
+
+fn format_regions(status: &FleetStatus) -> Rows {
+    let mut rows =
+        vec![format_row!["REGION", "READY", "CATCHING UP", "SILENT", "DOWN", "MAX LAG", "PENDING"]];
+    for nodes in status.nodes.chunk_by(|left, right| left.identity.region == right.identity.region)
+    {
+        let count_nodes = |state| nodes.iter().filter(|node| node.state == state).count();
+        rows.push(format_row![
+            nodes[0].identity.region,
+            count_nodes(NodeState::Ready),
+            count_nodes(NodeState::CatchingUp),
+            count_nodes(NodeState::Silent),
+            count_nodes(NodeState::Down),
+            format!("{:.1} s", nodes.iter().map(get_lag_seconds).fold(0.0, f64::max)),
+            nodes.iter().map(count_pending_payloads).sum::<u64>(),
+        ]);
+    }
+    rows
+}
+
+fn format_versions(status: &FleetStatus) -> Rows {
+    let mut rows = vec![format_row!["POOL", "SET DIGEST", "MODEL HASH", "CONTRIBUTIONS", "NODES"]];
+    for pool in &status.pools {
+        rows.extend(pool.versions.iter().map(|version| {
+            format_row![
+                pool.pool,
+                format!("{:.12}", version.set_digest),
+                format!(
+                    "{:.12}{}",
+                    version.model_hash,
+                    if version.divergent { " DIVERGENT" } else { "" }
+                ),
+                version.contribution_count,
+                version.node_count,
+            ]
+        }));
+    }
+    rows
+}
+
+fn describe_problems(status: &FleetStatus, node: &FleetNode) -> Vec<String> {
+    let mut problems =
+        Vec::from_iter((node.state != NodeState::Ready).then(|| node.state.to_string()));
+    if node.divergence_alarm_count > 0 {
+        problems.push(format!("{} divergence alarms", node.divergence_alarm_count));
+    }
+    for (pool, own) in status.pools.iter().zip(&node.pools).filter(|_| node.record_count.is_some())
+    {
+        let name = &pool.pool;
+        match own.and_then(|own| own.version_index).and_then(|index| pool.versions.get(index)) {
+            None if own.is_some_and(|own| own.withdrawn) => {
+                problems.push(format!("withdrew {name}"))
+            }
+            None => problems.push(format!("does not serve {name}")),
+            Some(version) if *version != pool.versions[0] => {
+                problems.push(format!("serves {name} at {:.12}", version.set_digest))
+            }
+            Some(_) => {}
+        }
+    }
+    let (lag, pending_count) = (get_lag_seconds(node), count_pending_payloads(node));
+    if lag >= 1.0 || pending_count > 0 {
+        problems.push(format!("lag {lag:.1} s, {pending_count} pending"));
+    }
+    problems
+}
+
+fn format_problems(status: &FleetStatus) -> Rows {
+    let mut rows = vec![format_row!["NODE", "ADDRESS", "REGION", "PROBLEM"]];
+    let mut nodes: Vec<_> = (status.nodes.iter())
+        .map(|node| (node, describe_problems(status, node)))
+        .filter(|(_, problems)| !problems.is_empty())
+        .collect();
+    if nodes.is_empty() {
+        return vec![format_row!["All nodes are ready and serve the same versions."]];
+    }
+    nodes.sort_by_key(|(node, _)| {
+        Reverse((node.divergence_alarm_count, get_lag_seconds(node) as u64))
+    });
+    // Each kind has its own limit, so that a partition does not hide a lagging node.
+    let select_nodes = |has_answered| {
+        let matches =
+            nodes.iter().filter(move |(node, _)| node.record_count.is_some() == has_answered);
+        matches.take(MAX_NODE_ROW_COUNT)
+    };
+    for (FleetNode { identity, .. }, problems) in select_nodes(true).chain(select_nodes(false)) {
+        let node_id = format!("{:.12}", identity.node_id);
+        rows.push(format_row![node_id, identity.address, identity.region, problems.join("; ")]);
+    }
+    if let omitted_count @ 1.. = nodes.len() + 1 - rows.len() {
+        rows.push(format_row![format!("And {omitted_count} more; --json lists every node.")]);
+    }
+    rows
+}

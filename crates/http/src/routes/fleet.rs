@@ -1,0 +1,91 @@
+//! The fleet's status, and the page that shows it.
+
+use std::{
+    sync::{Arc, LazyLock},
+    time::{Duration, Instant},
+};
+
+use aws_lc_rs::digest::{SHA256, digest};
+use axum::{
+    extract::State,
+    http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, REFERRER_POLICY},
+    response::{Html, IntoResponse},
+};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use bytes::Bytes;
+use mergemesh_api::{ApiError, FleetStatus};
+use mergemesh_node::Node;
+use tokio::sync::Mutex;
+
+use crate::{error::HttpResult, extract::EmptyQuery, state::SharedState};
+
+/// A query involves every node, so a larger fleet is queried less often.
+const CACHE_TIME_PER_NODE: Duration = Duration::from_millis(10);
+const MIN_CACHE_TIME: Duration = Duration::from_secs(2);
+
+const SCRIPT: &str = include_str!("../page/script.js");
+const STYLE: &str = include_str!("../page/style.css");
+
+/// The last query's JSON or error, with its expiry. Concurrent requests share one query.
+#[derive(Default)]
+pub(crate) struct FleetCache(Arc<Mutex<Option<CacheEntry>>>);
+
+type CacheEntry = (Result<Bytes, ApiError>, Instant);
+
+impl FleetCache {
+    async fn get_json(&self, node: Node) -> Result<Bytes, ApiError> {
+        let mut entry = self.0.clone().lock_owned().await;
+        if let Some((result, _)) = entry.as_ref().filter(|(_, expiry)| Instant::now() < *expiry) {
+            return result.clone();
+        }
+        // In its own task, the query fills the cache even if this client disconnects.
+        let query = tokio::spawn(async move {
+            let status = node.create_fleet_status().await;
+            let node_count = status.as_ref().map_or(0, |status| status.nodes.len() as u32);
+            let expiry = Instant::now() + MIN_CACHE_TIME.max(CACHE_TIME_PER_NODE * node_count);
+            let encode_json = |status| serde_json::to_vec(&status).expect("API types serialize");
+            entry.insert((status.map(encode_json).map(Bytes::from), expiry)).0.clone()
+        });
+        query.await.expect("the fleet query panicked")
+    }
+}
+
+/// Get every node's state and served versions
+#[utoipa::path(
+    get, path = "/v1/fleet",
+    responses((status = 200, description = "The fleet as this node sees it", body = FleetStatus)),
+)]
+pub async fn get_fleet_status(
+    State(state): SharedState,
+    _: EmptyQuery,
+) -> HttpResult<impl IntoResponse> {
+    let json = state.fleet_cache.get_json(state.node.clone()).await?;
+    Ok(([(CONTENT_TYPE, "application/json"), (CACHE_CONTROL, "no-store")], json))
+}
+
+/// Get the fleet page, which holds no data and asks for a token
+#[utoipa::path(
+    get, path = "/", security(()),
+    responses((status = 200, description = "The page", body = String, content_type = "text/html")),
+)]
+pub async fn get_fleet_page() -> impl IntoResponse {
+    static PAGE: LazyLock<String> = LazyLock::new(|| {
+        format!(include_str!("../page/index.html"), style = STYLE, script = SCRIPT)
+    });
+    // Hashes, because 'self' would also allow the files that users upload with a pool.
+    static POLICY: LazyLock<String> = LazyLock::new(|| {
+        let [script, style] =
+            [SCRIPT, STYLE].map(|text| BASE64_STANDARD.encode(digest(&SHA256, text.as_bytes())));
+        format!(
+            "default-src 'none'; script-src 'sha256-{script}'; style-src 'sha256-{style}'; \
+             connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; \
+             frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+        )
+    });
+    let headers = [
+        (CONTENT_SECURITY_POLICY, POLICY.as_str()),
+        (REFERRER_POLICY, "no-referrer"),
+        (CACHE_CONTROL, "no-cache"),
+    ];
+    (headers, Html(PAGE.as_str()))
+}

@@ -1,0 +1,158 @@
+//! The fleet's status: the nodes' reports grouped by version, and each pool's contributions.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use mergemesh_api::{
+    ApiError, FleetNode, FleetPool, FleetStatus, FleetVersion, NodePoolStatus, NodeState,
+    RecentPush, TeamContributions, format_time, get_unix_time_ms,
+};
+use mergemesh_types::Hash;
+
+use super::{FleetAnswers, NodeReport, PoolReport, ServedReport, wait::convert_identity};
+use crate::{Node, driver::run_and_wait, service::list_pool_addresses};
+
+const RECENT_PUSH_COUNT: usize = 10;
+/// Tags that are read for each time that the state is locked.
+const BATCH_SIZE: usize = 512;
+
+fn find_pool_report<'a>(report: &'a NodeReport, pool_id: &Hash) -> Option<&'a PoolReport> {
+    report.pools.iter().find(|pool| pool.pool_id == *pool_id)
+}
+
+fn group_versions(served_versions: impl Iterator<Item = ServedReport>) -> Vec<FleetVersion> {
+    let mut groups = BTreeMap::new();
+    for ServedReport { set_digest, model_hash, contribution_count, .. } in served_versions {
+        let version = FleetVersion {
+            set_digest,
+            model_hash,
+            contribution_count,
+            node_count: 0,
+            divergent: false,
+        };
+        groups.entry((set_digest, model_hash)).or_insert(version).node_count += 1;
+    }
+    let mut versions: Vec<_> = groups.into_values().collect();
+    for group in versions.chunk_by_mut(|left, right| left.set_digest == right.set_digest) {
+        let is_divergent = group.len() > 1;
+        group.iter_mut().for_each(|version| version.divergent = is_divergent);
+    }
+    versions.sort_by_key(|version| Reverse(version.node_count));
+    versions
+}
+
+fn convert_pool_report(report: &PoolReport, versions: &[FleetVersion]) -> NodePoolStatus {
+    let find_index = |served: ServedReport| {
+        let key = (served.set_digest, served.model_hash);
+        versions.iter().position(|version| (version.set_digest, version.model_hash) == key)
+    };
+    NodePoolStatus {
+        version_index: report.served.and_then(find_index),
+        pending_count: report.pending_count,
+        lag_seconds: report.publish_lag_ms as f64 / 1000.0,
+        withdrawn: report.is_withdrawn,
+    }
+}
+
+fn list_nodes(fleet: FleetAnswers, pools: &[(Hash, FleetPool)]) -> Vec<FleetNode> {
+    let answering_nodes = fleet.answers.into_iter().map(|report| FleetNode {
+        state: if report.ready { NodeState::Ready } else { NodeState::CatchingUp },
+        record_count: Some(report.record_count),
+        divergence_alarm_count: report.divergence_alarm_count,
+        pools: (pools.iter())
+            .map(|(id, pool)| {
+                Some(convert_pool_report(find_pool_report(&report, id)?, &pool.versions))
+            })
+            .collect(),
+        identity: convert_identity(report.identity),
+    });
+    let silent_nodes = fleet.silent.into_iter().map(|(identity, is_live)| FleetNode {
+        identity: convert_identity(identity),
+        state: if is_live { NodeState::Silent } else { NodeState::Down },
+        record_count: None,
+        divergence_alarm_count: 0,
+        pools: vec![None; pools.len()],
+    });
+    let mut nodes: Vec<_> = answering_nodes.chain(silent_nodes).collect();
+    nodes.sort_by_cached_key(|node| (node.identity.region.clone(), node.identity.address.clone()));
+    nodes
+}
+
+impl Node {
+    pub async fn create_fleet_status(&self) -> Result<FleetStatus, ApiError> {
+        let (fleet, node) = (self.query_fleet_status().await?, self.clone());
+        Ok(run_and_wait(move || node.summarize_fleet(fleet)).await)
+    }
+
+    fn summarize_fleet(&self, fleet: FleetAnswers) -> FleetStatus {
+        let addresses = list_pool_addresses(&self.0.lock_state().core);
+        let summarize_pool = |(pool, pool_id)| {
+            let reports = fleet.answers.iter().filter_map(|node| find_pool_report(node, &pool_id));
+            let versions = group_versions(reports.filter_map(|report| report.served));
+            let (teams, recent_pushes) = self.summarize_contributions(&pool_id);
+            (pool_id, FleetPool { pool, versions, teams, recent_pushes })
+        };
+        let pools: Vec<_> = addresses.into_iter().map(summarize_pool).collect();
+        FleetStatus {
+            queried_at: format_time(get_unix_time_ms()),
+            queried_by: self.0.identity.node_id,
+            nodes: list_nodes(fleet, &pools),
+            pools: pools.into_iter().map(|(_, pool)| pool).collect(),
+        }
+    }
+
+    fn summarize_contributions(&self, pool_id: &Hash) -> (Vec<TeamContributions>, Vec<RecentPush>) {
+        let (mut teams, mut pushes) = (BTreeMap::<_, TeamContributions>::new(), Vec::new());
+        let mut cursor = None;
+        loop {
+            let state = self.0.lock_state();
+            let Some(pool) = state.core.get_pools().get_pool(pool_id) else { break };
+            let previous_cursor = cursor;
+            for (&contribution_id, tag) in pool.contributions.iter_tags(cursor).take(BATCH_SIZE) {
+                cursor = Some(contribution_id);
+                let Some((record, add)) = tag.decode_adds().next() else { continue };
+                let retracted = pool.contributions.is_removed(&tag.payload_hash, tag.revision);
+                let counts = teams.entry(add.team.clone()).or_default();
+                if retracted {
+                    counts.retracted_count += 1;
+                } else {
+                    counts.live_count += 1;
+                    counts.live_size = counts.live_size.saturating_add(add.payload.size);
+                }
+                let (pushed_at_ms, label) =
+                    (record.get_timestamp_ms(), add.label.unwrap_or_default());
+                pushes.push(RecentPush {
+                    pushed_at_ms,
+                    contribution_id,
+                    team: add.team,
+                    label,
+                    retracted,
+                });
+            }
+            drop(state);
+            if cursor == previous_cursor {
+                break;
+            }
+            pushes.sort_by_key(|push| Reverse(push.pushed_at_ms));
+            pushes.truncate(RECENT_PUSH_COUNT);
+        }
+        let teams = teams.into_iter().map(|(team, counts)| TeamContributions { team, ..counts });
+        (teams.collect(), pushes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn marks_a_set_digest_with_two_model_hashes_as_divergent() {
+        let served = [(2, 7), (1, 5), (1, 6), (2, 7), (1, 6), (2, 7)].map(|(digest, hash)| {
+            let (set_digest, model_hash) = (Hash([digest; 32]), Hash([hash; 32]));
+            ServedReport { set_digest, model_hash, sequence: 1, contribution_count: 1 }
+        });
+        let summary: Vec<_> = (group_versions(served.into_iter()).iter())
+            .map(|version| (version.model_hash.0[0], version.node_count, version.divergent))
+            .collect();
+        assert_eq!(summary, [(7, 3, false), (6, 2, true), (5, 1, true)]);
+    }
+}
