@@ -150,6 +150,13 @@ def test_shows_divergence_and_lag(fleet, page):
     expect(page.locator("#lagging-nodes tbody .marker")).to_have_text(["!", "B"])
 
 
+def test_counts_payload_traffic_between_regions(fleet):
+    metrics = fleet.nodes[0].http.get("/metrics").text
+    prefix = 'mergemesh_cross_region_payload_bytes_total{direction="sent"} '
+    byte_count = int(metrics.partition(prefix)[2].split()[0])
+    assert 0 < byte_count < fleet.nodes[0].http.get("/v1/status").json()["bytes_sent"]["payload"]
+
+
 def test_concurrent_viewers_share_a_query(fleet):
     with ThreadPoolExecutor(16) as executor:
         statuses = list(executor.map(get_fleet_status, [fleet] * 64))

@@ -51,6 +51,7 @@ def test_metrics_count_writes_and_versions(monitored_cluster):
         ("mergemesh_writes_total", "refused"): 0,
         ("mergemesh_publish_latency_seconds_count",): 1,
         ("mergemesh_publish_latency_seconds_bucket", "+Inf"): 1,
+        ("mergemesh_cross_region_payload_bytes_total", "sent"): 0,
         ("mergemesh_publish_lag_seconds", "chat"): 0,
         ("mergemesh_published_versions_total",): version["sequence"],
         ("mergemesh_served_digest", "chat"): int(version["set_digest"][:12], 16),

@@ -143,6 +143,11 @@ impl Metrics {
         registry.register_with_unit("merge", "Time spent in merges", Unit::Seconds, merge_seconds);
         for (name, help, value) in [
             ("published_versions", "Versions published, in all pools", counters.published_versions),
+            (
+                "backup_imports",
+                "Stripes fetched in place of a late importer",
+                counters.backup_imports,
+            ),
             ("sync_sessions", "Record reconciliations", counters.sync_sessions),
             ("hedged_replicas", "Replicas added to a slow write", counters.hedged_replicas),
             ("hedged_chunks", "Chunks requested from a second source", counters.hedged_chunks),
@@ -190,6 +195,15 @@ impl Metrics {
             }
         }
         registry.register_with_unit("peer_traffic", "Traffic between nodes", Unit::Bytes, traffic);
+
+        let cross_region = Family::<_, Counter>::default();
+        for (direction, count) in
+            ["sent", "received"].into_iter().zip(node.get_cross_region_bytes())
+        {
+            cross_region.get_or_create(&[("direction", direction)]).inc_by(count);
+        }
+        let help = "Payload traffic with other regions";
+        registry.register_with_unit("cross_region_payload", help, Unit::Bytes, cross_region);
 
         let contributions = Family::<_, Gauge<u64, AtomicU64>>::default();
         for pool in node.list_pools() {

@@ -84,6 +84,7 @@ fn get_pool<'a>(core: &'a Core, address: &PoolAddress) -> Result<(Hash, &'a Pool
 impl Node {
     pub fn get_status(&self) -> NodeStatus {
         let (control, bulk) = (&self.0.transport.control_traffic, &self.0.transport.bulk_traffic);
+        let [remote_sent, remote_received] = self.get_cross_region_bytes();
         let core = &self.0.lock_state().core;
         NodeStatus {
             node_id: self.0.identity.node_id,
@@ -94,13 +95,19 @@ impl Node {
             record_root: core.get_records().get_root(),
             bytes_sent: ByteCounts {
                 control: control.sent.load(Ordering::Relaxed),
-                payload: bulk.sent.load(Ordering::Relaxed),
+                payload: bulk.sent.load(Ordering::Relaxed) + remote_sent,
             },
             bytes_received: ByteCounts {
                 control: control.received.load(Ordering::Relaxed),
-                payload: bulk.received.load(Ordering::Relaxed),
+                payload: bulk.received.load(Ordering::Relaxed) + remote_received,
             },
         }
+    }
+
+    /// Returns the payload bytes sent to and received from other regions.
+    pub fn get_cross_region_bytes(&self) -> [u64; 2] {
+        let traffic = &self.0.transport.remote_bulk_traffic;
+        [&traffic.sent, &traffic.received].map(|count| count.load(Ordering::Relaxed))
     }
 
     pub fn get_metrics(&self) -> NodeMetrics {

@@ -175,11 +175,12 @@ async fn exchange_greetings(
     let (lane, nonce) =
         lane.or(answer.lane).ok_or_else(|| io::Error::other("the dialer named no lane"))?;
     if lane == Lane::Bulk {
-        tune_bulk_socket(
-            &SockRef::from(&stream.get_ref().0.stream),
-            answer.identity.region != driver.identity.region,
-        );
-        stream.get_mut().0.traffic = driver.transport.bulk_traffic.clone();
+        let is_remote_region = answer.identity.region != driver.identity.region;
+        tune_bulk_socket(&SockRef::from(&stream.get_ref().0.stream), is_remote_region);
+        let transport = &driver.transport;
+        let traffic =
+            if is_remote_region { &transport.remote_bulk_traffic } else { &transport.bulk_traffic };
+        stream.get_mut().0.traffic = traffic.clone();
     }
     Ok(Connection { stream, peer: answer.identity, lane, nonce })
 }

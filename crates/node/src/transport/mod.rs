@@ -48,7 +48,9 @@ pub(crate) struct Transport {
     /// The address to send from, so that firewall rules can tell nodes on one machine apart.
     source_ip: Option<IpAddr>,
     pub control_traffic: Arc<Traffic>,
+    /// With peers in this region, and with those in others.
     pub bulk_traffic: Arc<Traffic>,
+    pub remote_bulk_traffic: Arc<Traffic>,
     /// Accepted connections that wait for the other lane of their link, by link nonce.
     half_links: Mutex<HashMap<u64, oneshot::Sender<Connection>>>,
     last_rejection_log: Mutex<Option<Instant>>,
@@ -94,6 +96,7 @@ impl Transport {
             source_ip: Some(config.listen.ip()).filter(|ip| !ip.is_unspecified()),
             control_traffic: Arc::default(),
             bulk_traffic: Arc::default(),
+            remote_bulk_traffic: Arc::default(),
             half_links: Mutex::default(),
             last_rejection_log: Mutex::default(),
             bulk_runtime: Some(bulk_runtime),
