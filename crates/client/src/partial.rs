@@ -6,8 +6,11 @@
 use std::{
     fs::{self, File, Permissions},
     io::{self, Seek, SeekFrom, Write},
+    os::fd::AsRawFd,
     os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
+    sync::mpsc::sync_channel,
+    thread,
 };
 
 use bytes::Bytes;
@@ -15,6 +18,7 @@ use mergemesh_types::Hash;
 use tokio::sync::mpsc;
 
 const SUFFIX: &str = ".partial";
+const WRITEBACK_SIZE: u64 = 1 << 20;
 
 pub(crate) struct PartialFile {
     file: File,
@@ -29,6 +33,11 @@ fn get_location(output_path: &Path) -> io::Result<(PathBuf, String)> {
     let path = std::path::absolute(output_path)?;
     let name_hash = Hash::hash_bytes(path.file_name().unwrap_or_default().as_encoded_bytes());
     Ok((path.parent().unwrap_or(&path).to_owned(), format!(".mergemesh-{name_hash:.12}-")))
+}
+
+fn start_writeback(file: &File) {
+    // SAFETY: the descriptor is open, and the call reads no memory. A later sync reports any error.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
 }
 
 impl PartialFile {
@@ -76,15 +85,32 @@ impl PartialFile {
     }
 
     /// Writes every chunk, and returns the file's hash unless it is a resumed one.
-    pub fn write_chunks(&mut self, mut chunks: mpsc::Receiver<Bytes>) -> io::Result<Option<Hash>> {
+    pub fn write_chunks(
+        &mut self,
+        mut chunks: mpsc::Receiver<Bytes>,
+        must_sync: bool,
+    ) -> io::Result<Option<Hash>> {
         let mut hasher = (self.offset == 0).then(blake3::Hasher::new);
         self.file.seek(SeekFrom::Start(self.offset))?;
         self.file.set_len(self.offset)?;
-        while let Some(chunk) = chunks.blocking_recv() {
-            self.file.write_all(&chunk)?;
-            self.offset += chunk.len() as u64;
-            hasher.as_mut().map(|hasher| hasher.update(&chunk));
-        }
+        let Self { file, offset, .. } = self;
+        let mut file = &*file;
+        thread::scope(|scope| {
+            // The disk works during the transfer, so that the final sync has little left to do.
+            let (writeback_sender, writeback_requests) = sync_channel(1);
+            if must_sync {
+                scope.spawn(move || writeback_requests.iter().for_each(|()| start_writeback(file)));
+            }
+            while let Some(chunk) = chunks.blocking_recv() {
+                file.write_all(&chunk)?;
+                hasher.as_mut().map(|hasher| hasher.update(&chunk));
+                let previous_offset = std::mem::replace(offset, *offset + chunk.len() as u64);
+                if previous_offset / WRITEBACK_SIZE != *offset / WRITEBACK_SIZE {
+                    let _ = writeback_sender.try_send(());
+                }
+            }
+            io::Result::Ok(())
+        })?;
         Ok(hasher.map(|hasher| hasher.finalize().into()))
     }
 
@@ -93,9 +119,11 @@ impl PartialFile {
         Ok(blake3::Hasher::new().update_reader(&self.file)?.finalize().into())
     }
 
-    pub fn persist(&self, output_path: &Path) -> io::Result<()> {
+    pub fn persist(&self, output_path: &Path, must_sync: bool) -> io::Result<()> {
         // Otherwise a power loss after the rename could leave a partial file under the final name.
-        self.file.sync_data()?;
+        if must_sync {
+            self.file.sync_data()?;
+        }
         fs::rename(&self.path, output_path)
     }
 

@@ -13,7 +13,7 @@ mod watch;
 use std::{fs, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
-use clap::{Args, Subcommand};
+use clap::{Args, Subcommand, builder::BoolishValueParser};
 use mergemesh_api::{ApiError, ByteCounts, ErrorCode};
 use mergemesh_client::{Client, ClientConfig};
 
@@ -39,6 +39,10 @@ pub struct ClientOptions {
     #[arg(long, env = "MERGEMESH_RETRY_TIMEOUT", global = true, value_name = "DURATION")]
     #[arg(default_value = "30s", value_parser = humantime::parse_duration)]
     retry_timeout: Duration,
+    /// Do not wait until a download is on the disk. A power loss can then damage the file
+    // Off by default, since a damaged file keeps its name and size. See journal/downloads.md.
+    #[arg(long, env = "MERGEMESH_NO_SYNC", global = true, value_parser = BoolishValueParser::new())]
+    no_sync: bool,
 }
 
 #[derive(Subcommand)]
@@ -109,6 +113,7 @@ pub fn create_client(options: ClientOptions) -> Result<Client> {
     Ok(Client::new(&ClientConfig {
         ca_certificates: options.ca_file.map(read_file).transpose()?,
         retry_timeout: options.retry_timeout,
+        must_sync_downloads: !options.no_sync,
         progress_callback: progress::create_progress_callback(),
         ..ClientConfig::new(urls, token)
     })?)
