@@ -8,7 +8,7 @@ from contextlib import closing
 import blake3
 import numpy as np
 import pytest
-from safetensors.numpy import load_file
+from safetensors.numpy import load_file, save_file
 
 import mergemesh
 from product import create_client, run_command, start_cluster
@@ -79,6 +79,16 @@ def test_raises_typed_errors(cluster, client, pool, tmp_path):
     token = run_command("token", "create", *flags)["token"]
     with pytest.raises(mergemesh.AuthenticationError):
         mergemesh.Client(cluster.nodes[0].url, token).retract(pool, pushed.contribution_id)
+
+
+def test_reports_a_saved_pool_whose_config_is_invalid(client, tmp_path):
+    save_file(BASE, tmp_path / "model.safetensors")
+    (tmp_path / "config.json").write_text("{,}")
+    with pytest.raises(mergemesh.IncompleteError, match=r"config\.json is not valid JSON"):
+        client.create_pool("invalid-config", tmp_path, strategy="average")
+    (tmp_path / "config.json").write_text("{}")
+    created = client.create_pool("invalid-config", tmp_path, strategy="average")
+    assert (created.duplicate, created.files) == (True, ["config.json"])
 
 
 def test_fails_over_from_a_closed_port(cluster, client, pool):

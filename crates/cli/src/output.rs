@@ -21,6 +21,12 @@ pub struct Output {
     pub is_json: bool,
 }
 
+/// The context of an error that follows an acknowledged write. It hides the cause's code, which
+/// may claim that nothing was changed.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct SavedWrite(pub String);
+
 /// Formats `name: value` pairs as the rows of a table.
 macro_rules! format_fields {
     ($($name:literal => $value:expr),* $(,)?) => {
@@ -58,6 +64,7 @@ impl Output {
             _ => error.downcast_ref(),
         };
         let body = match api_error {
+            _ if error.is::<SavedWrite>() => json!({"code": "incomplete", "message": text}),
             Some(api_error) => json!(api_error),
             None => json!({"code": classify_local_error(error), "message": text}),
         };

@@ -1,7 +1,9 @@
 //! Turns the path that a user gives into a payload, for `pool create`, `push` and `merge`.
 
 use std::{
-    env, fs,
+    env,
+    fs::{self, File},
+    os::fd::AsRawFd,
     path::{Path, PathBuf},
 };
 
@@ -11,7 +13,6 @@ use mergemesh_api::PoolAddress;
 use mergemesh_checkpoint::{Conversion, ConversionReport, Source, check_delta};
 use mergemesh_client::Client;
 use mergemesh_tensor::CheckpointReader;
-use tempfile::TempPath;
 
 use crate::output::format_fields;
 
@@ -25,11 +26,11 @@ pub struct InputArguments {
     pub force: bool,
 }
 
-/// One safetensors file. If it was generated, dropping this value removes it.
+/// One safetensors file. A generated one has no name, so that a kill leaves no gigabytes behind.
 pub struct PayloadFile {
     pub path: PathBuf,
     pub report: Option<ConversionReport>,
-    _temporary_path: Option<TempPath>,
+    _unnamed_file: Option<File>,
 }
 
 /// The directory is on disk, whereas the system's temporary directory may be in memory.
@@ -45,18 +46,19 @@ fn create_cache_directory() -> Result<PathBuf> {
 }
 
 impl PayloadFile {
-    fn generate(write: impl FnOnce(&fs::File) -> Result<Option<ConversionReport>>) -> Result<Self> {
+    fn generate(write: impl FnOnce(&File) -> Result<Option<ConversionReport>>) -> Result<Self> {
         let directory = create_cache_directory()?;
-        let file = (tempfile::Builder::new().prefix("payload-").tempfile_in(&directory))
+        let file = tempfile::tempfile_in(&directory)
             .with_context(|| format!("cannot write to {directory:?}; set MERGEMESH_CACHE_DIR"))?;
-        let report = write(file.as_file())?;
-        Ok(Self { path: file.path().into(), report, _temporary_path: Some(file.into_temp_path()) })
+        let report = write(&file)?;
+        let path = format!("/proc/self/fd/{}", file.as_raw_fd()).into();
+        Ok(Self { path, report, _unnamed_file: Some(file) })
     }
 
     /// Returns the tensors of `source` unchanged, with its shards joined.
     pub fn join_shards(source: &Source) -> Result<Self> {
         if let [path] = source.get_shard_paths() {
-            return Ok(Self { path: path.clone(), report: None, _temporary_path: None });
+            return Ok(Self { path: path.clone(), report: None, _unnamed_file: None });
         }
         Self::generate(|mut file| {
             source.write_canonical(&mut file).context("cannot join the shards")?;

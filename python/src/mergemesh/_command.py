@@ -67,7 +67,6 @@ def stream_command(
                 yield value
             status = process.wait()
         finally:
-            # SIGTERM lets the process remove its temporary files.
             process.terminate()
         if status != 0:
             stderr.seek(0)

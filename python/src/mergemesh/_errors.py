@@ -46,6 +46,10 @@ class OutcomeUnknownError(MergemeshError):
     """The write may or may not take effect. A retry is safe."""
 
 
+class IncompleteError(MergemeshError):
+    """The write is saved, but a later step such as `wait` failed. A retry is safe."""
+
+
 _ERROR_CODES: dict[type[MergemeshError], tuple[str, ...]] = {
     ClientError: ("client_error",),
     AuthenticationError: ("unauthenticated", "forbidden"),
@@ -55,6 +59,7 @@ _ERROR_CODES: dict[type[MergemeshError], tuple[str, ...]] = {
     RetractedError: ("retracted",),
     InvalidInputError: ("invalid_payload", "invalid_parameter", "too_large"),
     UnavailableError: ("unreachable", "refused", "catching_up", "overloaded", "disk_full"),
+    IncompleteError: ("incomplete",),
     OutcomeUnknownError: ("outcome_unknown",),
 }
 

@@ -17,10 +17,7 @@ use clap::{Args, Subcommand, builder::BoolishValueParser};
 use mergemesh_api::{ApiError, ByteCounts, ErrorCode};
 use mergemesh_client::{Client, ClientConfig};
 
-use crate::{
-    output::{Output, format_fields},
-    process::run_until_terminated,
-};
+use crate::output::{Output, format_fields};
 
 #[derive(Args)]
 #[command(next_help_heading = "Options of the commands that call a node")]
@@ -83,11 +80,9 @@ pub async fn run_command(
 ) -> Result<()> {
     let client = &create_client(options)?;
     match command {
-        ClientCommand::Pool(command) => {
-            run_until_terminated(pool::run_command(client, command, output)).await
-        }
+        ClientCommand::Pool(command) => pool::run_command(client, command, output).await,
         ClientCommand::Push(arguments) => {
-            run_until_terminated(contributions::push_delta(client, arguments, output)).await
+            contributions::push_delta(client, arguments, output).await
         }
         ClientCommand::Retract { pool, id, wait } => {
             contributions::retract_contribution(client, &pool, &id, wait, output).await

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 use super::prefix::resolve_pool;
 use crate::{
-    output::{Output, format_fields, join_values},
+    output::{Output, SavedWrite, format_fields, join_values},
     prepare::PayloadFile,
     recipe::RecipeArguments,
 };
@@ -81,10 +81,9 @@ async fn create_pool(
     let mut file_names = Vec::new();
     if !file_paths.is_empty() {
         let pool = PoolAddress { name: name.to_owned(), recipe_hash: Some(created.recipe_hash) };
-        let stored = client
-            .store_files(&pool, &file_paths)
-            .await
-            .context("the pool exists, but storing its config and tokenizer files failed")?;
+        let stored = client.store_files(&pool, &file_paths).await.context(SavedWrite(
+            "the pool exists, but storing its config and tokenizer files failed".into(),
+        ))?;
         file_names.extend(stored.files.into_iter().map(|file| file.name));
         rows.extend(format_fields!("files" => file_names.join(" ")));
     }

@@ -10,7 +10,7 @@ use mergemesh_types::Hash;
 use serde::Serialize;
 use serde_json::json;
 
-use crate::output::{Output, format_fields, join_values};
+use crate::output::{Output, SavedWrite, format_fields, join_values};
 
 const MAX_LISTED_NODES: usize = 10;
 
@@ -71,10 +71,12 @@ impl WaitArguments {
         let scope = Some(WaitScope::Fleet);
         let parameters = WaitParameters { includes: Some(new_id), scope, ..Default::default() };
         self.wait_for_write(client, pool, parameters).await.with_context(|| {
-            format!("contribution {new_id} is saved, but {old_id} was not retracted")
+            SavedWrite(format!("contribution {new_id} is saved, but {old_id} was not retracted"))
         })?;
         client.retract_contribution(pool, &old_id).await.with_context(|| {
-            format!("contribution {new_id} is saved, but the retraction of {old_id} failed")
+            SavedWrite(format!(
+                "contribution {new_id} is saved, but the retraction of {old_id} failed"
+            ))
         })?;
         Ok(())
     }
@@ -92,7 +94,7 @@ impl WaitArguments {
         parameters.scope = (scope == Scope::Fleet).then_some(WaitScope::Fleet);
         let id = parameters.includes.or(parameters.excludes).unwrap_or_default();
         let result = (self.wait_for_write(client, pool, parameters).await).with_context(|| {
-            format!("the write of contribution {id} is saved, but the wait failed")
+            SavedWrite(format!("the write of contribution {id} is saved, but the wait failed"))
         })?;
         rows.extend(format_fields!("serving nodes" => result.serving_count));
         if !result.unreachable.is_empty() {
