@@ -151,6 +151,7 @@ impl Core {
     pub fn handle_event(&mut self, now: Now, event: Event) {
         self.now = now.elapsed.max(self.now);
         self.unix_ms = now.unix_ms;
+        let may_end_deferral = matches!(event, Event::MergeFinished { .. } | Event::Timeout);
         self.dispatch_event(event);
         while let Some(message) = self.local_messages.pop_front() {
             self.handle_message(LinkId::LOCAL, message);
@@ -158,6 +159,9 @@ impl Core {
         // Scheduling once per event lets a batch of records share requests and merges.
         self.schedule_transfers();
         self.schedule_merges();
+        if may_end_deferral {
+            self.store_deferred_records();
+        }
     }
 
     fn dispatch_event(&mut self, event: Event) {

@@ -287,7 +287,6 @@ impl Core {
                 must_rebuild,
             }));
         }
-        self.store_deferred_records();
     }
 
     /// Returns whether storing `record` now would invalidate a protected merge.
