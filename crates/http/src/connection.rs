@@ -1,6 +1,10 @@
 //! The accept loop and the life cycle of a connection.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{
+    pin::pin,
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
 
 use axum::{Router, http::header::CONNECTION};
 use hyper::server::conn::http1;
@@ -10,7 +14,7 @@ use hyper_util::{
 };
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    net::{TcpListener, TcpStream},
+    net::TcpListener,
     sync::Semaphore,
     time::{sleep, timeout},
 };
@@ -20,6 +24,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use crate::{
     error::HttpError,
     limits::{ConcurrencyLimit, Limits},
+    priority::run_connection,
     sendfile::SendfileStream,
     write_timeout::WriteTimeoutStream,
 };
@@ -65,21 +70,24 @@ pub(crate) async fn accept_connections(
                 let response = async move || ([(CONNECTION, "close")], HttpError(error));
                 context.router = Router::new().fallback(response);
             });
-            tasks.spawn(async move {
+            let is_downloading = Arc::new(AtomicBool::new(false));
+            let socket = SendfileStream { socket, is_downloading: is_downloading.clone() };
+            let connection = Box::pin(async move {
                 if let Err(error) = context.serve_socket(socket).await {
                     tracing::debug!("HTTP connection failed: {error:#}");
                 }
                 drop((connection_permit, socket_permit));
             });
+            tasks.spawn(run_connection(connection, is_downloading));
         }
     };
     context.shutdown.run_until_cancelled(accept_loop).await;
 }
 
 impl ConnectionContext {
-    async fn serve_socket(&self, socket: TcpStream) -> anyhow::Result<()> {
-        socket.set_nodelay(true)?;
-        let stream = WriteTimeoutStream::new(SendfileStream(socket), &self.limits);
+    async fn serve_socket(&self, stream: SendfileStream) -> anyhow::Result<()> {
+        stream.socket.set_nodelay(true)?;
+        let stream = WriteTimeoutStream::new(stream, &self.limits);
         match &self.tls {
             None => self.serve_stream(stream).await,
             Some(acceptor) => {
@@ -131,6 +139,8 @@ async fn discard_input(mut stream: impl AsyncRead + AsyncWrite + Unpin) {
 #[cfg(test)]
 mod tests {
     use std::net::SocketAddr;
+
+    use tokio::net::TcpStream;
 
     use super::*;
 

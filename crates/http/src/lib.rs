@@ -10,6 +10,7 @@ mod limits;
 mod metrics;
 mod middleware;
 mod openapi;
+mod priority;
 mod range;
 mod routes;
 mod sendfile;

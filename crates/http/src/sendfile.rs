@@ -4,6 +4,10 @@
 use std::{
     io::{self, IoSlice},
     pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     task::{Context, Poll, ready},
 };
 
@@ -16,7 +20,14 @@ use tokio::{
 /// Shorter buffers are copied, so headers and TLS records cost no look-up.
 const MIN_SENDFILE_SIZE: usize = 32 * 1024;
 
-pub(crate) struct SendfileStream(pub TcpStream);
+/// A write of this size belongs to a download. TLS passes on at most 64 KiB at once.
+const MIN_DOWNLOAD_WRITE_SIZE: usize = 60 * 1024;
+
+pub(crate) struct SendfileStream {
+    pub socket: TcpStream,
+    /// True from a large write until the next request arrives.
+    pub is_downloading: Arc<AtomicBool>,
+}
 
 impl AsyncRead for SendfileStream {
     fn poll_read(
@@ -24,7 +35,9 @@ impl AsyncRead for SendfileStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_read(context, buffer)
+        let result = ready!(Pin::new(&mut self.socket).poll_read(context, buffer));
+        self.is_downloading.store(false, Ordering::Relaxed);
+        Poll::Ready(result)
     }
 }
 
@@ -42,6 +55,14 @@ impl AsyncWrite for SendfileStream {
         context: &mut Context<'_>,
         buffers: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        let total_size: usize = buffers.iter().map(|buffer| buffer.len()).sum();
+        if total_size >= MIN_DOWNLOAD_WRITE_SIZE
+            && !self.is_downloading.swap(true, Ordering::Relaxed)
+        {
+            // Yields, so that the connection changes threads even if the socket never blocks.
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         let mut large =
             buffers.iter().enumerate().filter(|(_, buffer)| buffer.len() >= MIN_SENDFILE_SIZE);
         let shared = large.find_map(|(index, buffer)| Some((index, find_memory_file(buffer)?)));
@@ -50,9 +71,9 @@ impl AsyncWrite for SendfileStream {
         let Some((index, (file, mut offset))) =
             shared.filter(|_| copied.iter().all(|buffer| buffer.is_empty()))
         else {
-            return Pin::new(&mut self.0).poll_write_vectored(context, copied);
+            return Pin::new(&mut self.socket).poll_write_vectored(context, copied);
         };
-        let (socket, size) = (&self.0, buffers[index].len());
+        let (socket, size) = (&self.socket, buffers[index].len());
         loop {
             ready!(socket.poll_write_ready(context))?;
             let send = || Ok(rustix::fs::sendfile(socket, &file, Some(&mut offset), size)?);
@@ -68,10 +89,10 @@ impl AsyncWrite for SendfileStream {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_flush(context)
+        Pin::new(&mut self.socket).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_shutdown(context)
+        Pin::new(&mut self.socket).poll_shutdown(context)
     }
 }
