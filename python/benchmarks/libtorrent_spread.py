@@ -44,12 +44,12 @@ def create_session(index: int, arguments: argparse.Namespace) -> Any:
         "max_out_request_queue": 1500,
         "max_allowed_in_request_queue": 4000,
         "max_queued_disk_bytes": 32 << 20,
-        "send_buffer_low_watermark": 1 << 20,
-        "send_buffer_watermark": 4 << 20,
+        "send_buffer_low_watermark": 64 << 10,
+        "send_buffer_watermark": 512 << 10,
         "send_buffer_watermark_factor": 150,
         "initial_picker_threshold": 0,
-        "aio_threads": 1,
-        "hashing_threads": 1,
+        "aio_threads": 0,
+        "hashing_threads": 0,
     }
     return lt.session(settings | json.loads(arguments.settings), flags=0)
 

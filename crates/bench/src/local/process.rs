@@ -35,10 +35,11 @@ pub fn list_threads(pid: u32) -> Result<Vec<Task>> {
 }
 
 pub fn is_merge_thread(thread: &Task) -> bool {
-    thread.stat().is_ok_and(|stat| stat.comm.starts_with("merge-"))
+    thread.stat().is_ok_and(|stat| stat.comm.starts_with("merge") || stat.comm == "checkpoint")
 }
 
 /// The cores of the system under test, and all other cores.
+#[derive(Clone)]
 pub struct CoreSplit {
     pub measured: CpuSet,
     pub others: CpuSet,
@@ -62,14 +63,17 @@ impl CoreSplit {
 
     /// Moves the threads for which `is_measured` holds to the measured cores, and the rest off them.
     pub fn assign_threads(&self, pid: u32, is_measured: impl Fn(&Task) -> bool) -> Result<()> {
-        for thread in list_threads(pid)? {
-            let cores = if is_measured(&thread) { &self.measured } else { &self.others };
-            match sched_setaffinity(Pid::from_raw(thread.tid), cores) {
-                Ok(()) | Err(rustix::io::Errno::SRCH) => {}
-                Err(error) => return Err(io::Error::from(error).into()),
-            }
+        list_threads(pid)?
+            .iter()
+            .try_for_each(|thread| self.assign_thread(thread, is_measured(thread)))
+    }
+
+    pub fn assign_thread(&self, thread: &Task, is_measured: bool) -> Result<()> {
+        let cores = if is_measured { &self.measured } else { &self.others };
+        match sched_setaffinity(Pid::from_raw(thread.tid), cores) {
+            Ok(()) | Err(rustix::io::Errno::SRCH) => Ok(()),
+            Err(error) => Err(io::Error::from(error).into()),
         }
-        Ok(())
     }
 
     /// Runs `work` on the measured cores. Processes that it starts inherit them.

@@ -4,6 +4,10 @@ use std::{
     collections::HashMap,
     path::PathBuf,
     process::Command,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -15,7 +19,7 @@ use serde::Deserialize;
 
 use super::{
     CONVERGENCE_TIMEOUT, Cluster, ProductArguments, Samples, create_run_options, parse_size,
-    process::{CoreSplit, is_merge_thread, list_threads, run_command, sum_cpu_seconds},
+    process::{CoreSplit, is_merge_thread, list_threads, run_command},
     rates::ByteCosts,
 };
 
@@ -46,14 +50,34 @@ struct PeerResult {
     cpu_seconds: f64,
 }
 
-fn sum_transfer_cpu_seconds(pids: &[u32]) -> Result<f64> {
-    let mut seconds = sum_cpu_seconds(pids)?;
+/// Returns the CPU nanoseconds of each thread that does not merge. Those threads exit only after
+/// idling for longer than a sample.
+fn read_transfer_times(pids: &[u32]) -> Result<HashMap<i32, u64>> {
+    let mut times = HashMap::new();
     for &pid in pids {
-        for thread in list_threads(pid)?.into_iter().filter(is_merge_thread) {
-            seconds -= thread.schedstat()?.sum_exec_runtime as f64 / 1e9;
+        let threads = list_threads(pid)?.into_iter().filter(|thread| !is_merge_thread(thread));
+        times
+            .extend(threads.filter_map(|thread| {
+                Some((thread.tid, thread.schedstat().ok()?.sum_exec_runtime))
+            }));
+    }
+    Ok(times)
+}
+
+/// Moves merge threads off the measured cores as they start, until `should_stop`.
+fn move_merge_threads(pids: &[u32], cores: &CoreSplit, should_stop: &AtomicBool) -> Result<()> {
+    let known_threads = read_transfer_times(pids)?;
+    while !should_stop.load(Ordering::Relaxed) {
+        for &pid in pids {
+            let new_threads = list_threads(pid)?
+                .into_iter()
+                .filter(|thread| !known_threads.contains_key(&thread.tid));
+            for thread in new_threads.filter(is_merge_thread) {
+                cores.assign_thread(&thread, false)?;
+            }
         }
     }
-    Ok(seconds)
+    Ok(())
 }
 
 async fn sum_received_bytes(cluster: &Cluster) -> Result<u64> {
@@ -115,14 +139,24 @@ pub async fn run_benchmark(arguments: SpreadArguments) -> Result<()> {
         }
         let start_bytes = sum_received_bytes(&cluster).await?;
         let start_imports = read_import_counters(&cluster)?;
-        let start_cpu = sum_transfer_cpu_seconds(&pids)?;
+        let should_stop = Arc::new(AtomicBool::new(false));
+        let mover = std::thread::spawn({
+            let (pids, cores, should_stop) =
+                (pids.clone(), core_split.clone(), should_stop.clone());
+            move || move_merge_threads(&pids, &cores, &should_stop)
+        });
+        let start_times = read_transfer_times(&pids)?;
         let wait_for_nodes = async {
             time.add(wait_until_held(&cluster, push.payload_hash).await?);
-            cpu.add((sum_transfer_cpu_seconds(&pids)? - start_cpu) / delivered_size * 1e9);
+            let times = read_transfer_times(&pids)?.into_iter();
+            let increases = times.map(|(tid, time)| time - start_times.get(&tid).unwrap_or(&0));
+            cpu.add(increases.sum::<u64>() as f64 / delivered_size);
             Ok(())
         };
         let entry_node = index as usize % nodes;
         tokio::try_join!(cluster.send_write(&push, entry_node), wait_for_nodes)?;
+        should_stop.store(true, Ordering::Relaxed);
+        mover.join().expect("it does not panic")?;
         cluster.wait_until_idle().await?;
         received.add((sum_received_bytes(&cluster).await? - start_bytes) as f64 / delivered_size);
         let mut imports: HashMap<String, u64> = HashMap::new();

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use mergemesh_harness::deltas::DeltaKey;
+use mergemesh_harness::{deltas::DeltaKey, probe::count_cores};
 use mergemesh_protocol::REPLICA_COUNT;
 
 use super::{
@@ -29,6 +29,9 @@ pub struct WriteArguments {
     small_writes: u32,
     #[arg(long, default_value_t = 64)]
     clients: usize,
+    /// I/O and merge threads of each node during the small writes. The default is that of `cluster up`
+    #[arg(long, default_value_t = (count_cores() / NODE_COUNT).max(1))]
+    threads: usize,
 }
 
 pub async fn run_benchmark(arguments: WriteArguments) -> Result<()> {
@@ -70,7 +73,8 @@ async fn measure_small_writes(arguments: &WriteArguments, sync_latency: f64) -> 
     let mut options = create_run_options(256_000);
     options.workload.history_records = arguments.small_writes;
     options.preload.preload_clients = arguments.clients;
-    let mut cluster = Cluster::create(&arguments.product, (NODE_COUNT, 1), None, options)?;
+    let thread_count = Some(arguments.threads);
+    let mut cluster = Cluster::create(&arguments.product, (NODE_COUNT, 1), thread_count, options)?;
     let start = Instant::now();
     cluster.run.set_up().await?;
     let cpu_seconds = sum_cpu_seconds(&cluster.list_pids()?)?;
