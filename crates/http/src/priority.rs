@@ -13,19 +13,24 @@ use std::{
 
 use tokio::runtime::{Builder, Handle, Runtime};
 
+const THREAD_NAME: &str = "download";
 /// A merge, at 5, then gets about 90% of a contended core.
 const DOWNLOAD_THREAD_NICENESS: i32 = 15;
 
 /// Created by the first download. Without it, downloads keep the normal priority.
 static DOWNLOAD_RUNTIME: LazyLock<Option<Runtime>> = LazyLock::new(|| {
     let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(Handle::current().metrics().num_workers()).thread_name("download");
+    builder.worker_threads(Handle::current().metrics().num_workers()).thread_name(THREAD_NAME);
     // On Linux this changes only the calling thread. A thread inherits it, so it is absolute.
     builder.on_thread_start(|| {
         _ = rustix::process::setpriority_process(None, DOWNLOAD_THREAD_NICENESS)
     });
     builder.enable_all().build().ok()
 });
+
+pub(crate) fn is_download_thread() -> bool {
+    std::thread::current().name() == Some(THREAD_NAME)
+}
 
 type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
 
@@ -68,7 +73,7 @@ mod tests {
             for is_downloading in [false, true, false] {
                 task_flag.store(is_downloading, Ordering::Relaxed);
                 tokio::task::yield_now().await;
-                sender.send(std::thread::current().name() == Some("download")).unwrap();
+                sender.send(is_download_thread()).unwrap();
             }
         };
         run_connection(Box::pin(connection), flag).await;

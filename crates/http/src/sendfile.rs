@@ -17,6 +17,8 @@ use tokio::{
     net::TcpStream,
 };
 
+use crate::priority::is_download_thread;
+
 /// Shorter buffers are copied, so headers and TLS records cost no look-up.
 const MIN_SENDFILE_SIZE: usize = 32 * 1024;
 
@@ -35,9 +37,14 @@ impl AsyncRead for SendfileStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let result = ready!(Pin::new(&mut self.socket).poll_read(context, buffer));
-        self.is_downloading.store(false, Ordering::Relaxed);
-        Poll::Ready(result)
+        if is_download_thread() {
+            // The next request is read and handled at the normal priority.
+            ready!(self.socket.poll_read_ready(context))?;
+            self.is_downloading.store(false, Ordering::Relaxed);
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        Pin::new(&mut self.socket).poll_read(context, buffer)
     }
 }
 
@@ -57,6 +64,7 @@ impl AsyncWrite for SendfileStream {
     ) -> Poll<io::Result<usize>> {
         let total_size: usize = buffers.iter().map(|buffer| buffer.len()).sum();
         if total_size >= MIN_DOWNLOAD_WRITE_SIZE
+            && !is_download_thread()
             && !self.is_downloading.swap(true, Ordering::Relaxed)
         {
             // Yields, so that the connection changes threads even if the socket never blocks.
