@@ -1,6 +1,7 @@
 //! The `mergemesh-bench` binary.
 
 mod local;
+mod merging;
 
 use clap::Parser;
 
@@ -8,10 +9,13 @@ use clap::Parser;
 enum Command {
     #[command(flatten)]
     Local(local::LocalCommand),
+    #[command(flatten)]
+    Merging(merging::MergingCommand),
 }
 
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Local(command) => local::run_command(command),
+        Command::Merging(command) => merging::run_command(command),
     }
 }

@@ -1,9 +1,9 @@
 //! Benchmarks of the network and disk paths on one machine. `docs/benchmarks/local.md` has results.
 
 mod fleet;
-mod process;
+pub mod process;
 mod pull;
-mod rates;
+pub mod rates;
 mod spread;
 mod sync;
 mod write;
@@ -59,16 +59,23 @@ pub fn run_command(command: LocalCommand) -> Result<()> {
 }
 
 #[derive(Args)]
-struct ProductArguments {
+pub struct ProductArguments {
     /// The product [default: `mergemesh` beside this program]
     #[arg(long, env = "MERGEMESH_BINARY")]
     binary: Option<PathBuf>,
     /// Parent of the nodes' data directories, on the disk to measure
     #[arg(long, default_value_os_t = std::env::temp_dir())]
-    scratch_directory: PathBuf,
+    pub scratch_directory: PathBuf,
 }
 
-fn parse_size(text: &str) -> Result<u64> {
+impl ProductArguments {
+    pub fn find_binary(&self) -> Result<PathBuf> {
+        let default_binary = std::env::current_exe()?.with_file_name("mergemesh");
+        Ok(self.binary.clone().unwrap_or(default_binary))
+    }
+}
+
+pub fn parse_size(text: &str) -> Result<u64> {
     Ok(parse_size::parse_size(text)?)
 }
 
@@ -95,7 +102,6 @@ impl Cluster {
         thread_count: Option<usize>,
         options: RunOptions,
     ) -> Result<Self> {
-        let default_binary = std::env::current_exe()?.with_file_name("mergemesh");
         let format_flags =
             |count| [format!("--io-threads={count}"), format!("--merge-threads={count}")];
         let cluster_options = ClusterOptions {
@@ -106,7 +112,7 @@ impl Cluster {
             ..ClusterOptions::default()
         };
         let output_directory = TempDir::with_prefix_in("history-", &product.scratch_directory)?;
-        let binary = product.binary.as_ref().unwrap_or(&default_binary);
+        let binary = &product.find_binary()?;
         let run = Run::create_local(binary, cluster_options, options, output_directory.path())?;
         Ok(Self { run, output_directory })
     }
@@ -148,14 +154,20 @@ impl Cluster {
 
 /// Measurements of one quantity, displayed as `MEDIAN (MINIMUM to MAXIMUM)`.
 #[derive(Default)]
-struct Samples(Vec<f64>);
+pub struct Samples(Vec<f64>);
 
 impl Samples {
-    fn add(&mut self, value: f64) {
+    pub fn add(&mut self, value: f64) {
         self.0.insert(self.0.partition_point(|other| *other < value), value);
     }
 
-    fn get_median(&self) -> f64 {
+    /// Returns `MEDIAN/MAXIMUM/FLOOR`.
+    pub fn format_with_floor(&self, floor: f64) -> String {
+        let format_figures = |maximum| format!("{:.2}/{maximum:.1}/{floor:.2}", self.get_median());
+        self.0.last().map_or_else(|| "-".to_owned(), format_figures)
+    }
+
+    pub fn get_median(&self) -> f64 {
         let count = self.0.len();
         self.0[(count - 1) / 2].midpoint(self.0[count / 2])
     }
@@ -171,9 +183,14 @@ impl FromIterator<f64> for Samples {
 
 impl fmt::Display for Samples {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let digits = formatter.precision().unwrap_or(3);
         let [minimum, .., maximum] = self.0[..] else {
-            return write!(formatter, "{:.3?}", self.0);
+            return write!(formatter, "{:.digits$?}", self.0);
         };
-        write!(formatter, "{:.3} ({minimum:.3} to {maximum:.3})", self.get_median())
+        write!(
+            formatter,
+            "{:.digits$} ({minimum:.digits$} to {maximum:.digits$})",
+            self.get_median()
+        )
     }
 }

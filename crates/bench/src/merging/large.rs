@@ -1,0 +1,100 @@
+//! `large`: two pushes, a retraction and a download, for deltas that exceed a node's memory.
+
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use mergemesh_harness::{
+    config::{Dtype, RecipeOptions, Workload},
+    deltas::{DeltaGenerator, DeltaKey},
+};
+use mergemesh_types::Weight;
+use procfs::process::Process;
+use rayon::prelude::*;
+
+use super::nodes::{NODE_COUNT, Nodes};
+use crate::local::{ProductArguments, parse_size, rates::measure_durable_copies};
+
+const POOL: &str = "large";
+
+#[derive(Args)]
+pub struct LargeArguments {
+    #[command(flatten)]
+    product: ProductArguments,
+    #[command(flatten)]
+    recipe: RecipeOptions,
+    /// Sizes of the F32 deltas. The base is BF16. The run needs 12 times the size in disk space
+    #[arg(long, value_delimiter = ',', default_value = "1GB,2GB,4GB", value_parser = parse_size)]
+    delta_sizes: Vec<u64>,
+    /// The limit on each node's address space, which includes mapped files
+    #[arg(long, default_value = "1GB", value_parser = parse_size)]
+    memory_limit: u64,
+    #[arg(long, default_value = "8")]
+    merge_threads: String,
+}
+
+async fn run_size(arguments: &LargeArguments, delta_size: u64) -> Result<()> {
+    let workload = Workload { delta_size, ..Workload::default() };
+    let base_workload =
+        Workload { delta_size: delta_size / 2, dtype: Dtype::Bf16, ..workload.clone() };
+    let generators = [DeltaGenerator::new(&base_workload)?, DeltaGenerator::new(&workload)?];
+    let generate_file = |index| match index {
+        0 => generators[0].generate_base(),
+        _ => generators[1].generate_delta(DeltaKey::Full(index)),
+    };
+    let files: Vec<_> = (0..3).into_par_iter().map(generate_file).collect();
+    let floor =
+        measure_durable_copies(&arguments.product.scratch_directory, &files[1], NODE_COUNT)?;
+    // glibc reserves 64 MiB of address space for each arena, without using it.
+    let environment =
+        [("MERGEMESH_MERGE_THREADS", &*arguments.merge_threads), ("MALLOC_ARENA_MAX", "4")];
+    let nodes =
+        Nodes::start(&arguments.product, &environment, Some(arguments.memory_limit)).await?;
+    nodes.create_pool(POOL, &arguments.recipe, files[0].clone()).await?;
+
+    let (mut seconds, mut versions) = (Vec::new(), Vec::new());
+    for (node, delta) in files[1..].iter().enumerate() {
+        let start = Instant::now();
+        let id = nodes.push_delta(POOL, node, Weight::ONE, delta.clone()).await?;
+        let acknowledgement_seconds = start.elapsed().as_secs_f64();
+        versions.push((id, nodes.wait_for_count(POOL, node + 1).await?));
+        seconds.push(format!(
+            "{:.2} (saved {acknowledgement_seconds:.2})",
+            start.elapsed().as_secs_f64()
+        ));
+    }
+    let start = Instant::now();
+    nodes.retract_contribution(POOL, 2, versions[1].0).await?;
+    let model_hash = nodes.wait_for_count(POOL, 1).await?;
+    let retraction_seconds = start.elapsed().as_secs_f64();
+    ensure!(
+        model_hash == versions[0].1 && model_hash != versions[1].1,
+        "the retraction gave {model_hash}"
+    );
+    ensure!(nodes.hash_model(POOL, 2).await? == model_hash, "the download has another hash");
+
+    let (mut resident_size, mut mapped_size) = (0, 0);
+    for node in 0..NODE_COUNT {
+        let status =
+            Process::new(nodes.cluster.get_pid(node).context("a node has exited")? as i32)?
+                .status()?;
+        resident_size =
+            resident_size.max(status.vmhwm.context("VmHWM is missing")? * 1024 / 1_000_000);
+        mapped_size =
+            mapped_size.max(status.vmpeak.context("VmPeak is missing")? * 1024 / 1_000_000);
+    }
+    println!(
+        "{} MB: pushes {} s, disk floor {floor:.2}; retraction {retraction_seconds:.2} s; \
+         peak MB resident {resident_size}, mapped {mapped_size}",
+        delta_size / 1_000_000,
+        seconds.join(", ")
+    );
+    Ok(())
+}
+
+pub async fn run_benchmark(arguments: &LargeArguments) -> Result<()> {
+    for &delta_size in &arguments.delta_sizes {
+        run_size(arguments, delta_size).await?;
+    }
+    Ok(())
+}

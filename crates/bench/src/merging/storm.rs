@@ -1,0 +1,199 @@
+//! `storm`: each strategy has a pool on the same three nodes, and the pools' writes are interleaved.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use clap::Args;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use mergemesh_harness::config::RecipeOptions;
+use mergemesh_types::{Contribution, Hash};
+use rayon::prelude::*;
+
+use super::{
+    Dataset, RecipeArguments,
+    nodes::{NODE_COUNT, Nodes},
+    rates::MergeRates,
+};
+use crate::local::{
+    ProductArguments, Samples, parse_size,
+    rates::{ByteCosts, measure_durable_copies, measure_sync_latency},
+};
+
+const WRITE_INTERVAL: Duration = Duration::from_millis(1200);
+const PRELOAD_CONCURRENCY: usize = 24;
+/// Shorter than the default, so that a short run has checkpoints beside its writes.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(8);
+
+#[derive(Args)]
+pub struct StormArguments {
+    #[command(flatten)]
+    product: ProductArguments,
+    #[command(flatten)]
+    recipes: RecipeArguments,
+    #[arg(long, default_value = "256KB", value_parser = parse_size)]
+    delta_size: u64,
+    /// In ascending order. Each node stores this many deltas
+    #[arg(long, value_delimiter = ',', default_value = "100,1000,25000")]
+    live_counts: Vec<usize>,
+    /// Timed writes into each pool at each live count, 50 a minute, of which half are retractions
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(2..))]
+    write_count: u32,
+    #[arg(long, default_value = "1")]
+    merge_threads: String,
+    /// Larger sets are checked against a direct merge, since the reference fold takes minutes
+    #[arg(long, default_value = "300MB", value_parser = parse_size)]
+    max_reference_size: u64,
+}
+
+struct Pool<'a> {
+    name: String,
+    options: RecipeOptions,
+    nodes: &'a Nodes,
+    dataset: &'a Dataset,
+}
+
+/// Milliseconds of retractions and of pushes.
+#[derive(Default)]
+struct Timings {
+    publications: [Samples; 2],
+    merges: [Samples; 2],
+}
+
+impl Pool<'_> {
+    async fn push_contribution(&self, index: usize) -> Result<Hash> {
+        let Contribution { payload_hash, weight, .. } = &self.dataset.contributions[index];
+        let delta = Bytes::copy_from_slice(&self.dataset.payloads[payload_hash]);
+        self.nodes.push_delta(&self.name, index % NODE_COUNT, *weight, delta).await
+    }
+
+    /// Pushes the contributions from `next_index` on, and retracts those from `oldest_index` on.
+    async fn play_writes(
+        &self,
+        (oldest_index, next_index): (usize, usize),
+        write_count: u32,
+        delay: Duration,
+    ) -> Result<Timings> {
+        let subscription = self.nodes.subscribe_to_pool(&self.name).await?;
+        let first_time = tokio::time::Instant::now() + WRITE_INTERVAL + delay;
+        let get_merges = || self.nodes.get_metrics(0, ["merges_total", "merge_seconds_total"]);
+        let send_write = async |number: u32| {
+            let is_push = number.is_multiple_of(2);
+            let index = number as usize / 2 + if is_push { next_index } else { oldest_index };
+            let Contribution { contribution_id, payload_hash, weight } =
+                self.dataset.contributions[index];
+            let delta = Bytes::copy_from_slice(&self.dataset.payloads[&payload_hash]);
+            tokio::time::sleep_until(first_time + WRITE_INTERVAL * number).await;
+            let (before, start, node) = (get_merges().await?, Instant::now(), index % NODE_COUNT);
+            if is_push {
+                self.nodes.push_delta(&self.name, node, weight, delta).await?;
+            } else {
+                self.nodes.retract_contribution(&self.name, node, contribution_id).await?;
+            }
+            let end = subscription.wait_for_change(contribution_id, is_push).await?;
+            let after = get_merges().await?;
+            let merge_seconds = (after[0] - before[0] == 1.0).then_some(after[1] - before[1]);
+            anyhow::Ok((usize::from(is_push), (end - start).as_secs_f64(), merge_seconds))
+        };
+        let mut timings = Timings::default();
+        for (kind, seconds, merge_seconds) in try_join_all((0..write_count).map(send_write)).await?
+        {
+            timings.publications[kind].add(seconds * 1e3);
+            merge_seconds.inspect(|seconds| timings.merges[kind].add(seconds * 1e3));
+        }
+        Ok(timings)
+    }
+}
+
+/// Returns the seconds that a retraction and a push of `payload` need before their merge.
+fn measure_write_floors(product: &ProductArguments, payload: &[u8]) -> Result<[f64; 2]> {
+    let directory = &product.scratch_directory;
+    let copies = (0..9).map(|_| measure_durable_copies(directory, payload, NODE_COUNT));
+    let copy_seconds = copies.collect::<Result<Samples>>()?.get_median();
+    let costs = ByteCosts::measure(directory)?;
+    // Transfer and disk overlap, and each node hashes and decrypts on one core.
+    let transfer_seconds = (costs.tcp + costs.cipher + costs.hash) * payload.len() as f64 / 1e9;
+    let sync_seconds = measure_sync_latency(directory)?;
+    Ok([sync_seconds, sync_seconds + copy_seconds.max(transfer_seconds)])
+}
+
+pub async fn run_benchmark(arguments: &StormArguments) -> Result<()> {
+    let StormArguments { product, live_counts, merge_threads, .. } = arguments;
+    ensure!(live_counts.is_sorted(), "--live-counts must be in ascending order");
+    let max_count = *live_counts.last().context("--live-counts is empty")?;
+    let pair_count = arguments.write_count as usize / 2;
+    let dataset =
+        Dataset::generate(arguments.delta_size, max_count + pair_count * live_counts.len())?;
+    let (rates, size) =
+        (MergeRates::measure(&product.scratch_directory)?, dataset.get_base().len());
+    let write_floors = measure_write_floors(product, dataset.get_base())?;
+    let interval = CHECKPOINT_INTERVAL.as_secs().to_string();
+    let environment = [
+        ("MERGEMESH_MERGE_THREADS", &**merge_threads),
+        ("MERGEMESH_CHECKPOINT_INTERVAL", &interval),
+    ];
+    let nodes = Nodes::start(product, &environment, None).await?;
+    let mut pools = Vec::new();
+    for (name, options) in arguments.recipes.list_options() {
+        let name = name.replace(':', "-");
+        nodes.create_pool(&name, &options, Bytes::copy_from_slice(dataset.get_base())).await?;
+        pools.push(Pool { name, options, nodes: &nodes, dataset: &dataset });
+    }
+
+    println!("{rates}\nmedian/max/floor ms: push, its merge | retraction, its merge");
+    let (mut live, mut served) = (0..0, Vec::new());
+    for &live_count in live_counts {
+        let indexes = live.end..live.start + live_count;
+        live.end = indexes.end;
+        let pushes =
+            indexes.flat_map(|index| pools.iter().map(move |pool| pool.push_contribution(index)));
+        stream::iter(pushes)
+            .buffer_unordered(PRELOAD_CONCURRENCY)
+            .try_for_each(async |_| Ok(()))
+            .await?;
+        try_join_all(pools.iter().map(|pool| nodes.wait_for_count(&pool.name, live_count))).await?;
+        rustix::fs::syncfs(std::fs::File::open(nodes.cluster.get_directory())?)?;
+        let play_writes = |(number, pool): (u32, _)| {
+            let delay = WRITE_INTERVAL * number / pools.len() as u32;
+            Pool::play_writes(pool, (live.start, live.end), 2 * pair_count as u32, delay)
+        };
+        let all_timings = try_join_all((0..).zip(&pools).map(play_writes)).await?;
+        live = live.start + pair_count..live.end + pair_count;
+        for (pool, Timings { publications, merges }) in pools.iter().zip(all_timings) {
+            let [retraction, push] = [0, 1].map(|kind| {
+                let floor = rates.compute_floor(&pool.options, size, kind == 1) * 1e3;
+                let whole = publications[kind].format_with_floor(floor + write_floors[kind] * 1e3);
+                format!("{whole} {}", merges[kind].format_with_floor(floor))
+            });
+            println!("{live_count} {}: {push} | {retraction}", pool.name);
+            let model_hash = nodes.wait_for_count(&pool.name, live_count).await?;
+            served.push((dataset.build_recipe(&pool.options)?, live.clone(), model_hash));
+        }
+    }
+
+    tokio::time::sleep(CHECKPOINT_INTERVAL).await;
+    nodes.cluster.kill_node(0)?;
+    let start = Instant::now();
+    nodes.cluster.start_node(0)?;
+    try_join_all(pools.iter().map(|pool| nodes.wait_for_count(&pool.name, max_count))).await?;
+    let (time, [delta_count]) =
+        (start.elapsed(), nodes.get_metrics(0, ["merged_deltas_total"]).await?);
+    println!(
+        "restart after a kill: {time:.2?} until all pools are served, {delta_count} deltas read"
+    );
+    drop(nodes);
+
+    served.par_iter().try_for_each(|(recipe, live, model_hash)| {
+        let contributions = &dataset.contributions[live.clone()];
+        let expected = match (live.len() * size) as u64 <= arguments.max_reference_size {
+            true => dataset.fold_reference(recipe, contributions)?,
+            false => dataset.merge_directly(recipe, contributions)?,
+        };
+        ensure!(
+            *model_hash == expected,
+            "{recipe:?} at {} live gave {model_hash}, expected {expected}",
+            live.len()
+        );
+        Ok(())
+    })
+}

@@ -1,0 +1,111 @@
+//! `update`: the engine alone, on payload files as a node stores them.
+
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use mergemesh_merge::{Engine, EngineOptions, MemoryBudget, Tuning, list_simd_levels};
+use mergemesh_store::BlobWriter;
+use mergemesh_tensor::{ChunkSink, ChunkSource, chunk::hash_chunk};
+use mergemesh_types::{CHUNK_SIZE, Hash};
+use tempfile::TempDir;
+
+use super::{Dataset, RecipeArguments, measure_seconds, rates::MergeRates};
+use crate::local::{Samples, parse_size};
+
+#[derive(Args)]
+pub struct UpdateArguments {
+    #[command(flatten)]
+    recipes: RecipeArguments,
+    #[arg(long, default_value = "10MB", value_parser = parse_size)]
+    delta_size: u64,
+    #[arg(long, value_delimiter = ',', default_value = "79,81")]
+    live_counts: Vec<usize>,
+    /// Each is one addition and one retraction
+    #[arg(long, default_value_t = 15)]
+    rounds: usize,
+    #[arg(long, default_value_t = 1)]
+    threads: usize,
+    /// 0 is the widest level of this CPU, and each next one is narrower
+    #[arg(long, default_value_t = 0)]
+    simd_level: usize,
+    #[arg(long, value_parser = parse_size)]
+    tile_size: Option<u64>,
+    /// Write each model to a new file instead of overwriting the last
+    #[arg(long)]
+    new_files: bool,
+    #[arg(long, default_value_os_t = std::env::temp_dir())]
+    scratch_directory: PathBuf,
+}
+
+pub fn run_benchmark(arguments: &UpdateArguments) -> Result<()> {
+    let directory = TempDir::with_prefix_in("mergemesh-bench-", &arguments.scratch_directory)?;
+    let max_live_count = arguments.live_counts.iter().max().context("--live-counts is empty")?;
+    let dataset = Dataset::generate(arguments.delta_size, max_live_count + arguments.rounds)?;
+    let mut readers = BTreeMap::<Hash, Arc<dyn ChunkSource>>::new();
+    for (hash, payload) in &dataset.payloads {
+        let size = payload.get_size();
+        let (writer, _path) = BlobWriter::create(&directory.path().join("payload"), size)?;
+        for (index, chunk) in (0..).zip(payload.chunks(CHUNK_SIZE)) {
+            writer.write_chunk(index, chunk, &hash_chunk(size, index, chunk))?;
+        }
+        readers.insert(*hash, Arc::new(writer.into_reader(*hash)?));
+    }
+    let open_payload = |hash: &Hash| Ok(readers[hash].clone());
+    let rates = MergeRates::measure(directory.path())?;
+    let simd_level =
+        *list_simd_levels().get(arguments.simd_level).context("no such --simd-level")?;
+    let tile_size = arguments.tile_size.map(|size| size as usize);
+    println!("{rates}; ms to add | retract | build; floors");
+
+    for (name, options) in arguments.recipes.list_options() {
+        for &live_count in &arguments.live_counts {
+            let recipe = dataset.build_recipe(&options)?;
+            let engine_options = EngineOptions {
+                thread_count: arguments.threads,
+                memory_budget: MemoryBudget::new(usize::MAX),
+                checkpoint_path: None,
+                tuning: Tuning { simd_level, tile_size, ..Tuning::default() },
+            };
+            let engine = Engine::open(&recipe, &open_payload, engine_options)?;
+            let create_model =
+                || BlobWriter::create(&directory.path().join("model"), engine.get_model_size());
+            let reused_model = create_model()?.0;
+            let merge_range = |start: usize, end: usize| {
+                measure_seconds(|| {
+                    let new_model = arguments.new_files.then(create_model).transpose()?;
+                    let sink = new_model.as_ref().map_or(&reused_model, |(writer, _)| writer);
+                    sink.allocate()?;
+                    Ok((
+                        engine.merge_set(
+                            &dataset.contributions[start..end],
+                            &open_payload,
+                            sink,
+                        )?,
+                        new_model,
+                    ))
+                })
+                .map(|(seconds, (merged, _))| (seconds * 1e3, merged.model.hash))
+            };
+            let (build_time, mut model_hash) = merge_range(0, live_count)?;
+            let (mut additions, mut retractions) = (Samples::default(), Samples::default());
+            for round in 0..arguments.rounds {
+                additions.add(merge_range(round, live_count + round + 1)?.0);
+                let (time, hash) = merge_range(round + 1, live_count + round + 1)?;
+                retractions.add(time);
+                model_hash = hash;
+            }
+            let live = &dataset.contributions[arguments.rounds..][..live_count];
+            let expected = dataset.merge_directly(&recipe, live)?;
+            ensure!(model_hash == expected, "{name} gave {model_hash}, expected {expected}");
+            let [addition_floor, retraction_floor] = [true, false].map(|is_addition| {
+                rates.compute_floor(&options, dataset.get_base().len(), is_addition) * 1e3
+            });
+            println!(
+                "{name} {live_count}: {additions:.2} | {retractions:.2} | {build_time:.0}; \
+                 {addition_floor:.2} | {retraction_floor:.2}"
+            );
+        }
+    }
+    Ok(())
+}
