@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::Args;
 use mergemesh_harness::config::RecipeOptions;
 use mergemesh_merge::{Engine, EngineOptions, Recipe};
@@ -155,13 +155,15 @@ pub fn run_benchmark(arguments: &MergeArguments) -> Result<()> {
         }
     }
     let all_options: Vec<_> = arguments.recipes.list_options().collect();
-    all_options.par_iter().try_for_each(|(name, options)| {
+    all_options.par_iter().try_for_each(|(_, options)| {
         let recipe = files.dataset.build_recipe(options)?;
-        let expected = files.dataset.fold_reference(&recipe, &files.dataset.contributions)?;
-        let is_right = results.iter().all(|(other, hash)| *other != recipe || *hash == expected);
-        ensure!(is_right, "a model of {name} differs from the reference fold");
-        Ok(())
-    })?;
-    println!("all {} models equal the reference fold", results.len());
-    Ok(())
+        let own_results = results.iter().filter(|(other, _)| *other == recipe);
+        let hashes: Vec<Hash> = own_results.map(|(_, hash)| *hash).collect();
+        files.dataset.check_model(
+            &arguments.recipes,
+            &recipe,
+            &files.dataset.contributions,
+            &hashes,
+        )
+    })
 }

@@ -9,7 +9,7 @@ mod update;
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use mergemesh_harness::{
     config::{RecipeOptions, Workload},
@@ -52,6 +52,9 @@ struct RecipeArguments {
     strategies: Vec<String>,
     #[arg(long, default_value = "0.2")]
     density: String,
+    /// Larger sets are checked against a direct merge, since the reference fold takes minutes
+    #[arg(long, default_value = "300MB", value_parser = crate::local::parse_size)]
+    max_reference_size: u64,
 }
 
 impl RecipeArguments {
@@ -107,18 +110,25 @@ impl Dataset {
         Ok(self.payloads.get(hash).ok_or(io::ErrorKind::NotFound)?.clone())
     }
 
-    /// Returns the model hash that an engine without accumulators gives.
-    fn merge_directly(&self, recipe: &Recipe, contributions: &[Contribution]) -> Result<Hash> {
+    /// Checks against the reference fold, or for a large set against an engine without accumulators.
+    fn check_model(
+        &self,
+        arguments: &RecipeArguments,
+        recipe: &Recipe,
+        contributions: &[Contribution],
+        model_hashes: &[Hash],
+    ) -> Result<()> {
         let open_payload = |hash: &Hash| self.open_payload(hash);
-        let engine = Engine::open(recipe, &open_payload, EngineOptions::default())?;
-        Ok(engine.merge_set(contributions, &open_payload, &MemorySink::default())?.model.hash)
-    }
-
-    /// Returns the model hash that the scalar reference fold gives.
-    fn fold_reference(&self, recipe: &Recipe, contributions: &[Contribution]) -> Result<Hash> {
-        let model =
-            fold_set(recipe, self.get_base(), contributions, &|hash| self.open_payload(hash))?;
-        Ok(Hash::hash_bytes(&model))
+        let set_size = (contributions.len() * self.get_base().len()) as u64;
+        let expected = if set_size <= arguments.max_reference_size {
+            Hash::hash_bytes(&fold_set(recipe, self.get_base(), contributions, &open_payload)?)
+        } else {
+            let engine = Engine::open(recipe, &open_payload, EngineOptions::default())?;
+            engine.merge_set(contributions, &open_payload, &MemorySink::default())?.model.hash
+        };
+        let is_right = model_hashes.iter().all(|hash| *hash == expected);
+        ensure!(is_right, "{recipe:?} gave {model_hashes:?}, expected {expected}");
+        Ok(())
     }
 }
 

@@ -41,9 +41,6 @@ pub struct StormArguments {
     write_count: u32,
     #[arg(long, default_value = "1")]
     merge_threads: String,
-    /// Larger sets are checked against a direct merge, since the reference fold takes minutes
-    #[arg(long, default_value = "300MB", value_parser = parse_size)]
-    max_reference_size: u64,
 }
 
 struct Pool<'a> {
@@ -185,15 +182,6 @@ pub async fn run_benchmark(arguments: &StormArguments) -> Result<()> {
 
     served.par_iter().try_for_each(|(recipe, live, model_hash)| {
         let contributions = &dataset.contributions[live.clone()];
-        let expected = match (live.len() * size) as u64 <= arguments.max_reference_size {
-            true => dataset.fold_reference(recipe, contributions)?,
-            false => dataset.merge_directly(recipe, contributions)?,
-        };
-        ensure!(
-            *model_hash == expected,
-            "{recipe:?} at {} live gave {model_hash}, expected {expected}",
-            live.len()
-        );
-        Ok(())
+        dataset.check_model(&arguments.recipes, recipe, contributions, &[*model_hash])
     })
 }

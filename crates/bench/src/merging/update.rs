@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::Args;
 use mergemesh_merge::{Engine, EngineOptions, MemoryBudget, Tuning, list_simd_levels};
 use mergemesh_store::BlobWriter;
@@ -96,8 +96,7 @@ pub fn run_benchmark(arguments: &UpdateArguments) -> Result<()> {
                 model_hash = hash;
             }
             let live = &dataset.contributions[arguments.rounds..][..live_count];
-            let expected = dataset.merge_directly(&recipe, live)?;
-            ensure!(model_hash == expected, "{name} gave {model_hash}, expected {expected}");
+            dataset.check_model(&arguments.recipes, &recipe, live, &[model_hash])?;
             let [addition_floor, retraction_floor] = [true, false].map(|is_addition| {
                 rates.compute_floor(&options, dataset.get_base().len(), is_addition) * 1e3
             });

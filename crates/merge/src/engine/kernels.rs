@@ -155,39 +155,52 @@ pub(super) fn add_signed_terms<T: Lane>(
     negative_sums: &mut [T],
 ) {
     for ((positive, negative), &value) in positive_sums.iter_mut().zip(negative_sums).zip(values) {
-        let term = T::round_term(f64::from(value) * factor);
-        let positive_term = if value > 0.0 { term } else { T::default() };
-        *positive = positive.add_wrapping(positive_term);
-        *negative = negative.add_wrapping(term.subtract_wrapping(positive_term));
+        add_by_sign(value, T::round_term(f64::from(value) * factor), positive, negative);
     }
 }
 
-/// Adds `weight` to the sum for the sign of each value whose term is not zero.
+/// Also adds `weight` for each term that is not zero. One loop keeps all four planes streaming.
 #[inline(always)]
-pub(super) fn add_signed_weights<T: Lane>(
+pub(super) fn add_weighted_terms<T: Lane>(
     values: &[f32],
     factor: f64,
     weight: i64,
-    positive_sums: &mut [T],
-    negative_sums: &mut [T],
+    terms: (&mut [T], &mut [T]),
+    weights: (&mut [T], &mut [T]),
 ) {
-    for ((positive, negative), &value) in positive_sums.iter_mut().zip(negative_sums).zip(values) {
-        let product = f64::from(value) * factor.abs();
-        *positive = positive.add_wrapping(if product > 0.5 { weight } else { 0 }.into());
-        *negative = negative.add_wrapping(if product < -0.5 { weight } else { 0 }.into());
+    let (terms, weights) = (terms.0.iter_mut().zip(terms.1), weights.0.iter_mut().zip(weights.1));
+    for ((terms, weights), &value) in terms.zip(weights).zip(values) {
+        let term = T::round_term(f64::from(value) * factor);
+        add_by_sign(value, term, terms.0, terms.1);
+        let weight = if term == T::default() { term } else { weight.into() };
+        add_by_sign(value, weight, weights.0, weights.1);
     }
+}
+
+#[inline(always)]
+fn add_by_sign<T: Lane>(value: f32, addend: T, positive: &mut T, negative: &mut T) {
+    let positive_addend = if value > 0.0 { addend } else { T::default() };
+    *positive = positive.add_wrapping(positive_addend);
+    *negative = negative.add_wrapping(addend.subtract_wrapping(positive_addend));
+}
+
+/// Returns the one of `sums` that has the sign which `terms` elect. Both are positive, then negative.
+#[inline(always)]
+pub(super) fn select_elected(terms: [i64; 2], sums: [i64; 2]) -> i64 {
+    let is_negative = terms[0].wrapping_add(terms[1]) >> 63;
+    sums[0] & !is_negative | sums[1] & is_negative
 }
 
 /// Copies the sums of the elements whose offset is `offset`.
 #[inline(always)]
 pub(super) fn gather_sums<T: Lane>(sums: &[T], offsets: &[u32], offset: u32, targets: &mut [T]) {
     for ((target, &sum), &other) in targets.iter_mut().zip(sums).zip(offsets) {
-        let mask = T::from(-i64::from(other == offset));
-        *target = target.add_wrapping(if mask == T::default() { mask } else { sum });
+        *target = target.add_wrapping(if other == offset { sum } else { T::default() });
     }
 }
 
-/// The spec's step 4, up to the rounding to f32. `get_update` returns an element's sum and update.
+/// The spec's step 4, up to the rounding to f32. `get_update` returns whether an element's sum is
+/// not zero, and its update.
 #[inline(always)]
 pub(super) fn finalize_values(
     values: &mut [f32],

@@ -93,20 +93,16 @@ impl Addend {
 
     #[inline(always)]
     fn add_values<T: Lane>(&self, planes: Planes, values: &[f32], sums: [&mut [T]; 4]) {
-        let [positive, negative, positive_weights, negative_weights] = sums;
         let Self { factor, integer_weight, .. } = *self;
-        if planes == Planes::Terms {
-            return kernels::add_terms(values, factor, positive);
+        let [positive, negative, positive_weights, negative_weights] = sums;
+        match planes {
+            Planes::Terms => kernels::add_terms(values, factor, positive),
+            Planes::SignedTerms => kernels::add_signed_terms(values, factor, positive, negative),
+            Planes::SignedTermsAndWeights => {
+                let (terms, weights) = ((positive, negative), (positive_weights, negative_weights));
+                kernels::add_weighted_terms(values, factor, integer_weight, terms, weights);
+            }
         }
-        kernels::add_signed_terms(values, factor, positive, negative);
-        // The planes of weights may be empty.
-        kernels::add_signed_weights(
-            values,
-            factor,
-            integer_weight,
-            positive_weights,
-            negative_weights,
-        );
     }
 }
 
@@ -194,46 +190,64 @@ impl TileSums {
         let get_plane = |index: usize| &sums[index * self.shape.plane_length + start..][..length];
         let positive = get_plane(0);
         if self.shape.planes == Planes::Terms {
-            return kernels::finalize_values(values, largest, |index| {
-                (positive[index] != 0, positive[index] as f64 * scale)
-            });
+            return kernels::finalize_values(
+                values,
+                largest,
+                #[inline(always)]
+                |index| (positive[index] != 0, positive[index] as f64 * scale),
+            );
         }
         let negative = get_plane(1);
-        // Both sums are loaded and one is masked out, which vectorizes better than a choice of address.
-        let elect = |index: usize, positive_sum: i64, negative_sum: i64| {
-            let is_negative = positive[index].wrapping_add(negative[index]) >> 63;
-            positive_sum & !is_negative | negative_sum & is_negative
-        };
         if self.shape.planes == Planes::SignedTerms {
-            return kernels::finalize_values(values, largest, |index| {
-                let sum = elect(index, positive[index], negative[index]);
-                (sum != 0, sum as f64 * scale)
-            });
+            return kernels::finalize_values(
+                values,
+                largest,
+                #[inline(always)]
+                |index| {
+                    let terms = [positive[index], negative[index]];
+                    let sum = kernels::select_elected(terms, terms);
+                    (sum != 0, sum as f64 * scale)
+                },
+            );
         }
         let (positive_weights, negative_weights) = (get_plane(2), get_plane(3));
-        kernels::finalize_values(values, largest, |index| {
-            let sum = elect(index, positive[index], negative[index]);
-            let weight = elect(index, positive_weights[index], negative_weights[index]);
-            (sum != 0, sum as f64 * scale / weight as f64)
-        });
+        kernels::finalize_values(
+            values,
+            largest,
+            #[inline(always)]
+            |index| {
+                let terms = [positive[index], negative[index]];
+                let sum = kernels::select_elected(terms, terms);
+                let weight = kernels::select_elected(
+                    terms,
+                    [positive_weights[index], negative_weights[index]],
+                );
+                (sum != 0, sum as f64 * scale / weight as f64)
+            },
+        );
     }
 
     #[inline(never)]
     fn finalize_wide_values(&self, scale: f64, largest: f64, start: usize, values: &mut [f32]) {
         let Shape { planes, plane_length, .. } = self.shape;
         let narrow = self.get_narrow();
-        kernels::finalize_values(values, largest, |index| {
-            let get_sum = |plane: usize| {
-                let index = plane * plane_length + start + index;
-                i128::from(narrow[index]) + self.wide[index]
-            };
-            let side = usize::from(planes != Planes::Terms && get_sum(0) + get_sum(1) < 0);
-            let mut update = convert_to_f64(get_sum(side)) * scale;
-            if planes == Planes::SignedTermsAndWeights {
-                update /= convert_to_f64(get_sum(2 + side));
-            }
-            (get_sum(side) != 0, update)
-        });
+        kernels::finalize_values(
+            values,
+            largest,
+            #[inline(always)]
+            |index| {
+                let get_sum = |plane: usize| {
+                    let index = plane * plane_length + start + index;
+                    i128::from(narrow[index]) + self.wide[index]
+                };
+                let side = usize::from(planes != Planes::Terms && get_sum(0) + get_sum(1) < 0);
+                let mut update = convert_to_f64(get_sum(side)) * scale;
+                if planes == Planes::SignedTermsAndWeights {
+                    update /= convert_to_f64(get_sum(2 + side));
+                }
+                (get_sum(side) != 0, update)
+            },
+        );
     }
 }
 

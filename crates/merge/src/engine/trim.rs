@@ -4,14 +4,14 @@
 //! the values above the bracket and collects the few inside it, and the search continues among those.
 //! Short inputs, and a sample that misleads, are bisected by counting.
 
-use std::{convert::Infallible, io};
+use std::{convert::Infallible, hint::select_unpredictable, io};
 
 use fearless_simd::{Level, dispatch, prelude::*};
 
 use crate::plan::get_magnitude;
 
 /// Bisection is faster than sampling for at most this many values.
-const MAX_BISECTED_LENGTH: u64 = 1024;
+const MAX_BISECTED_LENGTH: usize = 1024;
 const MAX_SAMPLE_LENGTH: u64 = 1 << 18;
 /// The bracket's half-width in standard deviations. It misses about once in 16,000 tensors.
 const BRACKET_DEVIATIONS: f64 = 4.0;
@@ -104,23 +104,63 @@ fn find_threshold<E>(
     rank: u64,
     scan: &mut Scan<'_, E>,
 ) -> Result<Threshold, E> {
-    if length > MAX_BISECTED_LENGTH
-        && let Some(threshold) = search_bracket(level, length, rank, scan)?
-    {
+    if length <= MAX_BISECTED_LENGTH as u64 {
+        let (mut buffer, mut filled_length) = ([0.0; MAX_BISECTED_LENGTH], 0);
+        scan(&mut |values| {
+            buffer[filled_length..][..values.len()].copy_from_slice(values);
+            filled_length += values.len();
+        })?;
+        return Ok(dispatch!(level, simd => bisect_buffer(simd, &mut buffer, filled_length, rank)));
+    }
+    if let Some(threshold) = search_bracket(level, length, rank, scan)? {
         return Ok(threshold);
     }
+    bisect_magnitudes(length, rank, |minimum| {
+        let mut count = 0;
+        scan(&mut |values| {
+            count += dispatch!(level, _ => count_values(values, |other| other >= minimum));
+        })?;
+        Ok(count)
+    })
+}
+
+/// `buffer` has zeros after `length`, which no step counts, so the loop needs no scalar remainder.
+#[inline(always)]
+fn bisect_buffer<S: Simd>(simd: S, buffer: &mut [f32], length: usize, rank: u64) -> Threshold {
+    let values = &mut buffer[..length.next_multiple_of(S::u32s::LEN)];
+    values.iter_mut().for_each(|value| *value = value.abs());
+    let Ok(threshold) = bisect_magnitudes(
+        length as u64,
+        rank,
+        #[inline(always)]
+        |minimum| {
+            let mut count = 0u64;
+            for vector in bytemuck::cast_slice::<f32, u32>(values).chunks_exact(S::u32s::LEN) {
+                let is_counted = S::u32s::from_slice(simd, vector).simd_ge(minimum);
+                count = count.wrapping_add(is_counted.to_bitmask().count_ones().into());
+            }
+            Ok::<_, Infallible>(count)
+        },
+    );
+    threshold
+}
+
+/// `count_from` returns how many magnitudes are at least its argument, which is never 0.
+#[inline(always)]
+fn bisect_magnitudes<E>(
+    length: u64,
+    rank: u64,
+    mut count_from: impl FnMut(u32) -> Result<u64, E>,
+) -> Result<Threshold, E> {
     // `count` values are at least `magnitude`, and `larger_count` are beyond the remaining range.
     let (mut magnitude, mut count, mut larger_count) = (0, length, 0);
     for bit in (0..31).rev() {
-        let (trial, mut trial_count) = (magnitude | 1 << bit, 0);
-        scan(&mut |values| {
-            trial_count += dispatch!(level, _ => count_values(values, |other| other >= trial));
-        })?;
-        if trial_count >= rank {
-            (magnitude, count) = (trial, trial_count);
-        } else {
-            larger_count = trial_count;
-        }
+        let trial = magnitude | 1 << bit;
+        let trial_count = count_from(trial)?;
+        let is_reached = trial_count >= rank;
+        magnitude = select_unpredictable(is_reached, trial, magnitude);
+        count = select_unpredictable(is_reached, trial_count, count);
+        larger_count = select_unpredictable(is_reached, larger_count, trial_count);
     }
     Ok(Threshold { magnitude, larger_count, equal_count: count - larger_count })
 }
