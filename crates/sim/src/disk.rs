@@ -36,7 +36,7 @@ pub(crate) struct File {
     pub size: u64,
     /// The hash of the blob whose chunks were written.
     pub content_hash: Option<Hash>,
-    /// Whether the node has called the file by `content_hash`, and not only by an upload's key.
+    /// Whether the process has found that the file belongs to `content_hash`.
     pub is_identified: bool,
     /// The chunks that a read finds.
     cached: ChunkSet,
@@ -221,7 +221,7 @@ impl Disk {
                 Name::Partial(hash) => (&mut state.partial_files, hash),
                 Name::Final(hash) => (&mut state.durable_files, hash),
             };
-            file.is_identified = file.content_hash == Some(hash);
+            file.is_identified = file.content_hash.map(Name::Final) == Some(file.name);
             list.push(BlobFile { blob: BlobRef { hash, size: file.size }, file_id });
         }
         state

@@ -212,7 +212,7 @@ impl Core {
         if held.durability == Durability::Durable {
             self.blobs.repaired_files.insert(hash, held.file.file_id);
         }
-        self.resume_transfer(held.file, held.durability == Durability::Durable);
+        self.resume_transfer(held.file, true);
         self.handle_blob_lost(hash);
         self.release_blob(hash);
     }
@@ -259,9 +259,9 @@ impl Core {
             }
         }
         if let Some(transfer) = self.blobs.get_transfer(file) {
-            let is_durable = transfer.is_file_durable;
             if is_intact {
-                self.hold_blob(file, is_durable);
+                // The scan may have seen a repaired chunk whose `ChunkStored` is still to come.
+                self.hold_blob(file, false);
             } else {
                 if valid_count < transfer.present.len() {
                     tracing::warn!(blob = %hash, "payload file is corrupt; fetching the damaged chunks");

@@ -28,8 +28,8 @@ pub(super) struct Transfer {
     pub blob: BlobRef,
     pub file_id: Option<u64>,
     pub phase: Phase,
-    /// Whether the file was fsynced and has not been written to since.
-    pub is_file_durable: bool,
+    /// Whether the file was complete until a read failed, so that it may still be intact.
+    pub was_held: bool,
     pub present: ChunkSet,
     pub requested: ChunkSet,
     pub holders: BTreeMap<LinkId, Availability>,
@@ -70,7 +70,7 @@ impl Transfer {
             blob,
             file_id: None,
             phase: Phase::Unallocated,
-            is_file_durable: false,
+            was_held: false,
             present: ChunkSet::new(),
             requested: ChunkSet::new(),
             holders: BTreeMap::new(),
@@ -185,17 +185,13 @@ impl Core {
         self.blobs.transfers.insert(hash, transfer);
     }
 
-    /// Creates a transfer for an existing file, which is presumed complete until it is scanned.
-    pub(super) fn resume_transfer(
-        &mut self,
-        file: BlobFile,
-        is_file_durable: bool,
-    ) -> &mut Transfer {
+    /// Creates a transfer for an existing file. One that was held is presumed complete until it is scanned.
+    pub(super) fn resume_transfer(&mut self, file: BlobFile, was_held: bool) -> &mut Transfer {
         let mut transfer = Transfer::new(file.blob, Route::default(), self.now);
         transfer.file_id = Some(file.file_id);
         transfer.phase = Phase::Receiving;
-        transfer.is_file_durable = is_file_durable;
-        if is_file_durable {
+        transfer.was_held = was_held;
+        if was_held {
             transfer.present = transfer.get_all_chunks();
         }
         self.blobs.transfers.entry(file.blob.hash).insert_entry(transfer).into_mut()
@@ -208,7 +204,7 @@ impl Core {
         if valid_chunks.is_none() {
             self.effects.extend(transfer.get_file().map(Effect::DeleteFile));
             transfer.file_id = None;
-            transfer.is_file_durable = false;
+            transfer.was_held = false;
             transfer.phase = Phase::Unallocated;
         }
         transfer.present = valid_chunks.unwrap_or_default();
@@ -264,7 +260,7 @@ impl Core {
         let (now, file) = (self.now, self.blobs.resolve_file(file));
         self.finish_chunk_request(link, file.blob.hash, index);
         let Some(transfer) = self.blobs.get_transfer(file) else { return };
-        transfer.is_file_durable = false;
+
         if transfer.phase == Phase::Receiving && transfer.present.insert(index) {
             if self.links.open.get(&link).is_some_and(|link| link.is_remote_region) {
                 tracing::debug!(target: "trace", "import {:.8} {index}", file.blob.hash);
@@ -324,7 +320,7 @@ impl Core {
                 needs_new_peer |=
                     now > transfer.last_progress + STALL_TIMEOUT && transfer.holders.is_empty();
                 // The read error that ended its verification may have been transient.
-                if transfer.is_file_durable && transfer.present.is_empty() {
+                if transfer.was_held {
                     rescans.push(transfer.blob.hash);
                 }
             }
