@@ -16,6 +16,7 @@ const COLD_START_DELAY: Duration = Duration::from_millis(500);
 /// Older news of a node that has caught up is ignored, since that node may be gone.
 const MAX_CAUGHT_UP_AGE: Duration = Duration::from_secs(10);
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(1500);
+const MAX_REFRESH_TIMEOUT: Duration = Duration::from_millis(3500);
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
@@ -36,7 +37,7 @@ struct Refresh {
     is_for_write: bool,
     /// Probes with a higher number were sent after the request arrived.
     previous_probe_number: u64,
-    deadline: Duration,
+    start_time: Duration,
 }
 
 impl CatchUp {
@@ -136,7 +137,7 @@ impl Core {
             request_id,
             is_for_write,
             previous_probe_number: self.links.last_probe_number,
-            deadline: self.now + REFRESH_TIMEOUT,
+            start_time: self.now,
         });
         for link in self.links.get_ids() {
             self.send_probe(link);
@@ -152,7 +153,10 @@ impl Core {
                         > refresh.previous_probe_number
                 })
                 .count();
-            if answer_count < self.links.open.len() && self.now < refresh.deadline {
+            // A write with too few answers would be refused, although the peers may only be slow.
+            let is_short = refresh.is_for_write && answer_count + 1 < REPLICA_COUNT;
+            let timeout = if is_short { MAX_REFRESH_TIMEOUT } else { REFRESH_TIMEOUT };
+            if answer_count < self.links.open.len() && self.now < refresh.start_time + timeout {
                 self.catch_up.refreshes.push(refresh);
             } else if refresh.is_for_write {
                 self.resume_write(refresh.request_id, answer_count);
