@@ -33,6 +33,8 @@ pub(crate) struct Link {
     /// The highest probe number that the peer has answered, and the last one sent.
     pub answered_probe: u64,
     pub sent_probe: (u64, Duration),
+    /// The XOR of the two member roots at the last request for a repair, and its time.
+    pub member_repair: (u64, Duration),
 }
 
 impl Link {
@@ -128,6 +130,7 @@ impl Core {
             is_peer_caught_up: false,
             answered_probe: 0,
             sent_probe: (0, self.now),
+            member_repair: (0, self.now),
         };
         self.links.open.insert(link, state);
         self.send(link, Message::Members(vec![self.membership.get_own_member()]));

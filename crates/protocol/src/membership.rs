@@ -25,6 +25,7 @@ const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
 /// Also limits the traffic of two nodes that advertise one address.
 const REFUTATION_INTERVAL: Duration = Duration::from_millis(500);
 const REPAIR_INTERVAL: Duration = Duration::from_secs(1);
+const REPEATED_REPAIR_INTERVAL: Duration = Duration::from_secs(20);
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 /// Seeds are probed forever, so a partition that outlasts this still heals.
 const DOWN_MEMBER_RETENTION_MS: u64 = 7 * 24 * 3600 * 1000;
@@ -33,7 +34,7 @@ const DOWN_MEMBER_RETENTION_MS: u64 = 7 * 24 * 3600 * 1000;
 pub struct Member {
     pub identity: Identity,
     pub incarnation: u64,
-    /// The Unix time at which a peer marked this incarnation down.
+    /// The Unix time at which this incarnation was marked down, or the mark was received.
     pub down_at_ms: Option<u64>,
 }
 
@@ -186,13 +187,27 @@ impl Membership {
 
 impl Core {
     pub(crate) fn handle_members(&mut self, link: LinkId, members: Vec<Arc<Member>>) {
-        for member in members.into_iter().filter(|member| !member.is_expired(self.unix_ms)) {
-            self.membership.merge_member(member, link, self.now);
+        for mut member in members {
+            // Clocks may differ by more than the retention, so this node's own clock times a new mark.
+            if member.down_at_ms.is_some()
+                && self.membership.members.contains_key(&hash_address(&member.identity.address))
+            {
+                Arc::make_mut(&mut member).down_at_ms = Some(self.unix_ms);
+            }
+            if !member.is_expired(self.unix_ms) {
+                self.membership.merge_member(member, link, self.now);
+            }
         }
     }
 
     pub(crate) fn compare_member_roots(&mut self, link: LinkId, peer_root: u64) {
-        if peer_root != self.membership.get_root() && self.now >= self.membership.next_repair {
+        let Some(state) = self.links.open.get_mut(&link) else { return };
+        let difference = peer_root ^ self.membership.get_root();
+        // A difference persists while two clocks disagree on whether a member has expired.
+        let is_repeated = state.member_repair.0 == difference
+            && self.now < state.member_repair.1 + REPEATED_REPAIR_INTERVAL;
+        if difference != 0 && !is_repeated && self.now >= self.membership.next_repair {
+            state.member_repair = (difference, self.now);
             self.membership.next_repair = self.now + REPAIR_INTERVAL;
             self.send(link, Message::MemberBuckets(self.membership.bucket_hashes.to_vec()));
         }
