@@ -20,6 +20,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Retracted payloads are deleted "within minutes".
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(300);
+/// Lets the dials and delayed messages of the last faults end before idle traffic is measured.
+const QUIET_TIME: Duration = Duration::from_secs(10);
 const IDLE_TIME: Duration = Duration::from_secs(20);
 const MAX_IDLE_BYTES_PER_SECOND: u64 = 2000;
 const SCALE_PARTITION_TIME: Duration = Duration::from_secs(90);
@@ -187,6 +189,7 @@ impl World {
             let traffic = world.network.interfaces.iter().map(|interface| interface.traffic);
             traffic.map(|traffic| traffic.control_sent + traffic.payload_sent).sum()
         };
+        self.run_for(QUIET_TIME)?;
         let start_count = count_sent_bytes(self);
         self.run_for(IDLE_TIME)?;
         let node_seconds = IDLE_TIME.as_secs() * self.iter_processes().count() as u64;

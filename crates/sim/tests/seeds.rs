@@ -1,8 +1,9 @@
 //! A fixed subset of the seeds, and evidence that a run is repeatable and that the oracle can fail.
 
-use std::{cell::RefCell, io::Write, rc::Rc, time::Duration};
+use std::{cell::RefCell, collections::BTreeSet, io::Write, rc::Rc, time::Duration};
 
 use mergemesh_sim::{Check, Defect, Fault, Scenario, run_scenario};
+use rayon::prelude::*;
 
 #[derive(Clone, Default)]
 struct SharedBuffer(Rc<RefCell<Vec<u8>>>);
@@ -36,6 +37,19 @@ fn record_trace(seed: u64) -> Vec<u8> {
     let scenario = create_small_scenario(seed, Fault::list_all().collect());
     run_scenario(scenario, Some(Box::new(buffer.clone()))).unwrap();
     buffer.0.take()
+}
+
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    let run_seed = |seed| {
+        run_scenario(Scenario::draw(seed), None)
+            .unwrap_or_else(|violation| panic!("seed {seed}: {violation}"))
+    };
+    let reports: Vec<_> = (0..60).into_par_iter().map(run_seed).collect();
+    let faults: BTreeSet<_> =
+        reports.iter().flat_map(|report| report.fault_counts.keys().copied()).collect();
+    assert_eq!(faults, Fault::list_all().collect());
+    assert!(reports.iter().map(|report| report.ack_count).sum::<u64>() > 1000);
 }
 
 #[test]
