@@ -141,12 +141,14 @@ def test_shows_divergence_and_lag(fleet, page):
     status["nodes"][1]["pools"][0] |= {"version_index": 1, "lag_seconds": 7.5, "pending_count": 3}
     status["nodes"][2]["pools"][0] |= {"version_index": None, "withdrawn": True}
     status["nodes"][2]["divergence_alarm_count"] = 1
+    for node in status["nodes"]:
+        node["record_count"] = 9
     page.route("**/v1/fleet", lambda route: route.fulfill(json=status))
     submit_token(page, fleet.admin_token)
     alarms = ["several model hashes", "stopped serving chat", "raised a divergence alarm"]
     expect(page.locator("#alarms p")).to_contain_text(alarms)
     expect(page.locator("#regions button")).to_have_text(list("AB!AAA"))
-    expect(page.locator("#regions p").first).to_contain_text("lag up to 7.5 s, 3 pending")
+    expect(page.locator("#regions p").first).to_contain_text("7.5 s, 3 pending")
     expect(page.locator("#lagging-nodes tbody .marker")).to_have_text(["!", "B"])
 
 

@@ -30,7 +30,6 @@ const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 #[derive(Clone)]
 pub(crate) struct Endpoint {
     pub url: Url,
-    pub must_sync_downloads: bool,
     http_client: reqwest::Client,
     authorization: HeaderValue,
     idle_timeout: Duration,
@@ -98,7 +97,6 @@ impl Endpoint {
         let create_endpoint = |url| Self {
             http_client: if is_loopback(&url) { &direct_client } else { &proxy_client }.clone(),
             url,
-            must_sync_downloads: config.must_sync_downloads,
             authorization: authorization.clone(),
             idle_timeout: config.idle_timeout,
             progress_callback: config.progress_callback.clone(),

@@ -37,8 +37,6 @@ pub struct ClientConfig {
     pub retry_timeout: Duration,
     /// An attempt fails after this long without a byte sent or received.
     pub idle_timeout: Duration,
-    /// Whether a download is on the disk before it replaces the output file.
-    pub must_sync_downloads: bool,
     pub progress_callback: Option<ProgressCallback>,
 }
 
@@ -50,7 +48,6 @@ impl ClientConfig {
             ca_certificates: None,
             retry_timeout: Duration::from_secs(30),
             idle_timeout: Duration::from_secs(30),
-            must_sync_downloads: true,
             progress_callback: None,
         }
     }

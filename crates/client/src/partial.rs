@@ -85,11 +85,7 @@ impl PartialFile {
     }
 
     /// Writes every chunk, and returns the file's hash unless it is a resumed one.
-    pub fn write_chunks(
-        &mut self,
-        mut chunks: mpsc::Receiver<Bytes>,
-        must_sync: bool,
-    ) -> io::Result<Option<Hash>> {
+    pub fn write_chunks(&mut self, mut chunks: mpsc::Receiver<Bytes>) -> io::Result<Option<Hash>> {
         let mut hasher = (self.offset == 0).then(blake3::Hasher::new);
         self.file.seek(SeekFrom::Start(self.offset))?;
         self.file.set_len(self.offset)?;
@@ -98,9 +94,7 @@ impl PartialFile {
         thread::scope(|scope| {
             // The disk works during the transfer, so that the final sync has little left to do.
             let (writeback_sender, writeback_requests) = sync_channel(1);
-            if must_sync {
-                scope.spawn(move || writeback_requests.iter().for_each(|()| start_writeback(file)));
-            }
+            scope.spawn(move || writeback_requests.iter().for_each(|()| start_writeback(file)));
             while let Some(chunk) = chunks.blocking_recv() {
                 file.write_all(&chunk)?;
                 hasher.as_mut().map(|hasher| hasher.update(&chunk));
@@ -119,11 +113,9 @@ impl PartialFile {
         Ok(blake3::Hasher::new().update_reader(&self.file)?.finalize().into())
     }
 
-    pub fn persist(&self, output_path: &Path, must_sync: bool) -> io::Result<()> {
+    pub fn persist(&self, output_path: &Path) -> io::Result<()> {
         // Otherwise a power loss after the rename could leave a partial file under the final name.
-        if must_sync {
-            self.file.sync_data()?;
-        }
+        self.file.sync_data()?;
         fs::rename(&self.path, output_path)
     }
 

@@ -66,11 +66,11 @@ impl Transfer {
         let mut file = partial_file
             .map_or_else(|| PartialFile::create(&output_path, expected), Ok)
             .map_err(create_write_error)?;
-        let (mut position, must_sync) = (file.offset, endpoint.must_sync_downloads);
+        let mut position = file.offset;
         let size = position + response.content_length().unwrap_or(0);
 
         let (sender, receiver) = mpsc::channel(QUEUE_CAPACITY);
-        let writer = spawn_blocking(move || (file.write_chunks(receiver, must_sync), file));
+        let writer = spawn_blocking(move || (file.write_chunks(receiver), file));
         let transfer_result = async move {
             let mut body = pin!(endpoint.stream_body(response));
             while let Some(chunk) = body.try_next().await? {
@@ -96,10 +96,9 @@ impl Transfer {
             let create_write_error = |error| ClientError::WriteFile(output_path.clone(), error);
             let actual = write_result.and_then(|hash| hash.map_or_else(|| file.compute_hash(), Ok));
             let result = match actual.map_err(create_write_error) {
-                Ok(actual) if actual == expected => file
-                    .persist(&output_path, must_sync)
-                    .map(|()| file.offset)
-                    .map_err(create_write_error),
+                Ok(actual) if actual == expected => {
+                    file.persist(&output_path).map(|()| file.offset).map_err(create_write_error)
+                }
                 Ok(actual) => Err(ClientError::HashMismatch { url, expected, actual }),
                 Err(error) => Err(error),
             };

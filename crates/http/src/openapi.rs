@@ -45,9 +45,10 @@ pub(crate) fn complete_document(paths: openapi::OpenApi) -> openapi::OpenApi {
     document
 }
 
-/// Returns the `HEAD` operation of a file download, which is a `GET` that supports ranges.
+/// Returns the `HEAD` operation of a file download, which has no bodies.
 fn derive_head_operation(get: &Operation) -> Option<Operation> {
-    let mut head = get.responses.responses.contains_key("206").then(|| get.clone())?;
+    let Some(RefOr::T(success)) = get.responses.responses.get("200") else { return None };
+    let mut head = success.content.contains_key("application/octet-stream").then(|| get.clone())?;
     head.operation_id = head.operation_id.map(|id| format!("{id}_headers"));
     head.summary = head.summary.map(|summary| format!("{summary}: the headers only"));
     head.responses.responses.insert("default".into(), Response::new("An error").into());

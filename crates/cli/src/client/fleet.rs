@@ -103,7 +103,7 @@ fn describe_problems(status: &FleetStatus, node: &FleetNode) -> Vec<String> {
 }
 
 fn format_problems(status: &FleetStatus) -> Rows {
-    let mut rows = vec![format_row!["NODE", "ADDRESS", "REGION", "PROBLEM"]];
+    let mut rows = vec![format_row!["NODE", "ADDRESS", "REGION", "DETAILS"]];
     let mut nodes: Vec<_> = (status.nodes.iter())
         .map(|node| (node, describe_problems(status, node)))
         .filter(|(_, problems)| !problems.is_empty())

@@ -13,7 +13,7 @@ mod watch;
 use std::{fs, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
-use clap::{Args, Subcommand, builder::BoolishValueParser};
+use clap::{Args, Subcommand};
 use mergemesh_api::{ApiError, ByteCounts, ErrorCode};
 use mergemesh_client::{Client, ClientConfig};
 
@@ -36,10 +36,6 @@ pub struct ClientOptions {
     #[arg(long, env = "MERGEMESH_RETRY_TIMEOUT", global = true, value_name = "DURATION")]
     #[arg(default_value = "30s", value_parser = humantime::parse_duration)]
     retry_timeout: Duration,
-    /// Do not wait until a download is on the disk. A power loss can then damage the file
-    // Off by default, since a damaged file keeps its name and size. See journal/downloads.md.
-    #[arg(long, env = "MERGEMESH_NO_SYNC", global = true, value_parser = BoolishValueParser::new())]
-    no_sync: bool,
 }
 
 #[derive(Subcommand)]
@@ -108,7 +104,6 @@ pub fn create_client(options: ClientOptions) -> Result<Client> {
     Ok(Client::new(&ClientConfig {
         ca_certificates: options.ca_file.map(read_file).transpose()?,
         retry_timeout: options.retry_timeout,
-        must_sync_downloads: !options.no_sync,
         progress_callback: progress::create_progress_callback(),
         ..ClientConfig::new(urls, token)
     })?)

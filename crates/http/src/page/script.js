@@ -131,7 +131,7 @@ function createRegion([region, nodes]) {
   const answerCount = nodes.filter((node) => node.hasAnswered).length;
   const lag = formatSeconds(Math.max(...nodes.map((node) => node.lagSeconds)));
   const pendingCount = sumValues(nodes.map((node) => node.pendingCount));
-  const details = answerCount ? `, lag up to ${lag}, ${pendingCount} pending` : "";
+  const details = answerCount ? `, lag ≤ ${lag}, ${pendingCount} pending` : "";
   return createElement(
     "div",
     {},
@@ -185,10 +185,12 @@ function renderNodes(pool, nodes) {
   const selected = nodes.filter((node) => node.node_id === selectedNodeId);
   getElement("selected-node").replaceChildren(createNodeTable(selected, "Select a node for its details."));
 
+  // A rarer version is not enough, since it may be the newer one.
   const hasProblem = (node) =>
     node.state !== "ready" ||
     node.divergence_alarm_count > 0 ||
-    (pool && (node.versionIndex !== 0 || node.pendingCount > 0 || node.lagSeconds >= 1));
+    node.missingRecordCount > 0 ||
+    (pool && (node.versionIndex === null || node.pendingCount > 0 || node.lagSeconds > 0));
   const problems = nodes.filter(hasProblem);
   problems.sort((left, right) => left.severityRank - right.severityRank || right.lagSeconds - left.lagSeconds);
   renderNodeList("lagging-nodes", problems.filter((node) => node.hasAnswered));

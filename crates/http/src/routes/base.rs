@@ -28,10 +28,14 @@ pub(super) struct BinaryFile(());
 /// Supports `HEAD`, `Range`, `If-Range` and `If-None-Match`.
 #[utoipa::path(
     get, path = "/v1/pools/{pool}/base", params(PoolPath),
-    responses((
-        status = 200, description = "The base in canonical form", body = SafetensorsFile,
-        content_type = "application/octet-stream",
-    )),
+    responses(
+        (
+            status = 200, description = "The base in canonical form", body = SafetensorsFile,
+            content_type = "application/octet-stream",
+        ),
+        (status = 206, description = "The requested range"),
+        (status = 304, description = "`If-None-Match` names this file"),
+    ),
 )]
 pub async fn get_base(
     State(state): SharedState,
@@ -95,10 +99,14 @@ pub async fn list_files(
 /// Supports `HEAD`, `Range`, `If-Range` and `If-None-Match`.
 #[utoipa::path(
     get, path = "/v1/pools/{pool}/files/{name}", params(PoolPath, ("name" = String, Path)),
-    responses((
-        status = 200, description = "The file", body = BinaryFile,
-        content_type = "application/octet-stream",
-    )),
+    responses(
+        (
+            status = 200, description = "The file", body = BinaryFile,
+            content_type = "application/octet-stream",
+        ),
+        (status = 206, description = "The requested range"),
+        (status = 304, description = "`If-None-Match` names this file"),
+    ),
 )]
 pub async fn get_file(
     State(state): SharedState,
