@@ -12,7 +12,7 @@ use std::{
 
 use mergemesh_merge::{Engine, EngineOptions, MemoryBudget, MergeError, Recipe};
 use mergemesh_protocol::{Event, MergeFailure, MergeJob, MergeOutput};
-use mergemesh_store::BlobReader;
+use mergemesh_store::{BlobReader, BlobStore};
 use mergemesh_tensor::ChunkSource;
 use mergemesh_types::Hash;
 
@@ -200,8 +200,7 @@ impl Driver {
     }
 
     pub fn open_blob(&self, hash: &Hash) -> io::Result<BlobReader> {
-        let file = self.lock_state().core.get_file(hash);
-        self.disk.blobs.open_lazy_reader(file.ok_or(io::ErrorKind::NotFound)?)
+        self.open_held_file(hash, BlobStore::open_lazy_reader).ok_or(io::ErrorKind::NotFound)?.1
     }
 
     fn open_payload(&self, hash: &Hash) -> io::Result<Arc<dyn ChunkSource>> {

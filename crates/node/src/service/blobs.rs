@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, future::OptionFuture, stream};
 use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_protocol::Event;
-use mergemesh_store::BlobReader;
+use mergemesh_store::{BlobReader, BlobStore};
 use mergemesh_tensor::ChunkSource;
 use mergemesh_types::{BlobFile, BlobRef, CHUNK_SIZE, Hash, get_chunk_range};
 
@@ -95,6 +95,23 @@ impl OpenBlob {
     }
 }
 
+impl Driver {
+    /// Opens the file of a held blob, and follows a duplicate upload that replaces it meanwhile.
+    pub fn open_held_file(
+        &self,
+        hash: &Hash,
+        open: fn(&BlobStore, BlobFile) -> io::Result<BlobReader>,
+    ) -> Option<(BlobFile, io::Result<BlobReader>)> {
+        loop {
+            let file = self.lock_state().core.get_file(hash)?;
+            let reader = open(&self.disk.blobs, file);
+            if reader.is_ok() || self.lock_state().core.get_file(hash) == Some(file) {
+                return Some((file, reader));
+            }
+        }
+    }
+}
+
 impl Node {
     /// Opens a base or payload that this node holds and has verified.
     pub async fn open_payload(&self, payload_hash: Hash) -> Result<OpenBlob, ApiError> {
@@ -104,13 +121,15 @@ impl Node {
                 format!("this node holds no verified payload {payload_hash}"),
             )
         };
-        let file = self.0.lock_state().core.get_file(&payload_hash).ok_or_else(describe_absence)?;
         let driver = self.0.clone();
-        let reader =
-            run_and_wait(move || driver.disk.blobs.open_reader(file)).await.map_err(|_| {
-                self.0.handle_event(Event::FileUnreadable(file));
-                describe_absence()
-            })?;
+        let opened =
+            run_and_wait(move || driver.open_held_file(&payload_hash, BlobStore::open_reader))
+                .await;
+        let (file, reader) = opened.ok_or_else(describe_absence)?;
+        let reader = reader.map_err(|_| {
+            self.0.handle_event(Event::FileUnreadable(file));
+            describe_absence()
+        })?;
         Ok(OpenBlob::new(reader, Origin::Payload(file)))
     }
 
