@@ -18,7 +18,7 @@ use mergemesh_store::RecordLog;
 use mergemesh_types::Hash;
 use tokio::{
     runtime::Handle,
-    sync::{Notify, oneshot, watch},
+    sync::{Notify, Semaphore, oneshot, watch},
 };
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
@@ -31,6 +31,8 @@ use crate::{
     versions::PoolVersions,
 };
 
+const HEADER_BUDGET: usize = 64 << 20;
+
 pub(crate) struct Driver {
     pub identity: Identity,
     pub disk: Disk,
@@ -40,6 +42,8 @@ pub(crate) struct Driver {
     pub pack_queue: storage::PackQueue,
     pub is_writing_back: AtomicBool,
     pub runtime: Handle,
+    /// Bytes of large safetensors headers that uploads may hold in memory.
+    pub header_budget: Semaphore,
     state: Mutex<State>,
     start: Instant,
     timer_change: Notify,
@@ -110,6 +114,7 @@ impl Driver {
             pack_queue: storage::PackQueue::default(),
             merger: Merger::new(&config),
             runtime: Handle::current(),
+            header_budget: Semaphore::new(HEADER_BUDGET),
             state: Mutex::new(state),
             start,
             timer_change: Notify::new(),

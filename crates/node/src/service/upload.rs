@@ -7,8 +7,9 @@ use futures::{Stream, StreamExt};
 use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_protocol::{Event, REPLICA_COUNT, WriteError};
 use mergemesh_store::{TemporaryPath, Upload, is_disk_full};
-use mergemesh_tensor::{Ingest, IngestError, PayloadWriter, TemporarySpill};
+use mergemesh_tensor::{Ingest, IngestError, MAX_HEADER_SIZE, PayloadWriter, TemporarySpill};
 use mergemesh_types::{BlobFile, Hash};
+use tokio::sync::SemaphorePermit;
 
 use super::convert_write_error;
 use crate::{
@@ -117,6 +118,25 @@ async fn read_batch(
     Ok((batch, false))
 }
 
+/// A header stays in memory until it is complete, so those larger than a batch share a budget.
+fn reserve_header_memory<'a>(
+    driver: &'a Driver,
+    first_batch: &[Bytes],
+) -> Result<Option<SemaphorePermit<'a>>, ApiError> {
+    let prefix: Vec<u8> = first_batch.iter().flatten().take(8).copied().collect();
+    let size = prefix.try_into().map_or(0, u64::from_le_bytes);
+    // The parser refuses a header past its limit.
+    if !(BATCH_SIZE as u64..=MAX_HEADER_SIZE).contains(&size) {
+        return Ok(None);
+    }
+    driver.header_budget.try_acquire_many(size as u32).map(Some).map_err(|_| {
+        let message = format!(
+            "other uploads hold the memory for a safetensors header of {size} bytes; retry later"
+        );
+        ApiError::new(ErrorCode::Overloaded, message)
+    })
+}
+
 async fn write_body(
     driver: &Arc<Driver>,
     ingest: Ingest,
@@ -127,12 +147,14 @@ async fn write_body(
     let mut writer =
         PayloadWriter::new(ingest, TemporarySpill::new(driver.disk.directory.get_path("models")));
     let (mut batch, mut is_last) = read_batch(&mut body).await?;
+    let mut header_permit = reserve_header_memory(driver, &batch)?;
     while !is_last {
         let write = run_and_wait(move || {
             write_batch(&mut progress, &mut writer, batch, false).map_err(convert_ingest_error)?;
             Ok((progress, writer))
         });
         ((progress, writer), (batch, is_last)) = tokio::try_join!(write, read_batch(&mut body))?;
+        header_permit.take_if(|_| writer.get_layout().is_some());
     }
     // Such an upload stays in memory, and takes less time than a thread switch.
     let is_packed = writer.get_sink().is_none()
