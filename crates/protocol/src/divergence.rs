@@ -1,7 +1,10 @@
 //! Detects a wrong model by comparing (set digest, model hash) with peers, and repairs it.
 //!
-//! A node rebuilds unless more peers confirm its hash than contradict it, so one sick node causes no
-//! storm. A node that at least two peers outvote stops serving until a peer confirms a rebuilt model.
+//! A node rebuilds unless more peers confirm its hash than contradict it. Under load, a version
+//! may be compared with one peer only, so a single contradiction counts only while no peer confirms
+//! any version. One sick node thus causes no storm.
+//!
+//! A node that at least two peers outvote stops serving until a peer confirms a rebuilt model.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -15,6 +18,8 @@ use crate::{Core, Effect, MergeOutput, links::HEARTBEAT_INTERVAL};
 
 const RECENT_VERSION_COUNT: usize = 32;
 const POOLS_PER_SUMMARY: usize = 4;
+/// How long a confirmation of any version outweighs a single contradiction.
+const CONFIRMATION_VALIDITY: Duration = Duration::from_secs(10);
 const MIN_REBUILD_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_REBUILD_INTERVAL: Duration = Duration::from_secs(300);
 
@@ -24,6 +29,7 @@ pub(crate) struct Divergence {
     versions: VecDeque<Version>,
     is_withdrawn: bool,
     last_rebuild: Option<Rebuild>,
+    last_confirmation: Option<Duration>,
 }
 
 struct Rebuild {
@@ -53,11 +59,12 @@ impl Version {
         disagreeing_count >= 2 && disagreeing_count > agreeing_count
     }
 
-    fn is_doubtful(&self, now: Duration) -> bool {
+    fn is_doubtful(&self, now: Duration, min_disagreeing_count: usize) -> bool {
         let (agreeing_count, disagreeing_count) = self.count_votes();
         // After one heartbeat interval, every peer has had its vote.
         let has_all_votes = self.first_mismatch.is_some_and(|time| now > time + HEARTBEAT_INTERVAL);
-        self.is_outvoted() || has_all_votes && disagreeing_count >= agreeing_count.max(1)
+        self.is_outvoted()
+            || has_all_votes && disagreeing_count >= agreeing_count.max(min_disagreeing_count)
     }
 }
 
@@ -90,7 +97,11 @@ impl Divergence {
         let is_allowed = self.last_rebuild.as_ref().is_none_or(|last| {
             now >= last.time + last.interval && last.set_digest != latest.set_digest
         });
-        if !is_allowed || !self.versions.iter().any(|version| version.is_doubtful(now)) {
+        let is_confirmed =
+            self.last_confirmation.is_some_and(|time| now < time + CONFIRMATION_VALIDITY);
+        let is_doubtful =
+            |version: &Version| version.is_doubtful(now, 1 + usize::from(is_confirmed));
+        if !is_allowed || !self.versions.iter().any(is_doubtful) {
             return false;
         }
         let recent =
@@ -124,7 +135,9 @@ impl Core {
                 let Some((_, model_hash)) = report else { continue };
                 let agrees = *model_hash == version.model_hash;
                 version.votes.insert(peer_address.clone(), agrees);
-                if !agrees && version.first_mismatch.is_none() {
+                if agrees {
+                    publisher.divergence.last_confirmation = Some(self.now);
+                } else if version.first_mismatch.is_none() {
                     version.first_mismatch = Some(self.now);
                     self.counters.divergence_alarms += 1;
                     tracing::error!(
