@@ -14,6 +14,8 @@ const HEDGE_DELAY: Duration = Duration::from_millis(300);
 const NOMINAL_DISK_BYTES_PER_SECOND: f64 = 100e6;
 /// The write fails after this long without three nodes that answer, within the documented 5 s.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
+/// Past the quorum timeout, a replica that fails in phase one must be replaced within this time.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_millis(750);
 /// The write fails after this long, plus disk time, in which no replica made progress.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 /// A complete quorum in one region waits this long for a silent replica in another.
@@ -79,6 +81,19 @@ impl Write {
             }
         }
         (node_ids, remote.is_some())
+    }
+
+    /// The earlier answers of a replica that has failed do not postpone the refusal.
+    fn has_unreplaced_failure(&self, now: Duration) -> bool {
+        let is_overdue = |replica: &Replica| now > replica.selected_at + QUORUM_TIMEOUT;
+        if self.phase != Phase::Preparing || !self.replicas.first().is_some_and(is_overdue) {
+            return false;
+        }
+        let remaining = self.replicas.iter().filter(|replica| {
+            replica.status != ReplicaStatus::Failed
+                || replica.last_answer.is_some_and(|time| now < time + REPLACEMENT_TIMEOUT)
+        });
+        remaining.map(|replica| replica.node_id).collect::<BTreeSet<_>>().len() < REPLICA_COUNT
     }
 
     fn get_last_quorum_answer(&self, now: Duration) -> Duration {
@@ -238,6 +253,7 @@ impl Core {
         write.last_quorum_answer =
             write.last_quorum_answer.max(write.get_last_quorum_answer(self.now));
         let has_failed = self.now > write.last_quorum_answer + QUORUM_TIMEOUT
+            || write.has_unreplaced_failure(self.now)
             || self.now > write.last_progress + PROGRESS_TIMEOUT + 4 * write.get_disk_time();
         has_failed.then_some(Err(match write.phase {
             Phase::Committing => WriteError::OutcomeUnknown { committed_count: node_ids.len() },
