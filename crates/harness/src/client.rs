@@ -100,11 +100,12 @@ struct ErrorDetail {
     message: String,
 }
 
+/// The times are those of the first acknowledgements.
 #[derive(Default)]
 struct WriteState {
-    is_push_acknowledged: bool,
+    push_time: Option<Micros>,
     may_be_retracted: bool,
-    is_retraction_acknowledged: bool,
+    retraction_time: Option<Micros>,
 }
 
 pub struct Client {
@@ -279,22 +280,25 @@ impl Client {
     fn update_state(&self, write: &Write) {
         let mut states = self.states.lock();
         let state = states.entry(write.get_contribution_id()).or_default();
+        let time = write.is_acknowledged().then(get_time);
         match write.kind {
-            WriteKind::Push => state.is_push_acknowledged |= write.is_acknowledged(),
+            WriteKind::Push => state.push_time = state.push_time.or(time),
             WriteKind::Retraction => {
                 state.may_be_retracted |= write.may_take_effect();
-                state.is_retraction_acknowledged |= write.is_acknowledged();
+                state.retraction_time = state.retraction_time.or(time);
             }
         }
     }
 
-    /// Returns true if `manifest` reflects every write that was acknowledged to this client.
-    pub fn is_reflected_by(&self, manifest: &Manifest) -> bool {
+    /// Returns true if `manifest` reflects every write that was acknowledged to this client
+    /// up to `end`.
+    pub fn is_reflected_by(&self, manifest: &Manifest, end: Micros) -> bool {
+        let is_saved = |time: Option<Micros>| time.is_some_and(|time| time <= end);
         let ids = manifest.contributions.iter().map(|entry| entry.contribution_id);
         let ids: HashSet<Hash> = ids.collect();
         self.states.lock().iter().all(|(id, state)| match ids.contains(id) {
-            true => !state.is_retraction_acknowledged,
-            false => !state.is_push_acknowledged || state.may_be_retracted,
+            true => !is_saved(state.retraction_time),
+            false => !is_saved(state.push_time) || state.may_be_retracted,
         })
     }
 

@@ -2,14 +2,16 @@
 
 use std::{
     fs::{self, File},
+    future::ready,
     net::{Ipv4Addr, SocketAddrV4, TcpListener},
     os::{
         linux::net::SocketAddrExt,
         unix::{self, net::UnixListener, process::CommandExt},
     },
     path::{Path, PathBuf},
-    process::{Child, Command, Stdio},
+    process::{Child, Command, ExitStatus, Stdio},
     sync::{LazyLock, mpsc},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -20,8 +22,9 @@ use tempfile::TempDir;
 
 use crate::{
     config::parse_defaults,
-    faults::{DownCause, FaultKind},
+    faults::{Degradation, DownCause, FaultKind},
     fleet::NodeAddress,
+    load::wait_until,
     product,
     record::Record,
     recorder::{FaultId, Recorder},
@@ -123,7 +126,7 @@ impl LocalCluster {
         SocketAddrV4::new(self.addresses.get_ip(node), self.addresses.peer_port)
     }
 
-    fn get_http_address(&self, node: usize) -> SocketAddrV4 {
+    pub fn get_http_address(&self, node: usize) -> SocketAddrV4 {
         SocketAddrV4::new(self.addresses.get_ip(node), self.addresses.peer_port + 1)
     }
 
@@ -194,6 +197,21 @@ impl LocalCluster {
             child.wait()?;
         }
         Ok(())
+    }
+
+    /// Sends SIGTERM and waits up to `timeout` for the process to exit.
+    pub async fn terminate_node(&self, node: usize, timeout: Duration) -> Result<ExitStatus> {
+        let child = self.processes[node].lock().child.take();
+        let mut child = child.with_context(|| format!("node {node} is not running"))?;
+        // Until it exits, the node may still act as a replica.
+        let shutdown = self.recorder.start_fault(FaultKind::Degraded(node, Degradation::Network));
+        process::kill_process(Pid::from_child(&child), Signal::TERM)?;
+        let get_status = || ready(child.try_wait().ok().flatten().context("it still runs"));
+        let status = wait_until(timeout, get_status).await;
+        child.kill().and_then(|()| child.wait())?;
+        self.kill_node(node)?;
+        self.recorder.end_fault(shutdown);
+        status.with_context(|| format!("SIGTERM did not end node {node}"))
     }
 
     pub fn restart_node(&self, node: usize) -> Result<()> {

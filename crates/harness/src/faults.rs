@@ -17,12 +17,24 @@ pub enum DownCause {
     DiskLost,
 }
 
+/// Why a node that is up may be unable to act as a replica.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Degradation {
+    /// Some of its connections are blocked or crowded out.
+    Network,
+    DiskFull,
+    /// Its fsyncs fail, its files are corrupt or it loses power, so it may have to fetch a payload
+    /// again.
+    DiskErrors,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FaultKind {
     Down(usize, DownCause),
     /// Nodes on different sides cannot exchange messages in both directions. A node on no side
     /// reaches all.
     Partition(Vec<Vec<usize>>),
+    Degraded(usize, Degradation),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -50,15 +62,23 @@ struct Partition {
 pub struct FaultIndex {
     outages: Vec<Vec<Outage>>,
     partitions: Vec<Partition>,
+    degradations: Vec<Vec<(Range<Micros>, Degradation)>>,
 }
 
 impl FaultIndex {
     pub fn new(faults: &[Fault], node_count: usize) -> Self {
-        let mut index = Self { outages: vec![Vec::new(); node_count], partitions: Vec::new() };
+        let mut index = Self {
+            outages: vec![Vec::new(); node_count],
+            partitions: Vec::new(),
+            degradations: vec![Vec::new(); node_count],
+        };
         for &Fault { start, end, ref kind } in faults {
             match kind {
                 &FaultKind::Down(node, cause) => {
                     index.outages[node].push(Outage { start, end, cause });
+                }
+                &FaultKind::Degraded(node, cause) => {
+                    index.degradations[node].push((start..end, cause));
                 }
                 FaultKind::Partition(sides) => {
                     let mut side_by_node = vec![None; node_count];
@@ -88,6 +108,21 @@ impl FaultIndex {
 
     pub fn has_lost_disk(&self, node: usize, start: Micros, end: Micros) -> bool {
         self.get_outages(node, start, end).any(|outage| outage.cause == DownCause::DiskLost)
+    }
+
+    /// Returns the degradations of `node` that overlap `start..=end`.
+    pub fn get_degradations(
+        &self,
+        node: usize,
+        start: Micros,
+        end: Micros,
+    ) -> impl Iterator<Item = Degradation> {
+        let degradations = self.degradations[node].iter();
+        degradations.filter(move |(time, _)| time.start <= end && time.end > start).map(|d| d.1)
+    }
+
+    pub fn has_disk_errors(&self, node: usize, start: Micros, end: Micros) -> bool {
+        self.get_degradations(node, start, end).any(|cause| cause == Degradation::DiskErrors)
     }
 
     /// Returns true unless `node` is down at the end of the run.

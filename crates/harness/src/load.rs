@@ -6,6 +6,7 @@ use anyhow::{Result, bail, ensure};
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     client::{Client, Delivery, PreparedWrite},
@@ -92,6 +93,11 @@ async fn preload_deltas(
 pub struct PreparedLoad(Vec<(Operation, Option<PreparedWrite>)>);
 
 impl PreparedLoad {
+    /// Generates no write in advance.
+    pub fn new(operations: Vec<Operation>) -> Self {
+        Self(operations.into_iter().map(|operation| (operation, None)).collect())
+    }
+
     pub async fn prepare(client: &Client, operations: Vec<Operation>) -> Result<Self> {
         let mut byte_count = 0;
         let steps = stream::iter(operations).map(|operation| {
@@ -110,17 +116,36 @@ impl PreparedLoad {
     /// Starts each operation at `start` plus its offset, however many are in flight. Returns when
     /// all have ended and the workload's duration has passed.
     pub async fn play(self, client: &Arc<Client>, start: Micros) -> Result<()> {
+        self.play_until(client, start, &CancellationToken::new()).await
+    }
+
+    /// Like [`Self::play`], but starts no operation once `stop` is cancelled.
+    pub async fn play_until(
+        self,
+        client: &Arc<Client>,
+        start: Micros,
+        stop: &CancellationToken,
+    ) -> Result<()> {
         client.recorder.append_at(start, Record::LoadStart);
         let mut tasks = JoinSet::new();
         for (operation, write) in self.0 {
             let (client, scheduled_time) = (client.clone(), start + operation.offset);
-            sleep_until(scheduled_time - PREPARATION_LEAD).await;
+            if stop
+                .run_until_cancelled(sleep_until(scheduled_time - PREPARATION_LEAD))
+                .await
+                .is_none()
+            {
+                break;
+            }
+            let stop = stop.clone();
             tasks.spawn(async move {
                 let write = match write {
                     Some(write) => Some(write),
                     None => prepare_write(&client, operation).await?,
                 };
-                sleep_until(scheduled_time).await;
+                if stop.run_until_cancelled(sleep_until(scheduled_time)).await.is_none() {
+                    return Ok(());
+                }
                 let delivery = Delivery { scheduled_time, ..client.build_delivery(operation.node) };
                 match write {
                     Some(write) => drop(client.send_write(&write, delivery).await),
@@ -130,7 +155,7 @@ impl PreparedLoad {
             });
         }
         tasks.join_all().await.into_iter().collect::<Result<()>>()?;
-        sleep_until(start + to_micros(client.workload.duration)).await;
+        stop.run_until_cancelled(sleep_until(start + to_micros(client.workload.duration))).await;
         Ok(())
     }
 }

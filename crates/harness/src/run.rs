@@ -187,7 +187,8 @@ impl Run {
         load.play(&self.client, get_time()).await
     }
 
-    async fn record_samples(&self) {
+    /// Records the status of each node that is up, which tells the checker its id.
+    pub async fn record_samples(&self) {
         let samples = stream::iter(self.list_up_observers()).map(|(_, o)| o.record_sample());
         samples.buffer_unordered(32).count().await;
     }
@@ -198,7 +199,8 @@ impl Run {
             let (node, version) = self.find_common_version()?;
             let manifest = self.client.fleet.get_manifest(node).await?;
             ensure!(
-                manifest.set_digest == version.0 && self.client.is_reflected_by(&manifest),
+                manifest.set_digest == version.0
+                    && self.client.is_reflected_by(&manifest, get_time()),
                 "the served set {} does not reflect every acknowledged write",
                 version.0
             );

@@ -18,7 +18,7 @@ impl Checker<'_> {
         }
         let is_healed =
             history.faults.iter().all(|f| f.end < FOREVER || matches!(f.kind, FaultKind::Down(..)));
-        self.require(Check::CompleteHistory, is_healed, || "a partition never heals".into());
+        self.require(Check::CompleteHistory, is_healed, || "a fault never heals".into());
         let has_survivor = self.list_survivors().next().is_some();
         self.require(Check::CompleteHistory, has_survivor, || "no node survives".into());
 

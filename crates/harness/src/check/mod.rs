@@ -9,7 +9,7 @@ mod versions;
 mod writes;
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     fmt,
     sync::atomic::{AtomicU64, Ordering},
 };
@@ -129,7 +129,10 @@ struct Checker<'a> {
     faults: FaultIndex,
     timelines: Vec<Timeline>,
     contributions: HashMap<ShortHash, ContributionHistory>,
-    node_by_id: HashMap<ShortHash, usize>,
+    /// More than one node has an id if a data directory was cloned.
+    nodes_by_id: HashMap<ShortHash, BTreeSet<usize>>,
+    /// The nodes that share an id. An acknowledgement does not say which of them is the replica.
+    clones: BTreeSet<usize>,
     /// The largest error of a comparison between the times of two machines.
     tolerance: Micros,
     tallies: Vec<Tally>,
@@ -137,17 +140,21 @@ struct Checker<'a> {
 
 /// Runs every check. An error means that the checks could not run, not that one failed.
 pub fn check_history(history: &History) -> Result<Verdict> {
-    let node_ids =
-        history.nodes.iter().enumerate().flat_map(|(index, node)| {
-            node.samples.iter().map(move |sample| (sample.node_id, index))
-        });
+    let mut nodes_by_id: HashMap<_, BTreeSet<_>> = HashMap::new();
+    for (index, node) in history.nodes.iter().enumerate() {
+        for sample in &node.samples {
+            nodes_by_id.entry(sample.node_id).or_default().insert(index);
+        }
+    }
+    let clones = nodes_by_id.values().filter(|nodes| nodes.len() > 1).flatten().copied().collect();
     let checker = Checker {
         history,
         oracle: Oracle::new(&history.run.workload)?,
         faults: history.build_fault_index(),
         timelines: build_timelines(history),
         contributions: index_contributions(history),
-        node_by_id: node_ids.collect(),
+        nodes_by_id,
+        clones,
         tolerance: 2 * history.clock_error,
         tallies: Check::value_variants().iter().map(|_| Tally::default()).collect(),
     };
@@ -216,6 +223,10 @@ impl Checker<'_> {
             let times = if kind == WriteKind::Push { entry.push } else { entry.retraction };
             times.first_start <= time + self.tolerance
         })
+    }
+
+    fn find_nodes(&self, node_id: &ShortHash) -> impl Iterator<Item = usize> {
+        self.nodes_by_id.get(node_id).into_iter().flatten().copied()
     }
 
     fn list_survivors(&self) -> impl Iterator<Item = usize> {

@@ -94,7 +94,7 @@ impl Checker<'_> {
         let is_documented = match &write.response {
             Response::Acknowledged { replicas, .. } => {
                 let nodes: HashSet<_> =
-                    replicas.iter().filter_map(|id| self.node_by_id.get(id)).collect();
+                    replicas.iter().filter_map(|id| self.find_nodes(id).next()).collect();
                 self.require(
                     Check::ThreeReplicas,
                     replicas.len() == 3 && nodes.len() == 3,
@@ -130,10 +130,10 @@ impl Checker<'_> {
         let intervals = self.faults.list_unreachable_intervals(write.node, pull.node);
         let fault_count = intervals.filter(|fault| fault.start <= end && fault.end > start).count();
         let outages = self.faults.get_outages(pull.node, start, end);
-        let is_intact = |&node: &usize| !self.faults.has_lost_disk(node, write.time, end);
+        let is_intact = |node| !self.faults.has_lost_disk(node, write.time, end);
         write.time + write.duration + SPREAD_MARGIN + self.tolerance < pull.time
             && fault_count == outages.filter(|outage| outage.cause == DownCause::Killed).count()
-            && replicas.iter().filter_map(|id| self.node_by_id.get(id)).any(is_intact)
+            && replicas.iter().flat_map(|id| self.find_nodes(id)).any(is_intact)
     }
 
     fn list_unpins(&self, pin: &PinWrite, pull: &Timed<Pull>) -> Vec<&Timed<PinWrite>> {

@@ -27,6 +27,25 @@ impl Checker<'_> {
             && self.faults.has_lost_disk(node, versions[index - 1].time, change.time)
     }
 
+    /// A node publishes a payload before it fsyncs it, unless it is a replica. If it loses that
+    /// payload and restarts, the fetch may stall too.
+    fn follows_payload_loss(&self, node: usize, removal: &Change) -> bool {
+        let (versions, id) = (&self.history.nodes[node].versions, removal.contribution_id);
+        let start = self.contributions.get(&id).map_or(FOREVER, |entry| entry.push.first_start);
+        versions[removal.version_index as usize].is_snapshot
+            && self.faults.has_disk_errors(node, start, removal.time)
+            && !self.is_named_replica(node, id, removal.time)
+    }
+
+    fn is_named_replica(&self, node: usize, id: ShortHash, end: Micros) -> bool {
+        self.history.writes.iter().any(|write| {
+            let Response::Acknowledged { replicas, .. } = &write.response else { return false };
+            replicas.iter().any(|replica| self.find_nodes(replica).any(|other| other == node))
+                && write.get_end() < end
+                && id == write.get_contribution_id().into()
+        })
+    }
+
     fn check_removals(&self, node: usize) {
         let changes = &self.timelines[node].changes;
         for (index, removal) in changes.iter().enumerate().filter(|(_, change)| !change.is_added) {
@@ -35,11 +54,17 @@ impl Checker<'_> {
             }
             let (id, time) = (removal.contribution_id, removal.time);
             let is_retracted = self.was_requested(WriteKind::Retraction, id, time);
-            self.require(Check::RemovalNeedsRetraction, is_retracted, || {
+            let is_allowed = is_retracted || self.follows_payload_loss(node, removal);
+            self.require(Check::RemovalNeedsRetraction, is_allowed, || {
                 format!("node {node} dropped {id:?} at {} without a retraction", format_time(time))
             });
             if is_retracted {
                 let addition = changes.get(index + 1).filter(|next| next.contribution_id == id);
+                // The lost disk may have had the only copy of a retraction that was not saved.
+                let saved_time = self.contributions[&id].retraction.first_acknowledgement;
+                let addition = addition.filter(|addition| {
+                    saved_time < addition.time || !self.follows_disk_loss(node, addition)
+                });
                 self.require(Check::RetractionIsFinal, addition.is_none(), || {
                     let again = format_time(addition.map_or(0, |addition| addition.time));
                     format!(
@@ -70,7 +95,9 @@ impl Checker<'_> {
             });
         };
         for probe in &self.history.sequence_probes {
-            if !self.faults.has_lost_disk(probe.node, probe.time, FOREVER) {
+            if !self.faults.has_lost_disk(probe.node, probe.time, FOREVER)
+                && !self.clones.contains(&probe.node)
+            {
                 require_absent_from(
                     probe.node,
                     probe.contribution_id,
@@ -82,7 +109,8 @@ impl Checker<'_> {
         for write in self.history.writes.iter().filter(|write| write.kind == WriteKind::Retraction)
         {
             let Response::Acknowledged { replicas, .. } = &write.response else { continue };
-            for &node in replicas.iter().filter_map(|id| self.node_by_id.get(id)) {
+            let nodes = replicas.iter().flat_map(|id| self.find_nodes(id));
+            for node in nodes.filter(|node| !self.clones.contains(node)) {
                 let mut outages = self.faults.get_outages(node, write.get_end(), FOREVER);
                 if let Some(outage) = outages.find(|outage| outage.cause == DownCause::Killed)
                     && !self.faults.has_lost_disk(node, write.get_end(), FOREVER)

@@ -8,7 +8,7 @@ use super::{Check::*, *};
 use crate::{
     config::Workload,
     deltas::DeltaGenerator,
-    faults::{DownCause, Fault, FaultKind},
+    faults::{Degradation, DownCause, Fault, FaultKind},
     history::Timed,
     oracle::hash_payload,
     record::*,
@@ -414,6 +414,57 @@ fn detects_a_contribution_that_leaves_without_a_retraction_unless_the_disk_was_l
             builder.add_fault(15.0, 19.0, FaultKind::Down(3, cause));
             builder.publish_snapshot(3, 20.0, &[]);
             builder.publish(3, 21.0, &[1]);
+        });
+    }
+}
+
+#[test]
+fn detects_a_contribution_that_returns_with_an_old_disk_only_if_its_retraction_was_saved() {
+    for (response, expected) in [
+        (build_acknowledgement(&[0, 1, 2]), &[RetractionIsFinal][..]),
+        (build_error(504, "outcome_unknown"), &[]),
+    ] {
+        assert_failures(expected, |builder| {
+            builder.add_write(WriteKind::Retraction, 1, 14.0, response);
+            builder.publish(3, 14.5, &[]);
+            builder.add_fault(15.0, 19.0, FaultKind::Down(3, DownCause::DiskLost));
+            builder.publish_snapshot(3, 20.0, &[1]);
+            builder.publish_everywhere(21.0, &[]);
+        });
+    }
+}
+
+#[test]
+fn a_power_loss_excuses_a_removal_only_on_a_node_that_is_not_a_replica() {
+    for (node, expected) in [(2, &[RemovalNeedsRetraction][..]), (3, &[])] {
+        assert_failures(expected, |builder| {
+            builder.add_fault(15.0, 15.1, FaultKind::Degraded(node, Degradation::DiskErrors));
+            builder.add_fault(15.0, 19.0, FaultKind::Down(node, DownCause::Killed));
+            builder.publish_snapshot(node, 20.0, &[]);
+            builder.publish(node, 21.0, &[1]);
+        });
+    }
+}
+
+#[test]
+fn only_disk_errors_excuse_a_missing_payload() {
+    for (cause, expected) in
+        [(Degradation::DiskFull, &[PublishedWithPayload][..]), (Degradation::DiskErrors, &[])]
+    {
+        assert_failures(expected, |builder| {
+            builder.add_fault(2.0, 4.0, FaultKind::Degraded(1, cause));
+            builder.add_payload_probe(1, 3.0, ProbeReason::Published, false);
+        });
+    }
+}
+
+#[test]
+fn a_clone_counts_as_one_replica() {
+    for (replicas, expected) in [([0, 1, 2], &[][..]), ([0, 1, 1], &[ThreeReplicas])] {
+        assert_failures(expected, |builder| {
+            builder.history.nodes[3].samples[1].value.node_id = get_node_id(1);
+            builder.add_fault(5.0, 15.0, FaultKind::Partition(vec![vec![0, 1, 2], vec![3]]));
+            builder.history.writes[1].value.response = build_acknowledgement(&replicas);
         });
     }
 }

@@ -38,7 +38,7 @@ impl Checker<'_> {
             let Response::Acknowledged { replicas, .. } = &write.response else { continue };
             self.check_replicas(write, replicas);
             let is_intact = |replica| {
-                self.node_by_id.get(replica).is_none_or(|&node| {
+                self.find_nodes(replica).all(|node| {
                     self.faults.is_survivor(node)
                         && !self.faults.has_lost_disk(node, write.get_end(), FOREVER)
                 })
@@ -74,6 +74,7 @@ impl Checker<'_> {
                 | (503, "refused" | "catching_up", _)
                 | (504, "outcome_unknown", _)
                 | (507, "disk_full", _) => true,
+                (500, "internal", _) => self.faults.has_disk_errors(write.node, write.time, end),
                 _ => false,
             },
             Response::Malformed(_) => false,
@@ -95,8 +96,6 @@ impl Checker<'_> {
     }
 
     fn check_replicas(&self, write: &Timed<Write>, replicas: &[ShortHash]) {
-        let nodes: HashSet<usize> =
-            replicas.iter().filter_map(|id| self.node_by_id.get(id).copied()).collect();
         let margin = FAULT_MARGIN + self.tolerance;
         let was_unreachable = |&node: &usize| {
             let mut intervals = self.faults.list_unreachable_intervals(write.node, node);
@@ -104,6 +103,8 @@ impl Checker<'_> {
                 interval.start + margin < write.time && write.get_end() + margin < interval.end
             })
         };
+        let find_node = |id| self.find_nodes(id).min_by_key(was_unreachable);
+        let nodes: HashSet<usize> = replicas.iter().filter_map(find_node).collect();
         let is_valid =
             replicas.len() == 3 && nodes.len() == 3 && !nodes.iter().any(was_unreachable);
         self.require(Check::ThreeReplicas, is_valid, || {
@@ -113,8 +114,13 @@ impl Checker<'_> {
 
         let regions = &self.history.run.regions;
         let replica_regions: HashSet<&String> = nodes.iter().map(|&node| &regions[node]).collect();
+        let is_healthy = |node| {
+            let start = write.time - RECOVERY_MARGIN;
+            self.faults.get_degradations(node, start, write.get_end() + margin).next().is_none()
+        };
         let is_remote_and_reachable = |node: usize| {
             regions[node] != regions[write.node]
+                && is_healthy(node)
                 && self.faults.get_reachable_until(write.node, node, write.time - RECOVERY_MARGIN)
                     > write.get_end() + margin
         };
