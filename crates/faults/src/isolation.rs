@@ -1,0 +1,38 @@
+//! Private namespaces, so that a scenario's firewall rules and mounts affect nothing else.
+
+use std::{fs, process::Command};
+
+use anyhow::{Context, Result, ensure};
+use rustix::{
+    mount::{MountPropagationFlags, mount_change},
+    process::{getegid, geteuid},
+    thread::{UnshareFlags, unshare_unsafe},
+};
+
+/// Moves this process into new network and mount namespaces. It must have only one thread.
+pub fn enter_namespaces() -> Result<()> {
+    let (user, group) = (geteuid(), getegid());
+    let mut flags = UnshareFlags::NEWNET | UnshareFlags::NEWNS;
+    flags.set(UnshareFlags::NEWUSER, !user.is_root());
+    // SAFETY: `flags` does not contain `FILES`.
+    unsafe { unshare_unsafe(flags) }.context(
+        "cannot create namespaces; fault scenarios need root or unprivileged user namespaces",
+    )?;
+    if !user.is_root() {
+        fs::write("/proc/self/setgroups", "deny")?;
+        fs::write("/proc/self/uid_map", format!("0 {} 1", user.as_raw()))?;
+        fs::write("/proc/self/gid_map", format!("0 {} 1", group.as_raw()))?;
+    }
+    mount_change("/", MountPropagationFlags::REC | MountPropagationFlags::PRIVATE)?;
+    run_command(Command::new("ip").args(["link", "set", "lo", "up"]))
+        .context("fault scenarios need `ip`, from the package iproute2")
+        .map(drop)
+}
+
+/// Returns the standard output of a command that succeeds.
+pub fn run_command(command: &mut Command) -> Result<String> {
+    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "{command:?} failed with {}: {stderr}", output.status);
+    Ok(String::from_utf8(output.stdout)?)
+}

@@ -1,0 +1,179 @@
+//! Which nodes count as members and replicas.
+
+use std::{
+    path::Path,
+    process::{Command, Stdio},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context as _, Result, ensure};
+use futures::future::join_all;
+use mergemesh_harness::{
+    client::PreparedWrite, cluster::spawn_child, deltas::DeltaKey, load::wait_until,
+    product::generate_cluster_key,
+};
+
+use super::Setup;
+use crate::{
+    context::{Context, sleep_seconds},
+    requests::{PROGRESS_TIMEOUT, has_error_code},
+    storage::list_files,
+};
+
+const REFUSAL_LIMIT: Duration = Duration::from_secs(5);
+
+/// Sends a push and `retraction` through each of `nodes`. The pushes are small, so that the
+/// upload takes no time. The checker verifies that none of the writes ever appears.
+async fn require_refusals(
+    context: &Context,
+    nodes: &[usize],
+    retraction: &PreparedWrite,
+    allowed_codes: &[&str],
+) -> Result<()> {
+    let push = context.get_client().prepare_push(context.create_delta_key(DeltaKey::Small)).await?;
+    let requests = nodes.iter().flat_map(|&node| [(node, &push), (node, retraction)]);
+    let require_refusal = async |(node, write): (usize, &PreparedWrite)| {
+        let start = Instant::now();
+        let (response, duration) = (context.send_write(write, node).await, start.elapsed());
+        let is_refused = allowed_codes.iter().any(|code| has_error_code(&response, code));
+        context.require(is_refused && duration <= REFUSAL_LIMIT, || {
+            format!("node {node} answered a {:?} after {duration:?} with {response:?}", write.kind)
+        });
+    };
+    join_all(requests.map(require_refusal)).await;
+    Ok(())
+}
+
+/// Two nodes are left, or one. They refuse before and after they can have noticed that.
+pub async fn refuse_without_quorum(context: &Context) -> Result<()> {
+    let all_faults = [("partition", 2), ("kill", 2), ("pause", 2), ("partition", 1)];
+    for &(fault, remaining_count) in context.select_by_suite(&all_faults[..1], &all_faults) {
+        let (nodes, cluster) = (context.shuffle_nodes(), context.get_cluster());
+        let (remaining, others) = nodes.split_at(remaining_count);
+        let retraction = context.publish_push(&nodes).await?.to_retraction();
+        let mut firewall = None;
+        match fault {
+            "partition" => firewall = Some(context.partition_nodes(&[remaining, others])?),
+            "kill" => context.kill_nodes(others)?,
+            _ => others.iter().try_for_each(|&node| cluster.pause_node(node))?,
+        }
+        for _ in 0..context.select_by_suite(2, 3) {
+            require_refusals(context, remaining, &retraction, &["refused"]).await?;
+            sleep_seconds(1.5).await;
+        }
+        match fault {
+            "partition" => drop(firewall),
+            "kill" => context.start_nodes(others)?,
+            _ => others.iter().try_for_each(|&node| cluster.resume_node(node))?,
+        }
+        context.wait_until_recovered().await?;
+    }
+    Ok(())
+}
+
+pub fn configure_clone(setup: &mut Setup) {
+    (setup.cluster.node_count, setup.cluster.region_count) = (4, 1);
+}
+
+/// Returns the command of `node` with the value of one flag replaced.
+fn build_changed_command(context: &Context, node: usize, flag: &str, value: &Path) -> Command {
+    let original = context.get_cluster().build_node_command(node);
+    let mut arguments: Vec<_> = original.get_args().collect();
+    let index = arguments.iter().position(|name| *name == flag).expect("the harness sets it");
+    arguments[index + 1] = value.as_os_str();
+    let mut command = Command::new(original.get_program());
+    command.args(arguments).env_clear();
+    command
+}
+
+/// Node 3 becomes a clone of node 0.
+pub async fn clone_disk(context: &Context) -> Result<()> {
+    let fleet = &context.get_client().fleet;
+    let retraction = context.publish_push(&context.list_nodes()).await?.to_retraction();
+    let copy = context.copy_disk(0)?;
+    context.wait_until_recovered().await?;
+    context.replace_disk(3, &copy)?;
+    require_locked_directory(context).await?;
+    context.start_nodes(&[3])?;
+    context.wait_until_recovered().await?;
+    let ids = [fleet.get_status(0).await?.node_id, fleet.get_status(3).await?.node_id];
+    ensure!(ids[0] == ids[1], "precondition: the clone has another node id");
+
+    // Three real nodes accept writes, and the checker verifies that they name three ids.
+    for node in context.list_nodes() {
+        context.save_write(&context.prepare_push().await?, node).await?;
+    }
+    context.kill_nodes(&[2])?;
+    for _ in 0..context.select_by_suite(1, 3) {
+        require_refusals(context, &[0, 1, 3], &retraction, &["refused"]).await?;
+    }
+    // The same holds for a clone that starts now, and has only two nodes to catch up with.
+    context.kill_nodes(&[3])?;
+    context.start_nodes(&[3])?;
+    context.wait_until_listening(3).await?;
+    for _ in 0..context.select_by_suite(1, 3) {
+        sleep_seconds(1.0).await;
+        require_refusals(context, &[0, 1, 3], &retraction, &["refused", "catching_up"]).await?;
+    }
+    context.start_nodes(&[2])?;
+    context.wait_until_recovered().await
+}
+
+/// A second process on the data directory of node 0 exits, and says why.
+async fn require_locked_directory(context: &Context) -> Result<()> {
+    let directory = context.get_cluster().get_data_directory(0);
+    let mut command = build_changed_command(context, 3, "--data-dir", &directory);
+    command.stderr(Stdio::piped());
+    let mut child = spawn_child(command)?;
+    let wait_for_exit = || std::future::ready(child.try_wait().ok().flatten().context("it runs"));
+    let status = wait_until(PROGRESS_TIMEOUT, wait_for_exit).await;
+    let status = status.context("a second process uses the data directory of node 0")?;
+    let message = String::from_utf8(child.wait_with_output()?.stderr)?;
+    context.require(!status.success() && message.contains(&*directory.to_string_lossy()), || {
+        format!("a second process on one data directory ended with {status}: {message:?}")
+    });
+    Ok(())
+}
+
+/// Runs `command` as node 7 on an empty disk. It must get no data, and a seed must log `phrase`.
+async fn require_rejection(context: &Context, command: Command, phrase: &str) -> Result<()> {
+    let (node, cluster) = (7, context.get_cluster());
+    cluster.start_node_with(node, command)?;
+    let wait_for_log = |node: usize| {
+        wait_until(PROGRESS_TIMEOUT, move || async move {
+            let log = context.read_log(node)?;
+            let line = log.lines().find(|line| line.contains(phrase));
+            context.log_step(line.with_context(|| format!("node {node} did not log {phrase:?}"))?);
+            Ok(())
+        })
+    };
+    tokio::try_join!(wait_for_log(0), wait_for_log(node))?;
+    context.publish_push(&context.list_other_nodes(&[node])).await?;
+    sleep_seconds(context.select_by_suite(1.0, 10.0)).await;
+    let status = context.send_read(node, "/readyz").await?.status();
+    let payloads = list_files(&cluster.get_data_directory(node).join("payloads"));
+    context.require(status == 503 && payloads.is_empty(), || {
+        format!("the rejected node answers /readyz with {status}, and holds {payloads:?}")
+    });
+    context.wipe_disks(&[node])
+}
+
+pub async fn reject_wrong_key(context: &Context) -> Result<()> {
+    context.wipe_disks(&[7])?;
+    let key_path = context.get_cluster().get_directory().join("other.key");
+    let command = build_changed_command(context, 7, "--cluster-key-file", &key_path);
+    generate_cluster_key(command.get_program().as_ref(), &key_path)?;
+    require_rejection(context, command, "cluster key").await?;
+    context.start_nodes(&[7])?;
+    context.wait_until_recovered().await
+}
+
+pub async fn reject_wrong_version(context: &Context) -> Result<()> {
+    context.wipe_disks(&[7])?;
+    let trigger_path = context.enable_defect(7, "other-protocol-version")?;
+    require_rejection(context, context.get_cluster().build_node_command(7), "protocol version")
+        .await?;
+    std::fs::remove_file(trigger_path)?;
+    context.start_nodes(&[7])?;
+    context.wait_until_recovered().await
+}

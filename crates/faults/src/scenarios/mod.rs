@@ -1,0 +1,164 @@
+//! The scenarios. Each runs under a background load, and the history checker judges the whole run.
+//! An error that starts with "precondition" means that the intended fault did not occur.
+
+mod admission;
+mod clients;
+mod corruption;
+mod disks;
+mod divergence;
+mod mix;
+mod partitions;
+mod processes;
+mod publishing;
+mod replicas;
+mod retractions;
+
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::ValueEnum;
+use futures::future::LocalBoxFuture;
+use mergemesh_harness::{cluster::ClusterOptions, config::Workload, run::RunOptions};
+
+use crate::context::Context;
+
+const STRATEGIES: [&str; 5] = ["ties", "average", "dare_linear", "task_arithmetic", "dare_ties"];
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+pub enum Load {
+    /// 50 writes a minute of 2 MB, or of 600 KB where the set is large.
+    Normal,
+    /// 1,200 writes a minute of 64 KB.
+    Heavy,
+}
+
+pub struct Setup {
+    pub cluster: ClusterOptions,
+    pub options: RunOptions,
+    pub has_simulated_disks: bool,
+    pub is_quick: bool,
+    /// A node that the scenario forces to publish a wrong model.
+    pub wrong_node: Option<usize>,
+}
+
+impl Setup {
+    pub fn new(load: Load, seed: u64, is_quick: bool) -> Self {
+        let mut workload = Workload {
+            seed,
+            // The scenario stops the load.
+            duration: Duration::from_secs(1800),
+            min_lifetime: Duration::from_secs(2),
+            reads_per_minute: 120.0,
+            team_count: 8,
+            ..Workload::default()
+        };
+        (workload.writes_per_minute, workload.delta_size, workload.tensor_count) = match load {
+            Load::Normal => (50.0, 2_000_000, 200),
+            Load::Heavy => (1200.0, 64_000, 20),
+        };
+        workload.live_count = if load == Load::Normal { 10 } else { 100 };
+        workload.recipe.strategy = STRATEGIES[seed as usize % STRATEGIES.len()].into();
+        let mut options = RunOptions { workload, ..RunOptions::default() };
+        options.observer.payload_probe_fraction = if load == Load::Normal { 1.0 } else { 0.1 };
+        let mut cluster = ClusterOptions { node_count: 8, region_count: 4, ..Default::default() };
+        let settings = [("MERGE_THREADS", "2"), ("IO_THREADS", "2"), ("CHECKPOINT_INTERVAL", "3")];
+        let format_variable =
+            |(name, value): (_, &str)| (format!("MERGEMESH_{name}"), value.into());
+        cluster.node_environment = settings.map(format_variable).into();
+        Self { cluster, options, has_simulated_disks: false, is_quick, wrong_node: None }
+    }
+
+    fn use_simulated_disks(&mut self) {
+        self.has_simulated_disks = true;
+        self.use_large_set();
+    }
+
+    /// Every acknowledgement then names every node.
+    fn use_three_nodes(&mut self) {
+        (self.cluster.node_count, self.cluster.region_count) = (3, 3);
+        self.use_simulated_disks();
+    }
+
+    /// Nodes keep checkpoints in `pools/` only for a set that is much larger than its sums.
+    fn use_large_set(&mut self) {
+        let workload = &mut self.options.workload;
+        (workload.delta_size, workload.live_count) = (workload.delta_size.min(600_000), 100);
+    }
+
+    fn scrub_often(&mut self) {
+        self.cluster.node_arguments.extend(["--scrub-interval".into(), "2".into()]);
+    }
+}
+
+pub struct Scenario {
+    pub name: &'static str,
+    pub loads: &'static [Load],
+    /// The load of the quick suite, if that has this scenario.
+    pub quick_load: Option<Load>,
+    pub needs_defective_build: bool,
+    pub configure: fn(&mut Setup),
+    pub run: fn(&Context) -> LocalBoxFuture<'_, Result<()>>,
+}
+
+macro_rules! define_scenario {
+    ($name:literal, $function:path $(, $field:ident: $value:expr)*) => {
+        Scenario { name: $name, run: |context| Box::pin($function(context)), $($field: $value,)* ..DEFAULT }
+    };
+}
+
+const DEFAULT: Scenario = Scenario {
+    name: "",
+    loads: &[Load::Normal, Load::Heavy],
+    quick_load: None,
+    needs_defective_build: false,
+    configure: |_| {},
+    run: |_| Box::pin(async { Ok(()) }),
+};
+const NORMAL: Option<Load> = Some(Load::Normal);
+const HEAVY: Option<Load> = Some(Load::Heavy);
+
+/// The longest come first, which shortens a parallel run.
+#[rustfmt::skip]
+pub const SCENARIOS: &[Scenario] = &[
+    define_scenario!("random-mix", mix::apply_random_faults, quick_load: HEAVY, configure: mix::configure),
+    define_scenario!("slow-clients", clients::flood_nodes, loads: &[Load::Normal], configure: clients::configure),
+    define_scenario!("partition-long", partitions::partition_for_long),
+    define_scenario!("pause", processes::pause_nodes),
+    define_scenario!("wrong-model-persistent", divergence::compute_wrong_models, needs_defective_build: true, configure: divergence::configure),
+    define_scenario!("partition-one-way", partitions::partition_one_way),
+    define_scenario!("partition-flapping", partitions::flap_partitions),
+    define_scenario!("partition-regions", partitions::partition_regions, quick_load: HEAVY, configure: partitions::configure_average),
+    define_scenario!("no-quorum", admission::refuse_without_quorum, quick_load: NORMAL),
+    define_scenario!("full-disk", disks::fill_disks, quick_load: NORMAL, configure: Setup::use_simulated_disks),
+    define_scenario!("fsync-errors", disks::fail_syncs, quick_load: HEAVY, configure: Setup::use_three_nodes),
+    define_scenario!("fsync-errors-one-node", disks::fail_syncs_on_one_node, configure: Setup::use_simulated_disks),
+    define_scenario!("withheld-payload", publishing::withhold_payload, quick_load: NORMAL),
+    define_scenario!("steady-writes", publishing::write_steadily),
+    define_scenario!("retraction-stream", publishing::retract_faster_than_merges, loads: &[Load::Normal], configure: publishing::configure_slow_merges),
+    define_scenario!("random-kills", processes::kill_at_random_instants, quick_load: HEAVY, configure: Setup::use_large_set),
+    define_scenario!("random-power-loss", disks::cut_power_at_random_instants, configure: Setup::use_simulated_disks),
+    define_scenario!("power-loss", disks::cut_power_after_acknowledgement, quick_load: HEAVY, configure: Setup::use_simulated_disks),
+    define_scenario!("bit-flips-running", corruption::flip_bits_while_running, quick_load: NORMAL, configure: corruption::configure),
+    define_scenario!("bit-flips-stopped", corruption::flip_bits_while_stopped, configure: corruption::configure),
+    define_scenario!("replicas-destroyed", replicas::destroy_two_replicas, quick_load: NORMAL),
+    define_scenario!("sole-survivor", replicas::restore_from_one_survivor, quick_load: HEAVY, configure: Setup::use_three_nodes),
+    define_scenario!("pin-sole-survivor", replicas::restore_pin_from_one_survivor, configure: Setup::use_three_nodes),
+    define_scenario!("cloned-disk", admission::clone_disk, quick_load: NORMAL, configure: admission::configure_clone),
+    define_scenario!("old-disk", retractions::restore_old_disks, quick_load: NORMAL, configure: Setup::use_large_set),
+    define_scenario!("retry-across-partition", retractions::retry_across_partition, quick_load: NORMAL),
+    define_scenario!("kill", processes::kill_nodes),
+    define_scenario!("restart", processes::restart_each_node),
+    define_scenario!("restart-all", processes::restart_all_nodes, configure: Setup::use_large_set),
+    define_scenario!("wiped-disk", replicas::wipe_disks),
+    define_scenario!("wrong-model-once", divergence::compute_one_wrong_model, needs_defective_build: true, configure: divergence::configure),
+    define_scenario!("wrong-key", admission::reject_wrong_key, loads: &[Load::Normal], quick_load: NORMAL),
+    define_scenario!("wrong-protocol-version", admission::reject_wrong_version, loads: &[Load::Normal], needs_defective_build: true),
+];
+
+pub fn find_scenario(name: &str) -> Result<&'static Scenario, String> {
+    let scenario = SCENARIOS.iter().find(|scenario| scenario.name == name);
+    scenario.ok_or_else(|| {
+        let names: Vec<_> = SCENARIOS.iter().map(|scenario| scenario.name).collect();
+        format!("expected one of {}", names.join(", "))
+    })
+}

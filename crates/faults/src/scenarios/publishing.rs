@@ -1,0 +1,153 @@
+//! Nothing stops a node from publishing. The assertions count versions, and so do not depend on
+//! the machine's speed.
+
+use std::{fs, time::Duration};
+
+use anyhow::{Result, ensure};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use mergemesh_harness::{client::PreparedWrite, deltas::DeltaKey, load::wait_until};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::Setup;
+use crate::{
+    context::{Context, sleep_seconds},
+    requests::PROGRESS_TIMEOUT,
+};
+
+const RETRACTIONS_PER_MERGE: u32 = 4;
+
+/// The fleet has the record of a push, and the only two nodes with its payload are unreachable.
+pub async fn withhold_payload(context: &Context) -> Result<()> {
+    let nodes = context.shuffle_nodes();
+    let (holders, reachable) = nodes.split_at(2);
+    let earlier_push = context.publish_push(&nodes).await?;
+    let first_firewall = context.partition_nodes(&[&nodes[..3], &nodes[3..]])?;
+    let withheld = context.prepare_push().await?;
+    context.save_write(&withheld, nodes[0]).await?;
+    // The third replica takes only its records to the other side.
+    context.change_disk(reachable[0], |directory| {
+        let paths = ["payloads", "pools"].map(|name| directory.join(name));
+        Ok(paths.iter().filter(|path| path.exists()).try_for_each(fs::remove_dir_all)?)
+    })?;
+    let firewall = context.partition_nodes(&[holders, reachable])?;
+    drop(first_firewall);
+    context.start_nodes(&reachable[..1])?;
+
+    let require_withheld = async |node: usize| {
+        let state = context.get_state(&withheld, node).await?;
+        let is_withheld = state.as_deref() == Some("pending")
+            && !context.has_payload(&withheld, node).await?
+            && !context.is_served(&withheld, node).await?;
+        ensure!(is_withheld, "precondition: node {node} serves or holds the {state:?} push");
+        Ok(())
+    };
+    for &node in reachable {
+        wait_until(PROGRESS_TIMEOUT, || require_withheld(node)).await?;
+    }
+    context.publish_write(&earlier_push.to_retraction(), reachable).await?;
+    for _ in 0..context.select_by_suite(1, 10) {
+        let push = context.publish_push(reachable).await?;
+        context.publish_write(&push.to_retraction(), reachable).await?;
+        sleep_seconds(1.0).await;
+    }
+    try_join_all(reachable.iter().map(|&node| require_withheld(node))).await?;
+    firewall.heal_network()?;
+    context.wait_until_published(&withheld, &nodes).await
+}
+
+async fn prepare_small_pushes(context: &Context, count: usize) -> Result<Vec<PreparedWrite>> {
+    let prepare = |_| context.get_client().prepare_push(context.create_delta_key(DeltaKey::Small));
+    stream::iter(0..count).then(prepare).try_collect().await
+}
+
+async fn list_sequences(context: &Context) -> Result<Vec<u64>> {
+    let get_sequence =
+        async |node| Ok(context.get_client().fleet.get_version(node).await?.sequence);
+    try_join_all(context.list_nodes().into_iter().map(get_sequence)).await
+}
+
+/// Starts one of `writes` every `interval`, in open loop. Every node must publish in each quarter
+/// of that time.
+async fn require_publications(
+    context: &Context,
+    writes: &[PreparedWrite],
+    interval: Duration,
+) -> Result<()> {
+    let (start, node_count) = (Instant::now(), context.setup.cluster.node_count);
+    let sends = writes.iter().zip(0..).map(async |(write, index)| {
+        sleep_until(start + interval * index).await;
+        context.save_write(write, index as usize % node_count).await
+    });
+    let watch_sequences = async {
+        let mut previous = list_sequences(context).await?;
+        for quarter in 1..=4 {
+            sleep(interval * writes.len() as u32 / 4).await;
+            let current = list_sequences(context).await?;
+            context.log_step(format!("sequences after quarter {quarter}: {current:?}"));
+            for (node, (before, after)) in previous.iter().zip(&current).enumerate() {
+                context.require(after > before, || {
+                    format!("node {node} published nothing in quarter {quarter} of the writes")
+                });
+            }
+            previous = current;
+        }
+        Ok(())
+    };
+    tokio::try_join!(try_join_all(sends), watch_sequences).map(drop)
+}
+
+/// Adds 25 pushes and 25 retractions a second to the load, so that writes are always in flight.
+pub async fn write_steadily(context: &Context) -> Result<()> {
+    const LIFETIME_IN_PUSHES: usize = 25;
+    let pushes = prepare_small_pushes(context, 750).await?;
+    let mut writes = pushes[..LIFETIME_IN_PUSHES].to_vec();
+    for (push, earlier_push) in pushes[LIFETIME_IN_PUSHES..].iter().zip(&pushes) {
+        writes.extend([push.clone(), earlier_push.to_retraction()]);
+    }
+    require_publications(context, &writes, Duration::from_millis(20)).await?;
+    context.wait_until_recovered().await
+}
+
+/// With `redraw`, every version rereads the whole set, so a merge stays slow whatever is cached.
+pub fn configure_slow_merges(setup: &mut Setup) {
+    (setup.cluster.node_count, setup.cluster.region_count) = (4, 2);
+    setup.cluster.node_arguments.extend(["--merge-threads".into(), "1".into()]);
+    let workload = &mut setup.options.workload;
+    (workload.recipe.strategy, workload.recipe.mask) = ("dare_ties".into(), Some("redraw".into()));
+    (workload.delta_size, workload.live_count) = (4_000_000, 80);
+}
+
+/// Each merge contains contributions that are retracted before it ends.
+pub async fn retract_faster_than_merges(context: &Context) -> Result<()> {
+    context.stop_load().await?;
+    let pushes = prepare_small_pushes(context, 400).await?;
+    let (probes, pushes) = pushes.split_at(3);
+    let saves = stream::iter(pushes).map(|push| context.save_write(push, 0));
+    saves.buffer_unordered(16).try_collect::<Vec<_>>().await?;
+    let mut merge_time = Duration::MAX;
+    for probe in probes {
+        context.run.wait_until_converged(PROGRESS_TIMEOUT).await?;
+        let version = context.run.get_served_version(0);
+        context.save_write(probe, 0).await?;
+        let start = Instant::now();
+        while context.run.get_served_version(0) == version && start.elapsed() < PROGRESS_TIMEOUT {
+            sleep_seconds(0.001).await;
+        }
+        merge_time = merge_time.min(start.elapsed());
+    }
+    context.log_step(format!("the fastest of 3 merges took {merge_time:?}"));
+    let is_slow = merge_time >= Duration::from_millis(8);
+    ensure!(is_slow, "precondition: a merge takes {merge_time:?}, too little to outpace it");
+
+    let retractions: Vec<_> = pushes.iter().map(PreparedWrite::to_retraction).collect();
+    let sequence = list_sequences(context).await?[0];
+    require_publications(context, &retractions, merge_time / RETRACTIONS_PER_MERGE).await?;
+    context.wait_until_recovered().await?;
+    let version_count = list_sequences(context).await?[0] - sequence;
+    ensure!(
+        version_count * 2 < retractions.len() as u64,
+        "precondition: {version_count} versions kept up with {} retractions",
+        retractions.len()
+    );
+    Ok(())
+}
