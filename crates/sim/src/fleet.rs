@@ -86,7 +86,7 @@ pub fn measure_fleet(
 
 impl World {
     /// Starts every node with the complete member list, which costs no quadratic flood of joins.
-    fn start_joined_fleet(&mut self) -> Result<(), Violation> {
+    pub fn start_joined_fleet(&mut self) -> Result<(), Violation> {
         let create_member =
             |identity| Arc::new(Member { identity, incarnation: START_UNIX_MS, down_at_ms: None });
         let members: Arc<[_]> =

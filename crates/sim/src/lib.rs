@@ -11,15 +11,18 @@
 //! | `clients`, `upload`, `workload`, `faults` | What happens to the fleet |
 //! | `oracle` | The promises, checked against the simulated disks |
 //! | `run`, `fleet`, `fuzz` | Complete runs: with faults, for measurements, and with arbitrary messages |
+//! | `control_plane`, `meter` | The cost of membership and anti-entropy, phase by phase |
 //!
 //! Hash maps are used for lookups only. Iterating over one would make a seed unrepeatable.
 
 mod clients;
+mod control_plane;
 mod disk;
 mod driver;
 mod faults;
 mod fleet;
 mod fuzz;
+mod meter;
 mod network;
 mod oracle;
 mod run;
@@ -28,9 +31,11 @@ mod upload;
 mod workload;
 mod world;
 
+pub use control_plane::{ControlPlaneSettings, Phase, measure_control_plane};
 pub use faults::Fault;
 pub use fleet::{FleetReport, FleetSettings, measure_fleet};
 pub use fuzz::fuzz_messages;
+pub use meter::{Distribution, PhaseReport};
 pub use oracle::{Check, Violation};
 pub use run::{Report, run_scenario};
 pub use scenario::{Defect, Scenario};

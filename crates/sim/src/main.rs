@@ -8,8 +8,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
 use mergemesh_sim::{
-    Defect, Fault, FleetSettings, Report, Scenario, Trace, fuzz_messages, measure_fleet,
-    run_scenario,
+    ControlPlaneSettings, Defect, Fault, FleetSettings, Report, Scenario, Trace, fuzz_messages,
+    measure_control_plane, measure_fleet, run_scenario,
 };
 use rayon::prelude::*;
 
@@ -52,6 +52,8 @@ enum Command {
         #[arg(long)]
         trace: bool,
     },
+    /// Measure membership and anti-entropy: a mass join, CPU starvation, a partition and its heal
+    ControlPlane(ControlPlaneSettings),
 }
 
 #[derive(Args)]
@@ -135,6 +137,9 @@ fn main() -> Result<()> {
             let bytes = std::fs::read(&input)
                 .with_context(|| format!("cannot read {}", input.display()))?;
             println!("{} messages delivered", fuzz_messages(&bytes, create_trace(trace))?);
+        }
+        Command::ControlPlane(settings) => {
+            measure_control_plane(&settings, |phase, report| println!("{phase:?}: {report}"))?;
         }
         Command::Fleet { settings, trace } => {
             ensure!(settings.min_rate <= settings.max_rate, "--min-rate exceeds --max-rate");

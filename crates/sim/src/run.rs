@@ -91,6 +91,7 @@ impl World {
         while self.now < end {
             self.advance_time(CHECK_INTERVAL.min(end - self.now))?;
             self.check_progress();
+            self.sample_phase();
         }
         self.violation.clone().map_or(Ok(()), Err)
     }

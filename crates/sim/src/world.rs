@@ -9,7 +9,7 @@ use mergemesh_types::Hash;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
 use crate::{
-    Check, Report, Scenario, Violation, disk::Disk, driver::Process, faults::Faults,
+    Check, Report, Scenario, Violation, disk::Disk, driver::Process, faults::Faults, meter::Meter,
     network::Network, oracle::Oracle, workload::Workload,
 };
 
@@ -81,6 +81,7 @@ pub(crate) struct World {
     pub workload: Workload,
     pub oracle: Oracle,
     pub report: Report,
+    pub meter: Meter,
     /// The first violation, which ends the run.
     pub violation: Option<Violation>,
     trace: Option<Trace>,
@@ -114,6 +115,7 @@ impl World {
             workload: Workload::default(),
             oracle: Oracle::default(),
             report: Report::default(),
+            meter: Meter::default(),
             violation: None,
             trace,
             queue: BinaryHeap::new(),

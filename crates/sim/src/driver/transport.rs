@@ -49,7 +49,10 @@ impl World {
             return self.fail_dial(node, address, Duration::from_millis(1));
         };
         let round_trip = self.network.get_round_trip(node, peer);
-        let handshake_time = round_trip * 5 / 2;
+        let handshake_time = round_trip * 5 / 2 + self.meter_dial(node, peer);
+        if handshake_time >= HANDSHAKE_TIMEOUT {
+            return self.fail_dial(node, address, HANDSHAKE_TIMEOUT);
+        }
         self.schedule_work(node, handshake_time, move |world| {
             let is_reachable =
                 world.hosts[peer].is_powered && !world.network.is_blocked_either_way(node, peer);
@@ -72,6 +75,7 @@ impl World {
     }
 
     fn fail_dial(&mut self, node: usize, address: Arc<str>, delay: Duration) {
+        self.meter.count_failed_dial(node);
         self.schedule_work(node, delay, move |world| {
             world.deliver_event(node, Event::DialFailed { address });
         });
@@ -138,6 +142,7 @@ impl World {
             let description = format!("node{node} sent a message of {size} bytes");
             return self.report_violation(Check::ValidMessage, description);
         }
+        self.meter.count_message(node, &message, size as u64 + FRAMING_SIZE);
         let now = self.now;
         let mut delay = self.network.transmit_message(now, node, peer, size as u64 + FRAMING_SIZE);
         if let Some(end) = self.get_link(node, link) {

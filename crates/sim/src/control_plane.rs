@@ -1,0 +1,158 @@
+//! Measures membership and anti-entropy in phases: a mass join, an idle period, CPU starvation, a
+//! regional partition and its heal. The oracle still runs.
+
+use std::time::Duration;
+
+use mergemesh_crdt::{Operation, Record};
+use mergemesh_protocol::REPLICA_COUNT;
+use mergemesh_types::Hash;
+use rand::RngExt;
+
+use crate::{
+    Check, PhaseReport, Scenario, Violation,
+    world::{START_UNIX_MS, World},
+};
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+/// Lets temporary links close, so that their cost counts toward the phase that opened them.
+const SETTLING_TIME: Duration = Duration::from_secs(8);
+const IDLE_TIME: Duration = Duration::from_secs(10);
+const STARVATION_TIME: Duration = Duration::from_secs(60);
+/// How long a starved process runs between two stalls.
+const TIME_SLICE: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct ControlPlaneSettings {
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(12..))]
+    pub nodes: u32,
+    /// The records that 3 running nodes hold when the others join
+    #[arg(long, default_value_t = 50_000)]
+    pub records: usize,
+    /// Start with the complete member list and records on every node, instead of joining
+    #[arg(long)]
+    pub skip_join: bool,
+    /// Every node stalls repeatedly for up to this long, for 60 s; 0s skips the phase
+    #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
+    pub max_stall: Duration,
+    /// How long the 4 regions are partitioned; 0s skips the partition and the heal
+    #[arg(long, default_value = "90s", value_parser = humantime::parse_duration)]
+    pub partition_time: Duration,
+    /// The mean gap between small writes during the partition
+    #[arg(long, default_value = "1200ms", value_parser = humantime::parse_duration)]
+    pub write_gap: Duration,
+    /// A dial to a peer that was not dialed for 30 s is delayed by up to this long
+    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    pub first_packet_delay: Duration,
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    Join,
+    Idle,
+    Starvation,
+    Partition,
+    Heal,
+}
+
+/// Calls `report_phase` after each phase. A join or a heal ends when every node serves the same
+/// records and considers every member live; its counts include [`SETTLING_TIME`] after that.
+pub fn measure_control_plane(
+    settings: &ControlPlaneSettings,
+    mut report_phase: impl FnMut(Phase, PhaseReport),
+) -> Result<(), Violation> {
+    let scenario = Scenario {
+        is_decoding: false,
+        mean_write_gap: settings.write_gap,
+        max_payload_size: 1000,
+        ..Scenario::create_scale_test(settings.seed, settings.nodes as usize)
+    };
+    World::new(scenario, None).catch_panic(|world| {
+        world.meter.first_packet_delay = settings.first_packet_delay;
+        if settings.skip_join {
+            world.store_retractions(settings.records, world.hosts.len());
+            world.start_joined_fleet()?;
+            world.run_for(SETTLING_TIME)?;
+        } else {
+            world.store_retractions(settings.records, REPLICA_COUNT);
+            report_phase(Phase::Join, world.measure_join()?);
+        }
+        world.start_phase();
+        world.run_for(IDLE_TIME)?;
+        report_phase(Phase::Idle, world.finish_phase());
+        if !settings.max_stall.is_zero() {
+            report_phase(Phase::Starvation, world.measure_starvation(settings.max_stall)?);
+        }
+        if !settings.partition_time.is_zero() {
+            report_phase(Phase::Partition, world.measure_partition(settings.partition_time)?);
+            world.start_phase();
+            report_phase(Phase::Heal, world.finish_phase_after_convergence()?);
+        }
+        Ok(())
+    })
+}
+
+impl World {
+    /// Stores the same `record_count` records on the first `node_count` disks.
+    fn store_retractions(&mut self, record_count: usize, node_count: usize) {
+        let (pool_id, payload_hash) = (Hash(self.rng.random()), Hash(self.rng.random()));
+        // One payload keeps the derived state small, so that 1,000 nodes fit in memory.
+        let create_record = |index: usize| {
+            let (revision, team) = (index as u32, "team".to_owned());
+            let operation = Operation::Retract { pool_id, payload_hash, revision, team };
+            Record::new(START_UNIX_MS - index as u64 * 1000, &operation)
+        };
+        let records: Vec<_> = (0..record_count).map(create_record).collect();
+        self.observe_history(&records);
+        for host in self.hosts.iter_mut().take(node_count) {
+            host.disk.log.replace_records(&records);
+        }
+    }
+
+    fn finish_phase_after_convergence(&mut self) -> Result<PhaseReport, Violation> {
+        let duration = self.wait_until(Check::Convergence, TIMEOUT, |world| {
+            world.check_readiness().and_then(|()| world.check_convergence())
+        })?;
+        self.run_for(SETTLING_TIME)?;
+        Ok(PhaseReport { duration, ..self.finish_phase() })
+    }
+
+    fn measure_join(&mut self) -> Result<PhaseReport, Violation> {
+        (0..REPLICA_COUNT).for_each(|node| self.start_process(node));
+        self.run_for(SETTLING_TIME)?;
+        self.start_phase();
+        self.list_nodes().for_each(|node| self.start_process(node));
+        self.finish_phase_after_convergence()
+    }
+
+    fn measure_starvation(&mut self, max_stall: Duration) -> Result<PhaseReport, Violation> {
+        self.start_phase();
+        let end = self.now + STARVATION_TIME;
+        self.list_nodes().for_each(|node| self.stall_process(node, max_stall, end));
+        self.run_for(STARVATION_TIME)?;
+        let report = self.finish_phase_after_convergence()?;
+        Ok(PhaseReport { duration: STARVATION_TIME + report.duration, ..report })
+    }
+
+    /// Alternates between stalls of up to `max_stall` and [`TIME_SLICE`]s until `end`.
+    fn stall_process(&mut self, node: usize, max_stall: Duration, end: Duration) {
+        let Some(remaining_time) = end.checked_sub(self.now) else { return };
+        let stall = max_stall.mul_f64(self.rng.random()).min(remaining_time);
+        self.observe_disturbance();
+        self.pause_process(node);
+        self.schedule_task(stall, move |world| {
+            world.resume_process(node);
+            world.schedule_task(TIME_SLICE, move |world| world.stall_process(node, max_stall, end));
+        });
+    }
+
+    fn measure_partition(&mut self, duration: Duration) -> Result<PhaseReport, Violation> {
+        self.start_phase();
+        self.partition_regions(self.scenario.region_count, duration);
+        self.start_workload();
+        self.run_for(duration)?;
+        self.end_workload();
+        Ok(self.finish_phase())
+    }
+}

@@ -1,0 +1,191 @@
+//! Counts each node's control traffic and dials during one phase of a scale measurement.
+
+use std::{
+    collections::{HashMap, HashSet},
+    fmt,
+    time::Duration,
+};
+
+use mergemesh_protocol::Message;
+use rand::RngExt;
+
+use crate::world::World;
+
+/// A path between two hosts that is idle for longer than this incurs `first_packet_delay` again.
+const PATH_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The number of nodes whose directories are inspected, since each inspection is O(node_count).
+const OBSERVER_COUNT: usize = 20;
+
+#[derive(Default)]
+pub(crate) struct Meter {
+    /// The upper bound of a uniformly drawn delay of the first packet on an idle path.
+    pub first_packet_delay: Duration,
+    /// Per ordered pair of nodes, the interval in which packets pass without that delay.
+    open_paths: HashMap<(usize, usize), (Duration, Duration)>,
+    nodes: Vec<NodeCounts>,
+    start_time: Duration,
+    min_live_count: usize,
+}
+
+#[derive(Default)]
+struct NodeCounts {
+    start_byte_count: u64,
+    start_session_count: u64,
+    membership_bytes: u64,
+    record_bytes: u64,
+    dial_count: u64,
+    failed_dial_count: u64,
+    dialed_peers: HashSet<usize>,
+    max_link_count: usize,
+}
+
+/// One quantity over the nodes.
+#[derive(Clone, Copy, Debug)]
+pub struct Distribution {
+    pub median: u64,
+    pub max: u64,
+    /// The value of node 0, which is the seed.
+    pub seed: u64,
+    pub total: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct PhaseReport {
+    pub duration: Duration,
+    /// Bytes sent on control connections, handshakes included.
+    pub control_bytes: Distribution,
+    /// The part of `control_bytes` that carries the directory.
+    pub membership_bytes: Distribution,
+    /// The part of `control_bytes` that carries records and reconciliations.
+    pub record_bytes: Distribution,
+    pub sync_sessions: Distribution,
+    pub dials: Distribution,
+    pub failed_dials: Distribution,
+    pub dialed_peers: Distribution,
+    pub max_links: Distribution,
+    /// The fewest members that one of [`OBSERVER_COUNT`] nodes considered live at any sample.
+    pub min_live_count: usize,
+}
+
+impl Meter {
+    pub fn count_message(&mut self, node: usize, message: &Message, size: u64) {
+        let Some(counts) = self.nodes.get_mut(node) else { return };
+        match message {
+            Message::Members(_) | Message::MemberBuckets(_) => counts.membership_bytes += size,
+            Message::Records(_) | Message::SyncRequest { .. } | Message::SyncResponse { .. } => {
+                counts.record_bytes += size;
+            }
+            _ => {}
+        }
+    }
+
+    pub fn count_failed_dial(&mut self, node: usize) {
+        if let Some(counts) = self.nodes.get_mut(node) {
+            counts.failed_dial_count += 1;
+        }
+    }
+}
+
+impl World {
+    /// Counts a dial, and returns the delay of its first packet.
+    pub fn meter_dial(&mut self, node: usize, peer: usize) -> Duration {
+        let (now, meter) = (self.now, &mut self.meter);
+        if let Some(counts) = meter.nodes.get_mut(node) {
+            counts.dial_count += 1;
+            counts.dialed_peers.insert(peer);
+        }
+        if meter.first_packet_delay.is_zero() {
+            return Duration::ZERO;
+        }
+        let path = meter.open_paths.entry((node.min(peer), node.max(peer))).or_default();
+        if now >= path.1 {
+            path.0 = now + meter.first_packet_delay.mul_f64(self.rng.random());
+        }
+        path.1 = now + PATH_IDLE_TIMEOUT;
+        path.0.saturating_sub(now)
+    }
+
+    fn count_sessions(&self, node: usize) -> u64 {
+        let process = self.hosts[node].process.as_ref();
+        process.map_or(0, |process| process.core.get_counters().sync_sessions)
+    }
+
+    pub fn start_phase(&mut self) {
+        let create_counts = |node: usize| NodeCounts {
+            start_byte_count: self.network.interfaces[node].traffic.control_sent,
+            start_session_count: self.count_sessions(node),
+            ..NodeCounts::default()
+        };
+        self.meter.nodes = self.list_nodes().map(create_counts).collect();
+        self.meter.start_time = self.now;
+        self.meter.min_live_count = self.hosts.len();
+    }
+
+    /// Samples the quantities that are not counters. Does nothing outside a phase.
+    pub fn sample_phase(&mut self) {
+        // An odd stride visits every region.
+        let stride = (self.hosts.len() / OBSERVER_COUNT) | 1;
+        for (node, (counts, host)) in self.meter.nodes.iter_mut().zip(&self.hosts).enumerate() {
+            let Some(process) = &host.process else { continue };
+            counts.max_link_count = counts.max_link_count.max(process.links.len());
+            if node % stride == 0 {
+                let live_count = process.core.iter_members().filter(|member| member.1).count();
+                self.meter.min_live_count = self.meter.min_live_count.min(live_count);
+            }
+        }
+    }
+
+    pub fn finish_phase(&mut self) -> PhaseReport {
+        let nodes = std::mem::take(&mut self.meter.nodes);
+        let summarize = |select: &dyn Fn(usize, &NodeCounts) -> u64| {
+            let mut values: Vec<_> =
+                nodes.iter().enumerate().map(|(node, counts)| select(node, counts)).collect();
+            let (seed, total) = (values[0], values.iter().sum());
+            values.sort_unstable();
+            Distribution {
+                median: values[values.len() / 2],
+                max: values[values.len() - 1],
+                seed,
+                total,
+            }
+        };
+        PhaseReport {
+            duration: self.now - self.meter.start_time,
+            control_bytes: summarize(&|node, counts| {
+                self.network.interfaces[node].traffic.control_sent - counts.start_byte_count
+            }),
+            membership_bytes: summarize(&|_, counts| counts.membership_bytes),
+            record_bytes: summarize(&|_, counts| counts.record_bytes),
+            sync_sessions: summarize(&|node, counts| {
+                self.count_sessions(node) - counts.start_session_count
+            }),
+            dials: summarize(&|_, counts| counts.dial_count),
+            failed_dials: summarize(&|_, counts| counts.failed_dial_count),
+            dialed_peers: summarize(&|_, counts| counts.dialed_peers.len() as u64),
+            max_links: summarize(&|_, counts| counts.max_link_count as u64),
+            min_live_count: self.meter.min_live_count,
+        }
+    }
+}
+
+impl fmt::Display for PhaseReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:?}, at least {} live members", self.duration, self.min_live_count)?;
+        for (name, Distribution { median, max, seed, total }) in [
+            ("control bytes", self.control_bytes),
+            ("  membership", self.membership_bytes),
+            ("  records", self.record_bytes),
+            ("sync sessions", self.sync_sessions),
+            ("dials", self.dials),
+            ("failed dials", self.failed_dials),
+            ("dialed peers", self.dialed_peers),
+            ("links", self.max_links),
+        ] {
+            write!(
+                formatter,
+                "\n  {name:14} median {median}, max {max}, seed {seed}, total {total}"
+            )?;
+        }
+        Ok(())
+    }
+}
