@@ -6,7 +6,7 @@ use std::time::Duration;
 use mergemesh_crdt::{Operation, Record};
 use mergemesh_protocol::REPLICA_COUNT;
 use mergemesh_types::Hash;
-use rand::RngExt;
+use rand::{RngExt, seq::IteratorRandom};
 
 use crate::{
     Check, PhaseReport, Scenario, Violation,
@@ -31,7 +31,7 @@ pub struct ControlPlaneSettings {
     /// Start with the complete member list and records on every node, instead of joining
     #[arg(long)]
     pub skip_join: bool,
-    /// Every node stalls repeatedly for up to this long, for 60 s; 0s skips the phase
+    /// Half of the nodes stall repeatedly for up to this long, for 60 s; 0s skips the phase
     #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
     pub max_stall: Duration,
     /// How long the 4 regions are partitioned; 0s skips the partition and the heal
@@ -129,7 +129,10 @@ impl World {
     fn measure_starvation(&mut self, max_stall: Duration) -> Result<PhaseReport, Violation> {
         self.start_phase();
         let end = self.now + STARVATION_TIME;
-        self.list_nodes().for_each(|node| self.stall_process(node, max_stall, end));
+        // Nodes that run on time are the ones whose timeouts expire.
+        for node in self.list_nodes().sample(&mut self.rng, self.hosts.len() / 2) {
+            self.stall_process(node, max_stall, end);
+        }
         self.run_for(STARVATION_TIME)?;
         let report = self.finish_phase_after_convergence()?;
         Ok(PhaseReport { duration: STARVATION_TIME + report.duration, ..report })
