@@ -145,7 +145,7 @@ impl Core {
 
     pub(crate) fn remove_link(&mut self, link: LinkId) {
         let Some(state) = self.links.open.remove(&link) else { return };
-        self.overlay.handle_link_removed(&state, self.now);
+        self.overlay.handle_link_removed(&state, self.now, &mut self.rng);
         self.anti_entropy.remove_link(link);
         self.blobs.remove_link(link);
         self.release_link_leases(link);

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use rand::{RngExt, seq::IteratorRandom};
+use rand::{Rng, RngExt, seq::IteratorRandom};
 
 use crate::{Core, Effect, Identity, Now, links::Link, membership::mix_bits};
 
@@ -52,10 +52,12 @@ struct Backoff {
 }
 
 impl Overlay {
-    fn back_off(&mut self, address: &Arc<str>, now: Duration) {
+    fn back_off(&mut self, address: &Arc<str>, now: Duration, rng: &mut impl Rng) {
         let previous_delay = self.backoffs.get(address).map(|backoff| backoff.delay);
         let delay = previous_delay.map_or(MIN_BACKOFF, |delay| (delay * 2).min(MAX_BACKOFF));
-        self.backoffs.insert(address.clone(), Backoff { delay, end: now + delay, is_active: true });
+        // Without jitter, the nodes that a seed rejected together all return together.
+        let end = now + delay.mul_f64(rng.random_range(0.5..1.0));
+        self.backoffs.insert(address.clone(), Backoff { delay, end, is_active: true });
         self.view_number = 0;
     }
 
@@ -88,10 +90,10 @@ impl Overlay {
         self.backoffs.get(address).is_some_and(|backoff| backoff.is_active)
     }
 
-    pub fn handle_link_removed(&mut self, link: &Link, now: Duration) {
+    pub fn handle_link_removed(&mut self, link: &Link, now: Duration, rng: &mut impl Rng) {
         // A peer that is at its link limit closes the link without answering the first probe.
         if link.is_dialer && link.answered_probe == 0 {
-            self.back_off(&link.peer.address, now);
+            self.back_off(&link.peer.address, now, rng);
         }
     }
 }
@@ -110,7 +112,7 @@ impl Core {
 
     pub(crate) fn handle_dial_failed(&mut self, address: &Arc<str>) {
         self.overlay.dialing.remove(address);
-        self.overlay.back_off(address, self.now);
+        self.overlay.back_off(address, self.now, &mut self.rng);
         if !self.is_linked(address) {
             self.membership.mark_down(address, Now { elapsed: self.now, unix_ms: self.unix_ms });
         }
