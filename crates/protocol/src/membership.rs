@@ -18,6 +18,8 @@ use crate::{Core, Effect, Identity, LinkId, Message, Now};
 
 const BUCKET_COUNT: usize = 64;
 const MAX_MEMBERS_PER_MESSAGE: usize = 1024;
+/// Bounds the traffic of a seed. Peers on further links rely on other peers and on repairs.
+const MAX_FLOOD_LINKS: usize = 14;
 const SAMPLE_SIZE: usize = 32;
 /// A member that is marked down stays in the overlay this long, so that it can refute the mark.
 const SUSPICION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -71,8 +73,8 @@ pub(crate) struct Membership {
     bucket_hashes: [u64; BUCKET_COUNT],
     /// Members that are marked down but still within [`SUSPICION_TIMEOUT`], with its end.
     suspects: BTreeMap<u64, Duration>,
-    /// Changes to flood, with the link that each came from.
-    updates: BTreeMap<u64, LinkId>,
+    /// Changes to flood, with the links that each has arrived on.
+    updates: BTreeMap<u64, Vec<LinkId>>,
     refuted_incarnation: Option<u64>,
     /// Grows whenever the set of live members changes.
     pub view_number: u64,
@@ -120,7 +122,14 @@ impl Membership {
     fn merge_member(&mut self, member: Arc<Member>, source: LinkId, now: Duration) {
         let key = hash_address(&member.identity.address);
         let current = self.members.get(&key);
-        if current.is_some_and(|current| current.get_precedence() >= member.get_precedence()) {
+        if let Some(current) = current
+            && current.get_precedence() >= member.get_precedence()
+        {
+            if current.get_precedence() == member.get_precedence()
+                && let Some(sources) = self.updates.get_mut(&key)
+            {
+                sources.push(source);
+            }
             return;
         }
         if key == self.own_key {
@@ -136,7 +145,7 @@ impl Membership {
         }
         self.view_number += u64::from(!is_same_node || was_live != self.is_live(key, &member));
         self.replace_member(key, Some(member));
-        self.updates.insert(key, source);
+        self.updates.insert(key, vec![source]);
     }
 
     pub fn mark_down(&mut self, address: &str, now: Now) {
@@ -238,7 +247,7 @@ impl Core {
             let own = membership.get_own_member();
             let own = Member { incarnation: refuted.saturating_add(1), ..Member::clone(&own) };
             membership.replace_member(membership.own_key, Some(Arc::new(own)));
-            membership.updates.insert(membership.own_key, LinkId::LOCAL);
+            membership.updates.insert(membership.own_key, Vec::new());
         }
         if now >= membership.next_flush && !membership.updates.is_empty() {
             self.flush_member_updates();
@@ -253,11 +262,18 @@ impl Core {
     fn flush_member_updates(&mut self) {
         self.membership.next_flush = self.now + FLUSH_INTERVAL;
         let updates = std::mem::take(&mut self.membership.updates);
-        for link in self.links.get_ids() {
-            let keys = updates.iter().filter(|(_, source)| **source != link).map(|(key, _)| key);
-            let members =
-                keys.filter_map(|key| self.membership.members.get(key).cloned()).collect();
-            self.send_members(link, members);
+        let updates: Vec<_> = updates
+            .into_iter()
+            .filter_map(|(key, sources)| {
+                Some((self.membership.members.get(&key)?.clone(), sources))
+            })
+            .collect();
+        // Dialed links come first, since they alone connect the fleet; then the oldest accepted.
+        let mut links = self.links.get_ids();
+        links.sort_by_key(|link| !self.links.open[link].is_dialer);
+        for link in links.into_iter().take(MAX_FLOOD_LINKS) {
+            let unknown = updates.iter().filter(|(_, sources)| !sources.contains(&link));
+            self.send_members(link, unknown.map(|(member, _)| member.clone()).collect());
         }
     }
 
