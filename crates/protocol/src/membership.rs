@@ -159,6 +159,10 @@ impl Membership {
         member.down_at_ms.is_none() || self.suspects.contains_key(&key)
     }
 
+    pub fn get_incarnation(&self, address: &str) -> Option<u64> {
+        self.members.get(&hash_address(address)).map(|member| member.incarnation)
+    }
+
     pub fn is_address_live(&self, address: &str) -> bool {
         let key = hash_address(address);
         self.members.get(&key).is_some_and(|member| self.is_live(key, member))

@@ -34,7 +34,8 @@ pub(crate) struct Overlay {
     /// The live members of this node's region in key order, and this node's index among them.
     local_members: Vec<(u64, Arc<str>)>,
     own_rank: usize,
-    dialing: BTreeSet<Arc<str>>,
+    /// Dials in progress, with the incarnation that the member had when each began.
+    dialing: BTreeMap<Arc<str>, Option<u64>>,
     /// Addresses that recently failed or turned this node away.
     backoffs: BTreeMap<Arc<str>, Backoff>,
     /// The advertised address behind each seed that has answered.
@@ -100,7 +101,6 @@ impl Overlay {
 
 impl Core {
     pub(crate) fn handle_dial_succeeded(&mut self, dialed: &Arc<str>, advertised: &Arc<str>) {
-        self.overlay.dialing.remove(dialed);
         if self.config.seeds.contains(dialed) {
             self.overlay.seed_members.insert(dialed.clone(), advertised.clone());
         }
@@ -108,12 +108,16 @@ impl Core {
             // Another node answers at this address now, so a member listed under it is gone.
             self.handle_dial_failed(dialed);
         }
+        self.overlay.dialing.remove(dialed);
     }
 
     pub(crate) fn handle_dial_failed(&mut self, address: &Arc<str>) {
-        self.overlay.dialing.remove(address);
+        let dialed_incarnation = self.overlay.dialing.remove(address).flatten();
         self.overlay.back_off(address, self.now, &mut self.rng);
-        if !self.is_linked(address) {
+        // A dial that began before a heal says nothing about a member that has refuted since.
+        if !self.is_linked(address)
+            && self.membership.get_incarnation(address) == dialed_incarnation
+        {
             self.membership.mark_down(address, Now { elapsed: self.now, unix_ms: self.unix_ms });
         }
     }
@@ -133,7 +137,8 @@ impl Core {
             && !self.overlay.is_backing_off(address)
             && *address != self.config.identity.address
             && !self.is_linked(address);
-        if is_allowed && self.overlay.dialing.insert(address.clone()) {
+        if is_allowed && !self.overlay.dialing.contains_key(address) {
+            self.overlay.dialing.insert(address.clone(), self.membership.get_incarnation(address));
             self.emit(Effect::Dial { address: address.clone() });
         }
     }
