@@ -106,7 +106,8 @@ impl Core {
         }
         let wait = self.now - *catch_up.quorum_time.get_or_insert(self.now);
         let catch_up = &self.catch_up;
-        let has_timed_out = wait >= SILENT_PEER_TIMEOUT && !self.anti_entropy.is_fetching(self.now);
+        let has_timed_out =
+            wait >= SILENT_PEER_TIMEOUT && !self.anti_entropy.expects_records(self.now);
         let has_asked_all = are_all_links_synced && self.is_overlay_complete();
         if catch_up.has_synced_with_caught_up_node {
             return has_timed_out || has_asked_all && self.has_link_to_every_region();

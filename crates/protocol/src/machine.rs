@@ -226,6 +226,7 @@ impl Core {
             Message::SyncResponse { step, answer, records } => {
                 self.handle_sync_response(link, step, &answer, records);
             }
+            Message::SyncRejected { step } => self.handle_sync_rejection(link, step),
             Message::Query { query_id, request, hop_count } => {
                 self.handle_query(link, query_id, request, hop_count);
             }

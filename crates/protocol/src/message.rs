@@ -147,6 +147,11 @@ pub enum Message {
         records: Vec<Record>,
         is_complete: bool,
     },
+
+    /// Answers a sync or tail request whose response is large, while other peers hold the slots.
+    SyncRejected {
+        step: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 //! has never had itself pulls the records that it lacks. Usually those are the newest, so it first asks
 //! for the tail after its own newest record. If older records differ too, negentropy finds them.
 //!
-//! The responder is stateless, and the initiator has one request in flight per session, which
+//! The responder keeps no session state, and the initiator has one request in flight per session, which
 //! bounds memory on both sides. Sessions run one at a time, so a record is fetched once.
 
 use std::{
@@ -26,6 +26,15 @@ const COMPARISON_DELAY: Duration = Duration::from_millis(300);
 const HEDGE_DELAY: Duration = Duration::from_millis(700);
 const STEP_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_SESSIONS: usize = 3;
+/// A response of more bytes than this needs one of the [`MAX_BULK_READERS`] slots.
+const BULK_RESPONSE_SIZE: usize = 32 * 1024;
+/// The most peers from this node's region, and again from all others, that get bulk responses at a
+/// time. Others are rejected and try elsewhere, so that a mass join does not load only the seed.
+const MAX_BULK_READERS: usize = 3;
+/// How long a slot stays reserved after a bulk response.
+const BULK_SLOT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A session takes one round trip per step, so a peer in this region is preferred by this much.
+const REMOTE_SESSION_PENALTY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct AntiEntropy {
@@ -33,6 +42,8 @@ pub(crate) struct AntiEntropy {
     recent_roots: VecDeque<u64>,
     peers: BTreeMap<LinkId, PeerState>,
     last_step: u64,
+    /// Until when a peer that rejected a request counts as having records to fetch.
+    rejection_end: Duration,
 }
 
 #[derive(Default)]
@@ -41,6 +52,8 @@ struct PeerState {
     target: Option<Target>,
     session: Option<Session>,
     coverage: Coverage,
+    /// Until when the peer holds a slot for bulk responses.
+    bulk_slot_end: Duration,
 }
 
 /// This node has stored every record that the peer had when it answered `probe_number`.
@@ -87,6 +100,10 @@ fn collect_step_records<'a>(records: impl Iterator<Item = &'a Record>) -> Vec<Re
     records.cloned().collect()
 }
 
+fn count_record_bytes(records: &[Record]) -> usize {
+    records.iter().map(|record| record.as_bytes().len()).sum()
+}
+
 impl Coverage {
     fn merge(&mut self, other: Self) {
         self.probe_number = self.probe_number.max(other.probe_number);
@@ -114,6 +131,11 @@ impl AntiEntropy {
     pub fn is_fetching(&self, now: Duration) -> bool {
         self.iter_sessions()
             .any(|session| session.step.is_none_or(|step| now < step.1 + HEDGE_DELAY))
+    }
+
+    /// Like [`Self::is_fetching`], but also true while waiting for a peer's bulk slot.
+    pub fn expects_records(&self, now: Duration) -> bool {
+        self.is_fetching(now) || now < self.rejection_end
     }
 
     fn get_session(&mut self, link: LinkId) -> Option<&mut Session> {
@@ -195,7 +217,11 @@ impl Core {
         }
         let idle_peers = anti_entropy.peers.iter().filter(|(_, peer)| peer.session.is_none());
         let due = idle_peers.filter_map(|(link, peer)| Some((peer.target?.due, *link)));
-        let Some((_, link)) = due.filter(|(due, _)| *due <= self.now).min() else { return };
+        let get_priority = |(due, link): &(Duration, LinkId)| {
+            *due + REMOTE_SESSION_PENALTY * u32::from(self.links.is_remote_region(*link))
+        };
+        let next = due.filter(|(due, _)| *due <= self.now).min_by_key(get_priority);
+        let Some((_, link)) = next else { return };
         let peer = self.anti_entropy.peers.entry(link).or_default();
         let Some(target) = peer.target.take() else { return };
         peer.session = Some(Session {
@@ -282,8 +308,38 @@ impl Core {
         let tail_count = tail.as_ref().map(ExactSizeIterator::len);
         let records = collect_step_records(tail.into_iter().flatten());
         let is_complete = tail_count == Some(records.len());
+        if self.admit_response(link, step, count_record_bytes(&records)) {
+            self.send(link, Message::TailResponse { step, records, is_complete });
+        }
+    }
+
+    /// Returns whether `link` may get a response of `size` bytes. If not, rejects `step`.
+    fn admit_response(&mut self, link: LinkId, step: u64, size: usize) -> bool {
         self.links.retain_link(link, self.now);
-        self.send(link, Message::TailResponse { step, records, is_complete });
+        if size <= BULK_RESPONSE_SIZE {
+            return true;
+        }
+        let is_remote_region = self.links.is_remote_region(link);
+        let readers = self.anti_entropy.peers.iter().filter(|(other, peer)| {
+            **other != link
+                && self.now < peer.bulk_slot_end
+                && self.links.is_remote_region(**other) == is_remote_region
+        });
+        if readers.count() >= MAX_BULK_READERS {
+            self.send(link, Message::SyncRejected { step });
+            return false;
+        }
+        let peer = self.anti_entropy.peers.entry(link).or_default();
+        peer.bulk_slot_end = self.now + BULK_SLOT_TIMEOUT;
+        true
+    }
+
+    pub(crate) fn handle_sync_rejection(&mut self, link: LinkId, step: u64) {
+        if self.anti_entropy.finish_step(link, step, &[]).is_some() {
+            self.anti_entropy.rejection_end = self.now + HEDGE_DELAY + BULK_SLOT_TIMEOUT;
+            self.abort_session(link);
+            self.advance_sync();
+        }
     }
 
     pub(crate) fn handle_tail_response(
@@ -323,10 +379,10 @@ impl Core {
             }
         }
         let requested = record_ids.iter().filter_map(|id| self.records.get_record(id));
-        let message =
-            Message::SyncResponse { step, answer, records: collect_step_records(requested) };
-        self.links.retain_link(link, self.now);
-        self.send(link, message);
+        let records = collect_step_records(requested);
+        if self.admit_response(link, step, answer.len() + count_record_bytes(&records)) {
+            self.send(link, Message::SyncResponse { step, answer, records });
+        }
     }
 
     pub(crate) fn handle_sync_response(

@@ -72,7 +72,12 @@ impl Meter {
         let Some(counts) = self.nodes.get_mut(node) else { return };
         match message {
             Message::Members(_) | Message::MemberBuckets(_) => counts.membership_bytes += size,
-            Message::Records(_) | Message::SyncRequest { .. } | Message::SyncResponse { .. } => {
+            Message::Records(_)
+            | Message::TailRequest { .. }
+            | Message::TailResponse { .. }
+            | Message::SyncRejected { .. }
+            | Message::SyncRequest { .. }
+            | Message::SyncResponse { .. } => {
                 counts.record_bytes += size;
             }
             _ => {}
