@@ -18,8 +18,8 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 const SETTLING_TIME: Duration = Duration::from_secs(8);
 const IDLE_TIME: Duration = Duration::from_secs(10);
 const STARVATION_TIME: Duration = Duration::from_secs(60);
-/// How long a starved process runs between two stalls.
-const TIME_SLICE: Duration = Duration::from_millis(200);
+/// How long a starved process runs between two stalls. The longest handshake fits into it.
+const TIME_SLICE: Duration = Duration::from_millis(600);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ControlPlaneSettings {
@@ -144,6 +144,7 @@ impl World {
         let stall = max_stall.mul_f64(self.rng.random()).min(remaining_time);
         self.observe_disturbance();
         self.pause_process(node);
+        self.meter.stall_ends.insert(node, self.now + stall);
         self.schedule_task(stall, move |world| {
             world.resume_process(node);
             world.schedule_task(TIME_SLICE, move |world| world.stall_process(node, max_stall, end));

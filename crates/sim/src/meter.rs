@@ -22,6 +22,8 @@ pub(crate) struct Meter {
     pub first_packet_delay: Duration,
     /// Per ordered pair of nodes, the interval in which packets pass without that delay.
     open_paths: HashMap<(usize, usize), (Duration, Duration)>,
+    /// When each starved node runs again. The kernel queues a connection until then.
+    pub stall_ends: HashMap<usize, Duration>,
     nodes: Vec<NodeCounts>,
     start_time: Duration,
     min_live_count: usize,
@@ -92,22 +94,23 @@ impl Meter {
 }
 
 impl World {
-    /// Counts a dial, and returns the delay of its first packet.
+    /// Counts a dial, and returns the delay until the peer handles its first packet.
     pub fn meter_dial(&mut self, node: usize, peer: usize) -> Duration {
         let (now, meter) = (self.now, &mut self.meter);
         if let Some(counts) = meter.nodes.get_mut(node) {
             counts.dial_count += 1;
             counts.dialed_peers.insert(peer);
         }
+        let stall_end = meter.stall_ends.get(&peer).copied().unwrap_or_default();
         if meter.first_packet_delay.is_zero() {
-            return Duration::ZERO;
+            return stall_end.saturating_sub(now);
         }
         let path = meter.open_paths.entry((node.min(peer), node.max(peer))).or_default();
         if now >= path.1 {
             path.0 = now + meter.first_packet_delay.mul_f64(self.rng.random());
         }
         path.1 = now + PATH_IDLE_TIMEOUT;
-        path.0.saturating_sub(now)
+        path.0.max(stall_end).saturating_sub(now)
     }
 
     fn count_sessions(&self, node: usize) -> u64 {
