@@ -1,6 +1,6 @@
 //! The directory of nodes: one last-writer-wins entry per advertised address.
 //!
-//! A node that cannot be dialed is marked down, and refutes that with a higher incarnation, as in
+//! A node that fails two dials is marked down, and refutes that with a higher incarnation, as in
 //! SWIM. Changes are flooded in batches, and repaired by comparing bucket hashes. Safety never
 //! depends on the directory; it only selects which links to open.
 

@@ -38,6 +38,8 @@ pub(crate) struct Overlay {
     dialing: BTreeMap<Arc<str>, Option<u64>>,
     /// Addresses that recently failed or turned this node away.
     backoffs: BTreeMap<Arc<str>, Backoff>,
+    /// The addresses in `backoffs` whose last dial failed.
+    failed_addresses: BTreeSet<Arc<str>>,
     /// The advertised address behind each seed that has answered.
     seed_members: BTreeMap<Arc<str>, Arc<str>>,
     /// The membership view that `neighbors` reflects; 0 forces an update.
@@ -109,13 +111,18 @@ impl Core {
             self.handle_dial_failed(dialed);
         }
         self.overlay.dialing.remove(dialed);
+        self.overlay.failed_addresses.remove(advertised);
     }
 
     pub(crate) fn handle_dial_failed(&mut self, address: &Arc<str>) {
         let dialed_incarnation = self.overlay.dialing.remove(address).flatten();
+        // One failure may be a short stall or a delayed first packet. Marking the member down would
+        // shift the ranks in its region, and the dials that follow could fail in the same way.
+        let is_repeated = !self.overlay.failed_addresses.insert(address.clone());
         self.overlay.back_off(address, self.now, &mut self.rng);
         // A dial that began before a heal says nothing about a member that has refuted since.
-        if !self.is_linked(address)
+        if is_repeated
+            && !self.is_linked(address)
             && self.membership.get_incarnation(address) == dialed_incarnation
         {
             self.membership.mark_down(address, Now { elapsed: self.now, unix_ms: self.unix_ms });
@@ -160,6 +167,7 @@ impl Core {
     pub(crate) fn tick_overlay(&mut self) {
         let (now, overlay) = (self.now, &mut self.overlay);
         overlay.backoffs.retain(|_, backoff| now < backoff.end + 2 * MAX_BACKOFF);
+        overlay.failed_addresses.retain(|address| overlay.backoffs.contains_key(address));
         for backoff in overlay.backoffs.values_mut().filter(|backoff| backoff.end <= now) {
             if std::mem::take(&mut backoff.is_active) {
                 overlay.view_number = 0;
