@@ -3,7 +3,7 @@
 //! for the tail after its own newest record. If older records differ too, negentropy finds them.
 //!
 //! The responder keeps no session state, and the initiator has one request in flight per session, which
-//! bounds memory on both sides. Sessions run one at a time, so a record is fetched once.
+//! bounds memory on both sides. Sessions usually run one at a time, so a record is fetched once.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -210,7 +210,9 @@ impl Core {
 
     fn start_next_session(&mut self) {
         let anti_entropy = &self.anti_entropy;
-        if anti_entropy.is_fetching(self.now)
+        // A refresh needs several peers before its deadline, which justifies duplicate fetches.
+        let is_urgent = self.is_caught_up() && self.catch_up.is_busy();
+        if anti_entropy.is_fetching(self.now) && !is_urgent
             || anti_entropy.iter_sessions().count() >= MAX_SESSIONS
         {
             return;
