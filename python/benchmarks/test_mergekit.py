@@ -1,4 +1,4 @@
-"""`mergemesh merge` agrees with mergekit within f32 rounding. See docs/merge-engine.md to run it."""
+"""`mergemesh merge` agrees with mergekit within f32 rounding. docs/merge-engine.md has commands."""
 
 import os
 import subprocess

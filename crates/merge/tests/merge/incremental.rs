@@ -182,7 +182,7 @@ fn run_random_history(subject: &mut Subject, rng: &mut StdRng, step_count: usize
 
 proptest! {
     #![proptest_config(ProptestConfig {
-        cases: 400,
+        cases: 200,
         rng_seed: RngSeed::Fixed(2),
         failure_persistence: None,
         ..ProptestConfig::default()

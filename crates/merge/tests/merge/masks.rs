@@ -63,3 +63,59 @@ fn auto_rotates_above_sixteen_contributions_per_rotation() {
     assert!(observe_agreement("mask=auto", 32) != rotated);
     assert!(observe_agreement("mask=redraw", 33) != rotated);
 }
+
+#[test]
+fn masks_are_independent_also_where_the_density_is_not_a_multiple_of_a_rotation() {
+    for options in ["mask=redraw", "mask=rotate"] {
+        for density in [0.01, 0.3, 0.37, 0.99] {
+            let [first, second] = observe_masks(options, density, 2);
+            assert!(score_overlap(&first, &first, density) < 5.0, "{options} {density}");
+            let shifted = [1, 2, 16, 4096, BLOCK_LENGTH].map(|lag| &first[lag..]);
+            for other in shifted.into_iter().chain([&second[..], &second[1..]]) {
+                let score = score_overlap(&first, other, density * density);
+                assert!(score < 5.0, "{options} {density}: {score}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_new_digest_draws_new_masks_with_the_documented_correlation() {
+    // At density 0.3, J is 4, and a position lies in two of the four windows with probability 0.2
+    // and otherwise in one. Independent masks would keep an element twice with probability 0.09.
+    for (options, probability) in [("mask=redraw", 0.09), ("mask=rotate", (0.2 * 4.0 + 0.8) / 16.0)]
+    {
+        let ([first, _], [other, _]) =
+            (observe_masks(options, 0.3, 2), observe_masks(options, 0.3, 3));
+        assert!(score_overlap(&first, &other, probability) < 5.0, "{options}");
+        assert!(score_overlap(&first, &other, 0.19 - probability) > 5.0, "{options}");
+    }
+}
+
+#[test]
+fn the_drop_is_unbiased() {
+    const DELTA_COUNT: usize = 8;
+    for options in ["mask=redraw", "mask=rotate"] {
+        for density in [0.05, 0.2, 0.37, 0.9] {
+            let options = format!("dare_linear density={density} {options}");
+            let mut set = TestSet::new(&options, build_vector(&vec![0.0; 2 * BLOCK_LENGTH]));
+            let weights: [f64; DELTA_COUNT] = std::array::from_fn(|index| 1.0 + index as f64);
+            for weight in weights {
+                set.add_delta(build_vector(&vec![1.0; 2 * BLOCK_LENGTH]), weight as f32);
+            }
+            let values = read_vector(&set.merge_checked(2));
+            let compute_mean = |power: fn(f64) -> f64| {
+                values.iter().map(|&value| power(f64::from(value) - 1.0)).sum::<f64>()
+                    / values.len() as f64
+            };
+            // The variance of a weighted mean of independent, rescaled Bernoulli variables.
+            let total: f64 = weights.iter().sum();
+            let shares: f64 = weights.iter().map(|weight| weight * weight / (total * total)).sum();
+            let variance = shares * (1.0 - density) / density;
+            let score = compute_mean(|error| error) / (variance / values.len() as f64).sqrt();
+            assert!(score.abs() < 5.0, "{options}: {score}");
+            let variance_ratio = compute_mean(|error| error * error) / variance;
+            assert!((variance_ratio - 1.0).abs() < 0.04, "{options}: {variance_ratio}");
+        }
+    }
+}
