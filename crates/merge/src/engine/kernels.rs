@@ -4,7 +4,7 @@
 use half::{bf16, f16, slice::HalfFloatSliceExt};
 use mergemesh_tensor::FloatDtype;
 
-use crate::mask::Prf;
+use crate::mask::{BlockMask, Prf};
 
 #[cfg(target_endian = "big")]
 compile_error!("the merge engine reads little-endian elements in place");
@@ -122,6 +122,21 @@ pub(super) fn draw_positions(prf: Prf, first_counter: u32, positions: &mut [u32]
     let mut counter = first_counter;
     for position in positions {
         *position = prf.evaluate(counter);
+        counter = counter.wrapping_add(1);
+    }
+}
+
+/// Copies the `values` that `redraw` keeps, and zeroes for the others.
+#[inline(always)]
+pub(super) fn select_drawn_values(
+    values: &[f32],
+    prf: Prf,
+    mut counter: u32,
+    block: BlockMask,
+    selected: &mut [f32],
+) {
+    for (target, &value) in selected.iter_mut().zip(values) {
+        *target = if block.is_kept(prf.evaluate(counter), 0) { value } else { 0.0 };
         counter = counter.wrapping_add(1);
     }
 }

@@ -177,10 +177,16 @@ impl<'a> Tile<'a> {
                 sums.add_values(0, sum_index, values, addend);
                 continue;
             };
+            let first_counter = span.get_first_counter() + start as u32;
+            if sums.shape.group_count == 1 && mask.offsets.is_empty() {
+                kernels::select_drawn_values(values, prf, first_counter, block, selected);
+                sums.add_values(0, sum_index, selected, addend);
+                continue;
+            }
             let positions = scratch.positions.grow_to(values.len());
-            kernels::draw_positions(prf, span.get_first_counter() + start as u32, positions);
+            kernels::draw_positions(prf, first_counter, positions);
             for group in 0..sums.shape.group_count {
-                if sums.shape.group_count == 1 && !mask.offsets.is_empty() {
+                if sums.shape.group_count == 1 {
                     let pairs = positions.iter().zip(&mask.offsets[sum_index..]);
                     let flags = pairs.map(|(&position, &offset)| block.is_kept(position, offset));
                     kernels::select_values(values, flags, selected);

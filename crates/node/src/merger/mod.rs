@@ -15,6 +15,7 @@ use mergemesh_protocol::{Event, MergeFailure, MergeJob, MergeOutput};
 use mergemesh_store::{BlobReader, BlobStore};
 use mergemesh_tensor::ChunkSource;
 use mergemesh_types::Hash;
+use rustix::process::{getpid, getpriority_process, setpriority_process};
 
 use self::{checkpoints::get_checkpoint_path, model_files::SpareModel};
 pub(crate) use self::{
@@ -100,8 +101,10 @@ pub(crate) fn spawn_thread(
 ) {
     let (sender, receiver) = mpsc::channel();
     let run_work = move || {
-        // On Linux this changes only the calling thread.
-        let _ = rustix::process::nice(niceness);
+        // On Linux the process id names the main thread, and `None` only the calling one. The
+        // value is absolute, since the thread that spawned this one may have a low priority too.
+        let process_niceness = getpriority_process(Some(getpid())).unwrap_or(0);
+        let _ = setpriority_process(None, process_niceness + niceness);
         receiver.recv().into_iter().for_each(|work: Box<dyn FnOnce() + Send>| work());
     };
     let _ = std::thread::Builder::new().name(name.to_owned()).spawn(run_work);
@@ -139,7 +142,10 @@ impl Driver {
                 counters.merges += 1;
                 counters.merge_time += start.elapsed();
             }
-            driver.finish_merge(&job, &merger, result.unwrap_or(Err(MergeFailure::Other)));
+            // The effects of the result may create threads, which must not inherit this priority.
+            driver.clone().spawn(async move {
+                driver.finish_merge(&job, &merger, result.unwrap_or(Err(MergeFailure::Other)));
+            });
         });
     }
 
