@@ -4,6 +4,7 @@
 mod archive;
 mod driver;
 mod fleet;
+mod memory;
 mod merger;
 mod service;
 mod storage;
@@ -75,6 +76,7 @@ impl Node {
         };
         let driver = Driver::start(config, identity, disk, record_log, restored)?;
         driver.spawn(transport::accept_links(driver.clone(), listener));
+        driver.spawn(memory::release_memory_after_bursts(driver.clone()));
         Ok(Self(driver))
     }
 

@@ -1,0 +1,37 @@
+//! Returns free heap memory to the system after a burst. glibc keeps what lies between live blocks.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use crate::driver::{Driver, run_and_wait};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(4);
+/// An interval with less traffic between nodes than this is quiet.
+const MAX_QUIET_SIZE: u64 = 64 * 1024;
+/// Less traffic than this since the last release leaves too little garbage for another one.
+const MIN_BURST_SIZE: u64 = 4 << 20;
+
+fn release_free_memory() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: the function has no precondition, and is thread-safe.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
+pub(crate) async fn release_memory_after_bursts(driver: Arc<Driver>) {
+    let (mut previous_total, mut released_total) = (0, 0);
+    loop {
+        tokio::time::sleep(CHECK_INTERVAL).await;
+        let lanes = [&driver.transport.control_traffic, &driver.transport.bulk_traffic];
+        let counters = lanes.into_iter().flat_map(|lane| [&lane.sent, &lane.received]);
+        let total: u64 = counters.map(|counter| counter.load(Ordering::Relaxed)).sum();
+        if total - previous_total < MAX_QUIET_SIZE && total - released_total > MIN_BURST_SIZE {
+            released_total = total;
+            run_and_wait(release_free_memory).await;
+        }
+        previous_total = total;
+    }
+}
