@@ -64,7 +64,12 @@ async fn send_chunks(
     mut queue: Receiver<OutgoingChunk>,
 ) -> io::Result<()> {
     while let Some(chunk) = queue.recv().await {
-        match read_frame(driver, chunk) {
+        // While the chunk was queued, its upload may have ended and its file been renamed.
+        let read_renamed_file = |_| {
+            let file = driver.lock_state().core.resolve_file(chunk.file);
+            read_frame(driver, OutgoingChunk { file, ..chunk })
+        };
+        match read_frame(driver, chunk).or_else(read_renamed_file) {
             Ok(frame) => {
                 writer.write_all(&frame).await?;
                 drop(frame);

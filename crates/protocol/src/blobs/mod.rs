@@ -109,6 +109,11 @@ impl Core {
         self.blobs.held.get(blob_hash).map(|held| held.file)
     }
 
+    /// Returns `file` under its blob's hash, if it has the key of an upload that has ended.
+    pub fn resolve_file(&self, file: BlobFile) -> BlobFile {
+        self.blobs.resolve_file(file)
+    }
+
     /// Returns whether any file of the blob exists, complete or not.
     pub fn has_any_file(&self, blob_hash: &Hash) -> bool {
         let transfer = self.blobs.transfers.get(blob_hash);
