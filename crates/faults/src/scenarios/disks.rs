@@ -102,8 +102,8 @@ async fn push_and_retract(context: &Context, node: usize, should_retract: bool) 
 /// loss on that node alone.
 pub async fn fail_syncs(context: &Context) -> Result<()> {
     const MAX_ROUND_COUNT: usize = 30;
+    let nodes = context.shuffle_nodes();
     for &probability in context.select_by_suite(&[0.2][..], &[0.2, 0.05, 0.5]) {
-        let nodes = context.shuffle_nodes();
         let previous_count = context.disks[nodes[0]].get_counters().failed_syncs;
         let fault = context.fail_syncs(nodes[0], 1.0);
         let response = context.send_write(&context.prepare_push().await?, nodes[1]).await;

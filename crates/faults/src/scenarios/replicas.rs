@@ -61,50 +61,54 @@ pub async fn keep_only_survivor(context: &Context, survivor: usize) -> Result<()
     context.wait_until_recovered().await
 }
 
+/// The survivor stays the same, since it is the only replica of the earlier rounds' writes.
 pub async fn restore_from_one_survivor(context: &Context) -> Result<()> {
+    let nodes = context.shuffle_nodes();
     for round in 0..context.select_by_suite(1, 3) {
         let push = context.prepare_push().await?;
         for write in [push.clone(), push.to_retraction()] {
             context.sleep_randomly(1.0..3.0).await;
-            let nodes = context.shuffle_nodes();
-            context.save_write(&write, nodes[0]).await?;
-            keep_only_survivor(context, nodes[(round + 1) % 3]).await?;
+            context.save_write(&write, nodes[(round + 1) % 3]).await?;
+            keep_only_survivor(context, nodes[0]).await?;
         }
     }
     Ok(())
 }
 
 /// The pinned version has a retracted contribution, so no node can merge it again.
-pub async fn restore_pin_from_one_survivor(context: &Context) -> Result<()> {
-    let (client, nodes) = (context.get_client(), context.shuffle_nodes());
-    let push = context.publish_push(&nodes).await?;
+async fn restore_pin(context: &Context, nodes: &[usize], survivor: usize) -> Result<()> {
+    let client = context.get_client();
+    let push = context.publish_push(nodes).await?;
     let version = wait_until(PROGRESS_TIMEOUT, || async {
         // The load may retract a member of the version first.
         let version = client.fleet.get_version(nodes[0]).await?;
-        let name = format!("pin-{}", version.sequence);
+        let name = format!("pin-{}-{}", nodes[0], version.sequence);
         let response = client.pin_version(nodes[0], &name, version.set_digest).await;
         ensure!(is_acknowledged(&response), "the pin got {response:?}");
         Ok((name, version))
     });
     let (name, version) = version.await?;
     context.save_write(&push.to_retraction(), nodes[0]).await?;
-    for survivor in [nodes[1], nodes[2]] {
-        keep_only_survivor(context, survivor).await?;
-        for &node in &nodes {
-            let pull = wait_until(PROGRESS_TIMEOUT, || async {
-                let pull = client.pull_version(node, Selector::Pin(name.clone())).await;
-                pull.map_err(|response| anyhow!("node {node} answered a pull with {response:?}"))
-            });
-            let hash = pull.await?.download.computed_hash;
-            context.require(hash == version.model_hash, || {
-                format!("node {node} serves {hash} as the pin")
-            });
-        }
-        // A repeated pin is acknowledged only once it is durable on the new disks.
-        let response = client.pin_version(survivor, &name, version.set_digest).await;
-        ensure!(is_acknowledged(&response), "the repeated pin got {response:?}");
+    keep_only_survivor(context, survivor).await?;
+    for &node in nodes {
+        let pull = wait_until(PROGRESS_TIMEOUT, || async {
+            let pull = client.pull_version(node, Selector::Pin(name.clone())).await;
+            pull.map_err(|response| anyhow!("node {node} answered a pull with {response:?}"))
+        });
+        let hash = pull.await?.download.computed_hash;
+        context.require(hash == version.model_hash, || {
+            format!("node {node} serves {hash} as the pin")
+        });
     }
     Ok(())
+}
+
+/// The survivor is another node than the one that takes the pin, and then that node.
+pub async fn restore_pin_from_one_survivor(context: &Context) -> Result<()> {
+    let mut nodes = context.shuffle_nodes();
+    restore_pin(context, &nodes, nodes[2]).await?;
+    nodes.reverse();
+    restore_pin(context, &nodes, nodes[0]).await
 }
 
 /// Wipes every node's disk, two at a time.
