@@ -53,6 +53,7 @@ pub(crate) async fn accept_connections(
     tasks: &TaskTracker,
 ) {
     let max_connections = context.limits.max_connections;
+    let thread_count = context.limits.max_download_threads;
     let connection_limit = ConcurrencyLimit::new(max_connections, "connections");
     let sockets = Arc::new(Semaphore::new(max_connections + MAX_REJECTED_CONNECTIONS));
     let accept_loop = async {
@@ -78,7 +79,7 @@ pub(crate) async fn accept_connections(
                 }
                 drop((connection_permit, socket_permit));
             });
-            tasks.spawn(run_connection(connection, is_downloading));
+            tasks.spawn(run_connection(connection, is_downloading, thread_count));
         }
     };
     context.shutdown.run_until_cancelled(accept_loop).await;

@@ -15,6 +15,7 @@ pub struct Limits {
     pub max_downloads: usize,
     /// Concurrent JSON responses that can be large, such as manifests and listings.
     pub max_listings: usize,
+    pub max_download_threads: usize,
     pub max_event_streams: usize,
     /// For the TLS handshake, for a request's headers, and for an idle connection.
     pub header_timeout: Duration,
@@ -31,6 +32,7 @@ impl Default for Limits {
             max_writes: 128,
             max_downloads: 128,
             max_listings: 128,
+            max_download_threads: 1,
             max_event_streams: 1024,
             header_timeout: Duration::from_secs(30),
             transfer_timeout: Duration::from_secs(60),

@@ -5,28 +5,30 @@ use std::{
     future::poll_fn,
     pin::Pin,
     sync::{
-        Arc, LazyLock,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
     task::Poll,
 };
 
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::{Builder, Runtime};
 
 const THREAD_NAME: &str = "download";
 /// A merge, at 5, then gets about 90% of a contended core.
 const DOWNLOAD_THREAD_NICENESS: i32 = 15;
 
 /// Created by the first download. Without it, downloads keep the normal priority.
-static DOWNLOAD_RUNTIME: LazyLock<Option<Runtime>> = LazyLock::new(|| {
+static DOWNLOAD_RUNTIME: OnceLock<Option<Runtime>> = OnceLock::new();
+
+fn create_runtime(thread_count: usize) -> Option<Runtime> {
     let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(Handle::current().metrics().num_workers()).thread_name(THREAD_NAME);
+    builder.worker_threads(thread_count).thread_name(THREAD_NAME);
     // On Linux this changes only the calling thread. A thread inherits it, so it is absolute.
     builder.on_thread_start(|| {
         _ = rustix::process::setpriority_process(None, DOWNLOAD_THREAD_NICENESS)
     });
     builder.enable_all().build().ok()
-});
+}
 
 pub(crate) fn is_download_thread() -> bool {
     std::thread::current().name() == Some(THREAD_NAME)
@@ -49,9 +51,15 @@ async fn poll_while(
 }
 
 /// Runs `connection`, whose socket sets `is_downloading`.
-pub(crate) async fn run_connection(mut connection: Task, is_downloading: Arc<AtomicBool>) {
+pub(crate) async fn run_connection(
+    mut connection: Task,
+    is_downloading: Arc<AtomicBool>,
+    thread_count: usize,
+) {
     while let Some(task) = poll_while(connection, is_downloading.clone(), false).await {
-        let Some(runtime) = &*DOWNLOAD_RUNTIME else { return task.await };
+        let Some(runtime) = DOWNLOAD_RUNTIME.get_or_init(|| create_runtime(thread_count)) else {
+            return task.await;
+        };
         let Ok(Some(task)) = runtime.spawn(poll_while(task, is_downloading.clone(), true)).await
         else {
             return;
@@ -76,7 +84,7 @@ mod tests {
                 sender.send(is_download_thread()).unwrap();
             }
         };
-        run_connection(Box::pin(connection), flag).await;
+        run_connection(Box::pin(connection), flag, 1).await;
         assert_eq!(receiver.try_iter().collect::<Vec<_>>(), [false, true, false]);
     }
 }

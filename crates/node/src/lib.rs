@@ -40,6 +40,8 @@ pub struct NodeConfig {
     pub region: String,
     pub seeds: Vec<String>,
     pub merge_threads: usize,
+    /// The most threads that transfer chunks.
+    pub io_threads: usize,
     /// The most bytes of accumulators that stay in memory, over all pools.
     pub merge_memory: usize,
     /// The longest delay from a merge to the start of its checkpoint.

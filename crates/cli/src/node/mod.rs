@@ -31,6 +31,8 @@ const DEFAULT_LISTEN: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LO
 const DEFAULT_HTTP_LISTEN: SocketAddr =
     SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 7480));
 const MAX_DEFAULT_IO_THREADS: usize = 8;
+/// Messages and requests mostly run under one lock, so more threads for them only add wakeups.
+const IO_THREADS_PER_MESSAGE_THREAD: usize = 4;
 
 /// Clients' connections may take this share of the file descriptors, which leaves the rest for
 /// the files that they transfer, for peers and for the store.
@@ -58,9 +60,8 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
     let http_config = create_http_config(&settings, http_address, &node_config.cluster_key)?;
     initialize_logging(&settings)?;
 
-    let default_io_threads = get_core_count().min(MAX_DEFAULT_IO_THREADS);
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(settings.io_threads.map_or(default_io_threads, NonZeroUsize::get))
+        .worker_threads(node_config.io_threads.div_ceil(IO_THREADS_PER_MESSAGE_THREAD))
         .enable_all()
         .build()?;
     let result =
@@ -115,6 +116,10 @@ fn parse_host_and_port(flag: &str, text: &str) -> Result<String> {
     Ok(text.trim().to_owned())
 }
 
+fn get_io_thread_count(settings: &NodeSettings) -> usize {
+    settings.io_threads.map_or(get_core_count().min(MAX_DEFAULT_IO_THREADS), NonZeroUsize::get)
+}
+
 fn create_node_config(settings: &NodeSettings) -> Result<NodeConfig> {
     let data_directory = settings.data_dir.clone().context("--data-dir is required")?;
     let key_path = settings.cluster_key_file.as_ref().context("--cluster-key-file is required")?;
@@ -130,6 +135,7 @@ fn create_node_config(settings: &NodeSettings) -> Result<NodeConfig> {
         advertise: advertise.map(|text| parse_host_and_port("--advertise", text)).transpose()?,
         region,
         seeds: seeds.map(|text| parse_host_and_port("--seed", text)).collect::<Result<_>>()?,
+        io_threads: get_io_thread_count(settings),
         merge_threads: settings.merge_threads.map_or_else(get_core_count, NonZeroUsize::get),
         version_cache_size: settings
             .version_cache_mib
@@ -165,7 +171,8 @@ fn create_http_config(
         "--http-listen {address} is outside loopback and would expose tokens: pass --tls-cert and \
          --tls-key, or --allow-plaintext-http"
     );
-    let mut limits = Limits::default();
+    let mut limits =
+        Limits { max_download_threads: get_io_thread_count(settings), ..Limits::default() };
     let file_share = raise_open_file_limit() / FILE_LIMIT_DIVISOR;
     limits.max_connections =
         limits.max_connections.min(file_share.try_into().unwrap_or(usize::MAX));

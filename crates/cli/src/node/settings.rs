@@ -53,7 +53,8 @@ pub struct NodeSettings {
     /// The longest delay from a merge to its checkpoint [default: 45]
     #[arg(long, env = "MERGEMESH_CHECKPOINT_INTERVAL", value_name = "SECONDS")]
     pub checkpoint_interval: Option<NonZeroU32>,
-    /// Threads that serve sockets [default: the core count, at most 8]
+    /// Threads for downloads; up to 4 more move chunks, and N / 4 handle requests and messages
+    /// [default: the core count, at most 8]
     #[arg(long, env = "MERGEMESH_IO_THREADS", value_name = "N")]
     pub io_threads: Option<NonZeroUsize>,
     /// The shortest time between two verifications of each stored file [default: 3600]

@@ -87,7 +87,7 @@ impl LinkHandle {
 impl Transport {
     pub fn new(config: &NodeConfig) -> io::Result<Self> {
         let bulk_runtime = Builder::new_multi_thread()
-            .worker_threads(Handle::current().metrics().num_workers().min(MAX_BULK_THREADS))
+            .worker_threads(config.io_threads.clamp(1, MAX_BULK_THREADS))
             .thread_name("bulk")
             .enable_all()
             .build()?;
