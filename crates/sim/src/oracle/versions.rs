@@ -8,7 +8,7 @@ use std::{
 use mergemesh_protocol::{MergeJob, REPLICA_COUNT};
 use mergemesh_types::{Contribution, Hash};
 
-use super::{Ledger, durability::Subject, ledger::Tag};
+use super::{Ledger, ledger::Tag};
 use crate::{Check, driver::Version, world::World};
 
 /// A first version may leave out a payload only after its fetch has stalled at least this long.
@@ -52,11 +52,7 @@ impl World {
     pub fn observe_link(&mut self, node: usize, peer: usize) {
         let is_catching_up =
             self.get_process(node).is_some_and(|process| !process.core.is_caught_up());
-        // Without saved retractions there is nothing that a peer could be stale about.
-        let mut saved_writes = self.oracle.durability.saved_writes.iter();
-        if is_catching_up
-            && saved_writes.any(|write| matches!(write.subject, Subject::Retraction(_)))
-        {
+        if is_catching_up && !self.oracle.durability.saved_writes.is_empty() {
             let ledger = self.get_process(peer).map(|process| process.observation.ledger.clone());
             let node_id = self.hosts[peer].disk.node_id;
             if let Some((process, ledger)) = self.get_process(node).zip(ledger) {
@@ -75,29 +71,30 @@ impl World {
         let ledger = &observation.ledger;
         let live = ledger.iter_pools().flat_map(|(pool_id, _)| ledger.iter_live(pool_id));
         observation.initial_tags = live.map(|(tag, _)| tag).collect();
-        if let Some(message) = self.find_missed_retraction(node) {
+        if let Some(message) = self.find_missed_write(node) {
             self.report_violation(Check::CatchUpBeforeServing, message);
         }
         self.get_process(node).map(|process| std::mem::take(&mut process.observation.contacts));
     }
 
-    /// A node that has caught up may lack a retraction from before its start only if the nodes that
+    /// A node that has caught up may lack a write from before its start only if the nodes that
     /// it could reach were equally stale.
-    fn find_missed_retraction(&self, node: usize) -> Option<String> {
+    fn find_missed_write(&self, node: usize) -> Option<String> {
         let process = self.hosts[node].process.as_ref()?;
         let observation = &process.observation;
         self.oracle.durability.saved_writes.iter().find_map(|write| {
-            let Subject::Retraction(tag) = write.subject else { return None };
-            if write.time >= process.start_time || observation.ledger.is_removed(&tag) {
+            let subject = write.subject;
+            let is_known = |ledger| subject.list_blobs(ledger).is_ok();
+            if write.time >= process.start_time || is_known(&observation.ledger) {
                 return None;
             }
             let stale_contacts =
-                observation.contacts.iter().filter(|contact| !contact.ledger.is_removed(&tag));
+                observation.contacts.iter().filter(|contact| !is_known(&contact.ledger));
             let stale_count =
                 stale_contacts.map(|contact| contact.node_id).collect::<BTreeSet<_>>().len();
             // A peer that was linked throughout and answered promptly must have been asked.
             let informed_peer = observation.contacts.iter().find(|contact| {
-                contact.ledger.is_removed(&tag)
+                is_known(&contact.ledger)
                     && self.is_node_healthy(contact.node)
                     && process.links.values().any(|end| end.peer == contact.node)
             });
@@ -110,7 +107,7 @@ impl World {
             (!is_excused).then(|| {
                 let informed_peer = informed_peer.map(|contact| contact.node);
                 format!(
-                    "node{node} caught up without the retraction of {tag:?}; \
+                    "node{node} caught up without the records of {subject:?}; \
                      stale_count: {stale_count}, informed_peer: {informed_peer:?}"
                 )
             })

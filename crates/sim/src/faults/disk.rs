@@ -1,0 +1,151 @@
+//! Faults of disks.
+
+use std::time::Duration;
+
+use mergemesh_protocol::{Event, REPLICA_COUNT, WriteAck};
+use mergemesh_types::{Hash, count_chunks};
+use rand::{RngExt, seq::IteratorRandom};
+
+use super::{Condition, Fault};
+use crate::{disk::Disk, driver::Crash, world::World};
+
+impl World {
+    pub(super) fn inject_disk_fault(&mut self, fault: Fault, node: usize, duration: Duration) {
+        let (probability, healthy) = (self.draw_log_uniform(0.05..1.0), Condition::default());
+        match fault {
+            Fault::WipedDisk => self.wipe_disk(node, duration),
+            Fault::OldDisk => {
+                let (copy, age) = (self.copy_disk(node), self.draw_duration(1.0..40.0));
+                self.schedule_step(age, move |world| {
+                    // The copy would bring back a node id that a clone has since replaced.
+                    if world.hosts[node].disk.node_id == copy.node_id
+                        && world.is_disk_expendable(node)
+                    {
+                        world.replace_disk(node, copy, duration / 4);
+                    }
+                });
+            }
+            Fault::ClonedDirectory => {
+                let source = self.draw_node();
+                if !self.hosts[source].is_destroyed {
+                    let copy = self.copy_disk(source);
+                    self.replace_disk(node, copy, duration / 4);
+                }
+            }
+            Fault::FullDisk => {
+                let free_size = self.rng.random_range(0..self.scenario.max_payload_size / 4);
+                let disk = &mut self.hosts[node].disk;
+                disk.capacity = disk.get_used_size() + free_size;
+                self.schedule_step(duration, move |world| {
+                    world.hosts[node].disk.capacity = u64::MAX;
+                    world.observe_impairment(node);
+                });
+            }
+            Fault::SlowDisk => {
+                let disk_delay = self.draw_duration(0.05..3.0);
+                self.impair_node(node, duration, Condition { disk_delay, ..healthy });
+            }
+            Fault::SyncErrors => {
+                self.impair_node(
+                    node,
+                    duration,
+                    Condition { sync_error_probability: probability, ..healthy },
+                );
+                self.schedule_step(duration * 2, move |world| {
+                    world.hosts[node].disk.evict_clean_pages()
+                });
+            }
+            Fault::IoErrors => {
+                self.impair_node(
+                    node,
+                    duration,
+                    Condition { io_error_probability: probability, ..healthy },
+                );
+            }
+            Fault::CorruptChunk => self.damage_disk(node, |world| world.corrupt_chunk(node)),
+            Fault::CorruptRecord => {
+                self.damage_disk(node, |world| {
+                    world.hosts[node].disk.log.corrupt_frame(&mut world.rng)
+                });
+            }
+            Fault::CorruptModel => self.schedule_work(node, Duration::ZERO, move |world| {
+                let pools =
+                    world.hosts[node].process.iter_mut().flat_map(|process| &mut process.pools);
+                let served = pools.filter(|(_, pool)| pool.get_served().is_some());
+                if let Some((&pool_id, pool)) = served.choose(&mut world.rng) {
+                    pool.is_model_corrupt = true;
+                    world.deliver_event(node, Event::ModelCorrupt { pool_id });
+                }
+            }),
+            _ => {}
+        }
+    }
+
+    fn corrupt_chunk(&mut self, node: usize) {
+        let Some((file, state)) = self.hosts[node].disk.files.iter_mut().choose(&mut self.rng)
+        else {
+            return;
+        };
+        let index = self.rng.random_range(0..count_chunks(state.size));
+        let is_in_hash = self.rng.random_bool(0.2);
+        if is_in_hash { &mut state.corrupt_hashes } else { &mut state.corrupt_chunks }
+            .insert(index);
+        state.was_damaged = true;
+        let file = *file;
+        self.write_trace(
+            Some(node),
+            format_args!("flip in file {file}, chunk {index}, is_in_hash: {is_in_hash}"),
+        );
+    }
+
+    /// Returns a crash-consistent snapshot.
+    fn copy_disk(&mut self, node: usize) -> Disk {
+        let mut copy = self.hosts[node].disk.clone();
+        copy.lose_power(&mut self.rng);
+        copy.capacity = u64::MAX;
+        copy
+    }
+
+    fn replace_disk(&mut self, node: usize, disk: Disk, downtime: Duration) {
+        if self.hosts[node].is_destroyed {
+            return;
+        }
+        self.crash_process(node, Crash { is_power_loss: false, downtime });
+        self.write_trace(Some(node), format_args!("disk replaced, node id {:?}", disk.node_id));
+        self.damage_disk(node, |world| world.hosts[node].disk = disk);
+    }
+
+    fn wipe_disk(&mut self, node: usize, downtime: Duration) {
+        let disk = Disk::new(Hash(self.rng.random()));
+        self.replace_disk(node, disk, downtime);
+    }
+
+    pub fn destroy_host(&mut self, node: usize) {
+        let is_power_loss = self.rng.random();
+        self.stop_process(node, is_power_loss);
+        self.hosts[node].is_destroyed = true;
+        self.damage_disk(node, |world| world.hosts[node].disk = Disk::new(Hash::default()));
+    }
+
+    pub fn inject_fault_after_ack(&mut self, ack: &WriteAck) {
+        let Some(fault) = self.faults.after_ack.take() else { return };
+        let replicas = ack.replicas;
+        let survivor_id = replicas[self.rng.random_range(0..REPLICA_COUNT)];
+        let is_sole_survivor = self.draw_bool(0.3);
+        self.schedule_step(Duration::ZERO, move |world| {
+            for node in world.list_nodes() {
+                let node_id = world.hosts[node].disk.node_id;
+                let downtime = world.draw_duration(0.1..10.0);
+                if fault == Fault::PowerLossAfterAck && replicas.contains(&node_id) {
+                    world.crash_process(node, Crash { is_power_loss: true, downtime });
+                } else if fault == Fault::DiskLossAfterAck
+                    && node_id != survivor_id
+                    && (is_sole_survivor || replicas.contains(&node_id))
+                    && world.is_disk_expendable(node)
+                {
+                    world.wipe_disk(node, downtime);
+                }
+            }
+        });
+    }
+}

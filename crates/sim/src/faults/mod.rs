@@ -1,0 +1,243 @@
+//! Fault injection.
+//!
+//! A fault that destroys data is skipped if it would take the last intact copy of a write, since
+//! nothing is promised after that.
+
+mod disk;
+mod network;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use clap::ValueEnum;
+use mergemesh_protocol::REPLICA_COUNT;
+use mergemesh_types::Hash;
+use rand::{RngExt, seq::IndexedRandom};
+
+use crate::{
+    driver::{Crash, CrashPoint},
+    world::World,
+};
+
+const MAX_CLOCK_ERROR_MS: f64 = 30.0 * 24.0 * 3600e3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub enum Fault {
+    MessageLoss,
+    MessageDuplication,
+    MessageReordering,
+    LinkReset,
+    RegionPartition,
+    RandomPartition,
+    OneWayPartition,
+    FlappingPartition,
+    /// Lasts longer than every timeout, and extends the run.
+    LongPartition,
+    WithheldPayload,
+    ClockJump,
+    Pause,
+    Kill,
+    PowerLoss,
+    CrashBetweenEffects,
+    RestartOfAllNodes,
+    PermanentLoss,
+    WipedDisk,
+    OldDisk,
+    ClonedDirectory,
+    FullDisk,
+    SlowDisk,
+    SyncErrors,
+    IoErrors,
+    CorruptChunk,
+    CorruptRecord,
+    CorruptModel,
+    SlowMerges,
+    FailingMerges,
+    /// A node's models are wrong until it rebuilds.
+    CorruptMergeCache,
+    /// A node's models are wrong for the rest of the run.
+    MiscomputingNode,
+    /// All replicas lose power right after an acknowledgement.
+    PowerLossAfterAck,
+    /// Two replicas, or all nodes but one replica, lose their disks right after an acknowledgement.
+    DiskLossAfterAck,
+}
+
+impl Fault {
+    pub fn list_all() -> impl Iterator<Item = Self> {
+        Self::value_variants().iter().copied()
+    }
+}
+
+/// The faults that are active.
+#[derive(Default)]
+pub(crate) struct Faults {
+    pub has_ended: bool,
+    /// The run's faults and writes continue at least until this time.
+    pub end_time: Duration,
+    pub loss_probability: f64,
+    pub duplication_probability: f64,
+    pub reordering_probability: f64,
+    pub withheld_blob: Option<Hash>,
+    /// The one node that has computed wrong models, and whether it always will.
+    pub wrong_node: Option<usize>,
+    pub is_wrong_forever: bool,
+    conditions: BTreeMap<usize, Condition>,
+    after_ack: Option<Fault>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Condition {
+    pub disk_delay: Duration,
+    pub merge_delay: Duration,
+    pub sync_error_probability: f64,
+    pub io_error_probability: f64,
+    pub merge_error_probability: f64,
+}
+
+impl Faults {
+    pub fn get_condition(&self, node: usize) -> Condition {
+        self.conditions.get(&node).copied().unwrap_or_default()
+    }
+}
+
+impl World {
+    pub fn schedule_fault(&mut self) {
+        let gap = self.draw_gap(self.scenario.mean_fault_gap);
+        self.schedule_task(gap, |world| {
+            let fault = world.scenario.faults.choose(&mut world.rng).copied();
+            if let Some(fault) = fault.filter(|_| !world.faults.has_ended) {
+                world.inject_fault(fault);
+                world.schedule_fault();
+            }
+        });
+    }
+
+    /// Repairs the network and the hardware, and starts every node that was not destroyed.
+    pub fn end_faults(&mut self) {
+        self.write_trace(None, format_args!("faults end"));
+        let Faults { wrong_node, is_wrong_forever, .. } = self.faults;
+        self.faults = Faults { has_ended: true, wrong_node, is_wrong_forever, ..Faults::default() };
+        self.network.partitions.clear();
+        self.observe_disturbance();
+        for node in self.list_nodes() {
+            self.hosts[node].disk.capacity = u64::MAX;
+            self.get_process(node).map(|process| process.crash_point.take());
+            self.resume_process(node);
+            self.start_process(node);
+        }
+    }
+
+    /// Schedules a later step of a fault, unless all faults have ended by then.
+    fn schedule_step(&mut self, delay: Duration, step: impl FnOnce(&mut Self) + 'static) {
+        self.schedule_task(delay, |world| {
+            if !world.faults.has_ended {
+                world.observe_disturbance();
+                step(world);
+            }
+        });
+    }
+
+    fn count_fault(&mut self, fault: Fault, node: usize, duration: Duration) {
+        self.write_trace(None, format_args!("fault {fault:?}, node{node}, {duration:?}"));
+        *self.report.fault_counts.entry(fault).or_default() += 1;
+        self.observe_disturbance();
+    }
+
+    fn inject_fault(&mut self, fault: Fault) {
+        let (node, duration) = (self.draw_node(), self.draw_duration(0.05..40.0));
+        if self.is_fault_possible(fault, node) {
+            self.count_fault(fault, node, duration);
+            self.inject_network_fault(fault, node, duration);
+            self.inject_process_fault(fault, node, duration);
+            self.inject_disk_fault(fault, node, duration);
+        }
+    }
+
+    fn is_fault_possible(&self, fault: Fault, node: usize) -> bool {
+        let count_other_ids = || {
+            let others = self.list_nodes().filter(|other| *other != node);
+            let hosts = others.map(|other| &self.hosts[other]).filter(|host| !host.is_destroyed);
+            hosts.map(|host| host.disk.node_id).collect::<BTreeSet<_>>().len()
+        };
+        match fault {
+            Fault::PermanentLoss if node < self.scenario.seed_count => false,
+            Fault::PermanentLoss | Fault::ClonedDirectory => {
+                count_other_ids() >= REPLICA_COUNT && self.is_disk_expendable(node)
+            }
+            Fault::WipedDisk | Fault::CorruptChunk | Fault::CorruptRecord => {
+                self.is_disk_expendable(node)
+            }
+            // Two wrong nodes could outvote a correct one.
+            Fault::CorruptMergeCache | Fault::MiscomputingNode => self.faults.wrong_node.is_none(),
+            Fault::LongPartition => self.now < self.scenario.duration,
+            _ => true,
+        }
+    }
+
+    fn inject_process_fault(&mut self, fault: Fault, node: usize, duration: Duration) {
+        let crash = Crash { is_power_loss: self.rng.random(), downtime: duration };
+        match fault {
+            Fault::ClockJump => {
+                let error = self.draw_log_uniform(10.0..MAX_CLOCK_ERROR_MS) as i64;
+                self.hosts[node].clock_offset_ms = if self.rng.random() { error } else { -error };
+            }
+            Fault::Pause => {
+                self.pause_process(node);
+                self.schedule_step(duration, move |world| world.resume_process(node));
+            }
+            Fault::Kill | Fault::PowerLoss => {
+                self.crash_process(
+                    node,
+                    Crash { is_power_loss: fault == Fault::PowerLoss, ..crash },
+                );
+            }
+            Fault::CrashBetweenEffects => {
+                let (remaining_effect_count, counts_messages) =
+                    (self.rng.random_range(1..40), self.rng.random());
+                if let Some(process) = self.get_process(node) {
+                    process.crash_point =
+                        Some(CrashPoint { remaining_effect_count, counts_messages, crash });
+                }
+            }
+            Fault::RestartOfAllNodes => {
+                for node in self.list_nodes() {
+                    let downtime = duration.mul_f64(self.rng.random_range(0.0..0.3));
+                    self.crash_process(node, Crash { downtime, ..crash });
+                }
+            }
+            Fault::PermanentLoss => self.destroy_host(node),
+            Fault::SlowMerges => {
+                let merge_delay = self.draw_duration(0.5..8.0);
+                self.impair_node(node, duration, Condition { merge_delay, ..Condition::default() });
+            }
+            Fault::FailingMerges => {
+                let condition = Condition { merge_error_probability: 0.7, ..Condition::default() };
+                self.impair_node(node, duration, condition);
+            }
+            Fault::CorruptMergeCache => {
+                self.faults.wrong_node = Some(node);
+                if let Some(process) = self.get_process(node) {
+                    process.has_corrupt_cache = true;
+                }
+            }
+            Fault::MiscomputingNode => {
+                (self.faults.wrong_node, self.faults.is_wrong_forever) = (Some(node), true);
+            }
+            Fault::PowerLossAfterAck | Fault::DiskLossAfterAck => {
+                self.faults.after_ack = Some(fault)
+            }
+            _ => {}
+        }
+    }
+
+    fn impair_node(&mut self, node: usize, duration: Duration, condition: Condition) {
+        self.faults.conditions.insert(node, condition);
+        self.schedule_step(duration, move |world| {
+            world.faults.conditions.remove(&node);
+            world.observe_impairment(node);
+        });
+    }
+}
