@@ -235,6 +235,7 @@ impl Core {
         }
         for link in targets {
             let (request, hop_count) = (request.clone(), hop_count + 1);
+            self.links.retain_link(link, self.now);
             self.send(link, Message::Query { query_id, request, hop_count });
         }
         if awaits_own_row {
@@ -260,6 +261,7 @@ impl Core {
         is_final: bool,
     ) {
         let Some(query) = self.queries.active.get_mut(&query_id) else { return };
+        self.links.retain_link(link, self.now);
         if is_final {
             query.awaited_links.remove(&link);
         } else {
