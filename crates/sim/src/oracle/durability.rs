@@ -80,8 +80,8 @@ impl Subject {
 
     /// Returns whether `disk` alone could restore the subject.
     fn is_intact_on(&self, disk: &Disk) -> bool {
-        let is_intact =
-            |hash| disk.iter_copies(hash).any(|file| file.is_durable() && file.is_intact());
+        let is_intact = |hash| // A duplicate upload with flipped bits is about to replace the intact file.
+disk.iter_copies(hash).any(|file| file.is_durable() && file.is_intact()) && disk.iter_copies(hash).all(|file| file.corrupt_chunks.is_empty() && file.corrupt_hashes.is_empty());
         let blobs = self.list_blobs(&disk.log.ledger);
         !disk.log.has_corrupt_frame
             && blobs.is_ok_and(|blobs| blobs.into_iter().flatten().all(is_intact))
