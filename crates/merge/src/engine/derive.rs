@@ -9,6 +9,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering},
     },
+    time::Duration,
 };
 
 use mergemesh_tensor::{ChunkSink, ChunkSource, chunk::combine_chunk_hashes};
@@ -42,8 +43,17 @@ struct Derivation<'a> {
     checkpoint: Option<Arc<Checkpoint>>,
     is_restored: AtomicBool,
 }
+/// How long each chunk waits for a running merge. Back-to-back merges cannot starve a derivation.
+const MAX_WAIT_STEP_COUNT: usize = 10;
+const WAIT_STEP: Duration = Duration::from_millis(2);
 
 impl Engine {
+    /// On a busy machine, a thread that is preempted while it copies a tile would delay the merge.
+    fn wait_for_merge(&self) {
+        let steps = (0..MAX_WAIT_STEP_COUNT).take_while(|_| self.merge_lock.is_locked());
+        steps.for_each(|_| std::thread::sleep(WAIT_STEP));
+    }
+
     /// Like [`Engine::merge_set`], but leaves the accumulators and the checkpoint unchanged, and may
     /// run during a merge. It reads only the deltas by which the set differs from theirs, unless a
     /// direct merge reads fewer or the set's masks are redrawn.
@@ -109,6 +119,7 @@ impl<'a> Derivation<'a> {
         let delta_count = AtomicUsize::new(first_pass.updater.count_deltas());
         let traffic_size = first_pass.estimate_traffic(first_pass.updater.count_deltas());
         let derive_chunk = |(pass, scratch): &mut (Pass<'a>, ScratchGuard<'_>), index| {
+            engine.wait_for_merge();
             let derive_tile = |tile_index, bytes: &mut [u8], scratch: &mut Scratch| {
                 self.derive_tile(pass, tile_index, bytes, scratch)
             };

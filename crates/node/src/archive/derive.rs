@@ -72,10 +72,13 @@ impl Driver {
         let mut missing = description.contributions.to_vec();
         loop {
             // A retracted payload will not arrive, and fails the merge.
-            missing = self.map_in_batches(description.pool_id, &missing, |core, set, entry| {
-                let hash = &entry.payload_hash;
-                (core.get_file(hash).is_none() && set.get_live(hash).is_some()).then_some(*entry)
-            });
+            missing = self
+                .map_in_batches(description.pool_id, &missing, |core, set, entry| {
+                    let hash = &entry.payload_hash;
+                    (core.get_file(hash).is_none() && set.get_live(hash).is_some())
+                        .then_some(*entry)
+                })
+                .await;
             let Some(first) = missing.first() else { return Ok(()) };
             if Instant::now() > deadline {
                 let id = first.contribution_id;

@@ -121,8 +121,8 @@ impl Driver {
         })
     }
 
-    /// Collects the results of `look_up` for `items`, without holding the lock for long.
-    pub fn map_in_batches<I, T>(
+    /// Collects the results of `look_up` for `items`, without holding the lock or a thread for long.
+    pub async fn map_in_batches<I, T>(
         &self,
         pool_id: Hash,
         items: &[I],
@@ -131,8 +131,7 @@ impl Driver {
         let mut results = Vec::new();
         for (index, batch) in items.chunks(LOOKUP_BATCH_SIZE).enumerate() {
             if index > 0 {
-                // The mutex is unfair, so this thread would otherwise take it again at once.
-                std::thread::yield_now();
+                tokio::task::yield_now().await;
             }
             let core = &self.lock_state().core;
             let Some(pool) = core.get_pools().get_pool(&pool_id) else { break };
@@ -142,11 +141,12 @@ impl Driver {
         results
     }
 
-    pub fn list_retracted(&self, description: &VersionDescription) -> Vec<Hash> {
+    pub async fn list_retracted(&self, description: &VersionDescription) -> Vec<Hash> {
         self.map_in_batches(description.pool_id, &description.contributions, |_, set, entry| {
             let tag = set.get_tag(&entry.contribution_id)?;
             set.is_removed(&tag.payload_hash, tag.revision).then_some(entry.contribution_id)
         })
+        .await
     }
 
     pub fn evict_pool(self: &Arc<Self>, pool_id: Hash) {

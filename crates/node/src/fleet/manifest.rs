@@ -100,7 +100,7 @@ impl Node {
         pool_id: Hash,
         entries: &[(Hash, Weight)],
     ) -> Result<Vec<Contribution>, ApiError> {
-        let look_up = || {
+        let look_up = || async {
             self.0
                 .map_in_batches(pool_id, entries, |_, set, &(contribution_id, weight)| {
                     let tag = set.get_tag(&contribution_id).ok_or(contribution_id);
@@ -110,14 +110,15 @@ impl Node {
                         weight,
                     }))
                 })
+                .await
                 .into_iter()
                 .collect::<Result<Vec<_>, _>>()
         };
-        if let Ok(contributions) = look_up() {
+        if let Ok(contributions) = look_up().await {
             return Ok(contributions);
         }
         self.refresh_records().await;
-        look_up().map_err(|id| {
+        look_up().await.map_err(|id| {
             let message =
                 format!("this node has not received contribution {id} of the version yet");
             ApiError::new(ErrorCode::CatchingUp, message)

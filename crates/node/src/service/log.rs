@@ -58,18 +58,20 @@ impl Node {
             self.describe_version(address, &to)
         )?;
         let (added, removed) = diff_contributions(&from.contributions, &to.contributions);
-        let describe_entries = |contributions: Vec<Contribution>| {
-            self.0.map_in_batches(to.pool_id, &contributions, |core, set, contribution| {
-                let id = &contribution.contribution_id;
-                let entry = create_entry(core, set, id, set.get_tag(id)?)?;
-                Some(ContributionEntry { weight: contribution.weight, ..entry })
-            })
+        let describe_entries = async |contributions: Vec<Contribution>| {
+            self.0
+                .map_in_batches(to.pool_id, &contributions, |core, set, contribution| {
+                    let id = &contribution.contribution_id;
+                    let entry = create_entry(core, set, id, set.get_tag(id)?)?;
+                    Some(ContributionEntry { weight: contribution.weight, ..entry })
+                })
+                .await
         };
         Ok(VersionDiff {
             from: from.set_digest,
             to: to.set_digest,
-            added: describe_entries(added),
-            removed: describe_entries(removed),
+            added: describe_entries(added).await,
+            removed: describe_entries(removed).await,
         })
     }
 }

@@ -147,7 +147,10 @@ impl Node {
                 }
             }
         };
-        Ok(VersionDescription { retracted: self.0.list_retracted(&description), ..description })
+        Ok(VersionDescription {
+            retracted: self.0.list_retracted(&description).await,
+            ..description
+        })
     }
 
     async fn resolve_digest(
@@ -178,7 +181,7 @@ impl Node {
             return Err(ApiError::new(ErrorCode::CatchingUp, message));
         } else if is_complete && !is_pinned {
             let result = self.derive_model(&description).await;
-            description.retracted = self.0.list_retracted(&description);
+            description.retracted = self.0.list_retracted(&description).await;
             if description.retracted.is_empty() {
                 return Ok(ResolvedVersion { description, model: result? });
             }
