@@ -8,6 +8,7 @@ mod disks;
 mod divergence;
 mod mix;
 mod partitions;
+mod pins;
 mod processes;
 mod publishing;
 mod replicas;
@@ -142,6 +143,8 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("bit-flips-stopped", corruption::flip_bits_while_stopped, configure: corruption::configure),
     define_scenario!("replicas-destroyed", replicas::destroy_two_replicas, quick_load: NORMAL),
     define_scenario!("sole-survivor", replicas::restore_from_one_survivor, quick_load: HEAVY, configure: Setup::use_three_nodes),
+    define_scenario!("pin-restart-all", pins::pull_pin_after_restart, quick_load: NORMAL),
+    define_scenario!("pin-across-partition", pins::pin_across_partition, quick_load: NORMAL),
     define_scenario!("pin-sole-survivor", replicas::restore_pin_from_one_survivor, configure: Setup::use_three_nodes),
     define_scenario!("cloned-disk", admission::clone_disk, quick_load: NORMAL, configure: admission::configure_clone),
     define_scenario!("old-disk", retractions::restore_old_disks, quick_load: NORMAL, configure: Setup::use_large_set),

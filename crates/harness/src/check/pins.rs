@@ -7,7 +7,7 @@ use mergemesh_types::Hash;
 use super::{Check, Checker, format_time};
 use crate::{
     clock::{Micros, SECOND},
-    faults::DownCause,
+    faults::{DownCause, Outage},
     history::Timed,
     record::{Response, ShortHash, WriteKind},
     timeline::ServedSet,
@@ -130,9 +130,15 @@ impl Checker<'_> {
         let intervals = self.faults.list_unreachable_intervals(write.node, pull.node);
         let fault_count = intervals.filter(|fault| fault.start <= end && fault.end > start).count();
         let outages = self.faults.get_outages(pull.node, start, end);
+        // A pause that a kill ends leaves no stale process behind.
+        let ends_with_restart = |outage: &&Outage| {
+            let mut last_outages = self.faults.get_outages(pull.node, outage.end - 1, outage.end);
+            outage.cause != DownCause::DiskLost
+                && last_outages.any(|last| last.cause == DownCause::Killed)
+        };
         let is_intact = |node| !self.faults.has_lost_disk(node, write.time, end);
         write.time + write.duration + SPREAD_MARGIN + self.tolerance < pull.time
-            && fault_count == outages.filter(|outage| outage.cause == DownCause::Killed).count()
+            && fault_count == outages.filter(ends_with_restart).count()
             && replicas.iter().flat_map(|id| self.find_nodes(id)).any(is_intact)
     }
 

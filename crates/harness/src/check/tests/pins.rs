@@ -92,6 +92,8 @@ fn detects_a_lost_pin_unless_a_partition_explains_it() {
     }
     assert_failures(&[NoLostPin], |builder| {
         builder.add_pin();
+        builder.add_fault(17.9, 19.0, FaultKind::Down(3, DownCause::Paused));
+        builder.add_fault(18.0, 19.0, restart());
         builder.add_failed_pull(20.0, builder.select_digest(SET), builder.build_gone(0));
     });
 }

@@ -1,0 +1,59 @@
+# Pins and old versions
+
+## Problem
+
+A result is reproducible only if its digest can be fetched later, from any node. At 50 writes a minute no node can keep
+every model, and a retraction must still delete its payload.
+
+## A pin keeps the model, not the payloads
+
+Keeping the payloads would cost the whole set, and would keep retracted deltas on every disk. The model file is one blob,
+and takes the existing write and distribution paths.
+
+The element of the pins' observed-remove set is (name, digest). With the name alone and a lowest-timestamp rule, a healed
+partition would change the meaning of an acknowledged name, and an unpin would remove a pin that it had not observed.
+Revisions keep a retry from undoing an unpin. They do not cover a retry of `version=latest`, which resolves to a new
+digest, so a name that was unpinned needs an explicit digest.
+
+## A retraction ends an unpinned version at once
+
+Serving a cached file until it expires would make the answer depend on the node. Ending every request would break resumed
+downloads and Hub clients, which resolve `latest` and then fetch by digest. So only those two get the cached file, for 60 s.
+
+The cache holds only files that a client requested. Keeping the last 8 publications would cost 80 GB for 1,000 nodes with
+10 MB models on one machine.
+
+## Deriving from the accumulators
+
+Holding the merge lock would block publishing for a whole pass, and a full copy would double the accumulators' memory.
+Each tile carries the set that it describes, so a derivation copies one tile at a time and applies that tile's difference.
+
+Release build, 3 nodes, `ties` at density 0.2, 100 live deltas of 10 MB, 2 merge threads, on a 32-core virtual machine
+with a load average near 140. Each time is one `HEAD` of an uncached version.
+
+| Deltas of difference | Times |
+|---|---|
+| 1, 2, 3 | 30, 29, 34 ms |
+| 10, 11, 12 | 92, 37, 45 ms |
+| 30, 31, 32 | 102, 83, 73 ms |
+| 50, 51, 52 (direct merges of about 50) | 111, 117, 95 ms |
+
+With 25,000 live deltas of 256 bytes, a node that had never published a version fetched and checked its manifest in 209 to
+250 ms, and derived its model in 82 to 107 ms. 3,120 publications that led to that set took 1.9 MB of history.
+
+The median time from a retraction's request until it is served, alternating 20 or 30 retractions without and with
+back-to-back derivations on the same node:
+
+| Variant | Without | With |
+|---|---|---|
+| The run above | 64, 62, 52 ms | 76, 72, 70 ms |
+| Each chunk waits up to 20 ms for a running merge (development build, 60 live, load average near 300) | 67, 55, 47 ms | 80, 89, 76 ms |
+
+The guess was that a preempted derivation holds a tile's lock. The run without the wait timed out under the second row's
+load, so the wait's own gain is unmeasured, and a delay of 10 to 35 ms remains on a saturated machine. The wait stays
+because it is bounded and costs only the derivation's time.
+
+## A vacuous check
+
+`no-lost-pin` first had no case in the restart scenario. The scenario pauses nodes before it kills them, and the checker
+excused every pull that followed a pause. It now excuses only pauses that end without a restart.
