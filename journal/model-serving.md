@@ -1,0 +1,25 @@
+# Serving one model to many clients
+
+## Problem
+
+Each download read, hashed and copied every chunk: 32 downloads of 200 MB reached 6.0 GB/s from 8 cores, and nginx 16.0.
+`sendfile` from the model file is not allowed, because bytes that fail verification must never be sent, and a file's pages
+can change after they were verified.
+
+## Options
+
+| Design | GB/s | Server CPU s/GB | Time to fleet, idle | During downloads |
+|---|---|---|---|---|
+| Verify for each download | 6.0 | 1.18 | 0.147 s | 0.277 s |
+| Sealed memory files of 4 MiB, verified once and sent with `sendfile` | 21.3 | 0.37 | 0.126 s | 0.524 s |
+| Also sent from threads with niceness 15; measured with the incremental merge | 21.4 | 0.36 | 0.088 s | 0.091 s |
+
+The second design made time to fleet worse: downloads no longer waited for blocking threads, so they took the cores from
+the merge, which has niceness 5. A connection now moves to low-priority threads for a large response, and back before it
+reads the next request. In the first attempt it moved back after that read, so a push that followed a pull on one
+connection would have run at the low priority.
+
+A shared heap cache was not built: it leaves one copy into the socket for each client, which nginx does not make.
+
+Memory files exist only while two downloads of one blob overlap, and take at most 256 MiB for each node. Downloads of a
+larger model share them only while they stay within that distance of each other.
