@@ -53,7 +53,9 @@ pub(crate) struct Blobs {
     unannounced: BTreeSet<Hash>,
     next_remote_announcement: Duration,
     sync_queue: VecDeque<(Duration, Hash)>,
-    running_sync_count: usize,
+    /// The ids of the files with a `SyncFile` in progress. Each has one at most, so that a
+    /// `FileSynced` from before a repair is never taken for one from after it.
+    syncing_file_ids: BTreeSet<u64>,
     /// Blobs that may be unneeded, with the time at which to check.
     garbage: BTreeMap<Hash, Duration>,
     scrub: Scrub,
@@ -293,16 +295,18 @@ impl Core {
 
     fn sync_blob(&mut self, hash: Hash) {
         let held = self.blobs.held.get_mut(&hash);
-        if let Some(held) = held.filter(|held| held.durability == Durability::Unsynced) {
+        if let Some(held) = held.filter(|held| held.durability == Durability::Unsynced)
+            && self.blobs.syncing_file_ids.insert(held.file.file_id)
+        {
             held.durability = Durability::Syncing;
-            self.blobs.running_sync_count += 1;
+
             self.effects.push_back(Effect::SyncFile(held.file));
         }
     }
 
     fn start_background_syncs(&mut self) {
         let now = self.now;
-        while self.blobs.running_sync_count < MAX_BACKGROUND_SYNCS
+        while self.blobs.syncing_file_ids.len() < MAX_BACKGROUND_SYNCS
             && let Some((_, hash)) = self.blobs.sync_queue.pop_front_if(|(due, _)| *due <= now)
         {
             self.sync_blob(hash);
@@ -311,7 +315,7 @@ impl Core {
 
     pub(crate) fn handle_file_synced(&mut self, file: BlobFile, is_durable: bool) {
         let hash = file.blob.hash;
-        self.blobs.running_sync_count -= 1;
+        self.blobs.syncing_file_ids.remove(&file.file_id);
         if !is_durable {
             // The kernel may have dropped the pages, and a second fsync would report success.
             if self.blobs.get_held(file).is_some() {
@@ -332,6 +336,8 @@ impl Core {
                 held.durability = Durability::Durable;
                 self.blobs.repaired_files.remove(&hash);
                 self.advance_blob_leases(&hash);
+            } else {
+                self.sync_blob(hash);
             }
         }
         self.start_background_syncs();
