@@ -85,6 +85,7 @@ impl World {
         {
             config.identity.node_id = Hash(self.rng.random());
         }
+        self.observe_log_repair(node);
         let restored = self.hosts[node].disk.open_directory();
         let observation = self.observe_start(&restored.records);
         let core = Core::new(config, restored, self.read_clocks(node, self.now));

@@ -175,6 +175,13 @@ impl World {
         }
     }
 
+    /// A start drops the corrupt frames, which a replica may have counted when it answered.
+    pub fn observe_log_repair(&mut self, node: usize) {
+        if self.hosts[node].disk.log.has_corrupt_frame {
+            self.take_snapshot(node, false);
+        }
+    }
+
     /// Applies a fault that destroys data on the node's disk.
     pub fn damage_disk(&mut self, node: usize, damage: impl FnOnce(&mut Self)) {
         self.take_snapshot(node, true);
