@@ -27,6 +27,8 @@ enum Command {
     Observe(roles::ObserveArguments),
     /// Split mode: play one region's share of the schedule.
     Drive(roles::DriveArguments),
+    /// Print the busiest entry nodes and every write's time, to plan faults at peak traffic.
+    Schedule(roles::ScheduleArguments),
     /// Split mode: answer link and clock probes.
     ProbeServer(probes::ServerArguments),
     /// Split mode: measure clock offsets, round trips, link rates and this machine's rates.
@@ -45,7 +47,8 @@ async fn main() -> ExitCode {
         Command::Wait(arguments) => roles::wait_for_fleet(arguments).await,
         Command::Observe(arguments) => roles::observe_node(arguments).await,
         Command::Drive(arguments) => roles::drive_region(arguments).await,
-        Command::ProbeServer(arguments) => probes::run_server(arguments),
+        Command::Schedule(arguments) => Ok(roles::print_schedule(&arguments)),
+Command::ProbeServer(arguments) => probes::run_server(arguments),
         Command::Probe(arguments) => probes::run_probes(arguments),
         Command::Check(arguments) => evaluate::check_files(&arguments),
         Command::Report(arguments) => evaluate::report_files(&arguments),

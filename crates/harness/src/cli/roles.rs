@@ -14,7 +14,7 @@ use mergemesh_harness::{
     load::{PreloadOptions, PreparedLoad, preload_pool, wait_until},
     observer::{Observer, ObserverOptions},
     run::{create_client, wait_until_ready},
-    schedule::{Action, build_schedule},
+    schedule::{Action, build_schedule, rank_entry_nodes},
 };
 
 use super::{OutputArguments, ProductArguments, listen_for_termination};
@@ -202,4 +202,26 @@ pub async fn drive_region(arguments: DriveArguments) -> Result<ExitCode> {
     ensure!(delay <= 0.0, "the driver was ready {delay:.1} s after --start-time {start_time}");
     load?.play(&client, start).await?;
     client.recorder.finish().map(|_| ExitCode::SUCCESS)
+}
+
+#[derive(Args)]
+pub struct ScheduleArguments {
+    #[arg(long = "nodes")]
+    node_count: usize,
+    #[command(flatten)]
+    workload: Workload,
+}
+
+pub fn print_schedule(ScheduleArguments { node_count, workload }: &ScheduleArguments) -> ExitCode {
+    let busiest: Vec<_> = rank_entry_nodes(workload, *node_count).into_iter().take(10).collect();
+    println!("seed {}, busiest nodes {busiest:?}", workload.seed);
+    for operation in build_schedule(workload, *node_count) {
+        let kind = match operation.action {
+            Action::Push(_) => "push",
+            Action::Retract(_) => "retract",
+            Action::Download => continue,
+        };
+        println!("{:.3} {kind} {}", to_seconds(operation.offset), operation.node);
+    }
+    ExitCode::SUCCESS
 }
