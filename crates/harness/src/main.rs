@@ -48,7 +48,7 @@ async fn main() -> ExitCode {
         Command::Observe(arguments) => roles::observe_node(arguments).await,
         Command::Drive(arguments) => roles::drive_region(arguments).await,
         Command::Schedule(arguments) => Ok(roles::print_schedule(&arguments)),
-Command::ProbeServer(arguments) => probes::run_server(arguments),
+        Command::ProbeServer(arguments) => probes::run_server(arguments),
         Command::Probe(arguments) => probes::run_probes(arguments),
         Command::Check(arguments) => evaluate::check_files(&arguments),
         Command::Report(arguments) => evaluate::report_files(&arguments),

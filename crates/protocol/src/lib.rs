@@ -22,7 +22,7 @@ mod catch_up;
 mod divergence;
 mod effect;
 mod event;
-mod experiment;
+
 mod gossip;
 mod lag;
 mod links;

@@ -16,7 +16,7 @@ use rand::{Rng, RngExt, seq::IteratorRandom};
 
 use crate::{Core, Effect, Identity, Now, links::Link, membership::mix_bits};
 
-const RING_COUNT: u64 = 4;
+const RING_COUNT: u64 = 3;
 /// Two, so that a write still spans regions when one remote peer is slow.
 const MIN_REMOTE_LINKS: usize = 2;
 const MAX_REMOTE_REGIONS: usize = 8;
@@ -31,8 +31,8 @@ const MAX_BACKOFF: Duration = Duration::from_secs(4);
 #[derive(Default)]
 pub(crate) struct Overlay {
     neighbors: BTreeSet<Arc<str>>,
-    /// The live members of this node's region in key order, and this node's index among them.
-    local_members: Vec<(u64, Arc<str>)>,
+    /// The number of live members in this node's region, and its index among them in key order.
+    local_count: usize,
     own_rank: usize,
     /// Dials in progress, with the incarnation that the member had when each began.
     dialing: BTreeMap<Arc<str>, Option<u64>>,
@@ -66,27 +66,7 @@ impl Overlay {
 
     /// Returns this node's rank among the live members of its region, and their count.
     pub fn get_rank(&self) -> (usize, usize) {
-        (self.own_rank, self.local_members.len().max(1))
-    }
-
-    /// Returns the neighbor toward `origin` in one of 4 trees with disjoint interiors, or the parent.
-    pub fn find_tree_upstream(&self, tree: usize, origin: Option<u64>) -> Option<&Arc<str>> {
-        let (rank, count) = self.get_rank();
-        let get_position = |rank: usize| (rank + count - tree * count / 4) % count;
-        let get_address = |position: usize| {
-            self.local_members.get((position + tree * count / 4) % count).map(|member| &member.1)
-        };
-        let own_position = get_position(rank);
-        let origin_rank = origin
-            .and_then(|key| self.local_members.binary_search_by_key(&key, |member| member.0).ok());
-        let mut position = origin_rank.map_or(0, get_position);
-        while position > own_position {
-            if (position - 1) / 4 == own_position {
-                return get_address(position);
-            }
-            position = (position - 1) / 4;
-        }
-        get_address(own_position.checked_sub(1)? / 4)
+        (self.own_rank, self.local_count.max(1))
     }
 
     fn is_backing_off(&self, address: &str) -> bool {
@@ -181,10 +161,9 @@ impl Core {
                 .membership
                 .iter_members()
                 .filter(|(_, identity, is_live)| *is_live && identity.region == *region);
-            overlay.local_members =
-                local.map(|(key, identity, _)| (key, identity.address.clone())).collect();
-            overlay.own_rank =
-                overlay.local_members.partition_point(|(key, _)| *key < self.membership.own_key);
+            let keys: Vec<_> = local.map(|(key, ..)| key).collect();
+            overlay.local_count = keys.len();
+            overlay.own_rank = keys.partition_point(|key| *key < self.membership.own_key);
             self.overlay.neighbors = self.select_neighbors();
         }
         for address in self.overlay.neighbors.clone() {
@@ -214,16 +193,7 @@ impl Core {
             key != own_key && !neighbors.contains(address) && !self.overlay.is_backing_off(address)
         };
 
-        let trees = crate::experiment::get("TREES", 0) == 1;
-        if trees {
-            neighbors.extend(
-                (0..4)
-                    .filter_map(|tree| self.overlay.find_tree_upstream(tree, None))
-                    .filter(|address| !self.overlay.is_backing_off(address))
-                    .cloned(),
-            );
-        }
-        for ring in 0..crate::experiment::get("RINGS", if trees { 1 } else { RING_COUNT }) {
+        for ring in 0..RING_COUNT {
             // The first ring is in rank order, so an importer's first backup is its neighbor.
             let get_position =
                 |key: u64| if ring == 0 { key } else { mix_bits(key ^ mix_bits(ring)) };
@@ -234,13 +204,13 @@ impl Core {
             neighbors.extend(successor.map(|(_, address)| Arc::clone(address)));
         }
 
-        let own_rank = local_members.partition_point(|(key, _)| *key < own_key);
+        let (own_rank, local_count) = self.overlay.get_rank();
         let links_per_region = MIN_REMOTE_LINKS.div_ceil(regions.len().max(1));
         // Starting after the own region keeps the regions connected when there are too many.
         let (earlier, later): (Vec<_>, Vec<_>) =
             regions.iter().partition(|(name, _)| **name < own_region);
         for (_, members) in later.into_iter().chain(earlier).take(MAX_REMOTE_REGIONS) {
-            let rank = own_rank * members.len() / local_members.len().max(1);
+            let rank = own_rank * members.len() / local_count;
             let selected: Vec<_> = members[rank..]
                 .iter()
                 .chain(&members[..rank])

@@ -1,4 +1,4 @@
-//! Executes merge jobs on low-priority threads, so that merging never delays gossip or writes.
+//! Executes merge jobs on threads of their own. Long ones yield to gossip, writes and transfers.
 
 mod checkpoints;
 mod model_files;
@@ -28,7 +28,10 @@ use crate::{
     versions::Candidate,
 };
 
-const MERGE_THREAD_NICENESS: i32 = 5;
+/// An update of a model up to this size takes tens of milliseconds, and is the last step of a write.
+/// If it yielded to forwarding, a burst of pushes would delay a retraction by seconds.
+const MAX_SHORT_MERGE_SIZE: u64 = 64 << 20;
+const LONG_MERGE_NICENESS: i32 = 10;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct MergeCounters {
@@ -132,7 +135,10 @@ impl Driver {
             Arc::new(PoolMerger { pool_id: job.pool_id, spare_model, progress })
         });
         let (driver, merger, start) = (self.clone(), merger.clone(), Instant::now());
-        spawn_thread(self, "merge", MERGE_THREAD_NICENESS, move || {
+        let is_short = previous.is_some()
+            && !job.must_rebuild
+            && job.definition.base.size <= MAX_SHORT_MERGE_SIZE;
+        spawn_thread(self, "merge", if is_short { 0 } else { LONG_MERGE_NICENESS }, move || {
             drop(discarded);
             let result =
                 catch_unwind(AssertUnwindSafe(|| driver.run_merge(&job, &merger, previous)));

@@ -79,14 +79,8 @@ fn tune_bulk_socket(socket: &Socket, is_remote_region: bool) {
         probe().is_ok_and(|size| size >= REMOTE_RECEIVE_BUFFER_SIZE)
     });
     // BBR paces a burst at the rate that it has measured, which for a mostly idle link is far too low.
-    let mode = std::env::var("MERGEMESH_EXPERIMENT_CC").unwrap_or_default();
-    if mode != "bbr" && (is_remote_region || mode != "remote") {
-        let _ = socket.set_tcp_congestion(b"cubic");
-    }
-    if is_remote_region
-        && *IS_BUFFER_SIZE_PERMITTED
-        && std::env::var("MERGEMESH_EXPERIMENT_NOBUF").is_err()
-    {
+    let _ = socket.set_tcp_congestion(b"cubic");
+    if is_remote_region && *IS_BUFFER_SIZE_PERMITTED {
         let _ = socket.set_recv_buffer_size(REMOTE_RECEIVE_BUFFER_SIZE);
     }
 }

@@ -41,6 +41,8 @@ const MESSAGE_QUEUE_SIZE: usize = 16_384;
 /// Further chunk requests are dropped, and their sender asks again.
 const CHUNK_QUEUE_SIZE: usize = 1024;
 const MAX_BULK_THREADS: usize = 4;
+/// On a saturated core, forwarding chunks yields to messages and to short merges.
+const BULK_THREAD_NICENESS: i32 = 5;
 const REJECTION_LOG_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) struct Transport {
@@ -89,6 +91,7 @@ impl Transport {
         let bulk_runtime = Builder::new_multi_thread()
             .worker_threads(config.io_threads.clamp(1, MAX_BULK_THREADS))
             .thread_name("bulk")
+            .on_thread_start(|| _ = rustix::process::nice(BULK_THREAD_NICENESS))
             .enable_all()
             .build()?;
         Ok(Self {

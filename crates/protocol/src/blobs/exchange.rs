@@ -76,9 +76,7 @@ impl Core {
             return;
         }
         self.blobs.unannounced.insert(hash);
-        if crate::experiment::get("TREES", 0) == 1 && transfer.route.has_upstream() {
-            return;
-        }
+
         for (link, _) in self.links.open.iter().filter(|(_, link)| !link.is_remote_region) {
             let holder = transfer.holders.get(link).filter(|_| transfer.seed_link != Some(*link));
             let is_new =
@@ -96,8 +94,7 @@ impl Core {
             self.blobs.next_remote_announcement = self.now + REMOTE_ANNOUNCEMENT_INTERVAL;
             for hash in std::mem::take(&mut self.blobs.unannounced) {
                 if !self.blobs.is_held(&hash) {
-                    let trees = crate::experiment::get("TREES", 0) == 1;
-                    self.broadcast_availability(hash, |is_remote_region| is_remote_region || trees);
+                    self.broadcast_availability(hash, |is_remote_region| is_remote_region);
                 }
             }
         }

@@ -167,7 +167,7 @@ impl Core {
         let hash = file.blob.hash;
         let durability = if is_durable { Durability::Durable } else { Durability::Unsynced };
         let held = HeldBlob { file, durability, is_scanning: false, verified_at: Some(self.now) };
-        tracing::debug!(target: "trace", "held {hash:.8}");
+        tracing::debug!(blob = ?hash, "held");
         let transfer = self.remove_transfer(&hash);
         let replaced_transfer = transfer.as_ref().and_then(Transfer::get_file);
         let replaced_held = self.blobs.held.insert(hash, held).map(|held| held.file);

@@ -84,7 +84,6 @@ impl Core {
         let offers = &self.blobs.offers;
         // A retry of bytes that the fleet already has must not spread them again.
         let is_worthwhile = file.blob.size >= MIN_OFFER_SIZE
-            && crate::experiment::get("START", 0) == 0
             && offers.unsealed_count < MAX_UNSEALED_OFFERS
             && !offers.recent_fingerprints.contains(&fingerprint);
         if is_worthwhile {
@@ -109,7 +108,6 @@ impl Core {
         if blob.size >= MIN_OFFER_SIZE
             && !self.is_offered(&blob.hash)
             && !self.pools.is_referenced(&blob.hash)
-            && crate::experiment::get("START", 0) < 2
         {
             let key = Hash(rand::RngExt::random(&mut self.rng));
             let offer =
@@ -150,7 +148,7 @@ impl Core {
         if !is_accepted {
             return;
         }
-        tracing::debug!(target: "trace", "offer {:.8} {:?} {}", key, offer.state, source == LinkId::LOCAL);
+        tracing::debug!(?key, state = ?offer.state, is_own = source == LinkId::LOCAL, "offer");
         let sealed_hash = match offer.state {
             OfferState::Sealed(hash) => Some(hash),
             _ => previous.and_then(|entry| entry.sealed_hash),

@@ -54,13 +54,9 @@ impl Stripe {
         round_trip: Duration,
     ) -> bool {
         let since = *self.blocked_since.get_or_insert(now);
-        let delay = Duration::from_millis(crate::experiment::get(
-            "BACKUP",
-            BACKUP_DELAY.as_millis() as u64,
-        )) + round_trip * 3 / 2;
-        if self.distance < FAR_BACKUP_DISTANCE || self.upstream.is_some() {
-            now > since
-                + delay * self.distance.clamp(1, if self.upstream.is_some() { 1 } else { 4 })
+        let delay = BACKUP_DELAY + round_trip * 3 / 2;
+        if self.distance < FAR_BACKUP_DISTANCE {
+            now > since + delay * self.distance.max(1)
         } else {
             now > since.max(busy_until) + delay * (self.distance.ilog2() + 2)
         }
@@ -93,11 +89,7 @@ impl Core {
     }
 
     pub(super) fn create_offer_route(&self, offer: &Offer) -> Route {
-        let mut route = self.create_route(if crate::experiment::get("FIXED", 1) == 1 {
-            hash_address(&offer.region)
-        } else {
-            offer.key.get_prefix()
-        });
+        let mut route = self.create_route(hash_address(&offer.region));
         let source_links = self.links.open.iter().filter(|(_, link)| {
             link.is_remote_region && link.is_peer_caught_up && link.peer.region == offer.region
         });
@@ -106,27 +98,11 @@ impl Core {
             .max_by_key(|(_, link)| (!link.is_quiet(self.now), link.is_dialer))
             .map(|(id, _)| *id);
         let is_own_region = offer.region == self.config.identity.region;
-        for (index, stripe) in route.stripes.iter_mut().enumerate() {
+        for stripe in &mut route.stripes {
             if is_own_region {
                 stripe.distance += FAR_BACKUP_DISTANCE;
             } else if stripe.distance == 0 {
                 stripe.upstream = source_link;
-            }
-            if crate::experiment::get("TREES", 0) == 1 {
-                let origin = is_own_region.then_some(offer.origin);
-                stripe.distance = stripe.distance.max(2);
-                stripe.upstream = match self.overlay.find_tree_upstream(index % 4, origin) {
-                    Some(address) => self
-                        .links
-                        .open
-                        .iter()
-                        .find(|(_, link)| link.peer.address == *address)
-                        .map(|(id, _)| *id),
-                    None => {
-                        stripe.distance = 0;
-                        source_link
-                    }
-                };
             }
         }
         route

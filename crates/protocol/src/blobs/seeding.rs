@@ -11,7 +11,10 @@ use crate::{ChunkSet, Core, LinkId, Message, message::Availability};
 /// How many chunks a neighbor may have been told of without confirming them. A faster neighbor thus
 /// gets more chunks.
 const MAX_UNCONFIRMED_CHUNKS: u64 = 2;
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
+/// A late neighbor's chunks go to an idle one after this long.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(400);
+/// While no neighbor is idle, this node's uplink is the likely cause of a delay.
+const BUSY_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_CHUNK_COUNT: u32 = 3;
 
 pub(super) struct Seeding {
@@ -29,6 +32,13 @@ struct Neighbor {
     last_progress: Duration,
 }
 
+impl Seeding {
+    /// Returns whether chunks are waiting for this node's uplink.
+    pub fn has_backlog(&self) -> bool {
+        !self.unassigned.is_empty()
+    }
+}
+
 impl Core {
     pub(super) fn start_seeding(&mut self, blob: BlobRef) {
         let local_links = self
@@ -38,10 +48,7 @@ impl Core {
             .filter(|(_, link)| !link.is_remote_region && link.is_peer_caught_up);
         let neighbors: BTreeMap<_, _> =
             local_links.map(|(id, _)| (*id, Neighbor::default())).collect();
-        if neighbors.len() > 1
-            && count_chunks(blob.size) >= MIN_CHUNK_COUNT
-            && crate::experiment::get("SEED", 1) == 1
-        {
+        if neighbors.len() > 1 && count_chunks(blob.size) >= MIN_CHUNK_COUNT {
             let unconfirmed: ChunkSet = (0..count_chunks(blob.size)).collect();
             let unassigned =
                 if self.blobs.is_held(&blob.hash) { unconfirmed.clone() } else { ChunkSet::new() };
@@ -60,9 +67,10 @@ impl Core {
         let Some(mut seeding) = self.blobs.seedings.remove(&hash) else { return };
         let now = self.now;
         seeding.unassigned.extend(new_indexes);
+        let is_any_idle = seeding.neighbors.values().any(|neighbor| neighbor.assigned.is_empty());
+        let timeout = if is_any_idle { CONFIRMATION_TIMEOUT } else { BUSY_CONFIRMATION_TIMEOUT };
         let failed = seeding.neighbors.extract_if(.., |link, neighbor| {
-            let is_late = !neighbor.assigned.is_empty()
-                && now > neighbor.last_progress + CONFIRMATION_TIMEOUT;
+            let is_late = !neighbor.assigned.is_empty() && now > neighbor.last_progress + timeout;
             is_late || !self.links.open.contains_key(link)
         });
         failed.for_each(|(_, neighbor)| seeding.unassigned |= neighbor.assigned);
@@ -72,10 +80,7 @@ impl Core {
         let mut assignments: BTreeMap<LinkId, Vec<u32>> = BTreeMap::new();
         while let Some(index) = seeding.unassigned.min()
             && let Some((link, neighbor)) = (seeding.neighbors.iter_mut())
-                .filter(|(_, neighbor)| {
-                    neighbor.assigned.len()
-                        < crate::experiment::get("SEEDWIN", MAX_UNCONFIRMED_CHUNKS)
-                })
+                .filter(|(_, neighbor)| neighbor.assigned.len() < MAX_UNCONFIRMED_CHUNKS)
                 .min_by_key(|(_, neighbor)| (neighbor.assigned.len(), neighbor.assigned_count))
         {
             if neighbor.assigned.is_empty() {

@@ -12,6 +12,7 @@ use rand::RngExt;
 use super::{
     route::{STRIPE_COUNT, get_stripe_index},
     scheduler::Source,
+    seeding::Seeding,
     transfer::{Phase, Transfer},
 };
 use crate::{ChunkSet, Core, Effect, LinkId, Message, message::Availability};
@@ -19,6 +20,8 @@ use crate::{ChunkSet, Core, Effect, LinkId, Message, message::Availability};
 const MAX_ACTIVE_TRANSFERS: usize = 64;
 /// The bytes in flight from the whole region, in chunks.
 const LOCAL_WINDOW: u64 = 12;
+/// The whole fleet waits for a node that is seeding, so it fetches less, and thus forwards less.
+const SEEDING_LOCAL_WINDOW: u64 = 1;
 const MIN_LOCAL_LINK_WINDOW: u64 = 2;
 const REMOTE_LINK_WINDOW: u64 = 32;
 /// How many chunks of a stripe may be requested from its upstream peer at once.
@@ -29,6 +32,7 @@ const CANDIDATE_COUNT: usize = 48;
 /// What one pass over the queue carries from a transfer to the less urgent ones.
 struct Pass {
     local_bytes_in_flight: u64,
+    local_window: u64,
     local_link_window: u64,
     /// The last progress of a more urgent transfer. Until then, the region was busy and not blocked.
     last_progress: Duration,
@@ -36,8 +40,7 @@ struct Pass {
 
 impl Pass {
     fn has_room(&self) -> bool {
-        self.local_bytes_in_flight
-            < crate::experiment::get("WINDOW", LOCAL_WINDOW) * CHUNK_SIZE as u64
+        self.local_bytes_in_flight < self.local_window
     }
 }
 
@@ -56,10 +59,12 @@ impl Core {
         }
         let local_links = || self.links.open.iter().filter(|(_, link)| !link.is_remote_region);
         let sources = local_links().filter_map(|(link, _)| self.blobs.scheduler.sources.get(link));
-        let link_window = (crate::experiment::get("WINDOW", LOCAL_WINDOW)
-            / local_links().count().max(1) as u64)
-            .max(crate::experiment::get("LINKWIN", MIN_LOCAL_LINK_WINDOW));
+        let link_window =
+            (LOCAL_WINDOW / local_links().count().max(1) as u64).max(MIN_LOCAL_LINK_WINDOW);
+        let is_seeding = self.blobs.seedings.values().any(Seeding::has_backlog);
         let mut pass = Pass {
+            local_window: if is_seeding { SEEDING_LOCAL_WINDOW } else { LOCAL_WINDOW }
+                * CHUNK_SIZE as u64,
             local_bytes_in_flight: sources.map(|source| source.bytes_in_flight).sum(),
             local_link_window: link_window * CHUNK_SIZE as u64,
             last_progress: Duration::ZERO,

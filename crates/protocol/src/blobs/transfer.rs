@@ -262,9 +262,6 @@ impl Core {
         let Some(transfer) = self.blobs.get_transfer(file) else { return };
 
         if transfer.phase == Phase::Receiving && transfer.present.insert(index) {
-            if self.links.open.get(&link).is_some_and(|link| link.is_remote_region) {
-                tracing::debug!(target: "trace", "import {:.8} {index}", file.blob.hash);
-            }
             transfer.record_progress(now);
             transfer.route.stripes[get_stripe_index(index)].blocked_since = None;
             let check = transfer.start_check();
