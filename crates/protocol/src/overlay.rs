@@ -2,7 +2,8 @@
 //!
 //! Within its region, a node dials its successor on each of a few rings that order the members by
 //! independent hashes. The union is a connected random regular graph, which needs no negotiation
-//! and closes around a failed member. Across regions, it dials the member of the same rank.
+//! and closes around a failed member. In each other region, it dials the member whose
+//! key is nearest to its own. A member that joins or leaves thus moves only the links next to it.
 //!
 //! Seeds, silent regions and members marked down are probed as well, so every partition heals.
 
@@ -20,7 +21,8 @@ const RING_COUNT: u64 = 3;
 /// Two, so that a write still spans regions when one remote peer is slow.
 const MIN_REMOTE_LINKS: usize = 2;
 const MAX_REMOTE_REGIONS: usize = 8;
-const MAX_CONCURRENT_DIALS: usize = 16;
+/// Dials in progress and links to former neighbors included.
+const MAX_OUTBOUND_LINKS: usize = 32;
 const UPDATE_INTERVAL: Duration = Duration::from_millis(200);
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// How many random members that are down the whole fleet probes in each interval.
@@ -31,9 +33,8 @@ const MAX_BACKOFF: Duration = Duration::from_secs(4);
 #[derive(Default)]
 pub(crate) struct Overlay {
     neighbors: BTreeSet<Arc<str>>,
-    /// The number of live members in this node's region, and its index among them in key order.
-    local_count: usize,
-    own_rank: usize,
+    /// The keys of the live members of this node's region, in ascending order.
+    local_keys: Vec<u64>,
     /// Dials in progress, with the incarnation that the member had when each began.
     dialing: BTreeMap<Arc<str>, Option<u64>>,
     /// Addresses that recently failed or turned this node away.
@@ -54,6 +55,11 @@ struct Backoff {
     is_active: bool,
 }
 
+/// Returns the shorter way between two keys on the ring.
+fn measure_distance(left: u64, right: u64) -> u64 {
+    (left.wrapping_sub(right) as i64).unsigned_abs()
+}
+
 impl Overlay {
     fn back_off(&mut self, address: &Arc<str>, now: Duration, rng: &mut impl Rng) {
         let previous_delay = self.backoffs.get(address).map(|backoff| backoff.delay);
@@ -64,9 +70,12 @@ impl Overlay {
         self.view_number = 0;
     }
 
-    /// Returns this node's rank among the live members of its region, and their count.
-    pub fn get_rank(&self) -> (usize, usize) {
-        (self.own_rank, self.local_count.max(1))
+    /// Returns how many live members of this node's region lie from `point` up to `own_key` on the
+    /// ring of keys.
+    pub fn count_predecessors(&self, point: u64, own_key: u64) -> usize {
+        let find_rank = |target: u64| self.local_keys.partition_point(|key| *key < target);
+        let member_count = self.local_keys.len().max(1);
+        (find_rank(own_key) + member_count - find_rank(point)) % member_count
     }
 
     fn is_backing_off(&self, address: &str) -> bool {
@@ -120,7 +129,8 @@ impl Core {
     }
 
     fn dial(&mut self, address: &Arc<str>) {
-        let is_allowed = self.overlay.dialing.len() < MAX_CONCURRENT_DIALS
+        let outbound_count = self.links.open.values().filter(|link| link.is_dialer).count();
+        let is_allowed = self.overlay.dialing.len() + outbound_count < MAX_OUTBOUND_LINKS
             && !self.overlay.is_backing_off(address)
             && *address != self.config.identity.address
             && !self.is_linked(address);
@@ -161,9 +171,7 @@ impl Core {
                 .membership
                 .iter_members()
                 .filter(|(_, identity, is_live)| *is_live && identity.region == *region);
-            let keys: Vec<_> = local.map(|(key, ..)| key).collect();
-            overlay.local_count = keys.len();
-            overlay.own_rank = keys.partition_point(|key| *key < self.membership.own_key);
+            overlay.local_keys = local.map(|(key, ..)| key).collect();
             self.overlay.neighbors = self.select_neighbors();
         }
         for address in self.overlay.neighbors.clone() {
@@ -194,7 +202,7 @@ impl Core {
         };
 
         for ring in 0..RING_COUNT {
-            // The first ring is in rank order, so an importer's first backup is its neighbor.
+            // The first ring is in key order, so an importer's first backup is its neighbor.
             let get_position =
                 |key: u64| if ring == 0 { key } else { mix_bits(key ^ mix_bits(ring)) };
             let successor = local_members
@@ -204,21 +212,17 @@ impl Core {
             neighbors.extend(successor.map(|(_, address)| Arc::clone(address)));
         }
 
-        let (own_rank, local_count) = self.overlay.get_rank();
         let links_per_region = MIN_REMOTE_LINKS.div_ceil(regions.len().max(1));
         // Starting after the own region keeps the regions connected when there are too many.
         let (earlier, later): (Vec<_>, Vec<_>) =
             regions.iter().partition(|(name, _)| **name < own_region);
         for (_, members) in later.into_iter().chain(earlier).take(MAX_REMOTE_REGIONS) {
-            let rank = own_rank * members.len() / local_count;
-            let selected: Vec<_> = members[rank..]
-                .iter()
-                .chain(&members[..rank])
-                .filter(|(key, address)| is_candidate(&neighbors, *key, address))
-                .take(links_per_region)
-                .map(|(_, address)| Arc::clone(address))
-                .collect();
-            neighbors.extend(selected);
+            for _ in 0..links_per_region {
+                let nearest = (members.iter())
+                    .filter(|(key, address)| is_candidate(&neighbors, *key, address))
+                    .min_by_key(|(key, _)| measure_distance(*key, own_key));
+                neighbors.extend(nearest.map(|(_, address)| Arc::clone(address)));
+            }
         }
         neighbors
     }
@@ -273,13 +277,15 @@ impl Core {
         if self.rng.random_ratio(fleet_probe_count, live_count) {
             self.dial_random_member(|_, is_live| !is_live);
         }
-        // Probing the member of the same rank restores the overlay's link as soon as the path works.
-        let (own_rank, local_count) = self.overlay.get_rank();
+        // Probing the nearest key restores the overlay's link as soon as the path works.
+
         for region in unlinked_regions.into_iter().sample(&mut self.rng, MAX_REMOTE_REGIONS) {
             let members = self.membership.iter_members().filter(|member| member.1.region == region);
-            let addresses: Vec<_> = members.map(|(_, identity, _)| &identity.address).collect();
-            let address = addresses[own_rank * addresses.len() / local_count].clone();
-            self.dial(&address);
+            let nearest =
+                members.min_by_key(|(key, ..)| measure_distance(*key, self.membership.own_key));
+            if let Some(address) = nearest.map(|(_, identity, _)| identity.address.clone()) {
+                self.dial(&address);
+            }
         }
     }
 }

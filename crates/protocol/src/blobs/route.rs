@@ -4,7 +4,7 @@
 //! many connections share the long path. The importers depend on the source region and not on the
 //! payload, because a TCP connection that has carried no data takes several round trips to speed up.
 //!
-//! The members that follow an importer in rank are its backups. Each starts importing when the
+//! The members that follow an importer on the ring of keys are its backups. Each starts importing when the
 //! stripe has been blocked for a time that grows with its distance. Views of the membership that
 //! differ cost time or bytes, and nothing else.
 
@@ -30,7 +30,7 @@ pub(super) struct Route {
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Stripe {
-    /// This node's distance in rank from the stripe's importer; 0 if it imports the stripe.
+    /// How many members this node comes after the stripe's importer; 0 if it imports the stripe.
     pub distance: u32,
     /// The peer that is asked for the stripe's chunks before it has them, which saves a round trip.
     pub upstream: Option<LinkId>,
@@ -78,11 +78,9 @@ impl Route {
 impl Core {
     /// `key` selects the importers, and must be the same on every node that fetches the blob.
     pub(super) fn create_route(&self, key: u64) -> Route {
-        let (rank, member_count) = self.overlay.get_rank();
         let create_stripe = |index: usize| {
-            let importer =
-                (key % member_count as u64) as usize + index * member_count / STRIPE_COUNT;
-            let distance = (rank + 2 * member_count - importer) % member_count;
+            let point = key.wrapping_add(u64::MAX / STRIPE_COUNT as u64 * index as u64);
+            let distance = self.overlay.count_predecessors(point, self.membership.own_key);
             Stripe { distance: distance as u32, next_index: index as u32, ..Stripe::default() }
         };
         Route { stripes: std::array::from_fn(create_stripe) }
