@@ -254,11 +254,26 @@ impl Core {
             write.last_quorum_answer.max(write.get_last_quorum_answer(self.now));
         let has_failed = self.now > write.last_quorum_answer + QUORUM_TIMEOUT
             || write.has_unreplaced_failure(self.now)
+            || node_ids.is_empty() && self.has_lost_upload(write)
             || self.now > write.last_progress + PROGRESS_TIMEOUT + 4 * write.get_disk_time();
         has_failed.then_some(Err(match write.phase {
             Phase::Committing => WriteError::OutcomeUnknown { committed_count: node_ids.len() },
             _ => WriteError::Refused { available_count: node_ids.len() },
         }))
+    }
+
+    /// A failed fsync deletes the upload, so replicas that have not received it would wait in vain.
+    fn has_lost_upload(&self, write: &Write) -> bool {
+        let has_failed_locally = write.replicas.first().is_some_and(|local| {
+            local.status == ReplicaStatus::Failed && self.now > local.selected_at + QUORUM_TIMEOUT
+        });
+        write.phase == Phase::Preparing
+            && has_failed_locally
+            && write
+                .request
+                .list_uploaded_blobs()
+                .iter()
+                .any(|blob| !self.blobs.is_held(&blob.hash))
     }
 
     /// Returns whether a quorum within one region should wait for a replica in another.
