@@ -53,6 +53,13 @@ impl NodeHistory {
         runs.next_back().map_or(0, |run| run[0].time)
     }
 
+    /// Returns true if the node's event stream was open at the end of the run.
+    pub fn is_connected(&self) -> bool {
+        self.versions
+            .last()
+            .is_some_and(|last| self.disconnects.iter().all(|&time| time < last.time))
+    }
+
     /// Returns the last time at which the node is known to have been observed.
     pub fn get_observation_end(&self) -> Micros {
         let last_sample = self.samples.last().map(|sample| sample.time);

@@ -29,8 +29,7 @@ impl Checker<'_> {
             let version = node_history.versions.last();
             let download =
                 last_downloads.get(&node).filter(|d| d.time + self.tolerance >= quiet_start);
-            let is_connected =
-                version.is_some_and(|v| node_history.disconnects.iter().all(|&time| time < v.time));
+            let is_connected = node_history.is_connected();
             self.require(Check::CompleteHistory, is_connected && download.is_some(), || {
                 format!("node {node} is not down, but has no event stream or no download after the last write")
             });

@@ -447,6 +447,13 @@ fn a_power_loss_excuses_a_removal_only_on_a_node_that_is_not_a_replica() {
 }
 
 #[test]
+fn detects_lost_writes_if_no_node_serves_the_pool_at_the_end() {
+    assert_failures(&[NoLostWrite, CompleteHistory], |builder| {
+        builder.history.nodes.iter_mut().for_each(|node| node.disconnects.push(convert_time(50.0)));
+    });
+}
+
+#[test]
 fn only_disk_errors_excuse_a_missing_payload() {
     for (cause, expected) in
         [(Degradation::DiskFull, &[PublishedWithPayload][..]), (Degradation::DiskErrors, &[])]

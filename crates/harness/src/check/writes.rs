@@ -1,6 +1,6 @@
 //! Checks of acknowledgements, refusals and durability.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use super::{Check, Checker, format_time};
 use crate::{
@@ -30,8 +30,12 @@ impl Checker<'_> {
             starts.extend(write.may_take_effect().then_some(write.time));
         }
         // Surviving nodes almost always end with the same set.
+        let is_served = self.list_survivors().any(|node| self.history.nodes[node].is_connected());
+        let empty_set = BTreeSet::new();
+        let get_final_set =
+            |node: usize| if is_served { &self.timelines[node].final_set } else { &empty_set };
         let final_sets: HashMap<_, _> =
-            self.list_survivors().map(|node| (&self.timelines[node].final_set, node)).collect();
+            self.list_survivors().map(|node| (get_final_set(node), node)).collect();
         for write in &self.history.writes {
             let id = write.get_contribution_id().into();
             self.check_response(write, push_starts.get(&id).map_or(&[], Vec::as_slice));
