@@ -37,6 +37,7 @@ The wrong models overwrite the finished model file. That anchor survived the rep
 | `wrong-model-persistent` | Healthy nodes rebuilt repeatedly while one node was wrong, under both loads | Under load, a version is often compared with one peer before it is replaced. If that was the wrong node, the vote was 0 to 1 | A single contradiction counts only if no peer has confirmed any version for 10 s |
 | `slow-clients` | 128 uploads with 12 MB headers held 1.67 GB | Each header was limited, and so was the count of uploads, but not their product | Headers of 512 KiB or more share 64 MiB |
 | `fsync-errors`, `full-disk` | 779 of 4,254 refusals in one run took over 6 s | A replica's answers before it failed restarted the 4 s quorum timeout | After the first 4 s, a failed replica must be replaced within 750 ms |
+| `random-mix` | Refusals after 19 s | The entry node's fsync failed, which deleted the only copy of the upload. The other replicas kept answering that they were waiting for it | Such a write is refused after 4 s |
 | `withheld-payload` | 404 for a payload of the served version | A duplicate upload replaced the file between its lookup and its opening | The reader looks it up again |
 | `random-kills`, during its setup | 404 from a replica right after the acknowledgement | A queued chunk named its file by the upload's key, and the fsync renamed the file. The node took the read error for corruption, and scanned its copy. A counter showed 198 such reads in 16 runs, each of which also dropped a chunk | The sender resolves the key and reads again |
 
@@ -52,5 +53,8 @@ None of them lost an acknowledged write or served a wrong model.
   wiped the last named replica of the earlier writes, which no promise covers. The survivor now stays the same, so
   `no-lost-write` applies to every write of the run. The failure does show a limit: a node is ready before the payloads
   that it has fetched are durable, so `/readyz` alone is not enough before the next disk is replaced.
+- In one run, `retry-failed-fsync` lost the pool itself. `no-lost-write` passed, because it took each node's last version
+  before the power loss for its final one, and only `complete-history` failed. A pool that no node serves at the end now
+  counts as empty.
 - A node may serve a contribution again after losing its disk if the retraction was never acknowledged. No run showed
   this, but `retraction-is-final` would have reported it.

@@ -82,6 +82,17 @@ pub async fn fail_syncs_on_one_node(context: &Context) -> Result<()> {
         });
         sleep_seconds(1.0).await;
     }
+    // The failed fsync deletes an upload before any other replica has received it.
+    let firewall = context.block_packets(&nodes[..1], &nodes[1..])?;
+    let push = context.prepare_push().await?;
+    let heal_network = async {
+        sleep_seconds(0.3).await;
+        drop(firewall);
+    };
+    let (response, ()) = tokio::join!(context.send_write(&push, nodes[0]), heal_network);
+    context.require(is_acknowledged(&response) || has_error_code(&response, "refused"), || {
+        format!("a push whose only copy is lost got {response:?}")
+    });
     require_failed_sync(context, nodes[0], 0)?;
     drop(fault);
     context.wait_until_recovered().await?;
