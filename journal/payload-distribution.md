@@ -1,0 +1,103 @@
+# Payload distribution
+
+## Problem
+
+The baseline fetched a whole payload from neighbors after its record arrived. Each hop stored and forwarded 10 MB, and
+most nodes of a region fetched it from another region. On 100 one-core machines in four regions its push p50 was 4.2 s
+and its maximum 20.6 s, against a floor of 0.32 s and 0.54 s. In the simulation each payload entered each region 17 to
+26 times.
+
+## Method
+
+Real figures are from 100 machines (25 a region, round trips of 40 to 200 ms), 10 MB deltas, 50 writes a minute for
+45 s. Every run played the same seed: 21 or 22 pushes, one burst of 9 or 10 of them within 1.3 s. Each variant ran once,
+so p99 is the maximum, and differences under about 0.3 s in it are noise: two runs of one build gave 3.13 and 2.81 s.
+Simulated figures are from 1,000 nodes of 35 to 120 MB/s and 12 pushes, without TCP's dynamics or CPU cost.
+
+Commit `cce020e` has both designs and every variant below behind `MERGEMESH_EXPERIMENT_*` variables (`TREES`, `START`,
+`SEED`, `WINDOW`, `LINKWIN`, `RINGS`, `FIXED`, `CC`).
+
+## Striped trees against a swarm
+
+The trees were four, of fanout four, with disjoint interiors. A node requested each stripe from its parent in advance,
+so chunks flowed without announcements, and fell back to any holder when a stripe was late.
+
+| | Swarm | Trees |
+|---|---|---|
+| Real: push p50 / maximum | 1.05 / 3.13 s | 1.46 / 3.40 s |
+| Real: until the median node of the slowest region holds the payload, p50 / maximum | 0.62 / 1.42 s | 1.07 / 2.21 s |
+| Real: payload bytes received | 1.003x | 1.087x |
+| Simulated: push p50 / maximum | 0.72 / 0.88 s | 0.91 / 1.33 s |
+| Simulated: control bytes per node and push | 17 KB | 12 KB |
+
+The machines' links differed by a factor of six (23 to 180 MB/s), and a tree runs at the speed of its slowest interior
+node, while a swarm asks fast nodes for more. The trees' fallback also fired on slow parents, which caused the duplicate
+bytes. They lost before any node was killed, so the swarm stayed.
+
+## When to start
+
+| Start | Real p50 / maximum | Simulated p50 / maximum |
+|---|---|---|
+| After the commit | 1.95 / 3.40 s | 1.50 / 1.92 s |
+| At the end of the upload | 1.10 / 2.33 s | 0.93 / 1.11 s |
+| At the first chunk of the upload | 1.04 / 2.44 s | 0.72 / 0.88 s |
+
+Starting before the commit halves the median. Starting at the first chunk adds little for 10 MB from a client next to
+the node, whose upload takes 0.02 to 0.3 s. It stayed because it hides the whole upload, which is most of the time for a
+large delta or a distant client. Its costs are the rename at the end of the upload, and wasted bytes for an invalid or
+repeated upload. The first chunk's hash catches most repeats.
+
+The first plan streamed a separate copy to each replica. That would have doubled the entry node's upload and brought the
+payload into one region twice, so the replicas take part in the swarm instead.
+
+## TCP across regions
+
+This was the largest surprise. With importers that rotated by payload, pushes from the two far regions took 2 to 3 s. A
+connection that had carried no data needed that long for 1.25 MB: the machines default to BBR, which paced at the 7 Mbit/s
+it had measured during the handshake, and the receive window started at 64 KB. Backups then took over, equally cold, and
+a payload was imported up to five times.
+
+| Step (whole-set merge, `average`) | Push p50 / maximum |
+|---|---|
+| 8 importers that rotate by payload | 2.98 / 7.35 s |
+| The same importers for each source region | 1.97 / 4.36 s |
+| 16 importers | 1.91 / 4.30 s |
+| CUBIC and a 4 MiB receive buffer (changed together) | 1.00 / 3.15 s |
+
+Keeping BBR within regions made no difference (1.09 / 2.96 s against 1.05 / 3.13 s).
+
+Links and importers first followed ranks. One failed member then shifted every later rank, which moves a region's imports
+onto cold connections just when a failure has to be covered. Both now follow keys on a ring. With 5 of 100 nodes killed
+or paused, the slowest push took 1.72 s before and 1.34 s after; those were different workloads, so this shows only that
+nothing got worse.
+
+## Sharing one core
+
+On these machines the network costs CPU: about 140 ms to receive and forward 10 MB. In a burst a merge of 50 ms at
+niceness 5 waited up to 1.9 s for the core.
+
+| Niceness of the merge / of forwarding | Slowest retraction | Slowest push |
+|---|---|---|
+| 5 / 0 | 2.64 s | 2.81 s |
+| 0 / 0 | 1.05 s | 2.44 s |
+| 0 / 5 (kept; merges of models over 64 MiB run at 10) | 0.65 s | 2.42 s |
+| 0 / 10, with announcements in threes | 0.57 s | 2.62 s |
+
+In those runs the slowest payloads were the ones whose entry node was also forwarding everyone else's. A seeding node now
+keeps one chunk in flight instead of twelve. That change was not measured alone.
+
+## Smaller choices
+
+| Variant | Result | Kept |
+|---|---|---|
+| The entry node announces every chunk to every neighbor | Held in the slowest region after 0.74 s instead of 0.61 s; simulated p50 0.82 instead of 0.72 s | No |
+| Windows of 6 chunks and 1 per link, instead of 12 and 2 | No change: 1.06 / 2.85 s | No |
+| 3 rings instead of 4 | No change in time; a sixth less control traffic | Yes |
+| 6 rings | Simulated p50 0.83 s, 24 KB of control bytes | No |
+| Announcing four chunks at once during bursts | 6% less control traffic, and a slower maximum (2.94 against 2.42 s) | No |
+
+## A wrong floor
+
+The harness first capped the floor by the rate of one pair of machines across regions, which gave a p99 floor of 6.6 s,
+above the measured time. A region imports over many pairs, so that term is gone. The link rate is now probed with every
+machine sending and receiving at once, as a forwarding node does: 68 to 71 MB/s, against 110 MB/s in one direction.

@@ -1,0 +1,29 @@
+# Publishing under a stream of retractions
+
+## Problem
+
+A node must never publish a contribution whose retraction it has stored, and retractions must not starve it. The model's
+header holds the set digest, so even a patched model has to be hashed again. If retractions arrive more often than that
+takes, each result is stale when it is ready. No faster merge removes this; it only moves the rate at which it happens.
+
+## Options
+
+These were weighed by reasoning, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Publish the stale result | It breaks the retraction promise on the replicas that have just acknowledged. |
+| Publish a smaller, safe set | A published contribution may leave only by retraction, and the next retraction can hit any member. |
+| Always hold retractions back during a merge | Every acknowledgement would wait for a merge, which takes seconds for a large model. |
+| Hold them back only after a discarded merge | Kept. |
+
+After a discard, a retraction that would invalidate the running merge is forwarded at once but stored only when that merge
+has been published. Progress is then certain within two more merges, and a node whose merges are short hardly ever defers.
+
+## What went wrong
+
+The simulation found that a deferred record blocked the anti-entropy session that had fetched it. With slow merges, a
+healthy fleet then refused writes that needed a refresh. Deferred records no longer hold a session.
+
+The fault scenarios include a stream of retractions that is faster than the merge, and require every node to keep
+publishing.
