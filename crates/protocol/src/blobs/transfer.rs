@@ -30,6 +30,8 @@ pub(super) struct Transfer {
     pub phase: Phase,
     /// Whether the file was complete until a read failed, so that it may still be intact.
     pub was_held: bool,
+    /// Whether chunks lay on the disk during a stall, so that they are read back at the end.
+    was_resumed: bool,
     pub present: ChunkSet,
     pub requested: ChunkSet,
     pub holders: BTreeMap<LinkId, Availability>,
@@ -71,6 +73,7 @@ impl Transfer {
             file_id: None,
             phase: Phase::Unallocated,
             was_held: false,
+            was_resumed: false,
             present: ChunkSet::new(),
             requested: ChunkSet::new(),
             holders: BTreeMap::new(),
@@ -109,10 +112,11 @@ impl Transfer {
             .get_file()
             .filter(|_| is_complete && self.is_sealed && self.phase == Phase::Receiving)?;
         self.phase = Phase::Verifying;
-        Some(Effect::CheckFile(file))
+        Some(if self.was_resumed { Effect::ScanFile(file) } else { Effect::CheckFile(file) })
     }
 
     pub fn record_progress(&mut self, now: Duration) {
+        self.was_resumed |= self.present.len() > 1 && now > self.last_progress + STALL_TIMEOUT;
         self.last_progress = now;
         self.has_failed = false;
         self.retry_delay = MIN_RETRY_DELAY;
