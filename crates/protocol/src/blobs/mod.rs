@@ -45,6 +45,9 @@ pub(crate) struct Blobs {
     /// The file of each blob that was durable until a read failed, and has not been fsynced since.
     /// It may be a replica's copy and still intact, so only a durable file replaces it.
     repaired_files: BTreeMap<Hash, u64>,
+    /// Second durable files of a blob at the start, until they are scanned. A power loss can bring
+    /// back a corrupt file beside the one that replaced it.
+    duplicate_files: BTreeSet<BlobFile>,
     transfers: BTreeMap<Hash, Transfer>,
     scheduler: Scheduler,
     offers: Offers,
@@ -149,7 +152,8 @@ impl Core {
         {
             let hash = file.blob.hash;
             if self.has_any_file(&hash) {
-                self.emit(Effect::DeleteFile(file));
+                let is_kept = is_durable && self.blobs.duplicate_files.insert(file);
+                self.emit(if is_kept { Effect::ScanFile(file) } else { Effect::DeleteFile(file) });
                 continue;
             } else if is_durable {
                 let durability = Durability::Durable;
@@ -256,6 +260,13 @@ impl Core {
         let (hash, now) = (file.blob.hash, self.now);
         let valid_count = valid_chunks.as_ref().map_or(0, ChunkSet::len);
         let is_intact = valid_count == u64::from(count_chunks(file.blob.size));
+        if self.blobs.duplicate_files.remove(&file) {
+            return if is_intact && self.has_any_file(&hash) {
+                self.hold_blob(file, true)
+            } else {
+                self.emit(Effect::DeleteFile(file))
+            };
+        }
         if let Some(held) = self.blobs.get_held(file) {
             held.is_scanning = false;
             if is_intact {
