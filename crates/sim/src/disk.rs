@@ -36,7 +36,7 @@ pub(crate) struct File {
     pub size: u64,
     /// The hash of the blob whose chunks were written.
     pub content_hash: Option<Hash>,
-    /// Whether the process has found that the file belongs to `content_hash`.
+    /// Whether the process has found the file complete under `content_hash`.
     pub is_identified: bool,
     /// The chunks that a read finds.
     cached: ChunkSet,
@@ -92,10 +92,11 @@ impl File {
 
     /// Returns whether the stored chunk hashes combine into `hash`.
     pub fn check_hashes(&mut self, hash: Hash) -> bool {
-        self.is_identified |= self.content_hash == Some(hash);
-        self.content_hash == Some(hash)
+        let is_valid = self.content_hash == Some(hash)
             && self.is_complete(&self.cached)
-            && self.corrupt_hashes.is_empty()
+            && self.corrupt_hashes.is_empty();
+        self.is_identified |= is_valid;
+        is_valid
     }
 
     pub fn is_intact(&self) -> bool {
@@ -112,9 +113,9 @@ impl File {
 
     /// Returns the valid chunks. Intact bytes repair their hashes, as in the real store.
     pub fn scan_chunks(&mut self, hash: Hash) -> ChunkSet {
-        self.is_identified |= self.content_hash == Some(hash);
         if self.is_complete(&self.cached) && self.corrupt_chunks.is_empty() {
             if self.content_hash == Some(hash) {
+                self.is_identified = true;
                 self.corrupt_hashes.clear();
             } else if self.corrupt_hashes.is_empty() {
                 return ChunkSet::new();
