@@ -35,6 +35,8 @@ use crate::{
 
 /// A blob that no write waits for is fsynced this much later, off the path to publication.
 const SYNC_DELAY: Duration = Duration::from_secs(1);
+/// Each node adds its own share of this, so that nodes on one disk do not all fsync a blob at once.
+const MAX_SYNC_OFFSET_MS: u64 = 4000;
 const MAX_BACKGROUND_SYNCS: usize = 4;
 /// A blob without a record at the start is kept this long, in case its record is recovered.
 const ORPHAN_RETENTION: Duration = Duration::from_secs(60);
@@ -181,7 +183,8 @@ impl Core {
         if is_durable {
             self.blobs.repaired_files.remove(&hash);
         } else {
-            self.blobs.sync_queue.push_back((self.now + SYNC_DELAY, hash));
+            let offset = Duration::from_millis(self.membership.own_key % MAX_SYNC_OFFSET_MS);
+            self.blobs.sync_queue.push_back((self.now + SYNC_DELAY + offset, hash));
         }
         if let Some(transfer) = transfer {
             for (index, peers) in transfer.waiting_peers {
