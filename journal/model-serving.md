@@ -19,6 +19,11 @@ the merge, which has niceness 5. A connection now moves to low-priority threads 
 reads the next request. In the first attempt it moved back after that read, so a push that followed a pull on one
 connection would have run at the low priority.
 
+Niceness 15 failed on a machine with other load: downloads fell to 3.0 to 9.5 GB/s beside nginx's 11.8 to 19.2, and time to
+fleet during downloads rose to 2.7 to 4.7 s. With niceness 5, which is kept, they were 3.9 to 6.4 GB/s at a higher load, and
+0.4 to 2.6 s. The cause of the delay is not established. An idle connection stays on the download threads until its next
+request arrives, and the benchmark's push may reuse such a connection; a starved thread may also hold a lock.
+
 A shared heap cache was not built: it leaves one copy into the socket for each client, which nginx does not make.
 
 Memory files exist only while two downloads of one blob overlap, and take at most 256 MiB for each node. Downloads of a

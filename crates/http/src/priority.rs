@@ -1,5 +1,5 @@
 //! Moves a connection to low-priority threads while it sends a large response, so that downloads use
-//! only the CPU time that gossip, writes and merges leave.
+//! the CPU time that gossip and writes leave.
 
 use std::{
     future::poll_fn,
@@ -14,8 +14,8 @@ use std::{
 use tokio::runtime::{Builder, Runtime};
 
 const THREAD_NAME: &str = "download";
-/// A merge, at 5, then gets about 90% of a contended core.
-const DOWNLOAD_THREAD_NICENESS: i32 = 15;
+/// That of a merge. At 15, other processes starve downloads; see `journal/model-serving.md`.
+const DOWNLOAD_THREAD_NICENESS: i32 = 5;
 
 /// Created by the first download. Without it, downloads keep the normal priority.
 static DOWNLOAD_RUNTIME: OnceLock<Option<Runtime>> = OnceLock::new();
