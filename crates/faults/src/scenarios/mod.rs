@@ -2,6 +2,7 @@
 //! An error that starts with "precondition" means that the intended fault did not occur.
 
 mod admission;
+mod checkpoints;
 mod clients;
 mod corruption;
 mod disks;
@@ -141,6 +142,7 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("power-loss", disks::cut_power_after_acknowledgement, quick_load: HEAVY, configure: Setup::use_simulated_disks),
     define_scenario!("bit-flips-running", corruption::flip_bits_while_running, quick_load: NORMAL, configure: corruption::configure),
     define_scenario!("bit-flips-stopped", corruption::flip_bits_while_stopped, configure: corruption::configure),
+    define_scenario!("checkpoints", checkpoints::damage_checkpoints, configure: checkpoints::configure),
     define_scenario!("replicas-destroyed", replicas::destroy_two_replicas, quick_load: NORMAL),
     define_scenario!("sole-survivor", replicas::restore_from_one_survivor, quick_load: HEAVY, configure: Setup::use_three_nodes),
     define_scenario!("pin-restart-all", pins::pull_pin_after_restart, quick_load: NORMAL),

@@ -1,0 +1,90 @@
+//! Faults aimed at the checkpoints of the merge's accumulators. The history checker judges the
+//! models, and these steps show that each fault hit a checkpoint.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use mergemesh_harness::load::wait_until;
+
+use super::Setup;
+use crate::{context::Context, requests::PROGRESS_TIMEOUT, storage::list_files};
+
+const POLL_INTERVAL: Duration = Duration::from_micros(200);
+
+/// Only a part of the accumulators fits in memory, so merges also read the checkpoint.
+pub fn configure(setup: &mut Setup) {
+    (setup.cluster.node_count, setup.cluster.region_count) = (4, 2);
+    setup.use_large_set();
+    setup.cluster.node_arguments.push("--merge-memory=1".into());
+}
+
+/// Returns the counts of the node's complete and incomplete checkpoints.
+fn count_checkpoints(context: &Context, node: usize) -> (usize, usize) {
+    let files = list_files(&context.get_cluster().get_data_directory(node).join("pools"));
+    let partial_count =
+        files.iter().filter(|(path, _)| path.to_string_lossy().ends_with(".partial")).count();
+    (files.len() - partial_count, partial_count)
+}
+
+/// A retraction makes the next checkpoint due.
+async fn retract_new_push(context: &Context) -> Result<()> {
+    let nodes = context.list_nodes();
+    let old_push = context.publish_push(&nodes).await?;
+    context.sleep_randomly(0.0..3.0).await;
+    context.publish_write(&old_push.to_retraction(), &nodes).await
+}
+
+async fn wait_for_checkpoint(context: &Context, node: usize) -> Result<()> {
+    wait_until(PROGRESS_TIMEOUT, || async {
+        ensure!(count_checkpoints(context, node).0 == 1, "node {node} has no checkpoint");
+        Ok(())
+    })
+    .await
+}
+
+/// Kills `node` when it starts a checkpoint. Returns whether that left an incomplete file.
+async fn kill_during_checkpoint(context: &Context, node: usize) -> Result<bool> {
+    retract_new_push(context).await?;
+    let deadline = Instant::now() + Duration::from_secs(5);
+    while count_checkpoints(context, node).1 == 0 && Instant::now() < deadline {
+        // The runtime's timer is too coarse for a file that exists for a few milliseconds.
+        std::thread::sleep(POLL_INTERVAL);
+        tokio::task::yield_now().await;
+    }
+    context.kill_nodes(&[node])?;
+    let is_interrupted = count_checkpoints(context, node).1 > 0;
+    context.start_nodes(&[node])?;
+    context.wait_until_recovered().await?;
+    Ok(is_interrupted)
+}
+
+pub async fn damage_checkpoints(context: &Context) -> Result<()> {
+    let mut resumed_count = 0;
+    for node in context.shuffle_nodes().into_iter().take(context.select_by_suite(1, 4)) {
+        wait_for_checkpoint(context, node).await?;
+        let mut attempt_count = 1;
+        while !kill_during_checkpoint(context, node).await? {
+            attempt_count += 1;
+            ensure!(attempt_count <= 20, "precondition: no kill interrupted a checkpoint");
+        }
+        resumed_count += u32::from(context.get_metric(node, "checkpoint_reads_total").await? > 0.0);
+        let corrupt_count = context.get_metric(node, "corrupt_files_total").await?;
+        context.require(corrupt_count == 0.0, || format!("a kill damaged a file of node {node}"));
+
+        wait_for_checkpoint(context, node).await?;
+        context.change_disk(node, |_| {
+            ensure!(context.flip_bits(node, "pools", 1)? > 0, "precondition: no bit was flipped");
+            Ok(())
+        })?;
+        context.start_nodes(&[node])?;
+        context.wait_until_recovered().await?;
+        let corrupt_count = context.get_metric(node, "corrupt_files_total").await?;
+        context.require(corrupt_count > 0.0, || format!("node {node} did not find a flipped bit"));
+
+        wait_for_checkpoint(context, node).await?;
+        context.flip_bits(node, "pools", 16)?;
+        retract_new_push(context).await?;
+    }
+    context.require(resumed_count > 0, || "no node resumed from its checkpoint".to_owned());
+    Ok(())
+}
