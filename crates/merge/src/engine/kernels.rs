@@ -222,11 +222,14 @@ pub(super) fn finalize_values(
     largest: f64,
     get_update: impl Fn(usize) -> (bool, f64),
 ) {
+    // Without it the choice below compiles to a masked store, which is slow on AMD before Zen 4.
+    let opaque_zero = std::hint::black_box(0u32);
     for (index, base) in values.iter_mut().enumerate() {
         let (has_update, update) = get_update(index);
         let value = f64::from(*base) + update;
         let value = if value < -largest { -largest } else { value };
         let value = if value > largest { largest } else { value };
-        *base = if has_update & base.is_finite() { value as f32 } else { *base };
+        let value = if has_update & base.is_finite() { value as f32 } else { *base };
+        *base = f32::from_bits(value.to_bits() ^ opaque_zero);
     }
 }
