@@ -90,4 +90,6 @@ pub struct MergeJob {
     pub contributions: Arc<[Contribution]>,
     /// Discard all cached results and merge from verified payloads.
     pub must_rebuild: bool,
+    /// Whether a contribution has left the set since the previous job.
+    pub has_removal: bool,
 }

@@ -49,6 +49,8 @@ pub(crate) struct Links {
     pub open: BTreeMap<LinkId, Link>,
     pub last_probe_number: u64,
     next_heartbeat: Duration,
+    /// Until when a lost link in this region counts as a silent one.
+    local_loss_end: Duration,
 }
 
 impl Links {
@@ -65,6 +67,13 @@ impl Links {
 
     pub fn get_ids(&self) -> Vec<LinkId> {
         self.open.keys().copied().collect()
+    }
+
+    /// Returns the earliest time since which a neighbor in this region has sent nothing.
+    pub fn get_local_silence_start(&self, now: Duration) -> Duration {
+        let local_links = self.open.values().filter(|link| !link.is_remote_region);
+        let earliest = local_links.map(|link| link.last_received).min();
+        earliest.filter(|_| now >= self.local_loss_end).unwrap_or_default()
     }
 
     pub fn is_remote_region(&self, link: LinkId) -> bool {
@@ -145,6 +154,10 @@ impl Core {
 
     pub(crate) fn remove_link(&mut self, link: LinkId) {
         let Some(state) = self.links.open.remove(&link) else { return };
+        if !state.is_remote_region {
+            // By then the directory has dropped a dead member, and its stripes have new importers.
+            self.links.local_loss_end = self.now + LINK_TIMEOUT * 3 / 2;
+        }
         self.overlay.handle_link_removed(&state, self.now, &mut self.rng);
         self.anti_entropy.remove_link(link);
         self.blobs.remove_link(link);

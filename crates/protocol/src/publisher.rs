@@ -278,6 +278,7 @@ impl Core {
             publisher.must_merge = false;
             publisher.running_job = Some(must_rebuild);
             publisher.job_number += 1;
+            let has_removal = publisher.changes.values().any(Option::is_none);
             publisher.apply_changes();
             self.effects.push_back(Effect::Merge(MergeJob {
                 pool_id: *pool_id,
@@ -285,6 +286,7 @@ impl Core {
                 definition,
                 contributions: publisher.merged.clone(),
                 must_rebuild,
+                has_removal,
             }));
         }
     }

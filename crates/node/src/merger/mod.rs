@@ -29,9 +29,9 @@ use crate::{
 };
 
 /// An update of a model up to this size takes tens of milliseconds, and is the last step of a write.
-/// If it yielded to forwarding, a burst of pushes would delay a retraction by seconds.
+/// It runs ahead of forwarding, as does any retraction, which a burst would otherwise starve.
 const MAX_SHORT_MERGE_SIZE: u64 = 64 << 20;
-const LONG_MERGE_NICENESS: i32 = 10;
+const LONG_MERGE_NICENESS: i32 = 5;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct MergeCounters {
@@ -135,10 +135,10 @@ impl Driver {
             Arc::new(PoolMerger { pool_id: job.pool_id, spare_model, progress })
         });
         let (driver, merger, start) = (self.clone(), merger.clone(), Instant::now());
-        let is_short = previous.is_some()
+        let is_urgent = previous.is_some()
             && !job.must_rebuild
-            && job.definition.base.size <= MAX_SHORT_MERGE_SIZE;
-        spawn_thread(self, "merge", if is_short { 0 } else { LONG_MERGE_NICENESS }, move || {
+            && (job.has_removal || job.definition.base.size <= MAX_SHORT_MERGE_SIZE);
+        spawn_thread(self, "merge", if is_urgent { 0 } else { LONG_MERGE_NICENESS }, move || {
             drop(discarded);
             let result =
                 catch_unwind(AssertUnwindSafe(|| driver.run_merge(&job, &merger, previous)));

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use mergemesh_types::{BlobFile, Hash, count_chunks};
 
+use super::route::get_stripe_index;
 use crate::{ChunkSet, Core, Effect, LinkId, Message, message::Availability};
 
 const MAX_HASHES_PER_MESSAGE: usize = 1024;
@@ -156,11 +157,11 @@ impl Core {
         if is_seed {
             transfer.seed_link = Some(link);
         }
-        if indexes
-            .iter()
-            .any(|index| !transfer.present.contains(*index) && !transfer.requested.contains(*index))
-        {
-            self.blobs.scheduler.enqueue(transfer);
+        for &index in indexes {
+            if !transfer.present.contains(index) && !transfer.requested.contains(index) {
+                transfer.route.stripes[get_stripe_index(index)].is_taken_over = false;
+                self.blobs.scheduler.enqueue(transfer);
+            }
         }
     }
 

@@ -15,8 +15,7 @@ use crate::{Core, LinkId, membership::hash_address, message::Offer};
 pub(super) const STRIPE_COUNT: usize = 16;
 /// How long the first backup waits, in addition to one and a half round trips.
 const BACKUP_DELAY: Duration = Duration::from_millis(300);
-/// Backups from this distance on do not count the time in which more urgent transfers progress,
-/// since the region may have the chunk and be too busy to pass it on.
+/// The delay grows linearly up to this distance, and logarithmically beyond it.
 const FAR_BACKUP_DISTANCE: u32 = 4;
 
 pub(super) fn get_stripe_index(chunk_index: u32) -> usize {
@@ -34,6 +33,8 @@ pub(super) struct Stripe {
     pub distance: u32,
     /// The peer that is asked for the stripe's chunks before it has them, which saves a round trip.
     pub upstream: Option<LinkId>,
+    /// Whether this node imports the stripe as a backup, until it sees that another node does.
+    pub is_taken_over: bool,
     /// The chunks below this index have been requested from `upstream`.
     pub next_index: u32,
     /// Since when only peers that this node must not ask have had a chunk that it needs.
@@ -43,23 +44,30 @@ pub(super) struct Stripe {
 impl Stripe {
     /// Returns whether the stripe's chunks may be requested from a holder without waiting.
     pub fn is_open(&self, is_remote_region: bool) -> bool {
-        self.upstream.is_none() && (!is_remote_region || self.distance == 0)
+        self.upstream.is_none() && (!is_remote_region || self.distance == 0 || self.is_taken_over)
     }
 
     /// Notes that the stripe is blocked, and returns whether it has been for too long.
+    ///
+    /// While more urgent transfers progress, until `busy_until`, the importer is probably just as
+    /// busy. So a backup does not count that time, unless it is near the importer and a neighbor
+    /// has been silent since `silent_since`.
     pub fn check_overdue(
         &mut self,
         now: Duration,
         busy_until: Duration,
+        silent_since: Duration,
         round_trip: Duration,
     ) -> bool {
-        let since = *self.blocked_since.get_or_insert(now);
-        let delay = BACKUP_DELAY + round_trip * 3 / 2;
-        if self.distance < FAR_BACKUP_DISTANCE {
-            now > since + delay * self.distance.max(1)
-        } else {
-            now > since.max(busy_until) + delay * (self.distance.ilog2() + 2)
-        }
+        let blocked_since = *self.blocked_since.get_or_insert(now);
+        let (since, delay_count) = match self.distance {
+            0 => (blocked_since, 1),
+            1..FAR_BACKUP_DISTANCE => {
+                (blocked_since.max(busy_until.min(silent_since)), self.distance)
+            }
+            _ => (blocked_since.max(busy_until), self.distance.ilog2() + 2),
+        };
+        now > since + (BACKUP_DELAY + round_trip * 3 / 2) * delay_count
     }
 }
 

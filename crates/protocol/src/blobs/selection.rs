@@ -193,6 +193,7 @@ impl Core {
     ) {
         let Some(transfer) = self.blobs.transfers.get_mut(&blob_hash) else { return };
         let has_upstream = transfer.route.has_upstream();
+        let silent_since = self.links.get_local_silence_start(self.now);
         let mut blocking_holders: [Option<&Candidate>; STRIPE_COUNT] = [None; STRIPE_COUNT];
         for candidate in
             candidates.iter().filter(|candidate| candidate.is_remote_region || has_upstream)
@@ -211,11 +212,9 @@ impl Core {
                 continue;
             };
             let round_trip = self.links.get_round_trip(stripe.upstream.unwrap_or(holder.link));
-            if stripe.check_overdue(self.now, busy_until, round_trip) {
+            if stripe.check_overdue(self.now, busy_until, silent_since, round_trip) {
                 self.counters.backup_imports += 1;
-                if stripe.upstream.take().is_none() {
-                    stripe.distance = 0;
-                }
+                stripe.is_taken_over = stripe.upstream.take().is_none();
             }
         }
     }
