@@ -35,7 +35,7 @@ The wrong models overwrite the finished model file. That anchor survived the rep
 | Scenario | Observation | Cause | Fix |
 |---|---|---|---|
 | `wrong-model-persistent` | Healthy nodes rebuilt repeatedly while one node was wrong, under both loads | Under load, a version is often compared with one peer before it is replaced. If that was the wrong node, the vote was 0 to 1 | A single contradiction counts only if no peer has confirmed any version for 10 s |
-| `slow-clients` | 128 uploads with 12 MB headers held 1.67 GB | Each header was limited, and so was the count of uploads, but not their product | Headers of 512 KiB or more share 64 MiB |
+| `slow-clients` | 128 uploads with 12 MB headers held 1.67 GB | Each header was limited, and so was the count of uploads, but not their product | Headers of 512 KiB or more share 64 MiB. The peak is 129 MB |
 | `fsync-errors`, `full-disk` | 779 of 4,254 refusals in one run took over 6 s | A replica's answers before it failed restarted the 4 s quorum timeout | After the first 4 s, a failed replica must be replaced within 750 ms |
 | `random-mix` | Refusals after 19 s | The entry node's fsync failed, which deleted the only copy of the upload. The other replicas kept answering that they were waiting for it | Such a write is refused after 4 s |
 | `withheld-payload` | 404 for a payload of the served version | A duplicate upload replaced the file between its lookup and its opening | The reader looks it up again |
