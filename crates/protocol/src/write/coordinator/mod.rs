@@ -1,16 +1,15 @@
-//! Drives one write through its two phases, and replaces replicas that are slow or have failed.
+//! Drives one write through its two phases.
+
+mod selection;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use mergemesh_types::Hash;
-use rand::RngExt;
 
 use super::{REPLICA_COUNT, WriteAck, WriteError, WriteRequest, plan::Plan};
 use crate::{Core, Effect, LinkId, Message, RequestId, message::ReplicaStatus};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// A replica without progress for this long, plus time for its round trips and disk, is hedged.
-const HEDGE_DELAY: Duration = Duration::from_millis(300);
 const NOMINAL_DISK_BYTES_PER_SECOND: f64 = 100e6;
 /// The write fails after this long without three nodes that answer, within the documented 5 s.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
@@ -18,10 +17,6 @@ const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_millis(750);
 /// The write fails after this long, plus disk time, in which no replica made progress.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
-/// A complete quorum in one region waits this long for a silent replica in another.
-const SECOND_REGION_TIMEOUT: Duration = Duration::from_millis(1500);
-const DIAL_INTERVAL: Duration = Duration::from_millis(500);
-const MAX_REPLICAS: usize = 24;
 
 pub(crate) struct Write {
     pub(super) request: WriteRequest,
@@ -274,126 +269,6 @@ impl Core {
                 .list_uploaded_blobs()
                 .iter()
                 .any(|blob| !self.blobs.is_held(&blob.hash))
-    }
-
-    /// Returns whether a quorum within one region should wait for a replica in another.
-    fn is_second_region_likely(&self, write: &Write, quorum_time: Duration) -> bool {
-        let finished = write.replicas.iter().find(|replica| write.has_finished_phase(replica));
-        let Some(region) = finished.map(|replica| &replica.region) else { return false };
-        let others = || write.replicas.iter().filter(|replica| replica.region != *region);
-        let is_working = others().any(|replica| {
-            replica.status != ReplicaStatus::Failed
-                && replica.last_answer.is_some_and(|time| self.now < time + SECOND_REGION_TIMEOUT)
-                && self.now < replica.last_progress + QUORUM_TIMEOUT + 4 * write.get_disk_time()
-        });
-        // Phase two does not wait again for a region that phase one has given up on.
-        let was_given_up =
-            write.phase == Phase::Committing && !others().any(|replica| replica.has_commit);
-        let may_answer = self.now < quorum_time + SECOND_REGION_TIMEOUT
-            && self.iter_members().any(|(identity, is_live)| is_live && identity.region != *region);
-        !was_given_up && (is_working || may_answer)
-    }
-
-    fn is_replica_on_schedule(&self, write: &Write, replica: &Replica) -> bool {
-        let network_time = HEDGE_DELAY + 4 * self.links.get_round_trip(replica.link);
-        let is_silent = self.now
-            > replica.last_answer.unwrap_or(replica.selected_at) + POLL_INTERVAL + network_time;
-        let is_stuck = self.now > replica.last_progress + network_time + write.get_disk_time();
-        // A replica that makes progress is still hedged if a peer finished in a third of its time.
-        let is_outpaced = write.replicas.iter().any(|other| {
-            let duration = other.last_progress - other.selected_at;
-            other.link != LinkId::LOCAL
-                && other.status == ReplicaStatus::Prepared
-                && other.is_remote_region >= replica.is_remote_region
-                && self.now > replica.selected_at + 3 * duration + network_time
-                && write.phase == Phase::Preparing
-        });
-        match replica.status {
-            ReplicaStatus::Failed => false,
-            ReplicaStatus::Committed => true,
-            _ => !is_silent && (write.has_finished_phase(replica) || !is_stuck && !is_outpaced),
-        }
-    }
-
-    /// Keeps three distinct nodes in two regions on schedule.
-    fn add_replicas(&mut self, write_id: RequestId, write: &mut Write) {
-        let now = self.now;
-        loop {
-            let on_schedule = || {
-                write.replicas.iter().filter(|replica| self.is_replica_on_schedule(write, replica))
-            };
-            let node_count =
-                on_schedule().map(|replica| replica.node_id).collect::<BTreeSet<_>>().len();
-            let first_region = on_schedule().next().map(|replica| replica.region.clone());
-            let lacks_region =
-                on_schedule().all(|replica| Some(&replica.region) == first_region.as_ref());
-            let is_short = node_count < REPLICA_COUNT;
-            if !is_short && !lacks_region || write.replicas.len() >= MAX_REPLICAS {
-                return;
-            }
-            let link = if write.replicas.is_empty() {
-                Some(LinkId::LOCAL)
-            } else {
-                let elsewhere = lacks_region
-                    .then(|| self.select_replica(write, first_region.as_ref()))
-                    .flatten();
-                elsewhere.or_else(|| is_short.then(|| self.select_replica(write, None)).flatten())
-            };
-            let Some(link) = link else {
-                if now >= write.next_dial {
-                    write.next_dial = now + DIAL_INTERVAL;
-
-                    self.dial_random_member(|identity, is_live| {
-                        is_live && (is_short || Some(&identity.region) != first_region.as_ref())
-                    });
-                }
-                return;
-            };
-            self.counters.hedged_replicas += u64::from(write.replicas.len() >= REPLICA_COUNT);
-            let state = self.links.open.get(&link);
-            let identity = state.map_or(&self.config.identity, |state| &state.peer);
-            write.replicas.push(Replica {
-                link,
-                node_id: identity.node_id,
-                region: identity.region.clone(),
-                is_remote_region: state.is_some_and(|state| state.is_remote_region),
-                status: ReplicaStatus::Preparing { progress: 0 },
-                has_commit: false,
-                selected_at: now,
-                last_poll: now,
-                last_progress: now,
-                last_answer: None,
-            });
-            self.send_prepare(write_id, &write.plan, link);
-        }
-    }
-
-    /// Returns the best unused peer: in this region before others, and then the nearest.
-    fn select_replica(
-        &mut self,
-        write: &Write,
-        excluded_region: Option<&Arc<str>>,
-    ) -> Option<LinkId> {
-        let mut best = None;
-        for (id, link) in &self.links.open {
-            // A node whose link failed may be asked again over a new link.
-            let is_used = write.replicas.iter().any(|replica| {
-                replica.link == *id
-                    || replica.node_id == link.peer.node_id
-                        && replica.status != ReplicaStatus::Failed
-            });
-            let is_eligible =
-                link.is_peer_caught_up && excluded_region != Some(&link.peer.region) && !is_used;
-            let is_quiet = link.is_quiet(self.now);
-            // Round trips within 10 ms count as equal, so that the load spreads.
-            let distance = link.round_trip.map_or(u128::MAX, |time| time.as_millis() / 10);
-            let distance = if link.is_remote_region { distance } else { 0 };
-            let rank = (is_quiet, link.is_remote_region, distance, self.rng.random::<u32>(), *id);
-            if is_eligible && best.is_none_or(|best| rank < best) {
-                best = Some(rank);
-            }
-        }
-        best.map(|rank| rank.4)
     }
 
     fn send_prepare(&mut self, write_id: RequestId, plan: &Plan, link: LinkId) {

@@ -5,6 +5,8 @@
 //! The responder keeps no session state, and the initiator has one request in flight per session, which
 //! bounds memory on both sides. Sessions usually run one at a time, so a record is fetched once.
 
+mod sort_keys;
+
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
@@ -12,8 +14,9 @@ use std::{
 
 use mergemesh_crdt::{Record, RecordRoot};
 use mergemesh_types::Hash;
-use negentropy::{Bound, Id, Item, Negentropy, NegentropyStorageBase};
+use negentropy::Negentropy;
 
+use self::sort_keys::SortKeys;
 use crate::{Core, LinkId, Message, Summary};
 
 const FRAME_SIZE_LIMIT: u64 = 64 * 1024;
@@ -417,39 +420,3 @@ impl Core {
 
 /// Stands for a peer's state that only a session can show to be contained.
 const UNKNOWN_ROOT: RecordRoot = Hash([0xff; 32]);
-
-struct SortKeys<'a>(&'a [(u64, Hash)]);
-
-fn convert_key((timestamp, id): &(u64, Hash)) -> Item {
-    Item::with_timestamp_and_id(*timestamp, Id::from_byte_array(id.0))
-}
-
-impl NegentropyStorageBase for SortKeys<'_> {
-    fn size(&self) -> Result<usize, negentropy::Error> {
-        Ok(self.0.len())
-    }
-
-    fn get_item(&self, index: usize) -> Result<Option<Item>, negentropy::Error> {
-        Ok(self.0.get(index).map(convert_key))
-    }
-
-    fn iterate(
-        &self,
-        begin: usize,
-        end: usize,
-        visit: &mut dyn FnMut(Item, usize) -> Result<bool, negentropy::Error>,
-    ) -> Result<(), negentropy::Error> {
-        for (key, index) in
-            self.0.get(begin..end).ok_or(negentropy::Error::BadRange)?.iter().zip(begin..)
-        {
-            if !visit(convert_key(key), index)? {
-                break;
-            }
-        }
-        Ok(())
-    }
-
-    fn find_lower_bound(&self, first: usize, last: usize, bound: &Bound) -> usize {
-        first + self.0[first..last].partition_point(|key| convert_key(key) < bound.item)
-    }
-}
