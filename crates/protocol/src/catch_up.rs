@@ -77,6 +77,7 @@ impl Core {
             self.start_publishers();
             // Retractions and deletions that were stored until now have released nothing.
             self.release_all_blobs();
+            self.start_recovery();
         }
     }
 

@@ -144,6 +144,7 @@ impl Core {
             || self.catch_up.is_busy()
             || self.queries.is_busy()
             || self.blobs.is_busy()
+            || self.is_recovering()
             || self.membership.has_updates();
         self.last_tick + if is_busy { BUSY_TICK } else { IDLE_TICK }
     }

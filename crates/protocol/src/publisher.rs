@@ -105,8 +105,13 @@ impl Publisher {
 }
 
 impl Core {
-    /// Returns whether this node has caught up, and serves every pool that it knew at that time.
+    /// Returns whether this node also holds durably what it had to fetch after its catch-up.
     pub fn is_ready(&self) -> bool {
+        self.has_published_initial_pools() && !self.is_recovering()
+    }
+
+    /// Returns whether this node has caught up, and serves every pool that it knew at that time.
+    pub fn has_published_initial_pools(&self) -> bool {
         self.is_caught_up() && self.publishers.values().all(|publisher| !publisher.delays_readiness)
     }
 
@@ -247,12 +252,12 @@ impl Core {
 
     pub(crate) fn drop_stalled_awaited_blobs(&mut self) {
         let mut publishers = std::mem::take(&mut self.publishers);
+        let is_stalled = |hash: &Hash| self.has_stalled_since_catch_up(hash);
         for publisher in publishers.values_mut() {
-            publisher.awaited_blobs.retain(|hash| !self.is_transfer_stalled(hash));
+            publisher.awaited_blobs.retain(|hash| !is_stalled(hash));
             if publisher.awaited_blobs.is_empty() && !publisher.required_blobs.is_empty() {
                 // A pool without its base cannot be served, but the other pools can.
-                publisher.delays_readiness &=
-                    !publisher.required_blobs.iter().any(|hash| self.is_transfer_stalled(hash));
+                publisher.delays_readiness &= !publisher.required_blobs.iter().any(is_stalled);
             }
         }
         self.publishers = publishers;

@@ -52,6 +52,15 @@ fn the_first_seeds_keep_every_promise() {
     assert!(reports.iter().map(|report| report.ack_count).sum::<u64>() > 1000);
 }
 
+/// In these seeds a node resumes a transfer, and reaches no peer for longer than the stall timeout.
+#[test]
+fn the_time_before_a_catch_up_does_not_count_as_a_stall() {
+    for seed in [113, 639, 644] {
+        run_scenario(Scenario::draw(seed), None)
+            .unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
+
 #[test]
 fn two_runs_of_a_seed_have_identical_traces() {
     let traces = [0, 1, 2].map(record_trace);

@@ -12,7 +12,7 @@ use crate::{context::Context, requests::PROGRESS_TIMEOUT, storage::list_files};
 const POLL_INTERVAL: Duration = Duration::from_micros(200);
 
 /// Only a part of the accumulators fits in memory, so merges also read the checkpoint.
-pub fn configure(setup: &mut Setup) {
+pub fn configure_setup(setup: &mut Setup) {
     (setup.cluster.node_count, setup.cluster.region_count) = (4, 2);
     setup.use_large_set();
     setup.cluster.node_arguments.push("--merge-memory=1".into());

@@ -55,7 +55,7 @@ const FLOODS: [Flood; 7] = [
     Flood::PeerPortJunk,
 ];
 
-pub fn configure(setup: &mut Setup) {
+pub fn configure_setup(setup: &mut Setup) {
     setup.use_simulated_disks();
     // A model must not fit into the socket buffers.
     (setup.options.workload.delta_size, setup.options.workload.live_count) = (8_000_000, 3);

@@ -19,7 +19,7 @@ use crate::{
 
 pub const DAMAGED_PATHS: [&str; 4] = ["payloads", "records.log", "models", "pools"];
 
-pub fn configure(setup: &mut Setup) {
+pub fn configure_setup(setup: &mut Setup) {
     // A set this small has no checkpoint with the default mask of the other strategies.
     let workload = &mut setup.options.workload;
     workload.recipe.strategy = ["average", "ties"][workload.seed as usize % 2].into();

@@ -13,7 +13,7 @@ const WRONG_NODE: usize = 5;
 /// A healthy node may rebuild once on a tie of votes, but not for each wrong version.
 const MAX_HEALTHY_REBUILDS: f64 = 1.0;
 
-pub fn configure(setup: &mut Setup) {
+pub fn configure_setup(setup: &mut Setup) {
     setup.wrong_node = Some(WRONG_NODE);
 }
 

@@ -38,7 +38,7 @@ const TRANSIENT_FAULTS: [Fault; 8] = [
 const DESTRUCTIVE_FAULTS: [Fault; 4] =
     [Fault::WipedDisk, Fault::OldDisk, Fault::BitFlipsWhileRunning, Fault::BitFlipsWhileStopped];
 
-pub fn configure(setup: &mut Setup) {
+pub fn configure_setup(setup: &mut Setup) {
     setup.use_simulated_disks();
     setup.scrub_often();
 }

@@ -75,6 +75,24 @@ pub async fn restore_from_one_survivor(context: &Context) -> Result<()> {
     Ok(())
 }
 
+/// Each round destroys the previous survivor, and cuts the power, as soon as all nodes are ready.
+pub async fn rotate_survivor(context: &Context) -> Result<()> {
+    let nodes = context.shuffle_nodes();
+    for round in 0..context.select_by_suite(2, 6) {
+        context.save_write(&context.prepare_push().await?, nodes[round % 3]).await?;
+        keep_only_survivor(context, nodes[round % 3]).await?;
+        for &node in &nodes {
+            let check_readiness = || async {
+                let status = context.send_read(node, "/readyz").await?.status();
+                ensure!(status.is_success(), "node {node} answered /readyz with {status}");
+                Ok(())
+            };
+            wait_until(PROGRESS_TIMEOUT, check_readiness).await?;
+        }
+    }
+    Ok(())
+}
+
 /// The pinned version has a retracted contribution, so no node can merge it again.
 async fn restore_pin(context: &Context, nodes: &[usize], survivor: usize) -> Result<()> {
     let client = context.get_client();

@@ -33,7 +33,8 @@ pub async fn get_readiness(State(state): SharedState) -> HttpResult<&'static str
     if state.node.get_status().ready {
         return Ok("ok\n");
     }
-    Err(HttpError::new(ErrorCode::CatchingUp, "this node has not caught up with its peers"))
+    let message = "this node has not caught up with its peers, or has not fsynced what it fetched";
+    Err(HttpError::new(ErrorCode::CatchingUp, message))
 }
 
 /// Get Prometheus metrics

@@ -44,7 +44,7 @@ impl Node {
                     None => "it is still fetching or merging its first version",
                 };
                 if is_withdrawn
-                    || served.is_none() && !state.core.is_ready()
+                    || served.is_none() && !state.core.has_published_initial_pools()
                     || Instant::now() > deadline
                 {
                     let message = format!("this node cannot serve pool {address} yet: {reason}");

@@ -54,6 +54,7 @@ impl Core {
     fn delete_blob(&mut self, hash: &Hash) {
         self.blobs.seedings.remove(hash);
         self.blobs.repaired_files.remove(hash);
+        self.blobs.recovery.pending_blobs.remove(hash);
         let partial_file = self.remove_transfer(hash).and_then(|transfer| transfer.get_file());
         if let Some(file) = self.blobs.held.remove(hash).map(|held| held.file).or(partial_file) {
             self.emit(Effect::DeleteFile(file));

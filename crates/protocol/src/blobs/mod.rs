@@ -7,6 +7,7 @@
 mod exchange;
 mod garbage;
 mod offer;
+mod recovery;
 mod route;
 mod scheduler;
 mod scrub;
@@ -23,6 +24,7 @@ use mergemesh_types::{BlobFile, Hash, count_chunks};
 
 use self::{
     offer::Offers,
+    recovery::Recovery,
     scheduler::Scheduler,
     scrub::Scrub,
     seeding::Seeding,
@@ -64,6 +66,7 @@ pub(crate) struct Blobs {
     /// Blobs that may be unneeded, with the time at which to check.
     garbage: BTreeMap<Hash, Duration>,
     scrub: Scrub,
+    recovery: Recovery,
     next_stall_check: Duration,
 }
 
@@ -93,6 +96,11 @@ impl Blobs {
 
     fn is_being_repaired(&self, file: BlobFile) -> bool {
         self.repaired_files.get(&file.blob.hash) == Some(&file.file_id)
+    }
+
+    fn record_durability(&mut self, hash: &Hash) {
+        self.repaired_files.remove(hash);
+        self.recovery.pending_blobs.remove(hash);
     }
 
     fn get_held(&mut self, file: BlobFile) -> Option<&mut HeldBlob> {
@@ -181,7 +189,7 @@ impl Core {
             self.emit(Effect::DeleteFile(replaced));
         }
         if is_durable {
-            self.blobs.repaired_files.remove(&hash);
+            self.blobs.record_durability(&hash);
         } else {
             let offset = Duration::from_millis(self.membership.own_key % MAX_SYNC_OFFSET_MS);
             self.blobs.sync_queue.push_back((self.now + SYNC_DELAY + offset, hash));
@@ -319,9 +327,11 @@ impl Core {
     }
 
     fn start_background_syncs(&mut self) {
-        let now = self.now;
+        // Once the first versions are published, only these fsyncs delay the node's readiness.
+        let is_urgent = self.is_recovering() && self.has_published_initial_pools();
+        let horizon = if is_urgent { Duration::MAX } else { self.now };
         while self.blobs.syncing_file_ids.len() < MAX_BACKGROUND_SYNCS
-            && let Some((_, hash)) = self.blobs.sync_queue.pop_front_if(|(due, _)| *due <= now)
+            && let Some((_, hash)) = self.blobs.sync_queue.pop_front_if(|(due, _)| *due <= horizon)
         {
             self.sync_blob(hash);
         }
@@ -348,7 +358,7 @@ impl Core {
             // A repair during the fsync resets the state, since its chunks may not be covered.
             if held.durability == Durability::Syncing {
                 held.durability = Durability::Durable;
-                self.blobs.repaired_files.remove(&hash);
+                self.blobs.record_durability(&hash);
                 self.advance_blob_leases(&hash);
             } else {
                 self.sync_blob(hash);
@@ -369,6 +379,7 @@ impl Core {
             self.renew_and_expire_offers();
             self.retry_idle_transfers();
             self.drop_stalled_awaited_blobs();
+            self.drop_stalled_recovery_blobs();
             self.collect_garbage();
             self.advance_scrub();
         }

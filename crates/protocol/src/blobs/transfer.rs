@@ -15,7 +15,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
 /// How long a transfer pauses after the disk refused it.
 const SUSPENSION: Duration = Duration::from_secs(1);
 /// A transfer without progress for this long does not delay a node's first publication.
-const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Converts a blob's size into a delay of its deadline, so that small blobs overtake large ones.
 const NOMINAL_BYTES_PER_SECOND: f64 = 100e6;
 /// A blob that a write waits for is this much more urgent than others.
@@ -332,7 +332,7 @@ impl Core {
         }
     }
 
-    pub(crate) fn is_transfer_stalled(&self, hash: &Hash) -> bool {
+    pub(super) fn is_transfer_stalled(&self, hash: &Hash) -> bool {
         self.blobs.transfers.get(hash).is_none_or(|transfer| {
             let is_waiting_its_turn =
                 self.blobs.scheduler.is_queued(transfer) && !transfer.has_failed;

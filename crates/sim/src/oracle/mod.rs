@@ -84,7 +84,7 @@ pub(crate) struct Observation {
     pub ledger: Ledger,
     /// The end of the last pause or fault of this node.
     last_impairment: Duration,
-    is_caught_up: bool,
+    catch_up_time: Option<Duration>,
     /// The contributions that were live at the catch-up.
     initial_tags: Vec<Tag>,
     /// The nodes that the process had a link to before its catch-up.

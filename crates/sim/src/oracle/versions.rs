@@ -11,7 +11,7 @@ use mergemesh_types::{Contribution, Hash};
 use super::{Ledger, ledger::Tag};
 use crate::{Check, driver::Version, world::World};
 
-/// A first version may leave out a payload only after its fetch has stalled at least this long.
+/// A first version may leave out a payload only this long after the catch-up.
 const MIN_STALL_TIME: Duration = Duration::from_secs(2);
 /// After this long without a fault, every running node is expected to have every saved record.
 const SPREAD_TIME: Duration = Duration::from_secs(20);
@@ -62,12 +62,13 @@ impl World {
     }
 
     pub fn observe_catch_up(&mut self, node: usize) {
+        let now = self.now;
         let Some(process) = self.get_process(node) else { return };
         let observation = &mut process.observation;
-        if observation.is_caught_up || !process.core.is_caught_up() {
+        if observation.catch_up_time.is_some() || !process.core.is_caught_up() {
             return;
         }
-        observation.is_caught_up = true;
+        observation.catch_up_time = Some(now);
         let ledger = &observation.ledger;
         let live = ledger.iter_pools().flat_map(|(pool_id, _)| ledger.iter_live(pool_id));
         observation.initial_tags = live.map(|(tag, _)| tag).collect();
@@ -133,9 +134,9 @@ impl World {
     fn check_job(&self, node: usize, job: &MergeJob) -> Result<(), (Check, String)> {
         let Some(process) = &self.hosts[node].process else { return Ok(()) };
         let observation = &process.observation;
-        if !observation.is_caught_up {
+        let Some(catch_up_time) = observation.catch_up_time else {
             return Err((Check::CatchUpBeforeServing, "before its catch-up".to_owned()));
-        }
+        };
         let latest = process.pools.get(&job.pool_id).and_then(|pool| pool.latest.as_ref());
         let mut added =
             subtract_sets(&job.contributions, latest.map_or(&[], |latest| &latest.contributions));
@@ -148,7 +149,7 @@ impl World {
                 && !job.contributions.iter().any(|entry| entry.payload_hash == tag.payload_hash)
         };
         match observation.initial_tags.iter().find(is_omitted) {
-            Some(tag) if latest.is_none() && self.now < process.start_time + MIN_STALL_TIME => {
+            Some(tag) if latest.is_none() && self.now < catch_up_time + MIN_STALL_TIME => {
                 Err((Check::CatchUpBeforeServing, format!("without waiting for {tag:?}")))
             }
             _ => Ok(()),

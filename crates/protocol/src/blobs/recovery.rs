@@ -1,0 +1,44 @@
+//! The blobs that this node lacked, or had not fsynced, when it caught up.
+//!
+//! An operator replaces the next disk as soon as this node is ready, and that disk may hold the
+//! only durable copy of such a blob. So the node is not ready until each is durable or has stalled.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use mergemesh_types::Hash;
+
+use super::{Durability, transfer::STALL_TIMEOUT};
+use crate::Core;
+
+#[derive(Default)]
+pub(super) struct Recovery {
+    pub pending_blobs: BTreeSet<Hash>,
+    start_time: Duration,
+}
+
+impl Core {
+    /// Must be called after the publishers have started their transfers.
+    pub(crate) fn start_recovery(&mut self) {
+        let unsynced =
+            self.blobs.held.iter().filter(|(_, held)| held.durability != Durability::Durable);
+        let hashes = unsynced.map(|(hash, _)| hash).chain(self.blobs.transfers.keys());
+        let pending_blobs = hashes.copied().filter(|hash| self.pools.is_referenced(hash)).collect();
+        self.blobs.recovery = Recovery { pending_blobs, start_time: self.now };
+    }
+
+    pub(crate) fn is_recovering(&self) -> bool {
+        !self.blobs.recovery.pending_blobs.is_empty()
+    }
+
+    /// The time before the catch-up does not count: a resumed transfer may have had no peer to ask.
+    pub(crate) fn has_stalled_since_catch_up(&self, hash: &Hash) -> bool {
+        self.now > self.blobs.recovery.start_time + STALL_TIMEOUT && self.is_transfer_stalled(hash)
+    }
+
+    pub(super) fn drop_stalled_recovery_blobs(&mut self) {
+        let mut pending_blobs = std::mem::take(&mut self.blobs.recovery.pending_blobs);
+        pending_blobs
+            .retain(|hash| self.blobs.is_held(hash) || !self.has_stalled_since_catch_up(hash));
+        self.blobs.recovery.pending_blobs = pending_blobs;
+    }
+}
