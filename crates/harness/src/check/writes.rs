@@ -15,6 +15,8 @@ const REFUSAL_LIMIT: Micros = 6 * SECOND;
 const RECOVERY_MARGIN: Micros = 10 * SECOND;
 /// How far a fault's recorded start and end may be from the real ones.
 const FAULT_MARGIN: Micros = SECOND;
+/// A node ends an upload only when it is this far behind the minimum rate.
+const UPLOAD_TIMEOUT: Micros = 60 * SECOND;
 
 fn describe_write(write: &Timed<Write>) -> String {
     let (id, time) = (write.get_contribution_id(), format_time(write.time));
@@ -73,11 +75,11 @@ impl Checker<'_> {
                 ),
                 (404, "not_observed", WriteKind::Retraction)
                 | (404, "pool_not_found", _)
-                | (408, "request_timeout", WriteKind::Push)
                 | (429, "overloaded", _)
                 | (503, "refused" | "catching_up", _)
                 | (504, "outcome_unknown", _)
                 | (507, "disk_full", _) => true,
+                (408, "request_timeout", WriteKind::Push) => write.duration >= UPLOAD_TIMEOUT,
                 (500, "internal", _) => self.faults.has_disk_errors(write.node, write.time, end),
                 _ => false,
             },

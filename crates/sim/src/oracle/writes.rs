@@ -28,6 +28,9 @@ pub(super) struct PendingWrite {
     start_time: Duration,
     /// Whether its node has reached fewer than three nodes for longer than a refusal may take.
     is_refusal_overdue: bool,
+    /// Whether the write has reached phase two. A duplicate creates no record, so it stays false.
+    has_record: bool,
+    was_overdue_without_record: bool,
 }
 
 impl Writes {
@@ -70,23 +73,30 @@ fn is_origin(request: &WriteRequest, operation: &Operation) -> bool {
 
 impl World {
     pub fn observe_write(&mut self, request_id: RequestId, attempt: Attempt) {
-        self.oracle.writes.pending.insert(
-            request_id,
-            PendingWrite { attempt, start_time: self.now, is_refusal_overdue: false },
-        );
+        let write = PendingWrite {
+            attempt,
+            start_time: self.now,
+            is_refusal_overdue: false,
+            has_record: false,
+            was_overdue_without_record: false,
+        };
+        self.oracle.writes.pending.insert(request_id, write);
     }
 
     /// Finds the writes behind a record that `node` is the first to send or store.
     pub(super) fn attribute_record(&mut self, node: usize, record: &Record) {
         let operation = record.decode_operation();
-        let origins: BTreeSet<_> = (self.oracle.writes.pending.iter())
+        let origins: BTreeSet<_> = (self.oracle.writes.pending.iter_mut())
             .filter(|(_, write)| write.attempt.node == node)
             .filter(|(_, write)| {
                 operation
                     .as_ref()
                     .is_some_and(|operation| is_origin(&write.attempt.request, operation))
             })
-            .map(|(request_id, _)| *request_id)
+            .map(|(request_id, write)| {
+                write.has_record = true;
+                *request_id
+            })
             .collect();
         if origins.is_empty() {
             let message = format!("node{node} created {record:?} without a pending write");
@@ -114,6 +124,11 @@ impl World {
         if let Some((record, _)) = records.iter().find(|(_, origins)| origins.is_empty()) {
             let message = format!("write {request_id} got {result:?}, but created {record:?}");
             self.report_violation(Check::RefusedWriteInvisible, message);
+        }
+        if write.has_record && write.was_overdue_without_record {
+            let message =
+                format!("write {request_id} waited for a quorum instead of being refused");
+            self.report_violation(Check::PromptRefusal, message);
         }
         match result {
             Ok(ack) => self.check_success(&write, ack),
@@ -216,6 +231,7 @@ impl World {
             write.is_refusal_overdue |= duration.min(undisturbed_time) > REFUSAL_TIMEOUT
                 && self.is_node_healthy(node)
                 && self.count_reachable_ids(node) < REPLICA_COUNT;
+            write.was_overdue_without_record |= write.is_refusal_overdue && !write.has_record;
             if duration > ANSWER_TIMEOUT {
                 let message =
                     format!("node{node} has not answered write {request_id} for {duration:?}");
