@@ -24,20 +24,35 @@ pub struct Defect {
     pub check: Check,
 }
 
-const fn define(name: &'static str, scenario: &'static str, load: Load, check: Check) -> Defect {
+const fn define_defect(
+    name: &'static str,
+    scenario: &'static str,
+    load: Load,
+    check: Check,
+) -> Defect {
     Defect { name, scenario, load, check }
 }
 
 pub const DEFECTS: &[Defect] = &[
-    define("acknowledge-two-copies", "no-quorum", Load::Normal, Check::ThreeReplicas),
-    define("skip-fsync", "power-loss", Load::Normal, Check::NoLostWrite),
-    define("skip-directory-fsync", "power-loss", Load::Normal, Check::NoLostWrite),
-    define("retry-failed-fsync", "fsync-errors", Load::Heavy, Check::NoLostWrite),
-    define("random-tags", "retry-across-partition", Load::Normal, Check::RetractionIsFinal),
-    define("drop-tombstone", "old-disk", Load::Normal, Check::RetractionIsFinal),
-    define("publish-unverified", "withheld-payload", Load::Normal, Check::PublishedWithPayload),
-    define("skip-read-verification", "bit-flips-running", Load::Normal, Check::DownloadMatchesHash),
-    define("f32-arrival-order", "partition-regions", Load::Normal, Check::OneModelPerDigest),
+    define_defect("acknowledge-two-copies", "no-quorum", Load::Normal, Check::ThreeReplicas),
+    define_defect("skip-fsync", "power-loss", Load::Normal, Check::NoLostWrite),
+    define_defect("skip-directory-fsync", "power-loss", Load::Normal, Check::NoLostWrite),
+    define_defect("retry-failed-fsync", "fsync-errors", Load::Heavy, Check::NoLostWrite),
+    define_defect("random-tags", "retry-across-partition", Load::Normal, Check::RetractionIsFinal),
+    define_defect("drop-tombstone", "old-disk", Load::Normal, Check::RetractionIsFinal),
+    define_defect(
+        "publish-unverified",
+        "withheld-payload",
+        Load::Normal,
+        Check::PublishedWithPayload,
+    ),
+    define_defect(
+        "skip-read-verification",
+        "bit-flips-running",
+        Load::Normal,
+        Check::DownloadMatchesHash,
+    ),
+    define_defect("f32-arrival-order", "partition-regions", Load::Normal, Check::OneModelPerDigest),
 ];
 
 pub fn find_defect(name: &str) -> Result<&'static Defect, String> {

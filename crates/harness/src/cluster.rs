@@ -214,11 +214,6 @@ impl LocalCluster {
         status.with_context(|| format!("SIGTERM did not end node {node}"))
     }
 
-    pub fn restart_node(&self, node: usize) -> Result<()> {
-        self.kill_node(node)?;
-        self.start_node(node)
-    }
-
     /// Kills the node and calls `change` with its data directory, to wipe, damage or replace it.
     pub fn change_disk(&self, node: usize, change: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
         self.kill_node(node)?;

@@ -103,13 +103,17 @@ impl DeltaGenerator {
             let scale = scale * rng.random_range(0.25..2.0);
             let mut draw = || convert_to_heavy_tailed(rng.next_u32()) * scale;
             match self.dtype {
-                Dtype::F32 => (safetensors::Dtype::F32, fill(count, || draw().to_le_bytes())),
-                Dtype::F16 => {
-                    (safetensors::Dtype::F16, fill(count, || f16::from_f32(draw()).to_le_bytes()))
+                Dtype::F32 => {
+                    (safetensors::Dtype::F32, generate_elements(count, || draw().to_le_bytes()))
                 }
-                Dtype::Bf16 => {
-                    (safetensors::Dtype::BF16, fill(count, || bf16::from_f32(draw()).to_le_bytes()))
-                }
+                Dtype::F16 => (
+                    safetensors::Dtype::F16,
+                    generate_elements(count, || f16::from_f32(draw()).to_le_bytes()),
+                ),
+                Dtype::Bf16 => (
+                    safetensors::Dtype::BF16,
+                    generate_elements(count, || bf16::from_f32(draw()).to_le_bytes()),
+                ),
             }
         });
         let data: Vec<_> = views.collect();
@@ -120,7 +124,7 @@ impl DeltaGenerator {
     }
 }
 
-fn fill<const N: usize>(count: usize, draw: impl FnMut() -> [u8; N]) -> Vec<u8> {
+fn generate_elements<const N: usize>(count: usize, draw: impl FnMut() -> [u8; N]) -> Vec<u8> {
     std::iter::repeat_with(draw).take(count).collect::<Vec<_>>().into_flattened()
 }
 

@@ -115,7 +115,7 @@ impl PreparedLoad {
 
     /// Starts each operation at `start` plus its offset, however many are in flight. Returns when
     /// all have ended and the workload's duration has passed.
-    pub async fn play(self, client: &Arc<Client>, start: Micros) -> Result<()> {
+    pub async fn send_operations(self, client: &Arc<Client>, start: Micros) -> Result<()> {
         self.play_until(client, start, &CancellationToken::new()).await
     }
 

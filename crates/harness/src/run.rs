@@ -184,7 +184,7 @@ impl Run {
         let schedule = build_schedule(&self.client.workload, self.client.fleet.nodes.len());
         let load = PreparedLoad::prepare(&self.client, schedule).await?;
         self.record_samples().await;
-        load.play(&self.client, get_time()).await
+        load.send_operations(&self.client, get_time()).await
     }
 
     /// Records the status of each node that is up, which tells the checker its id.

@@ -128,7 +128,7 @@ impl Core {
             && self.overlay.neighbors.iter().all(|address| self.is_linked(address))
     }
 
-    fn dial(&mut self, address: &Arc<str>) {
+    fn dial_address(&mut self, address: &Arc<str>) {
         let outbound_count = self.links.open.values().filter(|link| link.is_dialer).count();
         let is_allowed = self.overlay.dialing.len() + outbound_count < MAX_OUTBOUND_LINKS
             && !self.overlay.is_backing_off(address)
@@ -150,7 +150,7 @@ impl Core {
                 && !linked.contains(&*identity.address)
         });
         if let Some((_, identity, _)) = candidates.choose(&mut self.rng) {
-            self.dial(&identity.address.clone());
+            self.dial_address(&identity.address.clone());
         }
     }
 
@@ -175,7 +175,7 @@ impl Core {
             self.overlay.neighbors = self.select_neighbors();
         }
         for address in self.overlay.neighbors.clone() {
-            self.dial(&address);
+            self.dial_address(&address);
         }
         self.close_unneeded_links();
         let is_probe_due = now >= self.overlay.next_probe;
@@ -257,7 +257,7 @@ impl Core {
             !is_self && (is_isolated || !is_live) && !self.overlay.is_backing_off(seed)
         });
         if let Some(seed) = seeds.choose(&mut self.rng).cloned() {
-            self.dial(&seed);
+            self.dial_address(&seed);
         }
     }
 
@@ -284,7 +284,7 @@ impl Core {
             let nearest =
                 members.min_by_key(|(key, ..)| measure_distance(*key, self.membership.own_key));
             if let Some(address) = nearest.map(|(_, identity, _)| identity.address.clone()) {
-                self.dial(&address);
+                self.dial_address(&address);
             }
         }
     }

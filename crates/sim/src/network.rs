@@ -48,6 +48,22 @@ pub(crate) struct Partition {
     pub is_one_way: bool,
 }
 
+impl Interface {
+    /// Returns the time for which `size` bytes occupy the uplink.
+    fn queue_upload(&mut self, now: Duration, size: u64) -> Duration {
+        let upload_time = Duration::from_secs_f64(size as f64 / self.upload_rate);
+        self.upload_end = self.upload_end.max(now) + upload_time;
+        upload_time
+    }
+
+    /// Returns the time for which `size` bytes occupy the downlink.
+    fn queue_download(&mut self, now: Duration, size: u64) -> Duration {
+        let download_time = Duration::from_secs_f64(size as f64 / self.download_rate);
+        self.download_end = self.download_end.max(now) + download_time;
+        download_time
+    }
+}
+
 impl Network {
     pub fn new(scenario: &Scenario, rng: &mut impl Rng) -> Self {
         let rates = &scenario.link_rates;
@@ -96,12 +112,9 @@ impl Network {
         to: usize,
         size: u64,
     ) -> Duration {
-        let receiver = &mut self.interfaces[to];
-        let download_time = Duration::from_secs_f64(size as f64 / receiver.download_rate);
-        receiver.download_end = receiver.download_end.max(now) + download_time;
+        let download_time = self.interfaces[to].queue_download(now, size);
         let sender = &mut self.interfaces[from];
-        let upload_time = Duration::from_secs_f64(size as f64 / sender.upload_rate);
-        sender.upload_end = sender.upload_end.max(now) + upload_time;
+        let upload_time = sender.queue_upload(now, size);
         sender.message_upload_end = sender.message_upload_end.max(now) + upload_time;
         sender.traffic.control_sent += size;
         (sender.message_upload_end - now).max(download_time) + self.get_round_trip(from, to) / 2
@@ -110,8 +123,7 @@ impl Network {
     /// Returns the time until a client's segment of `size` bytes has passed the node's downlink.
     pub fn download_segment(&mut self, now: Duration, node: usize, size: u64) -> Duration {
         let receiver = &mut self.interfaces[node];
-        let download_time = Duration::from_secs_f64(size as f64 / receiver.download_rate);
-        receiver.download_end = receiver.download_end.max(now) + download_time;
+        receiver.queue_download(now, size);
         receiver.download_end - now
     }
 
@@ -125,8 +137,7 @@ impl Network {
         size: u64,
     ) -> Duration {
         let sender = &mut self.interfaces[from];
-        let upload_time = Duration::from_secs_f64(size as f64 / sender.upload_rate);
-        sender.upload_end = sender.upload_end.max(now) + upload_time;
+        sender.queue_upload(now, size);
         sender.traffic.payload_sent += size;
         let upload_delay = sender.upload_end - now;
         self.interfaces[to].traffic.payload_received += size;

@@ -75,29 +75,30 @@ impl Scenario {
             80..98 => rng.random_range(11..=20),
             _ => rng.random_range(21..=50),
         };
-        let fault_probability = choose(rng, &[0.0, 0.1, 0.1, 0.2, 0.2, 0.2, 0.4, 0.4, 0.7, 1.0]);
-        let min_rate = choose(rng, &[10e6, 35e6, 125e6]);
+        let fault_probability =
+            choose_option(rng, &[0.0, 0.1, 0.1, 0.2, 0.2, 0.2, 0.4, 0.4, 0.7, 1.0]);
+        let min_rate = choose_option(rng, &[10e6, 35e6, 125e6]);
         Self {
             seed,
             node_count,
             region_count: rng.random_range(1..=node_count.min(4)),
             seed_count: rng.random_range(1..=3),
-            link_rates: min_rate..min_rate * choose(rng, &[1.1, 4.0, 30.0]),
+            link_rates: min_rate..min_rate * choose_option(rng, &[1.1, 4.0, 30.0]),
             segment_size: 256 << 10,
             is_decoding: true,
-            sync_time: Duration::from_millis(choose(rng, &[1, 5, 20])),
-            disk_stall_probability: choose(rng, &[0.0, 0.002, 0.02]),
-            merge_time: Duration::from_millis(choose(rng, &[2, 30, 300, 1500])),
+            sync_time: Duration::from_millis(choose_option(rng, &[1, 5, 20])),
+            disk_stall_probability: choose_option(rng, &[0.0, 0.002, 0.02]),
+            merge_time: Duration::from_millis(choose_option(rng, &[2, 30, 300, 1500])),
             is_merge_incremental: rng.random(),
-            checkpoint_delay: Duration::from_secs(choose(rng, &[0, 0, 1, 10])),
-            scrub_interval: Duration::from_secs(choose(rng, &[10, 40, 3600])),
-            history_size: choose(rng, &[0, 0, 0, 0, 0, 0, 0, 100, 100, 3000]),
-            duration: Duration::from_secs(choose(rng, &[20, 60, 60, 150])),
-            mean_write_gap: Duration::from_millis(choose(rng, &[300, 1200, 1200, 4000])),
-            max_payload_size: choose(rng, &[1_000, 600_000, 3_000_000, 20_000_000]),
-            odd_upload_probability: choose(rng, &[0.0, 0.03, 0.2]),
+            checkpoint_delay: Duration::from_secs(choose_option(rng, &[0, 0, 1, 10])),
+            scrub_interval: Duration::from_secs(choose_option(rng, &[10, 40, 3600])),
+            history_size: choose_option(rng, &[0, 0, 0, 0, 0, 0, 0, 100, 100, 3000]),
+            duration: Duration::from_secs(choose_option(rng, &[20, 60, 60, 150])),
+            mean_write_gap: Duration::from_millis(choose_option(rng, &[300, 1200, 1200, 4000])),
+            max_payload_size: choose_option(rng, &[1_000, 600_000, 3_000_000, 20_000_000]),
+            odd_upload_probability: choose_option(rng, &[0.0, 0.03, 0.2]),
             faults: Fault::list_all().filter(|_| rng.random_bool(fault_probability)).collect(),
-            mean_fault_gap: Duration::from_millis(choose(rng, &[1000, 4000, 4000, 15_000])),
+            mean_fault_gap: Duration::from_millis(choose_option(rng, &[1000, 4000, 4000, 15_000])),
             is_scale_test: false,
             defect: None,
         }
@@ -132,6 +133,6 @@ impl Scenario {
     }
 }
 
-fn choose<T: Copy>(rng: &mut Xoshiro256PlusPlus, options: &[T]) -> T {
+fn choose_option<T: Copy>(rng: &mut Xoshiro256PlusPlus, options: &[T]) -> T {
     *options.choose(rng).expect("options is not empty")
 }

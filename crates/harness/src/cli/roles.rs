@@ -200,7 +200,7 @@ pub async fn drive_region(arguments: DriveArguments) -> Result<ExitCode> {
     let start = convert_seconds_to_micros(start_time);
     let delay = to_seconds(get_time() - start);
     ensure!(delay <= 0.0, "the driver was ready {delay:.1} s after --start-time {start_time}");
-    load?.play(&client, start).await?;
+    load?.send_operations(&client, start).await?;
     client.recorder.finish().map(|_| ExitCode::SUCCESS)
 }
 

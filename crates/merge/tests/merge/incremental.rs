@@ -21,7 +21,7 @@ use tempfile::TempDir;
 
 use crate::{
     fixture::{TestSet, build_vector},
-    oracle::{STRATEGIES, choose, generate_set},
+    oracle::{STRATEGIES, choose_item, generate_set},
 };
 
 /// An engine with a checkpoint, and the contributions that are not in its set.
@@ -148,7 +148,7 @@ fn run_random_history(subject: &mut Subject, rng: &mut StdRng, step_count: usize
     for _ in 0..step_count {
         let live_count = subject.set.contributions.len();
         match rng.random_range(0..16) {
-            0..3 => (0..choose(rng, &[1, 1, 3, 20])).for_each(|_| subject.add_contribution()),
+            0..3 => (0..choose_item(rng, &[1, 1, 3, 20])).for_each(|_| subject.add_contribution()),
             3..6 if live_count > 0 => {
                 let retracted = subject.retract_contribution(rng.random_range(0..live_count));
                 let mut live = subject.set.contributions.iter();
@@ -159,7 +159,7 @@ fn run_random_history(subject: &mut Subject, rng: &mut StdRng, step_count: usize
                 }
             }
             6 if live_count > 0 => {
-                let weight = choose(rng, &[0.3, 2.0, 1e6]).try_into().unwrap();
+                let weight = choose_item(rng, &[0.3, 2.0, 1e6]).try_into().unwrap();
                 subject.set.contributions[rng.random_range(0..live_count)].weight = weight;
             }
             7 | 8 => drop(subject.update_checkpoint()),

@@ -22,7 +22,7 @@ pub const STRATEGIES: [&str; 9] = [
     "dare_ties mask=rotate",
 ];
 
-pub fn choose<T: Copy>(rng: &mut StdRng, items: &[T]) -> T {
+pub fn choose_item<T: Copy>(rng: &mut StdRng, items: &[T]) -> T {
     items[rng.random_range(0..items.len())]
 }
 
@@ -32,7 +32,7 @@ fn generate_values(rng: &mut StdRng, dtype: Dtype, length: usize) -> Vec<f32> {
     let distribution = rng.random_range(0..5);
     let generate_value = |rng: &mut StdRng| match distribution {
         // Ties at the trim threshold, and zero sums.
-        0 => choose(rng, &[0.0, 0.25, 0.5, 1.0]),
+        0 => choose_item(rng, &[0.0, 0.25, 0.5, 1.0]),
         // Terms on both sides of rounding to zero.
         1 => rng.random_range(0..8) as f32 / (1u64 << 43) as f32,
         // Every exponent, with subnormals and terms that need i128.
@@ -40,7 +40,7 @@ fn generate_values(rng: &mut StdRng, dtype: Dtype, length: usize) -> Vec<f32> {
         3 if rng.random_ratio(1, 5000) => largest,
         _ => rng.random::<f32>() * 0.01,
     };
-    (0..length).map(|_| generate_value(rng) * choose(rng, &[1.0, -1.0])).collect()
+    (0..length).map(|_| generate_value(rng) * choose_item(rng, &[1.0, -1.0])).collect()
 }
 
 pub fn generate_set(
@@ -53,7 +53,7 @@ pub fn generate_set(
     let mut base: Vec<TestTensor<'_>> = Vec::new();
     for name in NAMES {
         let dtypes: &[Dtype] = if rng.random_ratio(1, 5) { &Dtype::ALL } else { &FLOAT_DTYPES };
-        let dtype = choose(rng, dtypes);
+        let dtype = choose_item(rng, dtypes);
         let length = if rng.random_ratio(1, 4) {
             rng.random_range(0..3)
         } else {
@@ -61,7 +61,7 @@ pub fn generate_set(
         };
         let mut values = generate_values(rng, dtype, length);
         for value in values.iter_mut().skip(3).step_by(11) {
-            *value = choose(rng, &[f32::NAN, f32::INFINITY, f32::MIN, -0.0]);
+            *value = choose_item(rng, &[f32::NAN, f32::INFINITY, f32::MIN, -0.0]);
         }
         base.push((name, dtype, values));
     }
@@ -69,11 +69,14 @@ pub fn generate_set(
     for _ in 0..delta_count {
         base.shuffle(rng);
         let tensors = base.iter().take(rng.random_range(3..10)).map(|(name, dtype, values)| {
-            let dtype = if rng.random() { *dtype } else { choose(rng, &FLOAT_DTYPES) };
+            let dtype = if rng.random() { *dtype } else { choose_item(rng, &FLOAT_DTYPES) };
             (*name, dtype, generate_values(rng, dtype, values.len()))
         });
         let payload = build_payload(&tensors.collect::<Vec<_>>());
-        set.add_delta(payload, choose(rng, &[1.0, 1.0, 1.0, 0.3, 7.0, 1.0 / 1024.0, 1_048_576.0]));
+        set.add_delta(
+            payload,
+            choose_item(rng, &[1.0, 1.0, 1.0, 0.3, 7.0, 1.0 / 1024.0, 1_048_576.0]),
+        );
     }
     set.contributions.shuffle(rng);
     set

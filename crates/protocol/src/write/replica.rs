@@ -28,7 +28,7 @@ pub(crate) struct Lease {
 }
 
 impl Lease {
-    fn covers(&self, hash: &Hash) -> bool {
+    fn includes_blob(&self, hash: &Hash) -> bool {
         self.blobs.iter().any(|leased| leased.blob.hash == *hash)
     }
 }
@@ -38,7 +38,7 @@ impl Core {
         let mut uploads =
             self.writes.values().flat_map(|write| write.request.list_uploaded_blobs());
         uploads.any(|blob| blob.hash == *hash)
-            || self.leases.values().any(|lease| lease.covers(hash))
+            || self.leases.values().any(|lease| lease.includes_blob(hash))
     }
 
     fn send_status(&mut self, (link, write_id): LeaseKey, status: ReplicaStatus) {
@@ -131,7 +131,7 @@ impl Core {
     }
 
     pub(crate) fn advance_blob_leases(&mut self, hash: &Hash) {
-        for key in self.list_leases(|_, lease| lease.covers(hash)) {
+        for key in self.list_leases(|_, lease| lease.includes_blob(hash)) {
             self.advance_lease(key, false);
         }
     }
@@ -143,7 +143,7 @@ impl Core {
     }
 
     pub(crate) fn fail_blob_leases(&mut self, hash: &Hash) {
-        for key in self.list_leases(|_, lease| lease.covers(hash)) {
+        for key in self.list_leases(|_, lease| lease.includes_blob(hash)) {
             self.end_lease(key, ReplicaStatus::Failed);
         }
     }
