@@ -51,10 +51,51 @@ None of them lost an acknowledged write or served a wrong model.
   errors, and never on a named replica.
 - `sole-survivor` chose another survivor in each round. It cut the power of a node that had been empty 2 s earlier, and
   wiped the last named replica of the earlier writes, which no promise covers. The survivor now stays the same, so
-  `no-lost-write` applies to every write of the run. The failure does show a limit: a node is ready before the payloads
-  that it has fetched are durable, so `/readyz` alone is not enough before the next disk is replaced.
+  `no-lost-write` applies to every write of the run. The failure did show a bug, which the review below fixed: a node was
+  ready before the payloads that it had fetched were durable.
 - In one run, `retry-failed-fsync` lost the pool itself. `no-lost-write` passed, because it took each node's last version
   before the power loss for its final one, and only `complete-history` failed. A pool that no node serves at the end now
   counts as empty.
 - A node may serve a contribution again after losing its disk if the retraction was never acknowledged. No run showed
   this, but `retraction-is-final` would have reported it.
+
+## Independent review of the changed checks
+
+A model that wrote neither the product nor the checks read every change made to a check, scenario or promise after its
+first commit. Two changes hid a product bug, and two more were looser than they had to be.
+
+| Change | Verdict |
+|---|---|
+| The simulation timed a stalled fetch from the process's start instead of its catch-up | **Hid a bug.** A transfer that resumed after a restart counted as stalled after 5 s without any peer. The first version could then leave out a contribution at the moment of the catch-up, without waiting for the fetch. With the check restored, 6 of seeds 0 to 999 failed. The timeout now starts at the catch-up |
+| `sole-survivor`, `pin-sole-survivor` and `fsync-errors` keep one survivor | Right for P1, and stricter for `no-lost-write`, but it **hid a bug**: see below |
+| `documented-response` accepted `request_timeout` for any push | Too loose: a node that ended healthy uploads would pass. It is accepted only after 60 s |
+| The simulation's `PromptRefusal` judged only writes that ended in `refused` | Too loose: a write could wait in phase one for a heal, and then succeed. That fails again, except for a duplicate, whose phase the oracle cannot see |
+| Bits that flip during a write, or in a duplicate upload, count as damage to that replica | As strict. No node can notice them, they equal a flip just after the acknowledgement, and only that node is excused |
+| An acknowledgement may count a record whose frame had flipped, or a file whose repair began after its answer | Accepted, since the replica had fsynced both. Unlike a payload, a duplicate's record is not read back, which promise 9 now states |
+| A wiped peer counts as a second contact of a catch-up | Right: it has another node id |
+| A payload must be published only once its node has found it complete | Right: a node cannot publish what it has not verified. The final convergence check still requires it |
+| A write's window for flips starts at its first byte | Right, since uploads are stored while they arrive |
+| Promise 26 and `removal-needs-retraction` excuse a node that is not a replica, at a restart after a power loss or disk errors | Accepted. It is the catch-up's rule for stalled fetches, and the alternative puts an fsync before every publication. The history cannot show that the fetch stalled; the restored simulation check covers the wait |
+| `retraction-is-final` excuses a lost disk if the retraction was not acknowledged | Right: P4 covers saved retractions |
+| Disk errors excuse `internal` and a failed payload probe; a degraded node need not be the second region; clones are left out of checks of one replica | Accepted. Each applies only to that node, and the first three only around the fault |
+| `no-lost-pin` after a pause that a kill ends; a pool that no node serves counts as lost; every saved write is checked at a catch-up | Stricter |
+| The floor leaves out the rate between regions | Stricter: it lowers the floor |
+| `pin-restart-all` | Unchanged since its first commit |
+
+Promise 6 had no limit, although 313 of 64,814 simulated refusals took over 5 s. The check allows that while 3 nodes
+are reachable or the node itself is impaired. The promise now states the condition that the simulation checks.
+
+### Ready before durable
+
+A node fsynced fetched payloads 1 to 5 s later, but was ready as soon as it served them. An operator who replaced disks
+one after another, as the manual says, could lose acknowledged writes to one power loss. P1 does not cover that, since
+every named replica is gone, but nothing told the operator when it was safe to go on.
+
+| Option | Why not, or why |
+|---|---|
+| Document a delay | The queue of fsyncs has no bound in time. |
+| Fsync before the first version | It delays serving, and the dropped scenario would pass unchanged, but only the next replacement needs durability. |
+| Fsync before `/readyz` | Chosen. The fsyncs start as soon as the first versions are published. They cover bases, pins and pool files too. |
+
+The dropped scenario is back as `rotating-survivor`, and waits for `/readyz` where it used to wait for a served version.
+It failed 4 of 4 cases before the fix, and passed the same 4 after it. The added time to readiness was not measured.
