@@ -304,9 +304,9 @@ impl Core {
 
     /// Starts the work that makes the blob durable, and verified since `verified_after`. Returns
     /// whether it is both.
-    pub(crate) fn secure_blob(&mut self, hash: Hash, verified_after: Option<Duration>) -> bool {
+    pub(crate) fn secure_blob(&mut self, hash: Hash, verified_after: Duration) -> bool {
         let Some(held) = self.blobs.held.get(&hash) else { return false };
-        let is_verified = held.verified_at >= verified_after;
+        let is_verified = held.verified_at >= Some(verified_after);
         let is_durable = held.durability == Durability::Durable;
         if !is_verified {
             self.scan_blob(hash);

@@ -94,7 +94,9 @@ impl Core {
         let Some(mut lease) = self.leases.remove(&key) else { return };
         let mut is_secured = true;
         for leased in &lease.blobs {
-            let verified_after = leased.must_reverify.then_some(lease.verified_after);
+            // Every blob is verified at least once since the start: a power loss can undo a repair.
+            let verified_after =
+                if leased.must_reverify { lease.verified_after } else { Duration::ZERO };
             is_secured &= self.secure_blob(leased.blob.hash, verified_after);
         }
         let was_prepared = std::mem::replace(&mut lease.is_prepared, is_secured);
