@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use mergemesh_checkpoint::{Source, check_delta, read_json_file, sample_base};
+use mergemesh_checkpoint::{CheckpointError, Source, check_delta, read_json_file, sample_base};
 use mergemesh_merge::{
     CheckpointPaths, DeltaFile, Manifest, OfflineMerge, Recipe, RecipeOptions, merge_files,
     merge_locked_files,
@@ -50,9 +50,8 @@ pub fn run_merge(arguments: MergeArguments, output: Output) -> Result<()> {
     let thread_count = threads.map_or(0, NonZeroUsize::get);
     let thread_pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?;
     let base = Source::open_base(&base)?;
-    // A lockfile identifies its deltas by hash, which leaves nothing to guess.
-    let input = InputArguments { force: input.force || lockfile.is_some(), ..input };
-    let inputs = thread_pool.install(|| prepare_inputs(&base, &deltas, input, &output_path))?;
+    let inputs = thread_pool
+        .install(|| prepare_inputs(&base, &deltas, input, lockfile.is_some(), &output_path))?;
     let base = CheckpointPaths(base.get_shard_paths().to_vec());
     let deltas = inputs.iter().map(|input| input.delta_paths.clone());
     let OfflineMerge { manifest, skipped_deltas } = match lockfile {
@@ -104,6 +103,7 @@ fn prepare_inputs<'a>(
     base: &Source,
     paths: &'a [PathBuf],
     arguments: InputArguments,
+    has_lockfile: bool,
     output_path: &Path,
 ) -> Result<Vec<MergeInput<'a>>> {
     let sample = sample_base(base.get_reader(), base.get_reader().get_layout())?;
@@ -120,11 +120,16 @@ fn prepare_inputs<'a>(
                 !delta_paths.iter().any(is_output),
                 "the output is also the input {path:?}; choose another output path"
             );
-            let file = arguments
-                .convert_source(&source, base.get_reader())
-                .with_context(|| format!("cannot convert {path:?}"))?;
-            delta_paths = vec![converted_file.insert(file).path.clone()];
-        } else if !arguments.force {
+            // A version may mix checkpoints and deltas. The lockfile's hashes reject a wrong guess.
+            let is_delta = |error: &anyhow::Error| {
+                matches!(error.downcast_ref(), Some(CheckpointError::NotACheckpoint(_)))
+            };
+            match arguments.convert_source(&source, base.get_reader()) {
+                Ok(file) => delta_paths = vec![converted_file.insert(file).path.clone()],
+                Err(error) if has_lockfile && is_delta(&error) => {}
+                Err(error) => return Err(error.context(format!("cannot convert {path:?}"))),
+            }
+        } else if !arguments.force && !has_lockfile {
             check_delta(&source, &sample).with_context(|| format!("{path:?}"))?;
         }
         Ok(MergeInput {

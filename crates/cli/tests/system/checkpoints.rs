@@ -67,6 +67,25 @@ fn pushes_a_checkpoint_only_with_the_right_flag() {
 }
 
 #[test]
+fn reproduces_a_lockfile_from_a_checkpoint_and_a_delta() {
+    let cluster = start_with_model_directory();
+    write_model(&cluster, "tuned", 1.0, 0.5);
+    write_model(&cluster, "delta", 0.0, 0.25);
+    cluster.run_json("push chat tuned --checkpoint");
+    cluster.run_json("push chat delta");
+    cluster.wait_for_contribution_count(2);
+    let pulled = cluster.run_json("pull chat --output pulled --lockfile lock.json");
+
+    let merge = "merge --base base --output offline.safetensors tuned delta";
+    let locked_merge = format!("{merge} --lockfile lock.json");
+    assert_command_fails(&mut cluster.build_command(&locked_merge), "need --checkpoint");
+    let merged = cluster.run_json(&format!("{locked_merge} --checkpoint"));
+    assert_eq!(merged["model_hash"], pulled["model_hash"]);
+    let unlocked_merge = format!("{merge} --strategy average --checkpoint");
+    assert_command_fails(&mut cluster.build_command(&unlocked_merge), "Omit --checkpoint");
+}
+
+#[test]
 fn restores_the_files_from_one_surviving_node() {
     let TestCluster { process, directory, .. } = start_with_model_directory();
     drop(process);

@@ -52,7 +52,8 @@ pub enum OfflineError {
     WrongBase { paths: CheckpointPaths, expected: Hash, actual: Hash },
     #[error(
         "no delta file matches {missing_count} of the lockfile's contributions; \
-         the first is {} (payload hash {})", first.contribution_id, first.payload_hash
+         the first is {} (payload hash {}). Fine-tuned checkpoints need --checkpoint",
+        first.contribution_id, first.payload_hash
     )]
     MissingDeltas { missing_count: usize, first: Contribution },
     #[error("the lockfile has {field} {expected}, but its recipe and contributions give {actual}")]
