@@ -41,12 +41,7 @@ impl Output {
         if self.is_json {
             return write_stdout(format!("{}\n", serde_json::to_string(value)?).as_bytes());
         }
-        let mut table = TabWriter::new(Vec::new());
-        for row in rows {
-            let cells: Vec<_> = row.iter().map(|cell| escape_controls(cell)).collect();
-            writeln!(table, "{}", cells.join("\t").trim_end())?;
-        }
-        write_stdout(&table.into_inner()?)
+        write_stdout(format_table(&rows)?.as_bytes())
     }
 
     /// Prints a line of text, which is omitted from JSON output.
@@ -74,6 +69,17 @@ impl Output {
             _ => ExitCode::FAILURE,
         }
     }
+}
+
+fn format_table(rows: &[Vec<String>]) -> Result<String> {
+    let mut table = TabWriter::new(Vec::new());
+    for row in rows {
+        let cells: Vec<_> = row.iter().map(|cell| escape_controls(cell)).collect();
+        writeln!(table, "{}", cells.join("\t"))?;
+    }
+    // Lines are trimmed after the alignment, since a row without its last tab ends a column.
+    let text = String::from_utf8(table.into_inner()?)?;
+    Ok(text.lines().flat_map(|line| [line.trim_end(), "\n"]).collect())
 }
 
 fn classify_local_error(error: &anyhow::Error) -> &'static str {
@@ -124,6 +130,13 @@ pub fn write_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn aligns_a_column_after_a_row_with_an_empty_last_cell() {
+        let rows = [["REVISION", "LABEL"], ["0", ""], ["1", "math"]];
+        let table = format_table(&rows.map(|row| row.map(String::from).to_vec())).unwrap();
+        assert_eq!(table, "REVISION  LABEL\n0\n1         math\n");
+    }
 
     #[test]
     fn escapes_only_control_characters() {

@@ -75,10 +75,10 @@ pub async fn pull_model(client: &Client, arguments: PullArguments, output: Outpu
     let pool = resolve_pool(client, &arguments.pool).await?;
     let mut version = select_version(client, &pool, &arguments).await?;
     let mut lockfile = arguments.lockfile;
-    if let Some(path) =
-        lockfile.take_if(|path| version == VersionParameters::default() && path.exists())
-    {
-        version = select_locked_version(client, &pool, &path).await?;
+    let existing_lockfile =
+        lockfile.take_if(|path| version == VersionParameters::default() && path.exists());
+    if let Some(path) = &existing_lockfile {
+        version = select_locked_version(client, &pool, path).await?;
     }
     let mut path = arguments.output;
     if !path.as_os_str().as_encoded_bytes().ends_with(b".safetensors") {
@@ -102,6 +102,10 @@ pub async fn pull_model(client: &Client, arguments: PullArguments, output: Outpu
         "bytes" => model.size,
         "output" => path.display(),
     );
+    if let Some(path) = existing_lockfile {
+        let note = format!("{} (--version latest updates it)", path.display());
+        rows.extend(format_fields!("locked by" => note));
+    }
     if model.retracted_count > 0 {
         // The model's headers list only the first ids.
         let digest =

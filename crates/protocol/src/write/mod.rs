@@ -110,7 +110,7 @@ pub enum WriteError {
     )]
     WeightConflict { contribution_id: Hash, weight: Weight },
     #[error(
-        "contribution {contribution_id} was retracted; to push these bytes again, resubmit them as revision {open_revision}"
+        "contribution {contribution_id} was retracted; to push these bytes again, use --resubmit, or revision={open_revision} over HTTP"
     )]
     Retracted { contribution_id: Hash, open_revision: u32 },
     #[error(
