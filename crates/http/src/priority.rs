@@ -34,6 +34,11 @@ pub(crate) fn is_download_thread() -> bool {
     std::thread::current().name() == Some(THREAD_NAME)
 }
 
+/// Returns false on a download thread, and on every thread if none could be created.
+pub(crate) fn must_move_download() -> bool {
+    !is_download_thread() && !matches!(DOWNLOAD_RUNTIME.get(), Some(None))
+}
+
 type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
 
 /// Polls `task` while `is_downloading` equals `expected`, and returns it unless it has ended.

@@ -17,7 +17,7 @@ use tokio::{
     net::TcpStream,
 };
 
-use crate::priority::is_download_thread;
+use crate::priority::{is_download_thread, must_move_download};
 
 /// Shorter buffers are copied, so headers and TLS records cost no look-up.
 const MIN_SENDFILE_SIZE: usize = 32 * 1024;
@@ -63,11 +63,10 @@ impl AsyncWrite for SendfileStream {
         buffers: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let total_size: usize = buffers.iter().map(|buffer| buffer.len()).sum();
-        if total_size >= MIN_DOWNLOAD_WRITE_SIZE
-            && !is_download_thread()
-            && !self.is_downloading.swap(true, Ordering::Relaxed)
-        {
-            // Yields, so that the connection changes threads even if the socket never blocks.
+        if total_size >= MIN_DOWNLOAD_WRITE_SIZE && must_move_download() {
+            // Every attempt yields until the connection has moved: hyper retries a pending write
+            // within one poll, and would then send for as long as the socket does not block.
+            self.is_downloading.store(true, Ordering::Relaxed);
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
@@ -102,5 +101,28 @@ impl AsyncWrite for SendfileStream {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.socket).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn defers_repeated_large_writes_on_a_message_thread() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        socket.writable().await.unwrap();
+        let mut stream = SendfileStream { socket, is_downloading: Arc::default() };
+        let mut context = Context::from_waker(Waker::noop());
+        let mut write_zeros = |size| Pin::new(&mut stream).poll_write(&mut context, &vec![0; size]);
+        assert!(write_zeros(100).is_ready());
+        assert!(write_zeros(MIN_DOWNLOAD_WRITE_SIZE).is_pending());
+        assert!(write_zeros(MIN_DOWNLOAD_WRITE_SIZE).is_pending());
+        assert!(stream.is_downloading.load(Ordering::Relaxed));
     }
 }
