@@ -99,3 +99,16 @@ every named replica is gone, but nothing told the operator when it was safe to g
 
 The dropped scenario is back as `rotating-survivor`, and waits for `/readyz` where it used to wait for a served version.
 It failed 4 of 4 cases before the fix, and passed the same 4 after it. The added time to readiness was not measured.
+
+### Open failures
+
+After these fixes, 66 of 70 cases, 9 of 9 defects and 2,999 of seeds 0 to 2,999 passed. The 32-core machine was shared,
+and its load average was over 700 shortly after the run. No case lost a write or served a wrong model, and no check was
+changed for these failures.
+
+| Case | Observation | Cause |
+|---|---|---|
+| `withheld-payload`, heavy | 4 refusals took 7.5 to 19 s, with 3 nodes reachable | Not found. Acknowledged pushes took 3 s at that time. `prompt-refusal` allows no limit for slow replicas |
+| `steady-writes`, both loads | A push was repeated for 60 s, and got `retracted` | The scenario retracts a push about 1 s after it starts, acknowledged or not. The answer is right |
+| `checkpoints`, heavy | A restarted node had not counted a flipped bit when it served again | Not found. Its models were right |
+| Seed 1190 | A refusal came 6.2 s after a replica was paused | A delayed duplicate of that replica's answer arrived 2.1 s into the pause. The oracle counts from the pause |
