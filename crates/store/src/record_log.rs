@@ -7,7 +7,7 @@
 use std::{
     fs::File,
     io,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
 };
 
@@ -142,15 +142,20 @@ impl RecordLog {
     pub fn rewrite(&mut self, records: &[Record], reserve: &Reserve) -> io::Result<()> {
         let (bytes, frame_count) = encode_frames(records);
         let result = reserve.spend(|| replace_file(&self.path, &bytes));
-        // A full disk fails before the rename, so the old file is still the log.
-        if !result.as_ref().is_err_and(crate::is_disk_full) {
-            self.file = None;
-        }
+        self.close_replaced_file(&result);
         result?;
         self.file = Some(File::options().write(true).open(&self.path)?);
         (self.end, self.file_size) = (bytes.len() as u64, bytes.len() as u64);
         (self.frame_count, self.is_damaged) = (frame_count, false);
         Ok(())
+    }
+
+    /// After a full disk the old file is still the log, unless the error came from the directory's
+    /// fsync, which follows the rename.
+    fn close_replaced_file(&mut self, replacement: &io::Result<()>) {
+        let is_disk_full = replacement.as_ref().is_err_and(crate::is_disk_full);
+        let is_linked = |file: &File| file.metadata().is_ok_and(|metadata| metadata.nlink() > 0);
+        self.file.take_if(|file| !is_disk_full || !is_linked(file));
     }
 }
 
@@ -193,6 +198,19 @@ mod tests {
         assert_eq!(found, records[..2]);
         reopened.append(&records[2..], &reserve).unwrap();
         assert_eq!(RecordLog::open(&log.path).unwrap().1, records);
+    }
+
+    #[test]
+    fn a_full_disk_during_a_rewrite_fails_appends_only_after_the_rename() {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut log, records, reserve) = create_log(directory.path(), 1);
+        let disk_full = Err(io::Error::from(rustix::io::Errno::NOSPC));
+        log.close_replaced_file(&disk_full);
+        log.append(&records, &reserve).unwrap();
+
+        replace_file(&log.path, &[]).unwrap();
+        log.close_replaced_file(&disk_full);
+        assert!(log.append(&records, &reserve).is_err());
     }
 
     #[test]
