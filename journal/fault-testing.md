@@ -110,5 +110,8 @@ changed for these failures.
 |---|---|---|
 | `withheld-payload`, heavy | 4 refusals took 7.5 to 19 s, with 3 nodes reachable | Not found. Acknowledged pushes took 3 s at that time. `prompt-refusal` allows no limit for slow replicas |
 | `steady-writes`, both loads | A push was repeated for 60 s, and got `retracted` | The scenario retracts a push about 1 s after it starts, acknowledged or not. The answer is right |
-| `checkpoints`, heavy | A restarted node had not counted a flipped bit when it served again | Not found. Its models were right |
+| `checkpoints`, heavy | A restarted node had not counted a flipped bit when it served again | It predates the fixes: side by side, 2 of 8 cases failed without them and 1 of 8 with them. In one, the engine lacked a retracted payload, and rebuilt its accumulators instead of using the checkpoint. The others are not explained |
 | Seed 1190 | A refusal came 6.2 s after a replica was paused | A delayed duplicate of that replica's answer arrived 2.1 s into the pause. The oracle counts from the pause |
+
+In a second run, `withheld-payload` and `steady-writes` passed both with and without the fixes. That points to the load,
+and does not close them.
