@@ -71,6 +71,12 @@ onto cold connections just when a failure has to be covered. Both now follow key
 or paused, the slowest push took 1.72 s before and 1.34 s after; those were different workloads, so this shows only that
 nothing got worse.
 
+## Backups that fire too early
+
+The first three backups of a stripe counted all the time for which it was blocked. In bursts of 50 MB deltas the importer
+was merely busy, and payloads entered each region 1.7 times. They now discount the time in which more urgent transfers
+progress, unless a neighbor has gone silent, and a backup stops when it sees another node import the stripe.
+
 ## Sharing one core
 
 On these machines the network costs CPU: about 140 ms to receive and forward 10 MB. In a burst a merge of 50 ms at
@@ -80,8 +86,11 @@ niceness 5 waited up to 1.9 s for the core.
 |---|---|---|
 | 5 / 0 | 2.64 s | 2.81 s |
 | 0 / 0 | 1.05 s | 2.44 s |
-| 0 / 5 (kept; merges of models over 64 MiB run at 10) | 0.65 s | 2.42 s |
+| 0 / 5 (kept) | 0.65 s | 2.42 s |
 | 0 / 10, with announcements in threes | 0.57 s | 2.62 s |
+
+Merges of models over 64 MiB first ran at niceness 10. With 200 MB deltas a retraction then waited 24.9 s behind a burst,
+so a merge that removes a contribution now always runs at 0, and other large ones at 5.
 
 In those runs the slowest payloads were the ones whose entry node was also forwarding everyone else's. A seeding node now
 keeps one chunk in flight instead of twelve. That change was not measured alone.
