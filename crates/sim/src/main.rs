@@ -2,7 +2,6 @@ use std::{
     collections::BTreeMap,
     io::{BufWriter, stdout},
     path::PathBuf,
-    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -106,11 +105,12 @@ fn print_summary(reports: &[Report]) {
     if let Some(time) = join_time.filter(|time| !time.is_zero()) {
         println!("longest join: {time:?}");
     }
-    let mut times: Vec<Duration> = reports.iter().map(|report| report.convergence_time).collect();
+    let mut times: Vec<_> =
+        reports.iter().map(|report| (report.convergence_time, report.seed)).collect();
     times.sort_unstable();
-    if let Some(max) = times.last() {
-        let (p50, p99) = (times[times.len() / 2], times[times.len() * 99 / 100]);
-        println!("convergence: p50 {p50:?}, p99 {p99:?}, max {max:?}");
+    if let Some((max, seed)) = times.last() {
+        let (p50, p99) = (times[times.len() / 2].0, times[times.len() * 99 / 100].0);
+        println!("convergence: p50 {p50:?}, p99 {p99:?}, max {max:?} (seed {seed})");
     }
 }
 

@@ -29,6 +29,7 @@ const SCALE_PARTITION_TIME: Duration = Duration::from_secs(90);
 /// What happened in a run that passed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Report {
+    pub seed: u64,
     pub simulated_time: Duration,
     pub task_count: u64,
     pub event_count: u64,
@@ -53,7 +54,7 @@ pub struct Report {
 pub fn run_scenario(scenario: Scenario, trace: Option<Trace>) -> Result<Report, Violation> {
     let mut world = World::new(scenario, trace);
     world.catch_panic(World::run_phases)?;
-    Ok(Report { simulated_time: world.now, ..world.report })
+    Ok(Report { seed: world.scenario.seed, simulated_time: world.now, ..world.report })
 }
 
 impl World {
