@@ -15,6 +15,8 @@ use crate::{Core, LinkId};
 const MIN_REQUEST_COST: u64 = 32 * 1024;
 const MIN_REQUEST_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_TIMEOUT_DOUBLINGS: u32 = 6;
+/// Bounds the timeout of a link that delivers nothing, since a partition inflates its latency.
+const MAX_SILENCE: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub(super) struct Scheduler {
@@ -33,6 +35,7 @@ pub(super) struct Source {
     /// The smoothed time from a request to its chunk.
     pub latency: Duration,
     timeout_count: u32,
+    last_delivery: Duration,
     pub avoided_until: Duration,
 }
 
@@ -134,6 +137,7 @@ impl Core {
             let sample = self.now - request.sent_at;
             source.latency = sample.max((source.latency * 7 + sample) / 8);
             source.timeout_count = 0;
+            source.last_delivery = self.now;
             self.blobs.reopen_chunk(&hash, index);
         }
     }
@@ -141,7 +145,10 @@ impl Core {
     pub(super) fn hedge_chunk_requests(&mut self) {
         let mut late_requests = Vec::new();
         for (link, source) in &mut self.blobs.scheduler.sources {
-            let timeout = source.get_timeout(self.links.get_round_trip(*link));
+            let mut timeout = source.get_timeout(self.links.get_round_trip(*link));
+            if self.now > source.last_delivery + MAX_SILENCE {
+                timeout = timeout.min(MAX_SILENCE);
+            }
             if source.requests.values().any(|request| self.now > request.sent_at + timeout) {
                 late_requests.extend(std::mem::take(&mut source.requests).into_keys());
                 source.bytes_in_flight = 0;
