@@ -77,6 +77,12 @@ The first three backups of a stripe counted all the time for which it was blocke
 was merely busy, and payloads entered each region 1.7 times. They now discount the time in which more urgent transfers
 progress, unless a neighbor has gone silent, and a backup stops when it sees another node import the stripe.
 
+That did not solve it. On 1,000 machines the same workload still entered each region 1.6 times, and 200 MB deltas 2.4
+times (1.6 on 100 machines before the change), while 10 MB deltas entered 1.003 times. The simulation shows 1.0 to 1.03,
+so the cause is something that it leaves out. Two untested guesses: idle links send only a heartbeat every 2 s, so some
+neighbor always looks silent; and the most urgent transfer has no busy time to discount, although its chunks need longer
+than the backup delay to cross a saturated region.
+
 ## Sharing one core
 
 On these machines the network costs CPU: about 140 ms to receive and forward 10 MB. In a burst a merge of 50 ms at
