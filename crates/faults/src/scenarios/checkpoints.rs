@@ -58,6 +58,35 @@ async fn kill_during_checkpoint(context: &Context, node: usize) -> Result<bool> 
     Ok(is_interrupted)
 }
 
+/// Waits until the running process of `node` has replaced the checkpoint that it started with.
+async fn wait_for_new_checkpoint(context: &Context, node: usize) -> Result<()> {
+    retract_new_push(context).await?;
+    wait_until(PROGRESS_TIMEOUT, || async {
+        let written_count = context.get_metric(node, "checkpoints_total").await?;
+        ensure!(written_count > 0.0, "node {node} wrote no checkpoint");
+        Ok(())
+    })
+    .await
+}
+
+/// Restarts `node` with a flipped bit in its checkpoint. Returns whether it read the sums, which it
+/// does not if a rebuild reads fewer deltas, or if it lacks a payload to subtract.
+async fn restart_with_flipped_bit(context: &Context, node: usize) -> Result<bool> {
+    wait_for_checkpoint(context, node).await?;
+    context.change_disk(node, |_| {
+        ensure!(context.flip_bits(node, "pools", 1)? > 0, "precondition: no bit was flipped");
+        Ok(())
+    })?;
+    context.start_nodes(&[node])?;
+    context.wait_until_recovered().await?;
+    let is_restored = context.get_metric(node, "checkpoint_reads_total").await? > 0.0;
+    let is_detected = context.get_metric(node, "corrupt_files_total").await? > 0.0;
+    context.require(is_detected || !is_restored, || {
+        format!("node {node} read its checkpoint and did not find a flipped bit")
+    });
+    Ok(is_detected || is_restored)
+}
+
 pub async fn damage_checkpoints(context: &Context) -> Result<()> {
     let mut resumed_count = 0;
     for node in context.shuffle_nodes().into_iter().take(context.select_by_suite(1, 4)) {
@@ -71,15 +100,12 @@ pub async fn damage_checkpoints(context: &Context) -> Result<()> {
         let corrupt_count = context.get_metric(node, "corrupt_files_total").await?;
         context.require(corrupt_count == 0.0, || format!("a kill damaged a file of node {node}"));
 
-        wait_for_checkpoint(context, node).await?;
-        context.change_disk(node, |_| {
-            ensure!(context.flip_bits(node, "pools", 1)? > 0, "precondition: no bit was flipped");
-            Ok(())
-        })?;
-        context.start_nodes(&[node])?;
-        context.wait_until_recovered().await?;
-        let corrupt_count = context.get_metric(node, "corrupt_files_total").await?;
-        context.require(corrupt_count > 0.0, || format!("node {node} did not find a flipped bit"));
+        let mut attempt_count = 1;
+        while !restart_with_flipped_bit(context, node).await? {
+            attempt_count += 1;
+            ensure!(attempt_count <= 20, "precondition: no restart read a damaged checkpoint");
+            wait_for_new_checkpoint(context, node).await?;
+        }
 
         wait_for_checkpoint(context, node).await?;
         context.flip_bits(node, "pools", 16)?;

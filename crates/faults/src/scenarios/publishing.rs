@@ -1,12 +1,17 @@
 //! Nothing stops a node from publishing. The assertions count versions, and so do not depend on
 //! the machine's speed.
 
-use std::{fs, time::Duration};
+use std::{collections::HashMap, fs, time::Duration};
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use mergemesh_harness::{client::PreparedWrite, deltas::DeltaKey, load::wait_until};
-use tokio::time::{Instant, sleep, sleep_until};
+use mergemesh_harness::{
+    client::PreparedWrite, deltas::DeltaKey, load::wait_until, record::WriteKind,
+};
+use tokio::{
+    sync::SetOnce,
+    time::{Instant, sleep, sleep_until},
+};
 
 use super::Setup;
 use crate::{
@@ -67,16 +72,29 @@ async fn list_sequences(context: &Context) -> Result<Vec<u64>> {
 }
 
 /// Starts one of `writes` every `interval`, in open loop. Every node must publish in each quarter
-/// of that time.
+/// of that time. A retraction also waits for the acknowledgement of its push, if that is in `writes`,
+/// since a retry of the push would otherwise get `retracted`.
 async fn require_publications(
     context: &Context,
     writes: &[PreparedWrite],
     interval: Duration,
 ) -> Result<()> {
     let (start, node_count) = (Instant::now(), context.setup.cluster.node_count);
+    let pushes = writes.iter().filter(|write| write.kind == WriteKind::Push);
+    let acknowledgements: HashMap<_, _> =
+        pushes.map(|push| (push.get_contribution_id(), SetOnce::new())).collect();
     let sends = writes.iter().zip(0..).map(async |(write, index)| {
         sleep_until(start + interval * index).await;
-        context.save_write(write, index as usize % node_count).await
+        let acknowledgement = acknowledgements.get(&write.get_contribution_id());
+        let is_push = write.kind == WriteKind::Push;
+        if let Some(acknowledgement) = acknowledgement.filter(|_| !is_push) {
+            acknowledgement.wait().await;
+        }
+        context.save_write(write, index as usize % node_count).await?;
+        if let Some(acknowledgement) = acknowledgement.filter(|_| is_push) {
+            acknowledgement.set(())?;
+        }
+        anyhow::Ok(())
     });
     let watch_sequences = async {
         let mut previous = list_sequences(context).await?;
