@@ -115,3 +115,19 @@ changed for these failures.
 
 In a second run, `withheld-payload` and `steady-writes` passed both with and without the fixes. That points to the load,
 and does not close them.
+
+### Causes of the three failed scenarios
+
+The product is unchanged. The changes to the scenarios and to `prompt-refusal` have had no independent review yet.
+
+| Case | Cause | Change |
+|---|---|---|
+| `withheld-payload` | The machine stalled: pushes took up to 20 s on both sides of the partition, and in two other clusters without faults. The scenario then killed the third replica, and the 4 pending writes were refused 0.3 to 3.3 s later. Promise 6 held, but the check counted from the upload. The stalled resource was not identified | `prompt-refusal` counts from the fault that leaves fewer than 3 nodes, if that comes during the write, and otherwise from the upload. This is looser in that one case, and is what the promise states |
+| `checkpoints` | The engine reads no sums if it lacks a payload to subtract, or if a rebuild reads fewer deltas. Unread damage is not counted. One log shows the first. The second is inferred for the heavy case, where 5 s of writes equal the set's size | A node that reads the checkpoint must count the damage. If it reads none, the flip is repeated on a new checkpoint, so each node must still detect one |
+| `steady-writes` | A retraction overtook the retries of its push. The error then canceled requests in flight, which are missing from the history. That probably explains the heavy case's 104 `refused-write-invisible` violations: the 5 that were traced were saved 2.7 s after the cancellation | A retraction waits for its push, and an error cancels no other request |
+
+Afterwards 8 of 8 `checkpoints` cases passed, with 1 repeated flip in 32, as did the other two scenarios under both
+loads. The load average was under 100, so the stall did not recur.
+
+Still open: after a kill, a node sometimes lacks a retracted payload that its checkpoint needs. That costs rebuilds until
+the next checkpoint, and gave no wrong model. Why the payload is missing was not found.

@@ -138,6 +138,18 @@ impl FaultIndex {
         later_intervals.map(|interval| interval.start.max(start)).min().unwrap_or(FOREVER)
     }
 
+    /// Returns the time in `start..=end` at which fewer than two healthy peers remained that `origin`
+    /// had reached since `start`. Returns `None` if two remained until `end`.
+    pub fn find_quorum_loss(&self, origin: usize, start: Micros, end: Micros) -> Option<Micros> {
+        let is_healthy = |node| self.get_degradations(node, start, end).next().is_none();
+        let mut times: Vec<_> = (0..self.outages.len())
+            .filter(|&node| node != origin && is_healthy(node))
+            .map(|node| self.get_reachable_until(origin, node, start))
+            .collect();
+        times.sort_unstable();
+        Some(times.into_iter().nth_back(1).unwrap_or(start)).filter(|&time| time <= end)
+    }
+
     /// Returns the intervals in which `node` is down or partitioned from `origin`.
     pub fn list_unreachable_intervals(
         &self,

@@ -4,7 +4,11 @@
 use std::{collections::HashMap, fs, time::Duration};
 
 use anyhow::{Result, ensure};
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{join_all, try_join_all},
+    stream,
+};
 use mergemesh_harness::{
     client::PreparedWrite, deltas::DeltaKey, load::wait_until, record::WriteKind,
 };
@@ -72,8 +76,8 @@ async fn list_sequences(context: &Context) -> Result<Vec<u64>> {
 }
 
 /// Starts one of `writes` every `interval`, in open loop. Every node must publish in each quarter
-/// of that time. A retraction also waits for the acknowledgement of its push, if that is in `writes`,
-/// since a retry of the push would otherwise get `retracted`.
+/// of that time. A retraction also waits for the last attempt of its push, if that is in `writes`,
+/// since a later attempt would get `retracted`.
 async fn require_publications(
     context: &Context,
     writes: &[PreparedWrite],
@@ -81,20 +85,20 @@ async fn require_publications(
 ) -> Result<()> {
     let (start, node_count) = (Instant::now(), context.setup.cluster.node_count);
     let pushes = writes.iter().filter(|write| write.kind == WriteKind::Push);
-    let acknowledgements: HashMap<_, _> =
+    let push_ends: HashMap<_, _> =
         pushes.map(|push| (push.get_contribution_id(), SetOnce::new())).collect();
     let sends = writes.iter().zip(0..).map(async |(write, index)| {
         sleep_until(start + interval * index).await;
-        let acknowledgement = acknowledgements.get(&write.get_contribution_id());
+        let push_end = push_ends.get(&write.get_contribution_id());
         let is_push = write.kind == WriteKind::Push;
-        if let Some(acknowledgement) = acknowledgement.filter(|_| !is_push) {
-            acknowledgement.wait().await;
+        if let Some(push_end) = push_end.filter(|_| !is_push) {
+            push_end.wait().await;
         }
-        context.save_write(write, index as usize % node_count).await?;
-        if let Some(acknowledgement) = acknowledgement.filter(|_| is_push) {
-            acknowledgement.set(())?;
+        let result = context.save_write(write, index as usize % node_count).await;
+        if let Some(push_end) = push_end.filter(|_| is_push) {
+            push_end.set(())?;
         }
-        anyhow::Ok(())
+        result.map(drop)
     });
     let watch_sequences = async {
         let mut previous = list_sequences(context).await?;
@@ -111,7 +115,9 @@ async fn require_publications(
         }
         Ok(())
     };
-    tokio::try_join!(try_join_all(sends), watch_sequences).map(drop)
+    // A canceled request is missing from the history, so an error must not cancel the other sends.
+    let (send_results, watch_result) = tokio::join!(join_all(sends), watch_sequences);
+    send_results.into_iter().chain([watch_result]).collect()
 }
 
 /// Adds 25 pushes and 25 retractions a second to the load, so that writes are always in flight.

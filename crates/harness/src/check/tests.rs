@@ -126,6 +126,28 @@ fn detects_a_slow_refusal() {
 }
 
 #[test]
+fn times_a_refusal_from_the_loss_of_the_quorum() {
+    for (partition_start, peers, expected) in [
+        (37.0, vec![], &[][..]),
+        (32.0, vec![], &[PromptRefusal]),
+        (19.0, vec![], &[PromptRefusal]),
+        (40.0, vec![], &[PromptRefusal]),
+        (37.0, vec![0], &[]),
+        (37.0, vec![0, 1], &[PromptRefusal]),
+    ] {
+        assert_failures(expected, |builder| {
+            builder.add_write(WriteKind::Push, 2, 20.0, build_error(503, "refused"));
+            let write = &mut builder.history.writes[3].value;
+            (write.node, write.duration) = (3, 19 * SECOND);
+            let (mut near_side, far_side): (Vec<_>, _) = (0..3).partition(|n| peers.contains(n));
+            near_side.push(3);
+            let partition = FaultKind::Partition(vec![near_side, far_side]);
+            builder.add_fault(partition_start, 41.0, partition);
+        });
+    }
+}
+
+#[test]
 fn detects_undocumented_responses() {
     for response in [
         build_error(409, "retracted"),

@@ -94,7 +94,10 @@ impl Checker<'_> {
         if write.get_error_code() == Some("refused")
             && !self.faults.is_down(write.node, write.time, end)
         {
-            let delay = write.duration - write.send_duration;
+            // Until the quorum is lost, the write may be waiting for slow replicas.
+            let upload_end = write.time + write.send_duration;
+            let quorum_loss = self.faults.find_quorum_loss(write.node, upload_end, end);
+            let delay = end - quorum_loss.unwrap_or(upload_end);
             self.require(Check::PromptRefusal, delay <= REFUSAL_LIMIT, || {
                 format!("{} was refused after {} s", describe_write(write), format_time(delay))
             });
