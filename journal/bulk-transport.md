@@ -31,3 +31,13 @@ On the bulk threads, page allocation and zeroing in `pwrite` is the largest item
 BLAKE3, `memmove` and `pread`. The floor's probes reuse one buffer in the L2 cache and a single connection, while four
 nodes share each core here. The `memmove` is rustls 0.23 copying each record once to send and three times to receive;
 kernel TLS or in-place decryption would remove that, and neither was tried.
+
+A profile of 50 MB to 32 nodes on a busy machine, as shares of the samples on the bulk and message threads:
+
+| Threads | Share | Largest items |
+|---|---|---|
+| Bulk | 66% | `pwrite` 9%, TCP send path 9%, AES-GCM 6%, BLAKE3 6%, `recv` 5%, `memmove` 4%, `pread` 4%, `openat` 2% |
+| Messages | 34% | TCP send path 6%, `epoll_wait` 3%, `recv` 2% |
+
+Chunk sets take 3% on both together, so cheaper selection or cached file handles would gain little, and neither was built.
+The target needs fewer control messages for each chunk, as well as fewer copies.

@@ -21,8 +21,22 @@ connection would have run at the low priority.
 
 Niceness 15 failed on a machine with other load: downloads fell to 3.0 to 9.5 GB/s beside nginx's 11.8 to 19.2, and time to
 fleet during downloads rose to 2.7 to 4.7 s. With niceness 5, which is kept, they were 3.9 to 6.4 GB/s at a higher load, and
-0.4 to 2.6 s. The cause of the delay is not established. An idle connection stays on the download threads until its next
-request arrives, and the benchmark's push may reuse such a connection; a starved thread may also hold a lock.
+0.4 to 2.6 s. Idle connections on the download threads were a wrong guess, and so was niceness: with downloads and merges
+both at 0 a push still took 2.4 s. Samples of thread states showed both message threads running while the download threads
+slept. The socket deferred only the first large write, but hyper retries a pending write within one poll, and the retry
+then sent from a message thread until the socket blocked. Now every attempt is deferred until the connection has moved.
+
+One run of 2 samples each, on a machine with varying load:
+
+| Variant | GB/s | nginx | Time to fleet during downloads |
+|---|---|---|---|
+| Before | 6.5 | 10.2 | 0.08 and 1.48 s |
+| Before, merges at niceness 0 | 4.7 | 13.7 | 5.2 and 5.8 s |
+| Every attempt deferred; kept | 7.1 | 9.7 | 0.11 and 0.12 s |
+| Also downloads at niceness 0, at a lower load | 16.7 | 19.0 | 0.11 and 0.16 s |
+
+Niceness stays 5, so that downloads yield to writes and gossip. Removing the download threads is no option: the defect
+shows what sending from the message threads costs.
 
 A shared heap cache was not built: it leaves one copy into the socket for each client, which nginx does not make.
 

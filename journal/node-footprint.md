@@ -25,4 +25,6 @@ No write waits for a background fsync: a replica fsyncs at once. A power loss wi
 ## Memory
 
 A node calls `malloc_trim` once its traffic has been quiet for 4 s after a burst. The guess is that the 90 MB belonged to a
-seed, and were freed buffers of the preload and of 996 catch-ups. The gain has not been measured.
+seed, and were freed buffers of the preload and of 996 catch-ups. With that call, and other changes since, the largest node
+holds 47 to 49 MB; in `baseline` it holds 102 MB. Fixing glibc's trim and mmap thresholds at 4 MiB gave 51 MB in one run, so
+it was not kept. What the largest node still holds has not been isolated.
