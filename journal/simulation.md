@@ -1,0 +1,100 @@
+# Deterministic simulation
+
+## Problem
+
+The state machine had never run, and its worst failures need two or three faults within milliseconds of each
+other. Real processes reach such interleavings rarely and cannot repeat them. They also cannot show what a power
+loss would have left on a disk at the moment of an acknowledgement.
+
+## Design
+
+The alternatives in this table were reasoned about, not built.
+
+| Choice | Alternative | Why |
+|---|---|---|
+| Drive `Core` directly from one task queue | Run the tokio runtime on simulated sockets | 235,000 events per CPU second, and 10,000 nodes in 4.1 GB. The price is that the driver and the store are imitated. |
+| Chunks are indexes in a page cache model | Real bytes in temporary files | The oracle can ask at any moment what is durable, and a failed fsync can behave as on Linux. |
+| Flows share a link round-robin in segments | A fluid max-min model | One task per segment, and no recomputation of all rates when a flow starts. |
+| Each seed enables a random subset of the faults | All faults in every run | Bugs 1, 10 and 12 were seen in runs with no fault at all. |
+| A replica must keep its copy at all times | Check only that writes survive to the end | Other copies hide a loss. Bugs 6, 7 and 15 were found this way. |
+| A `Deserializer` that invents values | A generator per message | New messages are fuzzed without a change. |
+
+## Bugs found
+
+"Rate" is the failing seeds in the run that found the bug. Seeds mean something else after each change to the
+state machine, so the same range was run again after every batch of fixes.
+
+| # | Failure | Cause | Fix | Rate |
+|---|---|---|---|---|
+| 1 | A healthy fleet with slow merges refused writes after 1.5 s | A sync session waited for a deferred retraction to be stored, so the write's refresh saw no answers | Sessions skip deferred records, and a resubmission counts them as observed | 2 of 400 |
+| 2 | A retracted payload stayed forever | Changes before the catch-up released nothing | Release all blobs at the catch-up | 1 of 2,000 |
+| 3 | A correct node stopped serving | A wrong machine voted again under a new node id after a wipe | Votes by address | 3 of 2,000 |
+| 4 | A node never caught up | Its overlay neighbors were clones of its own directory | Dial other node ids | 1 of 2,000 |
+| 5 | An unsynced repair counted as durable after a kill | The repair wrote into a file under its final name | A repair renames the file to `.partial` | 2 of 2,000 |
+| 6 | A replica's file became partial again | The fix of 5 took a late hedged chunk for a repair | Identical bytes are not written | 3% of 4,000 |
+| 7 | An intact replica copy was deleted | A read error, a refetch, then an fsync error | Drop the cached pages and scan, instead of deleting | 2 of 8,000 |
+| 8 | An unsynced repair counted as durable | A scan overtook the repair's `ChunkStored` | Fsync every file that failed a read | 1 of 6,000 |
+| 9 | A pool stopped publishing during a partition | An intact file whose scans hit read errors was not scanned again | Rescan idle transfers that were held | 2 of 8,000 |
+| 10 | A healthy node refused a write | Its own slow fsyncs made the refresh time out | Wait up to 3.5 s while too few peers have answered | 1 of 8,000 |
+| 11 | Directories never converged | With clocks a week apart, down marks expired on arrival | Time a mark by the local clock; back off fruitless repairs | About 1% of 6,000 |
+| 12 | A query lost a row without being marked partial | A temporary link closed under it | Retain the link | 2 of 10,000 |
+| 13 | A replica confirmed unsynced bytes | The fsync from before a repair was credited to the one after it | One fsync per file at a time | 2 of 10,000 |
+| 14 | A replica confirmed a corrupt payload | It completed a 40 s old partial file without reading it back | Scan after a stall | 1 of 5,000, disk faults only |
+| 15 | A start deleted a replica's intact file | A power loss had brought back the corrupt file that it replaced | Scan the second file first | 1 of 5,000, disk faults only |
+| 16 | A replica confirmed a corrupt base | A power loss undid its repair | Verify a base once per start | 1 of 20,000 |
+| 17 | Convergence took 59.5 s | A flapping partition inflated a chunk request's timeout to 65 s | At most 8 s on a silent link; that seed then took 15 s | 1 of 20,000 |
+| 18 | An overflow panicked in a debug build | An offer with the highest sequence | Saturate | Fuzz case 79 |
+
+One more came from writing the disk model, before any seed was traced to it: after a failed fsync and a kill, the
+next process read pages that were never written, and its fsync succeeded. The store now drops the cached pages of
+partial files and of the log when it opens them.
+
+Nine of the eighteen concern damaged files or their repair. Most needed thousands of seeds,
+and 17 was no violation at all: it showed only in the maximum of the convergence times.
+
+## Where the oracle was wrong
+
+Each of these was traced before the oracle changed.
+
+- It blamed a replica for flips that no node can notice: in a file while it was being written, in a duplicate upload
+  that then replaced the intact file, and in a base or record frame whose repair began between the replica's answer
+  and the acknowledgement.
+- It counted a peer that was wiped and came back as one contact, although that is two node ids.
+- It timed a stalled payload from the catch-up, although a resumed transfer starts with the process.
+- It timed phase two of a duplicate as a refusal, and took a link for healed while its frames still waited for a
+  retransmission.
+- It expected publication of a file that was complete on the disk but that the node had not yet verified.
+- It measured idle traffic while dials and duplicates from the last fault were still in flight. It now waits 10 s.
+- It expected a write without a retry to succeed a second after a heal, which nothing promises. The final write now
+  comes after the directories agree, and may be retried.
+- The fault injector put a copied disk into a destroyed host, which then counted as a holder.
+
+## Can it fail?
+
+Besides the defects that the tests inject into the driver, eleven edits were made to the state machine itself, one
+at a time.
+
+| Edit | Reported as | First failing seed |
+|---|---|---|
+| Never defer retractions | `NoStarvation` | 41 |
+| Publish without checking for retractions | `RetractionIsFinal` | 2 |
+| Drop a published contribution whose payload is corrupt | `RemovalNeedsRetraction` | 8 |
+| Do not wait for payloads after a start | `CatchUpBeforeServing` | 1 |
+| Skip the catch-up | `CatchUpBeforeServing` | 1 |
+| Catch up with one node | `CatchUpBeforeServing` | 25 |
+| Confirm before the record's fsync | `ThreeReplicas` | 0 |
+| Do not verify a duplicate again | `ThreeReplicas` | 389 |
+| Answer `refused` in phase two | `RefusedWriteInvisible` | 0 |
+| Double the quorum timeout | `PromptRefusal` | 0 |
+| Ignore a failed fsync | `ThreeReplicas` | 15 |
+
+A twelfth, not probing down members, passed the first 228 seeds, presumably because the seeds of the cluster are
+probed as well. That run then stopped at an unrelated false alarm.
+
+## Seen and left
+
+- Under a non-transitive partition, members are marked down and refute that without end. One run of 45 nodes sent about
+  90 directory messages per node and second until the heal. This was before the changes in [membership.md](membership.md),
+  and was not measured again.
+- 4,112 of 1,167,191 refusals took longer than 5 s. The oracle allows that only when the quorum was lost during the
+  write, or when 3 nodes were reachable.
