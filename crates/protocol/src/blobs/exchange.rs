@@ -38,24 +38,28 @@ impl Core {
         (!present.is_empty()).then(|| Availability::Partial(present.clone()))
     }
 
-    /// Tells the peers whose `is_remote_region` satisfies `filter`.
-    pub(super) fn broadcast_availability(&mut self, hash: Hash, filter: impl Fn(bool) -> bool) {
+    /// Tells the peers for which `filter(link, is_remote_region)` holds.
+    pub(super) fn broadcast_availability(
+        &mut self,
+        hash: Hash,
+        filter: impl Fn(LinkId, bool) -> bool,
+    ) {
         let Some(availability) = self.get_availability(&hash) else { return };
-        for (link, _) in self.links.open.iter().filter(|(_, link)| filter(link.is_remote_region)) {
+        for (link, _) in
+            self.links.open.iter().filter(|(id, link)| filter(**id, link.is_remote_region))
+        {
             let message = Message::Have(vec![(hash, availability.clone())]);
             self.effects.push_back(Effect::Send { link: *link, message });
         }
     }
 
-    /// Tells the peers that lack the blob that this node now has all of it.
+    /// Tells the peers other than `complete_links` what this node has of the blob. While it seeds,
+    /// its own region learns only of the chunks assigned to each neighbor.
     pub(super) fn announce_blob(&mut self, hash: Hash, complete_links: &[LinkId]) {
         let is_seeding = self.blobs.seedings.contains_key(&hash);
-        for (link, state) in &self.links.open {
-            if !complete_links.contains(link) && (state.is_remote_region || !is_seeding) {
-                let message = Message::Have(vec![(hash, Availability::Complete)]);
-                self.effects.push_back(Effect::Send { link: *link, message });
-            }
-        }
+        self.broadcast_availability(hash, |link, is_remote_region| {
+            !complete_links.contains(&link) && (is_remote_region || !is_seeding)
+        });
     }
 
     /// Passes on chunks that have just been stored.
@@ -95,7 +99,7 @@ impl Core {
             self.blobs.next_remote_announcement = self.now + REMOTE_ANNOUNCEMENT_INTERVAL;
             for hash in std::mem::take(&mut self.blobs.unannounced) {
                 if !self.blobs.is_held(&hash) {
-                    self.broadcast_availability(hash, |is_remote_region| is_remote_region);
+                    self.broadcast_availability(hash, |_, is_remote_region| is_remote_region);
                 }
             }
         }

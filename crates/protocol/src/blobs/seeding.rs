@@ -55,11 +55,7 @@ impl Core {
             self.blobs.seedings.insert(blob.hash, Seeding { unassigned, unconfirmed, neighbors });
         }
         self.advance_seeding(blob.hash, &[]);
-        if !self.blobs.seedings.contains_key(&blob.hash) {
-            self.broadcast_availability(blob.hash, |_| true);
-        } else {
-            self.broadcast_availability(blob.hash, |is_remote_region| is_remote_region);
-        }
+        self.announce_blob(blob.hash, &[]);
     }
 
     /// Assigns chunks to neighbors, after adding `new_indexes` to those that this node has.
@@ -75,7 +71,7 @@ impl Core {
         });
         failed.for_each(|(_, neighbor)| seeding.unassigned |= neighbor.assigned);
         if seeding.unconfirmed.is_empty() || seeding.neighbors.is_empty() {
-            return self.broadcast_availability(hash, |is_remote_region| !is_remote_region);
+            return self.broadcast_availability(hash, |_, is_remote_region| !is_remote_region);
         }
         let mut assignments: BTreeMap<LinkId, Vec<u32>> = BTreeMap::new();
         while let Some(index) = seeding.unassigned.min()
