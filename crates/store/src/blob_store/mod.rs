@@ -1,0 +1,216 @@
+//! The directory of bases and payloads.
+//!
+//! A file is created as `FILE_ID.partial`. Once it is verified it is fsynced, renamed to
+//! `HASH.SIZE.FILE_ID`, and the directory is fsynced. So a final name proves complete, durable
+//! content, and a [`BlobFile`] determines both names. Small blobs share one file instead; see [`Pack`].
+
+mod packed;
+mod scan;
+#[cfg(test)]
+mod tests;
+mod upload;
+
+use std::{
+    fs::{self, File},
+    io,
+    os::fd::AsRawFd,
+    path::PathBuf,
+    sync::Arc,
+};
+
+use mergemesh_tensor::ChunkSink;
+use mergemesh_types::{BlobFile, BlobRef, Hash, MAX_BLOB_SIZE};
+pub use upload::Upload;
+
+use crate::{
+    BlobReader, BlobWriter, Reserve,
+    blob_file::{append_chunk, read_chunk_hash, read_trailer},
+    directory::{discard_cached_pages, sync_directory},
+    pack::Pack,
+};
+
+pub struct BlobStore {
+    directory: PathBuf,
+    reserve: Arc<Reserve>,
+    pack: Arc<Pack>,
+}
+
+#[derive(Debug, Default)]
+pub struct StoredFiles {
+    pub durable: Vec<BlobFile>,
+    pub partial: Vec<BlobFile>,
+}
+
+fn parse_final_name(name: &str) -> Option<BlobFile> {
+    let mut parts = name.split('.');
+    let hash = parts.next()?.parse().ok()?;
+    let size = parts.next()?.parse().ok().filter(|size| *size <= MAX_BLOB_SIZE)?;
+    let file_id = u64::from_str_radix(parts.next()?, 16).ok()?;
+    parts.next().is_none().then_some(BlobFile { blob: BlobRef { hash, size }, file_id })
+}
+
+fn is_not_found<T>(result: &io::Result<T>) -> bool {
+    result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+}
+
+impl BlobStore {
+    /// Lists the files, and removes those of interrupted uploads.
+    pub fn open(directory: PathBuf, reserve: Arc<Reserve>) -> io::Result<(Self, StoredFiles)> {
+        let (pack, durable) = Pack::open(directory.join("packed"))?;
+        let mut files = StoredFiles { durable, partial: Vec::new() };
+        for entry in fs::read_dir(&directory)? {
+            let entry = entry?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if let Some(file) = parse_final_name(&name) {
+                files.durable.push(file);
+            } else if let Some(Ok(file_id)) =
+                name.strip_suffix(".partial").map(|id| u64::from_str_radix(id, 16))
+            {
+                let file = File::open(entry.path()).inspect(discard_cached_pages);
+                match file.and_then(|file| read_trailer(&file)) {
+                    Ok(blob) => files.partial.push(BlobFile { blob, file_id }),
+                    Err(_) => fs::remove_file(entry.path())?,
+                }
+            }
+        }
+        // The previous process may have been killed between a rename and this fsync.
+        sync_directory(&directory)?;
+        Ok((Self { directory, reserve, pack: Arc::new(pack) }, files))
+    }
+
+    fn get_partial_path(&self, file_id: u64) -> PathBuf {
+        self.directory.join(format!("{file_id:016x}.partial"))
+    }
+
+    fn get_final_path(&self, BlobFile { blob, file_id }: BlobFile) -> PathBuf {
+        self.directory.join(format!("{}.{}.{file_id:016x}", blob.hash, blob.size))
+    }
+
+    /// Tries the first name twice, so that a concurrent rename in either direction cannot hide the file.
+    fn open_file(&self, file: BlobFile, is_writable: bool) -> io::Result<File> {
+        let mut options = File::options();
+        options.read(true).write(is_writable);
+        let open_partial = || options.open(self.get_partial_path(file.file_id));
+        let result = open_partial();
+        let result =
+            if is_not_found(&result) { options.open(self.get_final_path(file)) } else { result };
+        if is_not_found(&result) { open_partial() } else { result }
+    }
+
+    pub fn create_file(&self, file: BlobFile) -> io::Result<()> {
+        if self.create_packed(file.file_id, file.blob.size) {
+            return Ok(());
+        }
+        self.reserve.admit_payload(file.blob.size)?;
+        let (writer, path) =
+            BlobWriter::create(&self.get_partial_path(file.file_id), file.blob.size)?;
+        writer.allocate()?;
+        writer.write_trailer(&file.blob.hash)?;
+        path.keep_file();
+        Ok(())
+    }
+
+    pub fn write_chunk(
+        &self,
+        file: BlobFile,
+        index: u32,
+        bytes: &[u8],
+        chunk_hash: &Hash,
+    ) -> io::Result<()> {
+        if self.is_packed(file) {
+            return self.pack.stage_blob(file.file_id, chunk_hash, bytes);
+        }
+        let partial_path = self.get_partial_path(file.file_id);
+        let open_partial = || File::options().write(true).open(&partial_path);
+        let mut handle = open_partial();
+        if is_not_found(&handle) {
+            // A hedged request may deliver a chunk again after the file's fsync.
+            let mut stored_bytes = Vec::new();
+            let stored_hash = self.append_unverified_chunk(file, index, &mut stored_bytes);
+            if stored_hash.is_ok_and(|hash| hash == *chunk_hash) && stored_bytes == bytes {
+                return Ok(());
+            }
+            // A repair takes the final name away until the next fsync. Another one may have done so.
+            let _ = fs::rename(self.get_final_path(file), &partial_path);
+            handle = open_partial();
+        }
+        BlobWriter { file: handle?, blob_size: file.blob.size }
+            .write_chunk(index, bytes, chunk_hash)
+    }
+
+    /// Appends a chunk to `buffer`, and returns its stored hash. The receiver does the verification.
+    pub fn append_unverified_chunk(
+        &self,
+        file: BlobFile,
+        index: u32,
+        buffer: &mut Vec<u8>,
+    ) -> io::Result<Hash> {
+        if self.is_packed(file) {
+            buffer.extend(self.pack.read_blob(file)?);
+            return Ok(file.blob.hash);
+        }
+        let handle = self.open_file(file, false)?;
+        append_chunk(&handle, file.blob.size, index, buffer)?;
+        read_chunk_hash(&handle, file.blob.size, index)
+    }
+
+    /// Fails unless the stored chunk hashes combine into the blob's hash.
+    pub fn open_reader(&self, file: BlobFile) -> io::Result<BlobReader> {
+        if self.is_packed(file) {
+            return Ok(BlobReader::from_verified_bytes(self.pack.read_blob(file)?, file.blob));
+        }
+        BlobReader::new(self.open_file(file, false)?, file.blob)
+    }
+
+    /// Defers the check of [`Self::open_reader`], which grows with the blob, to the first chunk read.
+    pub fn open_lazy_reader(&self, file: BlobFile) -> io::Result<BlobReader> {
+        if self.is_packed(file) {
+            return self.open_reader(file);
+        }
+        Ok(BlobReader::new_lazy(self.open_file(file, false)?, file.blob))
+    }
+
+    /// Starts writing the file's chunks to the disk, which shortens a later [`Self::sync_file`]. That
+    /// call still reports any error, since this one waits for no result.
+    pub fn start_writeback(&self, file: BlobFile) {
+        if let Ok(handle) = self.open_file(file, false) {
+            let size = file.blob.size as i64;
+            // SAFETY: the descriptor is open, and the call reads no memory.
+            unsafe {
+                libc::sync_file_range(handle.as_raw_fd(), 0, size, libc::SYNC_FILE_RANGE_WRITE)
+            };
+        }
+    }
+
+    /// Makes a verified file durable. After an error its content is unknown: scan or delete it.
+    pub fn sync_file(&self, file: BlobFile) -> io::Result<()> {
+        if self.is_packed(file) {
+            return self.commit_pack(&[file]);
+        }
+        // A file that was created under an upload's key has that key in its trailer.
+        let writer = BlobWriter { file: self.open_file(file, true)?, blob_size: file.blob.size };
+        writer.write_trailer(&file.blob.hash)?;
+        writer.file.sync_all().inspect_err(|_| discard_cached_pages(&writer.file))?;
+        let final_path = self.get_final_path(file);
+        let result = fs::rename(self.get_partial_path(file.file_id), &final_path);
+        // A file that was synced before has its final name already.
+        if !(is_not_found(&result) && final_path.exists()) {
+            result?;
+        }
+        sync_directory(&self.directory)
+    }
+
+    pub fn delete_file(&self, file: BlobFile) -> io::Result<()> {
+        if self.try_delete_packed(file) {
+            return self.commit_pack(&[]);
+        }
+        let partial_path = self.get_partial_path(file.file_id);
+        for path in [&partial_path, &self.get_final_path(file), &partial_path] {
+            let result = fs::remove_file(path);
+            if !is_not_found(&result) {
+                result?;
+            }
+        }
+        Ok(())
+    }
+}

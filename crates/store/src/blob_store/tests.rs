@@ -1,0 +1,89 @@
+use std::{os::unix::fs::FileExt, path::Path};
+
+use mergemesh_tensor::{ChunkSource, chunk::hash_chunk};
+use mergemesh_types::CHUNK_SIZE;
+
+use super::*;
+use crate::MAX_PACKED_SIZE;
+
+fn open_store(directory: &Path) -> (BlobStore, StoredFiles) {
+    let reserve = Arc::new(Reserve::open(&directory.join("reserve")).unwrap());
+    BlobStore::open(directory.to_owned(), reserve).unwrap()
+}
+
+/// Creates a blob of three chunks, and writes those in `indexes`.
+fn write_blob(store: &BlobStore, indexes: &[u32]) -> BlobFile {
+    let bytes: Vec<u8> = (0..2 * CHUNK_SIZE + 1).map(|offset| (offset % 251) as u8).collect();
+    let blob = BlobRef { hash: Hash::hash_bytes(&bytes), size: bytes.len() as u64 };
+    let file = BlobFile { blob, file_id: 7 };
+    store.create_file(file).unwrap();
+    for &index in indexes {
+        let chunk = bytes.chunks(CHUNK_SIZE).nth(index as usize).unwrap();
+        store.write_chunk(file, index, chunk, &hash_chunk(blob.size, index, chunk)).unwrap();
+    }
+    file
+}
+
+#[test]
+fn resumes_a_transfer_and_drops_an_interrupted_upload() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _) = open_store(directory.path());
+    let file = write_blob(&store, &[2, 0]);
+    store.create_upload(MAX_PACKED_SIZE + 1).unwrap().finish(file.blob).1.keep_file();
+    let (store, files) = open_store(directory.path());
+    assert_eq!((files.durable, files.partial), (vec![], vec![file]));
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 2);
+    assert_eq!(store.scan_file(file), Some(vec![0, 2]));
+    assert!(store.open_reader(file).is_err());
+}
+
+#[test]
+fn lists_a_synced_file_as_durable_until_it_is_deleted() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _) = open_store(directory.path());
+    let file = write_blob(&store, &[0, 1, 2]);
+    store.sync_file(file).unwrap();
+    assert_eq!(open_store(directory.path()).1.durable, [file]);
+    store.open_reader(file).unwrap().verify().unwrap();
+    store.delete_file(file).unwrap();
+    assert_eq!(store.scan_file(file), None);
+    assert!(store.sync_file(file).is_err());
+}
+
+#[test]
+fn a_repair_takes_the_final_name_away_but_a_repeated_chunk_does_not() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _) = open_store(directory.path());
+    let file = write_blob(&store, &[0, 1, 2]);
+    store.sync_file(file).unwrap();
+    let mut bytes = Vec::new();
+    let chunk_hash = store.append_unverified_chunk(file, 0, &mut bytes).unwrap();
+    store.write_chunk(file, 0, &bytes, &chunk_hash).unwrap();
+    assert_eq!(open_store(directory.path()).1.durable, [file]);
+
+    store.open_file(file, true).unwrap().write_all_at(&[255], 0).unwrap();
+    store.write_chunk(file, 0, &bytes, &chunk_hash).unwrap();
+    assert_eq!(open_store(directory.path()).1.partial, [file]);
+    store.sync_file(file).unwrap();
+    assert_eq!(open_store(directory.path()).1.durable, [file]);
+    store.open_reader(file).unwrap().verify().unwrap();
+}
+
+#[test]
+fn reports_a_corrupt_chunk_and_repairs_a_corrupt_table() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _) = open_store(directory.path());
+    let file = write_blob(&store, &[0, 1, 2]);
+    let handle = store.open_file(file, true).unwrap();
+    handle.write_all_at(&[0; 4], file.blob.size).unwrap();
+    assert!(store.open_reader(file).is_err());
+    assert_eq!(store.scan_file(file), Some(vec![0, 1, 2]));
+
+    handle.write_all_at(&[255], CHUNK_SIZE as u64).unwrap();
+    let reader = store.open_reader(file).unwrap();
+    assert_eq!(
+        reader.read_chunk(1, &mut Vec::new()).unwrap_err().kind(),
+        io::ErrorKind::InvalidData
+    );
+    assert_eq!(store.scan_file(file), Some(vec![0, 2]));
+}

@@ -1,0 +1,90 @@
+//! The file of a client's upload.
+
+use std::{
+    io,
+    sync::{Arc, Mutex, PoisonError},
+};
+
+use mergemesh_tensor::ChunkSink;
+use mergemesh_types::{BlobFile, BlobRef, Hash};
+
+use super::BlobStore;
+use crate::{BlobWriter, TemporaryPath, pack::Pack};
+
+/// The file of a client's upload, whose hash is not known yet. Dropping it removes the file.
+#[derive(Debug)]
+pub struct Upload {
+    destination: Destination,
+    blob_size: u64,
+    path: TemporaryPath,
+    file_id: u64,
+    written_chunks: Mutex<Vec<(u32, Hash)>>,
+}
+
+#[derive(Debug)]
+enum Destination {
+    File(BlobWriter),
+    Pack(Arc<Pack>),
+}
+
+impl Upload {
+    /// Describes the file under the provisional hash `key`.
+    pub fn get_file(&self, key: Hash) -> BlobFile {
+        BlobFile { blob: BlobRef { hash: key, size: self.blob_size }, file_id: self.file_id }
+    }
+
+    /// Returns the index and hash of each chunk written since the last call.
+    pub fn take_written_chunks(&self) -> Vec<(u32, Hash)> {
+        std::mem::take(&mut self.written_chunks.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
+    /// Returns the file, and the guard that still removes it.
+    pub fn finish(self, blob: BlobRef) -> (BlobFile, TemporaryPath) {
+        (BlobFile { blob, file_id: self.file_id }, self.path)
+    }
+}
+
+impl ChunkSink for Upload {
+    fn write_chunk(&self, index: u32, bytes: &[u8], chunk_hash: &Hash) -> io::Result<()> {
+        match &self.destination {
+            Destination::File(writer) => writer.write_chunk(index, bytes, chunk_hash)?,
+            // The hash of a blob's only chunk is the blob's hash.
+            Destination::Pack(pack) => return pack.stage_blob(self.file_id, chunk_hash, bytes),
+        }
+        self.written_chunks
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .push((index, *chunk_hash));
+        Ok(())
+    }
+}
+
+impl BlobStore {
+    /// Its space is not allocated in advance, so a slow client holds only what it has sent.
+    pub fn create_upload(&self, blob_size: u64) -> io::Result<Upload> {
+        self.reserve.admit_payload(blob_size)?;
+        let file_id = rand::random();
+        let (destination, path) = if self.create_packed(file_id, blob_size) {
+            let path = TemporaryPath::for_packed_blob(self.pack.clone(), file_id);
+            (Destination::Pack(self.pack.clone()), path)
+        } else {
+            let (writer, path) = BlobWriter::create(&self.get_partial_path(file_id), blob_size)?;
+            (Destination::File(writer), path)
+        };
+        Ok(Upload { destination, blob_size, path, file_id, written_chunks: Mutex::default() })
+    }
+
+    /// Makes an upload durable, and returns the guard that removes it under its new name.
+    pub fn sync_upload(
+        &self,
+        file: BlobFile,
+        partial_path: TemporaryPath,
+    ) -> io::Result<TemporaryPath> {
+        let final_path = if self.is_packed(file) {
+            partial_path
+        } else {
+            TemporaryPath::new(self.get_final_path(file))
+        };
+        self.sync_file(file).map(|()| final_path)
+    }
+}
