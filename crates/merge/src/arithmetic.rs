@@ -1,19 +1,12 @@
 //! The spec's conversions to integers (step 2) and back to floats (step 4).
 
 use mergemesh_tensor::FloatDtype;
-use mergemesh_types::{Contribution, Weight};
+use mergemesh_types::Weight;
 
 use crate::{Recipe, Strategy};
 
 /// A term counts multiples of 2^-42.
 pub(crate) const TERM_SCALE: f64 = (1u64 << 42) as f64;
-/// Every valid weight is a multiple of 2^-33.
-const WEIGHT_SCALE: f64 = (1u64 << 33) as f64;
-
-/// Returns `weight * 2^33`, which is an integer of at most 2^53.
-pub(crate) fn compute_integer_weight(weight: Weight) -> i64 {
-    (f64::from(weight.to_f32()) * WEIGHT_SCALE) as i64
-}
 
 /// Returns `weight * value * 2^42`, rounded to the nearest integer.
 pub(crate) fn compute_term(weight: Weight, value: f32) -> i128 {
@@ -39,7 +32,8 @@ pub(crate) struct Finalizer {
 }
 
 impl Finalizer {
-    pub fn new(recipe: &Recipe, contributions: &[Contribution]) -> Self {
+    /// `total_weight` is the set's sum of [`Weight::to_integer`].
+    pub fn new(recipe: &Recipe, total_weight: i128) -> Self {
         let uses_agreeing_weight =
             recipe.is_normalized() && recipe.get_strategy() == Strategy::Ties;
         let mut scale = recipe.get_lambda() * (1.0 / TERM_SCALE);
@@ -47,12 +41,11 @@ impl Finalizer {
             scale /= recipe.get_density().to_f64();
         }
         if recipe.is_normalized() {
-            scale *= WEIGHT_SCALE;
+            scale *= Weight::INTEGER_SCALE;
         }
         if recipe.is_normalized() && !uses_agreeing_weight {
             // The empty set divides by zero here, but all of its sums are zero and skip `scale`.
-            let weights = contributions.iter().map(|entry| compute_integer_weight(entry.weight));
-            scale /= convert_to_f64(weights.map(i128::from).sum());
+            scale /= convert_to_f64(total_weight);
         }
         Self { scale, uses_agreeing_weight }
     }

@@ -20,7 +20,7 @@ pub use engine::{
     Tuning, list_simd_levels,
 };
 pub use error::MergeError;
-pub use manifest::{Manifest, compute_set_digest};
+pub use manifest::{Manifest, compute_set_digest, hash_set};
 pub use offline::{
     CheckpointPaths, DeltaFile, OfflineError, OfflineMerge, merge_files, merge_locked_files,
 };

@@ -1,7 +1,10 @@
-use mergemesh_types::{Contribution, Hash};
+use mergemesh_types::{Contribution, ContributionSet, Hash};
 use serde::{Deserialize, Serialize};
 
 use crate::Recipe;
+
+/// BLAKE3 fills its SIMD lanes only with aligned inputs of at least 16 KiB.
+const HASH_BLOCK_SIZE: usize = 32 << 10;
 
 /// Describes one version completely. Saved as JSON, it is the lockfile.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,18 +16,24 @@ pub struct Manifest {
     pub contributions: Vec<Contribution>,
 }
 
-/// Returns the digest of a set. `contributions` have distinct ids and may be in any order; sorted
-/// input takes linear time.
+/// Returns the digest of `contributions`, which have distinct ids and may be in any order.
 pub fn compute_set_digest(recipe_hash: &Hash, contributions: &[Contribution]) -> Hash {
-    let mut entries: Vec<[u8; 36]> = contributions
-        .iter()
-        .map(|contribution| {
-            let mut entry = [0; 36];
-            entry[..32].copy_from_slice(&contribution.contribution_id.0);
-            entry[32..].copy_from_slice(&contribution.weight.to_f32().to_le_bytes());
-            entry
-        })
-        .collect();
-    entries.sort_unstable();
-    Hash::hash_parts(&[b"mergemesh set v1\0", &recipe_hash.0, entries.as_flattened()])
+    hash_set(recipe_hash, &contributions.iter().copied().collect())
+}
+
+/// Returns the set digest.
+pub fn hash_set(recipe_hash: &Hash, contributions: &ContributionSet) -> Hash {
+    let (mut hasher, mut buffer) =
+        (blake3::Hasher::new(), Vec::with_capacity(HASH_BLOCK_SIZE + 36));
+    buffer.extend_from_slice(b"mergemesh set v1\0");
+    buffer.extend_from_slice(&recipe_hash.0);
+    contributions.iter().for_each(|contribution| {
+        buffer.extend_from_slice(&contribution.contribution_id.0);
+        buffer.extend_from_slice(&contribution.weight.to_f32().to_le_bytes());
+        if buffer.len() >= HASH_BLOCK_SIZE {
+            hasher.update(&buffer[..HASH_BLOCK_SIZE]);
+            buffer.drain(..HASH_BLOCK_SIZE);
+        }
+    });
+    hasher.update(&buffer).finalize().into()
 }

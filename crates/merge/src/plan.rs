@@ -1,11 +1,11 @@
 //! What the engine and the reference fold both derive from a set before they read tensor data.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use mergemesh_tensor::{Layout, PayloadError};
-use mergemesh_types::{Contribution, Hash};
+use mergemesh_types::{Contribution, ContributionSet, Hash};
 
-use crate::{Density, MergeError, Recipe, arithmetic::Finalizer, compute_set_digest, mask::Masks};
+use crate::{Density, MergeError, Recipe, arithmetic::Finalizer, hash_set, mask::Masks};
 
 /// The limit on a set's size. It keeps every sum inside an i128.
 pub const MAX_CONTRIBUTION_COUNT: usize = 1 << 24;
@@ -35,18 +35,14 @@ pub(crate) fn get_magnitude(value: f32) -> u32 {
     value.abs().to_bits()
 }
 
-/// Returns `contributions` in id order, after checking that they are a valid set.
-pub(crate) fn sort_set(contributions: &[Contribution]) -> Result<Vec<Contribution>, MergeError> {
-    if contributions.len() > MAX_CONTRIBUTION_COUNT {
-        return Err(MergeError::TooManyContributions(contributions.len()));
-    }
-    let mut contributions = contributions.to_vec();
-    contributions.sort_unstable_by_key(|contribution| contribution.contribution_id);
-    let mut pairs = contributions.windows(2);
-    match pairs.find(|pair| pair[0].contribution_id == pair[1].contribution_id) {
-        Some(pair) => Err(MergeError::DuplicateContribution(pair[0].contribution_id)),
-        None => Ok(contributions),
-    }
+/// Fails unless `contributions` have distinct ids.
+pub(crate) fn create_set(contributions: &[Contribution]) -> Result<ContributionSet, MergeError> {
+    let set: ContributionSet = contributions.iter().copied().collect();
+    let mut seen_ids = BTreeSet::new();
+    let mut ids = contributions.iter().map(|entry| entry.contribution_id);
+    let duplicate_id =
+        (set.len() < contributions.len()).then(|| ids.find(|id| !seen_ids.insert(*id)));
+    duplicate_id.flatten().map_or(Ok(set), |id| Err(MergeError::DuplicateContribution(id)))
 }
 
 pub(crate) struct SetPlan {
@@ -56,9 +52,13 @@ pub(crate) struct SetPlan {
 }
 
 impl SetPlan {
-    pub fn new(recipe: &Recipe, contributions: &[Contribution]) -> Self {
-        let set_digest = compute_set_digest(&recipe.compute_hash(), contributions);
+    pub fn new(recipe: &Recipe, contributions: &ContributionSet) -> Result<Self, MergeError> {
+        if contributions.len() > MAX_CONTRIBUTION_COUNT {
+            return Err(MergeError::TooManyContributions(contributions.len()));
+        }
+        let set_digest = hash_set(&recipe.compute_hash(), contributions);
         let masks = Masks::new(recipe, set_digest, contributions.len());
-        Self { set_digest, masks, finalizer: Finalizer::new(recipe, contributions) }
+        let finalizer = Finalizer::new(recipe, contributions.get_total_weight());
+        Ok(Self { set_digest, masks, finalizer })
     }
 }

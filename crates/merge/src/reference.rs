@@ -10,9 +10,9 @@ use mergemesh_types::Contribution;
 
 use crate::{
     MergeError, OpenPayload, Recipe, Strategy,
-    arithmetic::{compute_integer_weight, compute_term},
+    arithmetic::compute_term,
     mask::BLOCK_LENGTH,
-    plan::{SetPlan, count_kept, create_model_layout, get_magnitude, sort_set},
+    plan::{SetPlan, count_kept, create_model_layout, create_set, get_magnitude},
 };
 
 #[derive(Clone, Copy, Default)]
@@ -30,8 +30,8 @@ pub fn fold_set(
     contributions: &[Contribution],
     open_payload: &OpenPayload<'_>,
 ) -> Result<Vec<u8>, MergeError> {
-    let contributions = sort_set(contributions)?;
-    let plan = SetPlan::new(recipe, &contributions);
+    let contributions = create_set(contributions)?;
+    let plan = SetPlan::new(recipe, &contributions)?;
     let base_hash = recipe.get_base_payload_hash();
     let base_layout =
         Layout::read(base).map_err(|error| MergeError::for_payload(base_hash, error))?;
@@ -41,7 +41,7 @@ pub fn fold_set(
     let mut sums: Vec<Vec<ElementSums>> = (tensors.iter())
         .map(|tensor| vec![ElementSums::default(); tensor.count_elements() as usize])
         .collect();
-    for contribution in &contributions {
+    for contribution in contributions.iter() {
         add_contribution(recipe, &plan, &base_layout, contribution, open_payload, &mut sums)
             .map_err(|error| MergeError::for_payload(contribution.payload_hash, error))?;
     }
@@ -99,10 +99,10 @@ fn add_contribution(
             let sums = &mut sums[base_index][index];
             if term > 0 {
                 sums.positive_terms += term;
-                sums.positive_weight += i128::from(compute_integer_weight(weight));
+                sums.positive_weight += i128::from(weight.to_integer());
             } else if term < 0 {
                 sums.negative_terms += term;
-                sums.negative_weight += i128::from(compute_integer_weight(weight));
+                sums.negative_weight += i128::from(weight.to_integer());
             }
         }
     }

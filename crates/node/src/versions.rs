@@ -1,11 +1,11 @@
 //! The version that a pool serves, and the stream of its changes.
 
-use std::{cmp::Ordering, sync::Arc};
+use std::sync::Arc;
 
 use mergemesh_api::VersionEvent;
 use mergemesh_merge::Recipe;
 use mergemesh_tensor::Layout;
-use mergemesh_types::{Contribution, Hash};
+use mergemesh_types::{Contribution, ContributionSet, Hash, SetDifference};
 use tokio::sync::broadcast;
 
 use crate::{OpenBlob, merger::PoolMerger};
@@ -18,8 +18,7 @@ pub struct PublishedVersion {
     pub set_digest: Hash,
     pub sequence: u64,
     pub recipe: Recipe,
-    /// In contribution id order.
-    pub contributions: Arc<[Contribution]>,
+    pub contributions: ContributionSet,
     pub model: OpenBlob,
 }
 
@@ -28,21 +27,15 @@ impl PublishedVersion {
         self.model.get_blob().hash
     }
 
-    pub(crate) fn create_event(&self, previous: &[Contribution]) -> VersionEvent {
-        let (mut added, mut removed) = (Vec::new(), Vec::new());
-        let (mut old, mut new) = (previous, &self.contributions[..]);
-        while let (Some(old_first), Some(new_first)) = (old.first(), new.first()) {
-            let order = old_first.contribution_id.cmp(&new_first.contribution_id);
-            match order {
-                Ordering::Less => removed.push(old_first.contribution_id),
-                Ordering::Greater => added.push(new_first.contribution_id),
-                Ordering::Equal => {}
-            }
-            old = &old[usize::from(order.is_le())..];
-            new = &new[usize::from(order.is_ge())..];
-        }
-        removed.extend(old.iter().map(|entry| entry.contribution_id));
-        added.extend(new.iter().map(|entry| entry.contribution_id));
+    pub(crate) fn create_event(&self, previous: &ContributionSet) -> VersionEvent {
+        let SetDifference { added, removed } = previous.compute_difference(&self.contributions);
+        let list_ids = |entries: &[Contribution], others: &ContributionSet| {
+            let ids = entries.iter().map(|entry| entry.contribution_id);
+            // An event does not list a changed weight.
+            ids.filter(|id| !others.contains_id(id)).collect()
+        };
+        let (added, removed) =
+            (list_ids(&added, previous), list_ids(&removed, &self.contributions));
         let (set_digest, model_hash) = (self.set_digest, self.get_model_hash());
         VersionEvent { set_digest, model_hash, sequence: self.sequence, added, removed }
     }
@@ -59,7 +52,7 @@ impl Subscription {
         version: &PublishedVersion,
         later: broadcast::Receiver<Arc<VersionEvent>>,
     ) -> Self {
-        Self { first: Some(Arc::new(version.create_event(&[]))), later }
+        Self { first: Some(Arc::new(version.create_event(&ContributionSet::default()))), later }
     }
 
     /// Returns `None` if the subscriber fell behind or the pool is no longer served. Cancel safe.

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use mergemesh_crdt::{PoolDefinition, Record};
-use mergemesh_types::{BlobFile, Contribution, Hash};
+use mergemesh_types::{BlobFile, ContributionSet, Hash};
 
 use crate::{LinkId, Member, Message, QueryId, QueryResult, RequestId, WriteAck, WriteError};
 
@@ -86,8 +86,8 @@ pub struct MergeJob {
     /// Counts the pool's jobs since the start of the process.
     pub number: u64,
     pub definition: PoolDefinition,
-    /// In contribution id order. [`Core::get_file`](crate::Core::get_file) locates the payloads.
-    pub contributions: Arc<[Contribution]>,
+    /// [`Core::get_file`](crate::Core::get_file) locates the payloads.
+    pub contributions: ContributionSet,
     /// Discard all cached results and merge from verified payloads.
     pub must_rebuild: bool,
     /// Whether a contribution has left the set since the previous job.

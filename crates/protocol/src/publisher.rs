@@ -10,12 +10,11 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
     time::Duration,
 };
 
 use mergemesh_crdt::{Change, LiveContribution, Record};
-use mergemesh_types::{Contribution, Hash, derive_contribution_id};
+use mergemesh_types::{Contribution, ContributionSet, Hash, derive_contribution_id};
 
 use crate::{
     Core, Effect, MergeFailure, MergeJob, MergeOutput, divergence::Divergence,
@@ -28,11 +27,11 @@ const CHECKPOINT_LOAD_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 pub(crate) struct Publisher {
-    /// The set of the last job, in contribution id order.
-    merged: Arc<[Contribution]>,
+    /// The set of the last job.
+    merged: ContributionSet,
     /// How the ready set differs from `merged`, by contribution id.
     changes: BTreeMap<Hash, Option<Contribution>>,
-    published: Option<Arc<[Contribution]>>,
+    published: Option<ContributionSet>,
     /// Blobs without which nothing is merged: the base, and published payloads that became corrupt.
     required_blobs: BTreeSet<Hash>,
     /// Payloads that were live at the catch-up, which the first version waits for unless they stall.
@@ -57,27 +56,20 @@ pub(crate) struct Publisher {
     unpublished: UnpublishedWrites,
 }
 
-fn find_contribution<'a>(set: &'a [Contribution], id: &Hash) -> Option<&'a Contribution> {
-    set.binary_search_by_key(id, |entry| entry.contribution_id).ok().map(|index| &set[index])
-}
-
 impl Publisher {
     fn record_write(&mut self, id: Hash, is_live: bool, now: Duration) {
-        let published = self.published.as_deref().unwrap_or_default();
-        let is_published = find_contribution(published, &id).is_some();
+        let is_published = self.published.as_ref().is_some_and(|set| set.contains_id(&id));
         self.unpublished.record_write(id, is_live, is_published, now);
     }
 
     fn is_ready(&self, id: &Hash) -> bool {
-        self.changes
-            .get(id)
-            .map_or_else(|| find_contribution(&self.merged, id).is_some(), Option::is_some)
+        self.changes.get(id).map_or_else(|| self.merged.contains_id(id), Option::is_some)
     }
 
     fn set_ready(&mut self, id: Hash, contribution: Option<Contribution>) {
         let contribution =
             contribution.filter(|entry| !self.invalid_payloads.contains(&entry.payload_hash));
-        if find_contribution(&self.merged, &id) == contribution.as_ref() {
+        if self.merged.find_contribution(&id) == contribution.as_ref() {
             self.changes.remove(&id);
         } else {
             self.changes.insert(id, contribution);
@@ -86,21 +78,11 @@ impl Publisher {
 
     /// Makes `merged` the ready set, for the next job.
     fn apply_changes(&mut self) {
-        let mut next = Vec::with_capacity(self.merged.len() + self.changes.len());
-        let mut rest = &self.merged[..];
-        for (id, change) in std::mem::take(&mut self.changes) {
-            let (earlier, later) =
-                rest.split_at(rest.partition_point(|entry| entry.contribution_id < id));
-            next.extend_from_slice(earlier);
-            rest = later;
-            if let Some(previous) = rest.first().filter(|entry| entry.contribution_id == id) {
-                self.retired_payloads.insert(previous.payload_hash, self.job_number);
-                rest = &rest[1..];
-            }
-            next.extend(change);
+        let changes = std::mem::take(&mut self.changes);
+        for previous in changes.keys().filter_map(|id| self.merged.find_contribution(id)) {
+            self.retired_payloads.insert(previous.payload_hash, self.job_number);
         }
-        next.extend_from_slice(rest);
-        self.merged = next.into();
+        self.merged.apply_changes(changes.keys().copied(), changes.values().flatten().copied());
     }
 }
 
@@ -239,7 +221,7 @@ impl Core {
             let id = live.contribution.contribution_id;
             match &publisher.published {
                 // A published contribution leaves only by retraction.
-                Some(published) if find_contribution(published, &id).is_some() => {
+                Some(published) if published.contains_id(&id) => {
                     publisher.required_blobs.insert(hash);
                     continue;
                 }
@@ -309,7 +291,7 @@ impl Core {
         publisher.zip(pool).is_some_and(|(publisher, pool)| {
             let live_revision = pool.contributions.get_open_revision(&payload_hash);
             let live_id = derive_contribution_id(&payload_hash, live_revision);
-            revision >= live_revision && find_contribution(&publisher.merged, &live_id).is_some()
+            revision >= live_revision && publisher.merged.contains_id(&live_id)
         })
     }
 
@@ -339,7 +321,7 @@ impl Core {
         if !publisher.divergence.is_withdrawn() {
             publisher.published = Some(publisher.merged.clone());
             publisher.delays_readiness = false;
-            let is_published = |id: &Hash| find_contribution(&publisher.merged, id).is_some();
+            let is_published = |id: &Hash| publisher.merged.contains_id(id);
             let histogram = &mut self.counters.publish_latency;
             publisher.unpublished.record_publication(is_published, self.now, histogram);
             self.counters.published_versions += 1;
@@ -388,7 +370,7 @@ impl Core {
     pub(crate) fn is_needed_by_merge(&self, hash: &Hash) -> bool {
         self.publishers.values().any(|publisher| {
             let mut leaving =
-                publisher.changes.keys().filter_map(|id| find_contribution(&publisher.merged, id));
+                publisher.changes.keys().filter_map(|id| publisher.merged.find_contribution(id));
             // A blocked publisher may be waiting for the disk space that this blob occupies.
             let is_blocked =
                 publisher.running_job.is_none() && !publisher.required_blobs.is_empty();

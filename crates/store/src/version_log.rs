@@ -7,10 +7,9 @@ use std::{
     io,
     os::unix::fs::FileExt,
     path::PathBuf,
-    sync::Arc,
 };
 
-use mergemesh_types::{Contribution, Hash, diff_contributions};
+use mergemesh_types::{Contribution, ContributionSet, Hash, SetDifference};
 use serde::{Deserialize, Serialize};
 
 use crate::directory::read_optional_file;
@@ -51,7 +50,7 @@ pub struct VersionLog {
     /// The size of the last segment, if it can be appended to.
     open_size: Option<u64>,
     last_sequence: u64,
-    last_set: Arc<[Contribution]>,
+    last_set: ContributionSet,
 }
 
 fn encode_frame(frame: &Frame) -> Vec<u8> {
@@ -70,7 +69,7 @@ fn decode_frame(bytes: &mut &[u8]) -> Option<Frame> {
     Some(frame)
 }
 
-fn replay_frames(frames: &[Frame]) -> Arc<[Contribution]> {
+fn replay_frames(frames: &[Frame]) -> ContributionSet {
     let mut set = BTreeMap::new();
     for frame in frames {
         frame.removed.iter().for_each(|id| _ = set.remove(id));
@@ -89,8 +88,13 @@ impl VersionLog {
                 segments.extend(first_sequence.map(|sequence| (sequence, None)));
             }
         }
-        let mut log =
-            Self { directory, segments, open_size: None, last_sequence: 0, last_set: Arc::new([]) };
+        let mut log = Self {
+            directory,
+            segments,
+            open_size: None,
+            last_sequence: 0,
+            last_set: ContributionSet::default(),
+        };
         if let Some(&segment) = log.segments.keys().next_back() {
             let (frames, intact_size) = log.read_segment(segment)?;
             let last_sequence = frames.last().map(|frame| frame.entry.publication.sequence);
@@ -123,13 +127,13 @@ impl VersionLog {
         Ok((frames, intact_size))
     }
 
-    /// `contributions` are in id order. After an error, the next difference covers this one too.
+    /// After an error, the next difference covers this one too.
     pub fn append(
         &mut self,
         publication: Publication,
-        contributions: Arc<[Contribution]>,
+        contributions: ContributionSet,
     ) -> io::Result<()> {
-        let (added, removed) = diff_contributions(&self.last_set, &contributions);
+        let SetDifference { added, removed } = self.last_set.compute_difference(&contributions);
         let entry = LogEntry {
             publication,
             contribution_count: contributions.len() as u64,
@@ -183,11 +187,11 @@ impl VersionLog {
         Ok(None)
     }
 
-    /// Returns the latest publication of the digest, and its set in id order.
+    /// Returns the latest publication of the digest, and its set.
     pub fn read_version(
         &mut self,
         set_digest: &Hash,
-    ) -> io::Result<Option<(Publication, Arc<[Contribution]>)>> {
+    ) -> io::Result<Option<(Publication, ContributionSet)>> {
         let Some(segment) = self.find_segment(set_digest)? else { return Ok(None) };
         let (frames, _) = self.read_segment(segment)?;
         let index =
@@ -229,13 +233,11 @@ mod tests {
     }
 
     /// A window of 3 ids, whose weights change at every fifth version.
-    fn create_set(sequence: u64) -> Arc<[Contribution]> {
+    fn create_set(sequence: u64) -> ContributionSet {
         let weight = Weight::try_from((1 + sequence / 5 % 2) as f32).unwrap();
         let create_contribution =
             |id| Contribution { contribution_id: id, payload_hash: id, weight };
-        let mut ids: Vec<_> = (sequence..sequence + 3).map(create_digest).collect();
-        ids.sort();
-        ids.into_iter().map(create_contribution).collect()
+        (sequence..sequence + 3).map(create_digest).map(create_contribution).collect()
     }
 
     fn append_versions(log: &mut VersionLog, count: u64) {

@@ -20,6 +20,13 @@ impl Weight {
     pub const ONE: Self = Self(1.0);
     pub const MIN: Self = Self(1.0 / 1024.0);
     pub const MAX: Self = Self(1_048_576.0);
+    /// Every weight is a multiple of 2^-33.
+    pub const INTEGER_SCALE: f64 = (1u64 << 33) as f64;
+
+    /// Returns `self * 2^33`, which is an integer of at most 2^53.
+    pub fn to_integer(self) -> i64 {
+        (f64::from(self.0) * Self::INTEGER_SCALE) as i64
+    }
 
     pub fn to_f32(self) -> f32 {
         self.0
@@ -70,26 +77,6 @@ pub struct Contribution {
 /// another node cannot survive a retraction.
 pub fn derive_contribution_id(payload_hash: &Hash, revision: u32) -> Hash {
     Hash::hash_parts(&[b"mergemesh contribution v1\0", &payload_hash.0, &revision.to_le_bytes()])
-}
-
-/// Returns the added and the removed entries of two sets in id order. A changed weight is both.
-pub fn diff_contributions(
-    mut old: &[Contribution],
-    mut new: &[Contribution],
-) -> (Vec<Contribution>, Vec<Contribution>) {
-    let (mut added, mut removed) = (Vec::new(), Vec::new());
-    while let (Some(old_first), Some(new_first)) = (old.first(), new.first()) {
-        let order = old_first.contribution_id.cmp(&new_first.contribution_id);
-        if old_first != new_first {
-            removed.extend(order.is_le().then_some(old_first));
-            added.extend(order.is_ge().then_some(new_first));
-        }
-        old = &old[usize::from(order.is_le())..];
-        new = &new[usize::from(order.is_ge())..];
-    }
-    removed.extend(old);
-    added.extend(new);
-    (added, removed)
 }
 
 #[cfg(test)]

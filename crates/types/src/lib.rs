@@ -2,10 +2,10 @@
 
 mod blob;
 mod contribution;
+mod contribution_set;
 mod hash;
 
 pub use blob::{BlobFile, BlobRef, CHUNK_SIZE, MAX_BLOB_SIZE, count_chunks, get_chunk_range};
-pub use contribution::{
-    Contribution, Weight, WeightError, derive_contribution_id, diff_contributions,
-};
+pub use contribution::{Contribution, Weight, WeightError, derive_contribution_id};
+pub use contribution_set::{ContributionSet, SetDifference};
 pub use hash::{Hash, ParseHashError};

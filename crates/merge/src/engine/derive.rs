@@ -13,7 +13,7 @@ use std::{
 };
 
 use mergemesh_tensor::{ChunkSink, ChunkSource, chunk::combine_chunk_hashes};
-use mergemesh_types::{BlobRef, Contribution, Hash, count_chunks};
+use mergemesh_types::{BlobRef, ContributionSet, Hash, count_chunks};
 
 use super::{
     Engine, MergedModel, OpenPayload,
@@ -26,10 +26,7 @@ use super::{
     update::{Changes, PassError, Updater},
     workers::{Scratch, ScratchGuard},
 };
-use crate::{
-    MergeError,
-    plan::{SetPlan, sort_set},
-};
+use crate::{MergeError, plan::SetPlan};
 
 /// Each thread keeps its own deltas open, and the cores are for merges.
 const MAX_THREAD_COUNT: usize = 4;
@@ -54,19 +51,18 @@ impl Engine {
         steps.for_each(|_| std::thread::sleep(WAIT_STEP));
     }
 
-    /// Like [`Engine::merge_set`], but leaves the accumulators and the checkpoint unchanged, and may
+    /// Like [`Engine::advance_to_set`], but leaves the accumulators and the checkpoint unchanged, and may
     /// run during a merge. It reads only the deltas by which the set differs from theirs, unless a
     /// direct merge reads fewer or the set's masks are redrawn.
     pub fn derive_set(
         &self,
-        contributions: &[Contribution],
+        contributions: &ContributionSet,
         open_payload: &OpenPayload<'_>,
         sink: &dyn ChunkSink,
     ) -> Result<MergedModel, MergeError> {
-        let contributions = sort_set(contributions)?;
-        let plan = SetPlan::new(&self.recipe, &contributions);
+        let plan = SetPlan::new(&self.recipe, contributions)?;
         let capacity = self.state.lock().capacity.max(contributions.len().next_power_of_two());
-        let target = Arc::new(Snapshot { contributions, capacity });
+        let target = Arc::new(Snapshot { contributions: contributions.clone(), capacity });
         let base_hash = self.recipe.get_base_payload_hash();
         let base =
             open_payload(&base_hash).map_err(|error| MergeError::for_payload(base_hash, error))?;

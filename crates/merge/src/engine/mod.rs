@@ -24,7 +24,7 @@ mod workers;
 use std::{collections::BTreeSet, io, path::PathBuf, sync::Arc};
 
 use mergemesh_tensor::{ChunkSink, ChunkSource, Layout};
-use mergemesh_types::{BlobRef, CHUNK_SIZE, Contribution, Hash};
+use mergemesh_types::{BlobRef, CHUNK_SIZE, Contribution, ContributionSet, Hash};
 use parking_lot::Mutex;
 
 use self::{
@@ -49,7 +49,7 @@ use crate::{
     MaskMode, MergeError, Recipe,
     arithmetic::Finalizer,
     mask::{Masks, REDRAWN_SET_SIZE_PER_ROTATION},
-    plan::{SetPlan, create_model_layout, sort_set},
+    plan::{SetPlan, create_model_layout, create_set},
 };
 
 /// The sums that one delta updates in one tile. With the delta's bytes, they fit in the L2 cache.
@@ -146,9 +146,7 @@ impl Engine {
         let digest_offset = header_bytes.take_while(|(left, right)| left == right).count();
         let planes = match recipe.get_strategy().has_sign_election() {
             false => Planes::Terms,
-            true if Finalizer::new(recipe, &[]).uses_agreeing_weight => {
-                Planes::SignedTermsAndWeights
-            }
+            true if Finalizer::new(recipe, 0).uses_agreeing_weight => Planes::SignedTermsAndWeights,
             true => Planes::SignedTerms,
         };
         let accumulator_masks = Masks::for_accumulators(recipe);
@@ -212,22 +210,32 @@ impl Engine {
         self.index_cache.lock().insert_index(payload_hash, Arc::new(index));
     }
 
-    /// Merges `contributions`, which have distinct ids and may be in any order, and writes the model
-    /// file to `sink`, which may receive a chunk more than once. `open_payload` is asked for the base,
-    /// for members of the set, and for contributions to subtract; only the last may be missing.
-    ///
-    /// An error or a panic leaves the engine usable, and every accumulator right for its own set.
+    /// Calls [`Self::advance_to_set`] for `contributions`, which have distinct ids and may be in any order.
     pub fn merge_set(
         &self,
         contributions: &[Contribution],
         open_payload: &OpenPayload<'_>,
         sink: &dyn ChunkSink,
     ) -> Result<MergedModel, MergeError> {
+        self.advance_to_set(&create_set(contributions)?, open_payload, sink)
+    }
+
+    /// Brings the accumulators to `contributions`, and writes the model file to `sink`, which may
+    /// receive a chunk more than once. `open_payload` is asked for the base, for members of the set,
+    /// and for contributions to subtract; only the last may be missing. If the set was derived from
+    /// the previous one, only its digest takes time in proportion to its size.
+    ///
+    /// An error or a panic leaves the engine usable, and every accumulator right for its own set.
+    pub fn advance_to_set(
+        &self,
+        contributions: &ContributionSet,
+        open_payload: &OpenPayload<'_>,
+        sink: &dyn ChunkSink,
+    ) -> Result<MergedModel, MergeError> {
         let _merge_guard = self.merge_lock.lock();
-        let contributions = sort_set(contributions)?;
-        let plan = SetPlan::new(&self.recipe, &contributions);
+        let plan = SetPlan::new(&self.recipe, contributions)?;
         let (capacity, is_accumulating) = self.choose_accumulators(contributions.len());
-        let target = Arc::new(Snapshot { contributions, capacity });
+        let target = Arc::new(Snapshot { contributions: contributions.clone(), capacity });
         let base_hash = self.recipe.get_base_payload_hash();
         let base =
             open_payload(&base_hash).map_err(|error| MergeError::for_payload(base_hash, error))?;

@@ -1,14 +1,13 @@
 //! The set that a tile's sums describe, and the changes from one such set to another.
 
-use std::{cmp::Ordering, sync::Arc};
+use std::sync::Arc;
 
-use mergemesh_types::Contribution;
+use mergemesh_types::{Contribution, ContributionSet, SetDifference};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Snapshot {
-    /// In contribution id order.
-    pub contributions: Vec<Contribution>,
+    pub contributions: ContributionSet,
     /// The contribution count for which the i64 sums leave room.
     pub capacity: usize,
 }
@@ -27,29 +26,14 @@ impl Snapshot {
 
     /// Returns what turns this snapshot's sums into those of `target`.
     pub fn list_changes(&self, target: &Self) -> Vec<Change> {
-        let (mut old, mut new, mut changes) =
-            (&*self.contributions, &*target.contributions, Vec::new());
-        loop {
-            let order = match (old.first(), new.first()) {
-                (None, None) => return changes,
-                (Some(old_first), Some(new_first)) if old_first == new_first => Ordering::Equal,
-                (Some(old_first), Some(new_first)) => {
-                    // A changed weight is a removal and an addition.
-                    old_first.contribution_id.cmp(&new_first.contribution_id).then(Ordering::Less)
-                }
-                (Some(_), None) => Ordering::Less,
-                (None, Some(_)) => Ordering::Greater,
-            };
-            match order {
-                Ordering::Less => changes.push(Change { contribution: old[0], is_removal: true }),
-                Ordering::Greater => {
-                    changes.push(Change { contribution: new[0], is_removal: false })
-                }
-                Ordering::Equal => {}
-            }
-            old = &old[usize::from(order.is_le())..];
-            new = &new[usize::from(order.is_ge())..];
-        }
+        let SetDifference { added, removed } =
+            self.contributions.compute_difference(&target.contributions);
+        let removals =
+            removed.into_iter().map(|contribution| Change { contribution, is_removal: true });
+        let additions =
+            added.into_iter().map(|contribution| Change { contribution, is_removal: false });
+        // Subtracting first keeps the count of addends within the capacity.
+        removals.chain(additions).collect()
     }
 }
 

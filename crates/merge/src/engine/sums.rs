@@ -14,7 +14,7 @@ use super::{
     kernels::{self, Lane, MAX_NARROW_ADDEND},
     workers::AlignedBuffer,
 };
-use crate::arithmetic::{Finalizer, TERM_SCALE, compute_integer_weight, convert_to_f64};
+use crate::arithmetic::{Finalizer, TERM_SCALE, convert_to_f64};
 
 /// The planes of one group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,7 +70,7 @@ impl Addend {
         // A power of two, which a rounded term cannot exceed if its product does not.
         let limit = ((1 << 62) / capacity.next_power_of_two() as i64).min(MAX_NARROW_ADDEND);
         let factor = f64::from(weight.to_f32()) * TERM_SCALE;
-        let integer_weight = compute_integer_weight(weight);
+        let integer_weight = weight.to_integer();
         let is_weight_wide = planes == Planes::SignedTermsAndWeights && integer_weight > limit;
         let narrow_magnitude = if is_weight_wide { -1.0 } else { limit as f64 / factor };
         let sign = if is_removal { -1 } else { 1 };

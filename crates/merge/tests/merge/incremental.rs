@@ -100,7 +100,10 @@ impl Subject {
     fn derive_checked(&self) -> MergedModel {
         let (sink, open_payload) =
             (MemorySink::default(), |hash: &Hash| self.set.open_payload(hash));
-        let merged = self.engine.derive_set(&self.set.contributions, &open_payload, &sink).unwrap();
+        let merged = self
+            .engine
+            .derive_set(&self.set.contributions.iter().copied().collect(), &open_payload, &sink)
+            .unwrap();
         let model = sink.into_bytes();
         assert!(model == self.set.run_reference().unwrap(), "{:?}", self.options);
         assert_eq!(merged.model.hash, Hash::hash_bytes(&model));
@@ -410,8 +413,11 @@ fn derives_a_set_while_merges_change_the_accumulators() {
             is_finished.store(true, Ordering::Relaxed);
         });
         loop {
-            let derived =
-                engine.derive_set(&set.contributions, &open_payload, &MemorySink::default());
+            let derived = engine.derive_set(
+                &set.contributions.iter().copied().collect(),
+                &open_payload,
+                &MemorySink::default(),
+            );
             assert_eq!(derived.unwrap().model.hash, expected);
             if is_finished.load(Ordering::Relaxed) {
                 break;

@@ -10,7 +10,7 @@ use std::{
 
 use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_store::{Publication, VersionLog};
-use mergemesh_types::{Contribution, Hash};
+use mergemesh_types::{ContributionSet, Hash};
 use tokio::sync::Semaphore;
 
 use crate::{
@@ -34,7 +34,7 @@ pub(crate) struct History {
 struct QueuedVersion {
     pool_id: Hash,
     publication: Publication,
-    contributions: Arc<[Contribution]>,
+    contributions: ContributionSet,
 }
 
 impl History {

@@ -10,9 +10,9 @@ use std::sync::Arc;
 
 use mergemesh_api::Manifest;
 use mergemesh_crdt::OrSet;
-use mergemesh_merge::{Recipe, compute_set_digest};
+use mergemesh_merge::{Recipe, hash_set};
 use mergemesh_protocol::Core;
-use mergemesh_types::{Contribution, Hash};
+use mergemesh_types::{ContributionSet, Hash};
 use tokio::sync::Notify;
 
 pub(crate) use self::history::remove_deleted_histories;
@@ -31,8 +31,7 @@ pub struct VersionDescription {
     pub set_digest: Hash,
     pub model_hash: Hash,
     pub recipe: Recipe,
-    /// In contribution id order.
-    pub contributions: Arc<[Contribution]>,
+    pub contributions: ContributionSet,
     /// The ids that this node knows to be retracted. Empty for `latest`.
     pub retracted: Vec<Hash>,
 }
@@ -101,15 +100,14 @@ impl Driver {
         pool_id: Hash,
         set_digest: Hash,
         model_hash: Hash,
-        contributions: Arc<[Contribution]>,
+        contributions: ContributionSet,
     ) -> Option<VersionDescription> {
         let recipe = {
             let state = self.lock_state();
             let definition = state.core.get_pools().get_pool(&pool_id)?.get_definition()?;
             Recipe::from_bytes(&definition.recipe).ok()?
         };
-        let is_valid = contributions.is_sorted_by_key(|entry| entry.contribution_id)
-            && compute_set_digest(&recipe.compute_hash(), &contributions) == set_digest;
+        let is_valid = hash_set(&recipe.compute_hash(), &contributions) == set_digest;
         let retracted = Vec::new();
         is_valid.then_some(VersionDescription {
             pool_id,
@@ -142,10 +140,14 @@ impl Driver {
     }
 
     pub async fn list_retracted(&self, description: &VersionDescription) -> Vec<Hash> {
-        self.map_in_batches(description.pool_id, &description.contributions, |_, set, entry| {
-            let tag = set.get_tag(&entry.contribution_id)?;
-            set.is_removed(&tag.payload_hash, tag.revision).then_some(entry.contribution_id)
-        })
+        self.map_in_batches(
+            description.pool_id,
+            &description.contributions.to_vec(),
+            |_, set, entry| {
+                let tag = set.get_tag(&entry.contribution_id)?;
+                set.is_removed(&tag.payload_hash, tag.revision).then_some(entry.contribution_id)
+            },
+        )
         .await
     }
 

@@ -88,7 +88,7 @@ impl Node {
             };
             contributions.extend(self.complete_entries(pool_id, &page.entries).await?);
             if page.entries.len() < PAGE_ENTRY_COUNT {
-                let set = contributions.into();
+                let set = contributions.into_iter().collect();
                 return Ok(self.0.verify_description(pool_id, set_digest, page.model_hash, set));
             }
         }

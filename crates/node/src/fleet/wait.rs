@@ -56,10 +56,7 @@ impl Node {
                 ApiError::new(ErrorCode::NotObserved, message)
             })?;
             let is_retracted = pool.contributions.is_removed(&tag.payload_hash, tag.revision);
-            let is_served = version
-                .contributions
-                .binary_search_by_key(&id, |entry| entry.contribution_id)
-                .is_ok();
+            let is_served = version.contributions.contains_id(&id);
             if is_push && is_retracted {
                 let message =
                     format!("contribution {id} was retracted, so no version will include it");

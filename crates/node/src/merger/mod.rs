@@ -264,7 +264,7 @@ impl Driver {
             .inspect_err(|_| self.delete_cached_files())
             .map_err(describe_failure)?;
         let merged = engine
-            .merge_set(&job.contributions, &|hash| self.open_payload(hash), &writer)
+            .advance_to_set(&job.contributions, &|hash| self.open_payload(hash), &writer)
             .map_err(convert_error)?;
         {
             let mut counters = self.merger.lock_counters();
@@ -286,8 +286,9 @@ impl Driver {
             contributions: job.contributions.clone(),
             model: OpenBlob::for_model(reader, job.pool_id, model_file),
         };
-        let previous_set = previous.as_ref().map_or(&[][..], |previous| &previous.contributions);
-        let event = (!is_repair).then(|| version.create_event(previous_set));
+        let previous_set =
+            previous.map(|previous| previous.contributions.clone()).unwrap_or_default();
+        let event = (!is_repair).then(|| version.create_event(&previous_set));
         Ok(Candidate { version: Arc::new(version), event })
     }
 }

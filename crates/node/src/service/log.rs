@@ -5,7 +5,7 @@ use mergemesh_api::{
     VersionDiff, VersionEntry, VersionPage, VersionParameters,
 };
 use mergemesh_store::{LogEntry, Publication};
-use mergemesh_types::{Contribution, diff_contributions};
+use mergemesh_types::{Contribution, SetDifference};
 
 use super::listing::create_entry;
 use crate::Node;
@@ -57,7 +57,8 @@ impl Node {
             self.describe_version(address, &from),
             self.describe_version(address, &to)
         )?;
-        let (added, removed) = diff_contributions(&from.contributions, &to.contributions);
+        let SetDifference { added, removed } =
+            from.contributions.compute_difference(&to.contributions);
         let describe_entries = async |contributions: Vec<Contribution>| {
             self.0
                 .map_in_batches(to.pool_id, &contributions, |core, set, contribution| {

@@ -225,7 +225,12 @@ impl Node {
             let read = read_contributions(&manifest);
             let contributions =
                 read.inspect_err(|error| manifest.report_read_error(&driver, error)).ok()?;
-            driver.verify_description(pool_id, set_digest, pin.model.hash, contributions.into())
+            driver.verify_description(
+                pool_id,
+                set_digest,
+                pin.model.hash,
+                contributions.into_iter().collect(),
+            )
         })
         .await
     }

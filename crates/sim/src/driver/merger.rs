@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use mergemesh_merge::compute_set_digest;
+use mergemesh_merge::hash_set;
 use mergemesh_protocol::{Event, MergeFailure, MergeJob, MergeOutput};
 use mergemesh_types::{Contribution, Hash};
 use rand::RngExt;
@@ -86,14 +86,14 @@ impl World {
             }
         }
         let recipe_hash = job.definition.compute_recipe_hash();
-        let set_digest = compute_set_digest(&recipe_hash, &job.contributions);
+        let set_digest = hash_set(&recipe_hash, &job.contributions);
         let is_faulty = self.faults.is_wrong_forever && self.faults.wrong_node == Some(node)
             || self.get_process(node).is_some_and(|process| process.has_corrupt_cache);
         let is_wrong = is_faulty || self.scenario.defect == Some(Defect::NondeterministicMerge);
         let error = if is_wrong { node + 1 } else { 0 };
         let model_hash = Hash::hash_parts(&[&set_digest.0, &error.to_le_bytes()]);
         let (output, contributions) =
-            (MergeOutput { set_digest, model_hash }, job.contributions.clone());
+            (MergeOutput { set_digest, model_hash }, job.contributions.to_vec().into());
         Ok(Version { output, contributions, is_faulty })
     }
 

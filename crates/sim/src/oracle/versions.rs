@@ -138,8 +138,8 @@ impl World {
             return Err((Check::CatchUpBeforeServing, "before its catch-up".to_owned()));
         };
         let latest = process.pools.get(&job.pool_id).and_then(|pool| pool.latest.as_ref());
-        let mut added =
-            subtract_sets(&job.contributions, latest.map_or(&[], |latest| &latest.contributions));
+        let job_set = job.contributions.to_vec();
+        let mut added = subtract_sets(&job_set, latest.map_or(&[], |latest| &latest.contributions));
         if let Some(entry) = added.find(|entry| !self.is_blob_present(node, entry.payload_hash)) {
             return Err((Check::PublishedWithPayload, format!("without the payload of {entry:?}")));
         }
