@@ -124,8 +124,10 @@ impl Core {
 
     fn has_link_to_every_region(&self) -> bool {
         let linked: BTreeSet<_> = self.links.open.values().map(|link| &link.peer.region).collect();
-        self.membership.iter_members().all(|(key, identity, _)| {
-            key == self.membership.own_key || linked.contains(&identity.region)
+        self.membership.directory.get_regions().iter().all(|(name, region)| {
+            let has_only_this_node =
+                region.live_keys == [self.membership.own_key] && region.down_keys.is_empty();
+            has_only_this_node || linked.contains(name)
         })
     }
 

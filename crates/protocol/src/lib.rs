@@ -6,7 +6,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `membership` | The replicated directory of nodes |
+//! | `membership`, `directory` | The replicated directory of nodes |
 //! | `overlay`, `links` | Which nodes to connect to; heartbeats on those connections |
 //! | `gossip` | Eager broadcast and storage of records |
 //! | `sync`, `catch_up` | Anti-entropy; the wait for it after a start or before a negative answer |
@@ -19,6 +19,7 @@
 
 mod blobs;
 mod catch_up;
+mod directory;
 mod divergence;
 mod effect;
 mod event;
@@ -35,12 +36,12 @@ mod query;
 mod sync;
 mod write;
 
+pub use directory::Member;
 pub use effect::{Effect, MergeJob};
 pub use event::{Event, MergeFailure, MergeOutput};
 pub use lag::{LATENCY_BOUNDS, LatencyHistogram};
 pub use links::LinkId;
 pub use machine::{Config, Core, Counters, Now, RestoredState};
-pub use membership::Member;
 pub use message::{Identity, MAX_MESSAGE_SIZE, Message, PROTOCOL_VERSION, Summary};
 pub use query::{MAX_QUERY_TIMEOUT, QueryId, QueryRequest, QueryResult, QueryRow, QueryScope};
 pub use roaring::RoaringBitmap as ChunkSet;

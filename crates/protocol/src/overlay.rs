@@ -15,7 +15,11 @@ use std::{
 
 use rand::{Rng, RngExt, seq::IteratorRandom};
 
-use crate::{Core, Effect, Identity, Now, links::Link, membership::mix_bits};
+use crate::{
+    Core, Effect, Identity, Now,
+    directory::{Region, mix_bits},
+    links::Link,
+};
 
 const RING_COUNT: u64 = 3;
 /// Two, so that a write still spans regions when one remote peer is slow.
@@ -166,12 +170,9 @@ impl Core {
         if overlay.view_number != self.membership.view_number && now >= overlay.next_update {
             overlay.view_number = self.membership.view_number;
             overlay.next_update = now + UPDATE_INTERVAL;
-            let region = &self.config.identity.region;
-            let local = self
-                .membership
-                .iter_members()
-                .filter(|(_, identity, is_live)| *is_live && identity.region == *region);
-            overlay.local_keys = local.map(|(key, ..)| key).collect();
+            let regions = self.membership.directory.get_regions();
+            overlay.local_keys.clone_from(&regions[&self.config.identity.region].live_keys);
+            overlay.local_keys.sort_unstable();
             self.overlay.neighbors = self.select_neighbors();
         }
         for address in self.overlay.neighbors.clone() {
@@ -188,40 +189,50 @@ impl Core {
         }
     }
 
-    fn select_neighbors(&self) -> BTreeSet<Arc<str>> {
-        let own_key = self.membership.own_key;
-        let mut regions: BTreeMap<&str, Vec<(u64, &Arc<str>)>> = BTreeMap::new();
-        for (key, identity, _) in self.membership.iter_members().filter(|member| member.2) {
-            regions.entry(&identity.region).or_default().push((key, &identity.address));
+    /// Adds the member of `keys` with the lowest distance that can be dialed and is no neighbor yet.
+    fn add_nearest_neighbor(
+        &self,
+        neighbors: &mut BTreeSet<Arc<str>>,
+        keys: &[u64],
+        get_distance: impl Fn(u64) -> u64,
+    ) {
+        let mut nearest = None;
+        for &key in keys {
+            let distance = get_distance(key);
+            if nearest.is_none_or(|(best, _)| distance < best) && key != self.membership.own_key {
+                let address = self.membership.directory.get_address(key);
+                if !neighbors.contains(address) && !self.overlay.is_backing_off(address) {
+                    nearest = Some((distance, address));
+                }
+            }
         }
-        let own_region = &*self.config.identity.region;
-        let local_members = regions.remove(own_region).unwrap_or_default();
-        let mut neighbors = BTreeSet::new();
-        let is_candidate = |neighbors: &BTreeSet<Arc<str>>, key: u64, address: &Arc<str>| {
-            key != own_key && !neighbors.contains(address) && !self.overlay.is_backing_off(address)
-        };
+        neighbors.extend(nearest.map(|(_, address)| address.clone()));
+    }
 
+    fn select_neighbors(&self) -> BTreeSet<Arc<str>> {
+        let (own_key, own_region) = (self.membership.own_key, &self.config.identity.region);
+        let regions = self.membership.directory.get_regions();
+        let mut neighbors = BTreeSet::new();
         for ring in 0..RING_COUNT {
             // The first ring is in key order, so an importer's first backup is its neighbor.
             let get_position =
                 |key: u64| if ring == 0 { key } else { mix_bits(key ^ mix_bits(ring)) };
-            let successor = local_members
-                .iter()
-                .filter(|(key, address)| is_candidate(&neighbors, *key, address))
-                .min_by_key(|(key, _)| get_position(*key).wrapping_sub(get_position(own_key)));
-            neighbors.extend(successor.map(|(_, address)| Arc::clone(address)));
+            let own_position = get_position(own_key);
+            self.add_nearest_neighbor(&mut neighbors, &regions[own_region].live_keys, |key| {
+                get_position(key).wrapping_sub(own_position)
+            });
         }
 
-        let links_per_region = MIN_REMOTE_LINKS.div_ceil(regions.len().max(1));
         // Starting after the own region keeps the regions connected when there are too many.
-        let (earlier, later): (Vec<_>, Vec<_>) =
-            regions.iter().partition(|(name, _)| **name < own_region);
-        for (_, members) in later.into_iter().chain(earlier).take(MAX_REMOTE_REGIONS) {
+        let (earlier, later): (Vec<_>, Vec<_>) = (regions.iter())
+            .filter(|(name, region)| *name != own_region && !region.live_keys.is_empty())
+            .partition(|(name, _)| *name < own_region);
+        let links_per_region = MIN_REMOTE_LINKS.div_ceil((earlier.len() + later.len()).max(1));
+        for (_, region) in later.into_iter().chain(earlier).take(MAX_REMOTE_REGIONS) {
             for _ in 0..links_per_region {
-                let nearest = (members.iter())
-                    .filter(|(key, address)| is_candidate(&neighbors, *key, address))
-                    .min_by_key(|(key, _)| measure_distance(*key, own_key));
-                neighbors.extend(nearest.map(|(_, address)| Arc::clone(address)));
+                self.add_nearest_neighbor(&mut neighbors, &region.live_keys, |key| {
+                    measure_distance(key, own_key)
+                });
             }
         }
         neighbors
@@ -264,12 +275,13 @@ impl Core {
     fn probe_down_members(&mut self) {
         let (mut live_count, mut down_count) = (0, 0);
         let mut unlinked_regions = BTreeSet::new();
-        for (_, identity, is_live) in self.membership.iter_members() {
-            live_count += u32::from(is_live);
-            down_count += u32::from(!is_live);
-            if !is_live && !self.links.open.values().any(|link| link.peer.region == identity.region)
+        for (name, region) in self.membership.directory.get_regions() {
+            live_count += region.live_keys.len() as u32;
+            down_count += region.down_keys.len() as u32;
+            if !region.down_keys.is_empty()
+                && !self.links.open.values().any(|link| link.peer.region == *name)
             {
-                unlinked_regions.insert(identity.region.clone());
+                unlinked_regions.insert(name.clone());
             }
         }
         // The probability keeps the fleet's total rate of these probes independent of its size.
@@ -278,12 +290,12 @@ impl Core {
             self.dial_random_member(|_, is_live| !is_live);
         }
         // Probing the nearest key restores the overlay's link as soon as the path works.
-
         for region in unlinked_regions.into_iter().sample(&mut self.rng, MAX_REMOTE_REGIONS) {
-            let members = self.membership.iter_members().filter(|member| member.1.region == region);
-            let nearest =
-                members.min_by_key(|(key, ..)| measure_distance(*key, self.membership.own_key));
-            if let Some(address) = nearest.map(|(_, identity, _)| identity.address.clone()) {
+            let (directory, own_key) = (&self.membership.directory, self.membership.own_key);
+            let Region { live_keys, down_keys } = &directory.get_regions()[&region];
+            let keys = live_keys.iter().chain(down_keys);
+            let nearest = keys.min_by_key(|key| measure_distance(**key, own_key));
+            if let Some(address) = nearest.map(|key| directory.get_address(*key).clone()) {
                 self.dial_address(&address);
             }
         }

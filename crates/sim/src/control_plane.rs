@@ -37,6 +37,9 @@ pub struct ControlPlaneSettings {
     /// How long the 4 regions are partitioned; 0s skips the partition and the heal
     #[arg(long, default_value = "90s", value_parser = humantime::parse_duration)]
     pub partition_time: Duration,
+    /// How long two random sides are partitioned while a fifth of the nodes reach both; 0s skips it
+    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    pub bridged_time: Duration,
     /// The mean gap between small writes during the partition
     #[arg(long, default_value = "1200ms", value_parser = humantime::parse_duration)]
     pub write_gap: Duration,
@@ -54,6 +57,9 @@ pub enum Phase {
     Starvation,
     Partition,
     Heal,
+    /// The first and the second half of a non-transitive partition.
+    EarlyBridged,
+    LateBridged,
 }
 
 /// Calls `report_phase` after each phase. A join or a heal ends when every node serves the same
@@ -86,6 +92,16 @@ pub fn measure_control_plane(
         }
         if !settings.partition_time.is_zero() {
             report_phase(Phase::Partition, world.measure_partition(settings.partition_time)?);
+            world.start_phase();
+            report_phase(Phase::Heal, world.finish_phase_after_convergence()?);
+        }
+        if !settings.bridged_time.is_zero() {
+            world.start_bridged_partition(settings.bridged_time);
+            for phase in [Phase::EarlyBridged, Phase::LateBridged] {
+                world.start_phase();
+                world.run_for(settings.bridged_time / 2)?;
+                report_phase(phase, world.finish_phase());
+            }
             world.start_phase();
             report_phase(Phase::Heal, world.finish_phase_after_convergence()?);
         }
@@ -149,6 +165,12 @@ impl World {
             world.resume_process(node);
             world.schedule_task(TIME_SLICE, move |world| world.stall_process(node, max_stall, end));
         });
+    }
+
+    fn start_bridged_partition(&mut self, duration: Duration) {
+        let draw_side = |_| (!self.rng.random_bool(0.2)).then(|| self.rng.random_range(0..2));
+        let sides = (0..self.hosts.len()).map(draw_side).collect();
+        self.partition_nodes(sides, false, duration);
     }
 
     fn measure_partition(&mut self, duration: Duration) -> Result<PhaseReport, Violation> {

@@ -35,7 +35,7 @@ pub use control_plane::{ControlPlaneSettings, Phase, measure_control_plane};
 pub use faults::Fault;
 pub use fleet::{FleetReport, FleetSettings, measure_fleet};
 pub use fuzz::fuzz_messages;
-pub use meter::{Distribution, PhaseReport};
+pub use meter::{AckCounts, Distribution, PhaseReport};
 pub use oracle::{Check, Violation};
 pub use run::{Report, run_scenario};
 pub use scenario::{Defect, Scenario};

@@ -15,6 +15,7 @@ use crate::world::World;
 const PATH_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The number of nodes whose directories are inspected, since each inspection is O(node_count).
 const OBSERVER_COUNT: usize = 20;
+const SLOW_ACK_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Meter {
@@ -27,6 +28,16 @@ pub(crate) struct Meter {
     nodes: Vec<NodeCounts>,
     start_time: Duration,
     min_live_count: usize,
+    acks: AckCounts,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct AckCounts {
+    pub total_count: u64,
+    /// Acknowledgements that took longer than [`SLOW_ACK_TIME`].
+    pub slow_count: u64,
+    /// When the last slow write began, from the start of the phase.
+    pub last_slow_start: Duration,
 }
 
 #[derive(Default)]
@@ -34,6 +45,7 @@ struct NodeCounts {
     start_byte_count: u64,
     start_session_count: u64,
     membership_bytes: u64,
+    membership_message_count: u64,
     record_bytes: u64,
     dial_count: u64,
     failed_dial_count: u64,
@@ -58,6 +70,7 @@ pub struct PhaseReport {
     pub control_bytes: Distribution,
     /// The part of `control_bytes` that carries the directory.
     pub membership_bytes: Distribution,
+    pub membership_messages: Distribution,
     /// The part of `control_bytes` that carries records and reconciliations.
     pub record_bytes: Distribution,
     pub sync_sessions: Distribution,
@@ -67,13 +80,17 @@ pub struct PhaseReport {
     pub max_links: Distribution,
     /// The fewest members that one of [`OBSERVER_COUNT`] nodes considered live at any sample.
     pub min_live_count: usize,
+    pub acks: AckCounts,
 }
 
 impl Meter {
     pub fn count_message(&mut self, node: usize, message: &Message, size: u64) {
         let Some(counts) = self.nodes.get_mut(node) else { return };
         match message {
-            Message::Members(_) | Message::MemberBuckets(_) => counts.membership_bytes += size,
+            Message::Members(_) | Message::MemberBuckets(_) => {
+                counts.membership_bytes += size;
+                counts.membership_message_count += 1;
+            }
             Message::Records(_)
             | Message::TailRequest { .. }
             | Message::TailResponse { .. }
@@ -83,6 +100,15 @@ impl Meter {
                 counts.record_bytes += size;
             }
             _ => {}
+        }
+    }
+
+    pub fn count_ack(&mut self, write_start: Duration, now: Duration) {
+        self.acks.total_count += 1;
+        if now - write_start > SLOW_ACK_TIME {
+            let offset = write_start.saturating_sub(self.start_time);
+            self.acks.slow_count += 1;
+            self.acks.last_slow_start = self.acks.last_slow_start.max(offset);
         }
     }
 
@@ -126,6 +152,7 @@ impl World {
         };
         self.meter.nodes = self.list_nodes().map(create_counts).collect();
         self.meter.start_time = self.now;
+        self.meter.acks = AckCounts::default();
         self.meter.min_live_count = self.hosts.len();
     }
 
@@ -163,6 +190,7 @@ impl World {
                 self.network.interfaces[node].traffic.control_sent - counts.start_byte_count
             }),
             membership_bytes: summarize(&|_, counts| counts.membership_bytes),
+            membership_messages: summarize(&|_, counts| counts.membership_message_count),
             record_bytes: summarize(&|_, counts| counts.record_bytes),
             sync_sessions: summarize(&|node, counts| {
                 self.count_sessions(node) - counts.start_session_count
@@ -172,6 +200,7 @@ impl World {
             dialed_peers: summarize(&|_, counts| counts.dialed_peers.len() as u64),
             max_links: summarize(&|_, counts| counts.max_link_count as u64),
             min_live_count: self.meter.min_live_count,
+            acks: self.meter.acks,
         }
     }
 }
@@ -179,10 +208,14 @@ impl World {
 impl fmt::Display for PhaseReport {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "{:?}, at least {} live members", self.duration, self.min_live_count)?;
+        if self.acks.total_count > 0 {
+            write!(formatter, ", {:?}", self.acks)?;
+        }
         for (name, Distribution { median, max, seed, total }) in [
             ("control bytes", self.control_bytes),
             ("  membership", self.membership_bytes),
             ("  records", self.record_bytes),
+            ("member messages", self.membership_messages),
             ("sync sessions", self.sync_sessions),
             ("dials", self.dials),
             ("failed dials", self.failed_dials),
@@ -191,7 +224,7 @@ impl fmt::Display for PhaseReport {
         ] {
             write!(
                 formatter,
-                "\n  {name:14} median {median}, max {max}, seed {seed}, total {total}"
+                "\n  {name:15} median {median}, max {max}, seed {seed}, total {total}"
             )?;
         }
         Ok(())

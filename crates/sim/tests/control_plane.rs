@@ -11,6 +11,7 @@ const DEFAULT_SETTINGS: ControlPlaneSettings = ControlPlaneSettings {
     skip_join: true,
     max_stall: Duration::ZERO,
     partition_time: Duration::ZERO,
+    bridged_time: Duration::ZERO,
     write_gap: Duration::from_millis(1200),
     first_packet_delay: Duration::ZERO,
     seed: 0,

@@ -79,7 +79,12 @@ impl World {
         self.partition_nodes(sides.collect(), false, duration);
     }
 
-    fn partition_nodes(&mut self, sides: Vec<Option<usize>>, is_one_way: bool, duration: Duration) {
+    pub fn partition_nodes(
+        &mut self,
+        sides: Vec<Option<usize>>,
+        is_one_way: bool,
+        duration: Duration,
+    ) {
         self.write_trace(None, format_args!("partition {sides:?}, is_one_way: {is_one_way}"));
         self.observe_disturbance();
         let id = self.allocate_id();

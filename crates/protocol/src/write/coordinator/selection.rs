@@ -29,7 +29,7 @@ impl Core {
         let was_given_up =
             write.phase == Phase::Committing && !others().any(|replica| replica.has_commit);
         let may_answer = self.now < quorum_time + SECOND_REGION_TIMEOUT
-            && self.iter_members().any(|(identity, is_live)| is_live && identity.region != *region);
+            && self.membership.has_live_member_outside(region);
         !was_given_up && (is_working || may_answer)
     }
 
