@@ -1,4 +1,4 @@
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use mergemesh_crdt::Record;
 use mergemesh_types::{BlobFile, Hash};
@@ -96,6 +96,8 @@ pub enum Event {
         pool_id: Hash,
         job_number: u64,
     },
+    /// Starts the fsyncs of held blobs without their usual delay.
+    SyncAllBlobs,
     /// The served model file failed verification.
     ModelCorrupt {
         pool_id: Hash,
@@ -116,6 +118,8 @@ pub enum Event {
     Write {
         request_id: RequestId,
         request: WriteRequest,
+        /// How long the client has been sending the request's body.
+        upload_time: Duration,
     },
     /// Asks the peers for records that this node lacks. Answered by `RefreshFinished`.
     Refresh {

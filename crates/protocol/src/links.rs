@@ -11,6 +11,12 @@ const MAX_INBOUND_LINKS: usize = 48;
 /// How long a link outside the overlay stays open after its last use.
 const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// After this long without a message from another region, random members there are dialed.
+const REMOTE_SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
+const REMOTE_PROBE_COUNT: usize = 2;
+/// The region counts as isolated if none of those dials succeeds in this time.
+const REMOTE_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// Identifies a link: one control and one bulk connection to a peer. It is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
@@ -51,6 +57,13 @@ pub(crate) struct Links {
     next_heartbeat: Duration,
     /// Until when a lost link in this region counts as a silent one.
     local_loss_end: Duration,
+    pub last_tick: Duration,
+    /// As of the last tick, the last message from another region, or the last time without one.
+    remote_contact: Duration,
+    /// When other regions were dialed because of their silence since `remote_contact`.
+    remote_probe_time: Option<Duration>,
+    /// As of the last tick, the last time at which two possible replicas had been heard.
+    quorum_contact: Duration,
 }
 
 impl Links {
@@ -227,6 +240,54 @@ impl Core {
             self.links.next_heartbeat = self.now + HEARTBEAT_INTERVAL;
             self.broadcast_summary();
         }
+        self.links.last_tick = self.now;
+        self.links.quorum_contact += tick_delay;
+        self.links.quorum_contact = self.get_quorum_contact().min(self.now);
+        self.probe_silent_regions(tick_delay);
+    }
+
+    /// Returns the last time at which two other nodes that can be replicas had been heard.
+    pub(crate) fn get_quorum_contact(&self) -> Duration {
+        let find_latest = |excluded_id| {
+            let links = self.links.open.values().filter(|link| {
+                link.is_peer_caught_up
+                    && ![self.config.identity.node_id, excluded_id].contains(&link.peer.node_id)
+            });
+            links.max_by_key(|link| link.last_received)
+        };
+        let latest = find_latest(self.config.identity.node_id);
+        let second = latest.and_then(|link| find_latest(link.peer.node_id));
+        second.map_or(Duration::ZERO, |link| link.last_received).max(self.links.quorum_contact)
+    }
+
+    fn get_remote_contact(&self) -> Duration {
+        let links = self.links.open.values().filter(|link| link.is_remote_region);
+        links.map(|link| link.last_received).fold(self.links.remote_contact, Duration::max)
+    }
+
+    /// The linked peers may have failed although their regions are reachable.
+    fn probe_silent_regions(&mut self, tick_delay: Duration) {
+        let region = self.config.identity.region.clone();
+        self.links.remote_contact += tick_delay;
+        self.links.remote_contact = if self.membership.has_live_member_outside(&region) {
+            self.get_remote_contact().min(self.now)
+        } else {
+            self.now
+        };
+        if self.now < self.links.remote_contact + REMOTE_SILENCE_TIMEOUT {
+            self.links.remote_probe_time = None;
+        } else if self.links.remote_probe_time.is_none() {
+            self.links.remote_probe_time = Some(self.now);
+            for _ in 0..REMOTE_PROBE_COUNT {
+                self.dial_random_member(|identity, is_live| is_live && identity.region != region);
+            }
+        }
+    }
+
+    /// Returns whether no other region answers, although it has members that are not marked down.
+    pub(crate) fn is_region_isolated(&self) -> bool {
+        self.links.remote_probe_time.is_some_and(|time| self.now >= time + REMOTE_PROBE_TIMEOUT)
+            && self.now >= self.get_remote_contact() + REMOTE_SILENCE_TIMEOUT
     }
 
     pub fn count_links(&self) -> usize {

@@ -206,10 +206,13 @@ impl Core {
             Event::MergeCheckpointed { pool_id, job_number } => {
                 self.handle_merge_checkpointed(pool_id, job_number);
             }
+            Event::SyncAllBlobs => self.sync_all_blobs(),
             Event::ModelCorrupt { pool_id } => self.handle_model_corrupt(pool_id),
             Event::Query { request_id, request } => self.start_query(request_id, request),
             Event::QueryAnswered { query_id, value } => self.handle_own_answer(query_id, value),
-            Event::Write { request_id, request } => self.start_write(request_id, request),
+            Event::Write { request_id, request, upload_time } => {
+                self.start_write(request_id, request, upload_time);
+            }
             Event::Refresh { request_id } => self.start_client_refresh(request_id),
         }
     }

@@ -33,6 +33,10 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_FLEET_PROBES: u32 = 32;
 const MIN_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(4);
+/// How long a member that this node cannot reach is not marked down again after it has refuted a
+/// mark. The delay doubles with each refutation.
+const MIN_MARK_DELAY: Duration = Duration::from_secs(30);
+const MAX_MARK_DELAY: Duration = Duration::from_secs(240);
 
 #[derive(Default)]
 pub(crate) struct Overlay {
@@ -43,8 +47,8 @@ pub(crate) struct Overlay {
     dialing: BTreeMap<Arc<str>, Option<u64>>,
     /// Addresses that recently failed or turned this node away.
     backoffs: BTreeMap<Arc<str>, Backoff>,
-    /// The addresses in `backoffs` whose last dial failed.
-    failed_addresses: BTreeSet<Arc<str>>,
+    /// The addresses whose last dial failed.
+    failures: BTreeMap<Arc<str>, DialFailure>,
     /// The advertised address behind each seed that has answered.
     seed_members: BTreeMap<Arc<str>, Arc<str>>,
     /// The membership view that `neighbors` reflects; 0 forces an update.
@@ -57,6 +61,16 @@ struct Backoff {
     delay: Duration,
     end: Duration,
     is_active: bool,
+}
+
+#[derive(Default)]
+struct DialFailure {
+    /// The member's incarnation at the last failure.
+    incarnation: Option<u64>,
+    /// Until when another failure counts as consecutive.
+    consecutive_until: Duration,
+    mark_delay: Duration,
+    next_mark: Duration,
 }
 
 /// Returns the shorter way between two keys on the ring.
@@ -104,20 +118,27 @@ impl Core {
             self.handle_dial_failed(dialed);
         }
         self.overlay.dialing.remove(dialed);
-        self.overlay.failed_addresses.remove(advertised);
+        self.overlay.failures.remove(advertised);
     }
 
     pub(crate) fn handle_dial_failed(&mut self, address: &Arc<str>) {
         let dialed_incarnation = self.overlay.dialing.remove(address).flatten();
         // One failure may be a short stall or a delayed first packet. Marking the member down would
         // shift the ranks in its region, and the dials that follow could fail in the same way.
-        let is_repeated = !self.overlay.failed_addresses.insert(address.clone());
+        let failure = self.overlay.failures.entry(address.clone()).or_default();
+        let is_repeated = self.now < failure.consecutive_until;
+        let incarnation = self.membership.get_incarnation(address);
+        // A member that refutes between two failures is up, and another mark would only flap.
+        if is_repeated && failure.incarnation.is_some() && failure.incarnation != incarnation {
+            failure.mark_delay = (failure.mark_delay * 2).clamp(MIN_MARK_DELAY, MAX_MARK_DELAY);
+            failure.next_mark = self.now + failure.mark_delay;
+        }
+        (failure.incarnation, failure.consecutive_until) =
+            (incarnation, self.now + 3 * MAX_BACKOFF);
+        let is_mark_due = is_repeated && self.now >= failure.next_mark;
         self.overlay.back_off(address, self.now, &mut self.rng);
         // A dial that began before a heal says nothing about a member that has refuted since.
-        if is_repeated
-            && !self.is_linked(address)
-            && self.membership.get_incarnation(address) == dialed_incarnation
-        {
+        if is_mark_due && !self.is_linked(address) && incarnation == dialed_incarnation {
             self.membership.mark_down(address, Now { elapsed: self.now, unix_ms: self.unix_ms });
         }
     }
@@ -161,7 +182,7 @@ impl Core {
     pub(crate) fn tick_overlay(&mut self) {
         let (now, overlay) = (self.now, &mut self.overlay);
         overlay.backoffs.retain(|_, backoff| now < backoff.end + 2 * MAX_BACKOFF);
-        overlay.failed_addresses.retain(|address| overlay.backoffs.contains_key(address));
+        overlay.failures.retain(|_, failure| now < failure.consecutive_until + failure.mark_delay);
         for backoff in overlay.backoffs.values_mut().filter(|backoff| backoff.end <= now) {
             if std::mem::take(&mut backoff.is_active) {
                 overlay.view_number = 0;

@@ -64,9 +64,9 @@ impl World {
         if let WriteRequest::Push { label, .. } = &mut attempt.request {
             *label = Some(request_id.to_string());
         }
-        let request = attempt.request.clone();
+        let (request, upload_time) = (attempt.request.clone(), self.now - attempt.first_byte_time);
         self.observe_write(request_id, attempt);
-        self.deliver_event(node, Event::Write { request_id, request });
+        self.deliver_event(node, Event::Write { request_id, request, upload_time });
     }
 
     pub fn finish_write(&mut self, request_id: RequestId, result: Result<WriteAck, WriteError>) {

@@ -50,3 +50,21 @@ fn the_seed_sends_few_copies_of_the_history_in_a_mass_join() {
     assert!(report.record_bytes.seed <= 25 * copy_size, "{report}");
     assert!(report.dialed_peers.median <= 16, "{report}");
 }
+
+#[test]
+fn writes_stop_waiting_for_a_second_region_within_seconds_of_a_partition() {
+    let (partition_time, write_gap) = (Duration::from_secs(30), Duration::from_millis(200));
+    let settings = ControlPlaneSettings { partition_time, write_gap, ..DEFAULT_SETTINGS };
+    let report = measure_phase(settings, Phase::Partition);
+    assert!(report.acks.total_count >= 50, "{report}");
+    assert!(report.acks.last_slow_start <= Duration::from_secs(6), "{report}");
+}
+
+#[test]
+fn the_directory_stops_flapping_in_a_non_transitive_partition() {
+    let bridged_time = Duration::from_secs(240);
+    let settings = ControlPlaneSettings { nodes: 45, bridged_time, ..DEFAULT_SETTINGS };
+    let report = measure_phase(settings, Phase::LateBridged);
+    assert!(report.failed_dials.median > 0, "{report}");
+    assert!(report.membership_messages.median <= 10 * report.duration.as_secs(), "{report}");
+}

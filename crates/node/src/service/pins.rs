@@ -116,7 +116,11 @@ impl Node {
                     Event::FileUploaded { file, is_durable: true, upload_key: None },
                 );
             }
-            self.start_write(&mut state, WriteRequest::Pin { pin, is_digest_explicit })
+            self.start_write(
+                &mut state,
+                WriteRequest::Pin { pin, is_digest_explicit },
+                Duration::ZERO,
+            )
         };
         let ack = wait_for_ack(result).await?;
         Ok(PinCreated {

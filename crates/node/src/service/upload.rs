@@ -1,11 +1,16 @@
 //! Streams a request body into a payload file, validating and hashing it on the way.
 
-use std::{io, pin::pin, sync::Arc, time::Duration};
+use std::{
+    io,
+    pin::pin,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use mergemesh_api::{ApiError, ErrorCode};
-use mergemesh_protocol::{Event, REPLICA_COUNT, WriteError};
+use mergemesh_protocol::{Event, WriteError};
 use mergemesh_store::{TemporaryPath, Upload, is_disk_full};
 use mergemesh_tensor::{Ingest, IngestError, MAX_HEADER_SIZE, PayloadWriter, TemporarySpill};
 use mergemesh_types::{BlobFile, Hash};
@@ -20,9 +25,7 @@ use crate::{
 
 /// The body is processed in batches of this size, one while the next arrives.
 const BATCH_SIZE: usize = 512 * 1024;
-/// An upload is refused after this many consecutive checks without enough replicas.
-const REPLICA_CHECK_COUNT: u32 = 4;
-const REPLICA_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const REPLICA_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 type Writer = PayloadWriter<Upload, TemporarySpill>;
 
@@ -37,6 +40,7 @@ pub(super) struct UploadedFile {
 pub(super) struct Progress {
     driver: Arc<Driver>,
     upload_key: Option<Hash>,
+    pub start_time: Instant,
 }
 
 impl Progress {
@@ -143,7 +147,8 @@ async fn write_body(
     body: impl Stream<Item = Result<Bytes, ApiError>>,
 ) -> Result<UploadedFile, ApiError> {
     let mut body = pin!(body);
-    let mut progress = Progress { driver: driver.clone(), upload_key: None };
+    let mut progress =
+        Progress { driver: driver.clone(), upload_key: None, start_time: Instant::now() };
     let mut writer =
         PayloadWriter::new(ingest, TemporarySpill::new(driver.disk.directory.get_path("models")));
     let (mut batch, mut is_last) = read_batch(&mut body).await?;
@@ -182,14 +187,11 @@ impl Node {
 
     /// Lets a long upload be refused without waiting for its end.
     async fn wait_for_replica_shortage(&self) -> WriteError {
-        let mut failed_check_count = 0;
+        let start_time = Instant::now();
         loop {
             tokio::time::sleep(REPLICA_CHECK_INTERVAL).await;
-            let available_count = self.0.lock_state().core.count_available_replicas();
-            failed_check_count =
-                if available_count < REPLICA_COUNT { failed_check_count + 1 } else { 0 };
-            if failed_check_count == REPLICA_CHECK_COUNT {
-                return WriteError::Refused { available_count };
+            if let Err(error) = self.0.lock_state().core.check_upload(start_time.elapsed()) {
+                return error;
             }
         }
     }

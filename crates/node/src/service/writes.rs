@@ -41,17 +41,22 @@ pub(super) async fn wait_for_ack(result: WriteResult) -> Result<WriteAck, ApiErr
 }
 
 impl Node {
-    pub(super) fn start_write(&self, state: &mut State, request: WriteRequest) -> WriteResult {
+    pub(super) fn start_write(
+        &self,
+        state: &mut State,
+        request: WriteRequest,
+        upload_time: Duration,
+    ) -> WriteResult {
         let (request_id, (sender, receiver)) = (state.allocate_id(), oneshot::channel());
         if !self.0.shutdown.is_cancelled() {
             state.write_waiters.insert(request_id, sender);
         }
-        self.0.handle_locked_event(state, Event::Write { request_id, request });
+        self.0.handle_locked_event(state, Event::Write { request_id, request, upload_time });
         receiver
     }
 
     pub(crate) async fn write(&self, request: WriteRequest) -> Result<WriteAck, ApiError> {
-        let result = self.start_write(&mut self.0.lock_state(), request);
+        let result = self.start_write(&mut self.0.lock_state(), request, Duration::ZERO);
         wait_for_ack(result).await
     }
 
@@ -71,7 +76,7 @@ impl Node {
                         &mut state,
                         Event::FileUploaded { file, is_durable, upload_key: progress.finish() },
                     );
-                    break self.start_write(&mut state, request);
+                    break self.start_write(&mut state, request, progress.start_time.elapsed());
                 }
             }
             let driver = self.0.clone();

@@ -1,9 +1,11 @@
-//! Deletion of blobs that no record, write or merge needs.
+//! Deletion of blobs that no record, write or merge needs, and retention of those that a
+//! checkpoint may need after a restart.
 
 use std::time::Duration;
 
 use mergemesh_types::Hash;
 
+use super::Durability;
 use crate::{Core, Effect};
 
 const COLLECTION_DELAY: Duration = Duration::from_millis(200);
@@ -49,6 +51,22 @@ impl Core {
                 self.delete_blob(&hash);
             }
         }
+    }
+
+    pub(crate) fn sync_all_blobs(&mut self) {
+        self.blobs.sync_queue.iter_mut().for_each(|(due, _)| *due = self.now);
+        self.start_background_syncs();
+    }
+
+    /// Returns the held blobs that a kill or a power loss could take from this node.
+    pub fn list_unsynced_blobs(&self) -> Vec<Hash> {
+        let unsynced =
+            self.blobs.held.iter().filter(|(_, held)| held.durability != Durability::Durable);
+        unsynced.map(|(hash, _)| *hash).collect()
+    }
+
+    pub fn is_blob_unsynced(&self, hash: &Hash) -> bool {
+        self.blobs.held.get(hash).is_some_and(|held| held.durability != Durability::Durable)
     }
 
     fn delete_blob(&mut self, hash: &Hash) {

@@ -13,8 +13,9 @@ mod pins;
 mod plan;
 mod replica;
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
+use coordinator::QUORUM_TIMEOUT;
 pub(crate) use coordinator::Write;
 use mergemesh_crdt::{Pin, PoolFiles};
 use mergemesh_types::{BlobRef, Hash, Weight};
@@ -147,10 +148,19 @@ impl Core {
         self.leases.len()
     }
 
-    /// Returns how many distinct nodes a write could use now, this one included.
-    pub fn count_available_replicas(&self) -> usize {
-        let peers = self.links.open.values().filter(|link| link.is_peer_caught_up);
+    /// Returns the refusal of an upload that has lasted `upload_time`, if it has no quorum.
+    pub fn check_upload(&self, upload_time: Duration) -> Result<(), WriteError> {
+        // A peer's silence counts until the last tick, which discounts this node's own stalls.
+        let silence = self.links.last_tick.saturating_sub(self.get_quorum_contact());
+        if silence.min(upload_time) < QUORUM_TIMEOUT {
+            return Ok(());
+        }
+        let peers = self
+            .links
+            .open
+            .values()
+            .filter(|link| link.is_peer_caught_up && !link.is_quiet(self.now));
         let node_ids = peers.map(|link| link.peer.node_id).chain([self.config.identity.node_id]);
-        node_ids.collect::<BTreeSet<_>>().len()
+        Err(WriteError::Refused { available_count: node_ids.collect::<BTreeSet<_>>().len() })
     }
 }

@@ -1,18 +1,19 @@
 //! Drives one write through its two phases.
 
+mod deadline;
 mod selection;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use mergemesh_types::Hash;
 
+use self::deadline::Deadline;
+pub(super) use self::deadline::QUORUM_TIMEOUT;
 use super::{REPLICA_COUNT, WriteAck, WriteError, WriteRequest, plan::Plan};
 use crate::{Core, Effect, LinkId, Message, RequestId, message::ReplicaStatus};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const NOMINAL_DISK_BYTES_PER_SECOND: f64 = 100e6;
-/// The write fails after this long without three nodes that answer, within the documented 5 s.
-const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
 /// Past the quorum timeout, a replica that fails in phase one must be replaced within this time.
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_millis(750);
 /// The write fails after this long, plus disk time, in which no replica made progress.
@@ -23,8 +24,7 @@ pub(crate) struct Write {
     phase: Phase,
     plan: Plan,
     replicas: Vec<Replica>,
-    /// The start of the phase, or the last time at which three nodes were known to take part.
-    last_quorum_answer: Duration,
+    deadline: Deadline,
     /// When the current phase first had a quorum, in whichever regions.
     quorum_time: Option<Duration>,
     next_dial: Duration,
@@ -111,7 +111,12 @@ impl Write {
 }
 
 impl Core {
-    pub(crate) fn start_write(&mut self, request_id: RequestId, request: WriteRequest) {
+    pub(crate) fn start_write(
+        &mut self,
+        request_id: RequestId,
+        request: WriteRequest,
+        upload_time: Duration,
+    ) {
         let plan = if self.is_caught_up() {
             self.plan_write(&request)
         } else {
@@ -121,12 +126,13 @@ impl Core {
             Ok(_) => request.needs_refresh(),
             Err(error) => error.may_be_stale(),
         };
+        let last_quorum_time = self.get_quorum_contact().max(self.now.saturating_sub(upload_time));
         let write = Write {
             request,
             phase: Phase::Refreshing,
             plan: Plan::default(),
             replicas: Vec::new(),
-            last_quorum_answer: self.now,
+            deadline: Deadline::new(self.now, last_quorum_time),
             quorum_time: None,
             next_dial: self.now,
             last_progress: self.now,
@@ -226,6 +232,7 @@ impl Core {
 
     /// Moves the write to its next phase if it can, and returns its result if it has one.
     fn check_write(&mut self, write: &mut Write) -> Option<Result<WriteAck, WriteError>> {
+        write.deadline.record_check(self.now);
         let (node_ids, spans_regions) = write.list_finished_nodes();
         if let Some(&replicas) = node_ids.first_chunk::<REPLICA_COUNT>() {
             let quorum_time = *write.quorum_time.get_or_insert(self.now);
@@ -242,12 +249,14 @@ impl Core {
             };
             write.phase = Phase::Committing;
             write.quorum_time = None;
-            write.last_quorum_answer = self.now;
+            write.deadline.record_quorum(self.now);
             return None;
         }
-        write.last_quorum_answer =
-            write.last_quorum_answer.max(write.get_last_quorum_answer(self.now));
-        let has_failed = self.now > write.last_quorum_answer + QUORUM_TIMEOUT
+        write.deadline.record_quorum(write.get_last_quorum_answer(self.now));
+        if write.deadline.is_recovering(self.now) {
+            return None;
+        }
+        let has_failed = write.deadline.has_expired(self.now, write.phase != Phase::Committing)
             || write.has_unreplaced_failure(self.now)
             || node_ids.is_empty() && self.has_lost_upload(write)
             || self.now > write.last_progress + PROGRESS_TIMEOUT + 4 * write.get_disk_time();

@@ -29,7 +29,8 @@ impl Core {
         let was_given_up =
             write.phase == Phase::Committing && !others().any(|replica| replica.has_commit);
         let may_answer = self.now < quorum_time + SECOND_REGION_TIMEOUT
-            && self.membership.has_live_member_outside(region);
+            && self.membership.has_live_member_outside(region)
+            && !(*region == self.config.identity.region && self.is_region_isolated());
         !was_given_up && (is_working || may_answer)
     }
 
