@@ -195,6 +195,9 @@ impl Driver {
             Effect::CheckFile(file) => {
                 self.run_blocking(move |driver| storage::check_file(driver, file))
             }
+            Effect::ScrubFile(file) => {
+                self.run_blocking(move |driver| storage::scrub_file(driver, file))
+            }
             Effect::ScanFile(file) => {
                 self.run_blocking(move |driver| storage::scan_file(driver, file))
             }

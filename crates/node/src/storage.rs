@@ -125,6 +125,11 @@ pub fn scan_file(driver: &Arc<Driver>, file: BlobFile) {
     driver.handle_event(Event::FileScanned { file, valid_chunks });
 }
 
+pub fn scrub_file(driver: &Arc<Driver>, file: BlobFile) {
+    let valid_chunks = driver.disk.blobs.scrub_file(file).map(ChunkSet::from_iter);
+    driver.handle_event(Event::FileScanned { file, valid_chunks });
+}
+
 pub fn sync_file(driver: &Arc<Driver>, file: BlobFile) {
     let is_durable = report_result("fsync a payload file", driver.disk.blobs.sync_file(file));
     driver.handle_event(Event::FileSynced { file, is_durable });

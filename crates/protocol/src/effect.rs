@@ -41,6 +41,8 @@ pub enum Effect {
     CheckFile(BlobFile),
     /// Read and verify every chunk: `FileScanned`.
     ScanFile(BlobFile),
+    /// The same, from the disk instead of the page cache: `FileScanned`.
+    ScrubFile(BlobFile),
     /// Fsync the file and its directory: `FileSynced`. After a failure, reads must not return pages
     /// that a second fsync would leave unwritten.
     SyncFile(BlobFile),

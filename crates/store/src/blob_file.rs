@@ -212,8 +212,11 @@ impl BlobReader {
         self.blob
     }
 
-    /// Reads every chunk, and fails at the first that is corrupt.
+    /// Reads every chunk from the disk, and fails at the first that is corrupt.
     pub fn verify(&self) -> io::Result<()> {
+        if let Content::File(file) = &self.content {
+            crate::evict_stale_pages(file, 0..self.blob.size);
+        }
         let mut buffer = Vec::new();
         (0..count_chunks(self.blob.size))
             .try_for_each(|index| self.read_chunk(index, &mut buffer).map(drop))

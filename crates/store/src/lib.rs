@@ -5,6 +5,7 @@
 
 mod blob_file;
 mod blob_store;
+mod direct;
 mod directory;
 mod pack;
 mod record_log;
@@ -13,6 +14,7 @@ mod version_log;
 
 pub use blob_file::{BlobReader, BlobWriter, TemporaryPath};
 pub use blob_store::{BlobStore, StoredFiles, Upload};
+pub use direct::evict_stale_pages;
 pub use directory::{DataDirectory, FORMAT_VERSION};
 pub use pack::MAX_PACKED_SIZE;
 pub use record_log::RecordLog;

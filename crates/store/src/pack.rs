@@ -16,7 +16,7 @@ use std::{
 use mergemesh_types::{BlobFile, BlobRef, Hash};
 use rustix::fs::{FallocateFlags, fallocate};
 
-use crate::directory::sync_directory;
+use crate::{directory::sync_directory, evict_stale_pages};
 
 const SLOT_SIZE: usize = 4096;
 /// The blob's hash and size.
@@ -190,6 +190,14 @@ impl Pack {
             )
         })?;
         Ok(blob.1.to_vec())
+    }
+
+    /// Makes [`Self::read_blob`] see any damage of the blob's slot on the disk.
+    pub fn evict_stale_slot(&self, file_id: u64) {
+        let slot = self.lock_state().slots.get(&file_id).copied();
+        if let Some((slot, file)) = slot.zip(self.file.get()) {
+            evict_stale_pages(file, get_offset(slot)..get_offset(slot + 1));
+        }
     }
 
     /// Returns whether the blob was in the pack. Its bytes stay on the disk until the next commit.

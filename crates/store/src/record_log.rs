@@ -127,6 +127,9 @@ impl RecordLog {
     /// Reads the file back, and returns whether every frame is valid.
     pub fn verify(&mut self) -> bool {
         let mut frame_count = 0;
+        if let Ok(file) = File::open(&self.path) {
+            crate::evict_stale_pages(&file, 0..u64::MAX);
+        }
         let bytes = std::fs::read(&self.path).unwrap_or_default();
         let (_, is_damaged) = decode_frames(&bytes, |_| frame_count += 1);
         self.is_damaged = is_damaged || frame_count != self.frame_count;

@@ -47,6 +47,11 @@ impl Content {
         bytes
     }
 
+    pub fn find_bytes(&self, needle: &[u8]) -> Vec<u64> {
+        let bytes = self.read_bytes(0, self.size);
+        memchr::memmem::find_iter(&bytes, needle).map(|offset| offset as u64).collect()
+    }
+
     pub fn write_bytes(&mut self, offset: u64, bytes: &[u8]) {
         let range = offset..offset + bytes.len() as u64;
         self.size = self.size.max(range.end);

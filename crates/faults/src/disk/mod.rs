@@ -61,6 +61,24 @@ impl SimulatedDisk {
         self.model.lock().sync_all_inodes();
     }
 
+    /// Flips a bit of byte `index` in each copy of `needle`, and leaves the kernel's page cache
+    /// unchanged. Returns the count of copies.
+    pub fn flip_stored_bits(&self, needle: &[u8], index: usize) -> usize {
+        let mut copy_count = 0;
+        for content in self.model.lock().iter_contents() {
+            for offset in content.find_bytes(needle) {
+                content.write_bytes(offset + index as u64, &[needle[index] ^ 1]);
+                copy_count += 1;
+            }
+        }
+        copy_count
+    }
+
+    /// Searches the files without the kernel's page cache.
+    pub fn has_stored_bytes(&self, needle: &[u8]) -> bool {
+        self.model.lock().iter_contents().any(|content| !content.find_bytes(needle).is_empty())
+    }
+
     /// From now on no fsync completes, including those in progress.
     pub fn cut_power(&self) {
         self.model.lock().is_powered = false;

@@ -280,6 +280,12 @@ impl Model {
         }
     }
 
+    /// Iterates over the contents of the files that have a name.
+    pub fn iter_contents(&mut self) -> impl Iterator<Item = &mut Content> {
+        let linked = self.inodes.values_mut().filter(|inode| inode.link_count > 0);
+        linked.map(|inode| &mut inode.content)
+    }
+
     /// Discards what is not durable. Each unsynced page and file size survives with
     /// `survival_probability`, and so does a prefix of each directory's changes.
     pub fn restore_power(&mut self, survival_probability: f64) {

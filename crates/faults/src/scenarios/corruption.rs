@@ -88,7 +88,7 @@ async fn create_model_target(context: &Context, node: usize) -> Result<Target> {
 }
 
 /// A download may fail, but one that completes must be intact. The checker judges the model.
-async fn require_intact_downloads(context: &Context, node: usize, push: &PreparedWrite) {
+pub async fn require_intact_downloads(context: &Context, node: usize, push: &PreparedWrite) {
     context.get_client().download_model(node).await;
     let download = async {
         let path = format!("/v1/payloads/{}", push.payload_hash);

@@ -2,6 +2,7 @@
 //! An error that starts with "precondition" means that the intended fault did not occur.
 
 mod admission;
+mod checkpoint_payloads;
 mod checkpoints;
 mod clients;
 mod corruption;
@@ -14,6 +15,7 @@ mod processes;
 mod publishing;
 mod replicas;
 mod retractions;
+mod scrub;
 
 use std::time::Duration;
 
@@ -142,6 +144,9 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("power-loss", disks::cut_power_after_acknowledgement, quick_load: HEAVY, configure: Setup::use_simulated_disks),
     define_scenario!("bit-flips-running", corruption::flip_bits_while_running, quick_load: NORMAL, configure: corruption::configure_setup),
     define_scenario!("bit-flips-stopped", corruption::flip_bits_while_stopped, configure: corruption::configure_setup),
+    define_scenario!("bit-flips-behind-cache", scrub::flip_bits_behind_cache, loads: &[Load::Normal], configure: scrub::configure_setup),
+    define_scenario!("bit-flips-packed", scrub::flip_packed_bits, quick_load: HEAVY, configure: scrub::configure_packed_payloads),
+    define_scenario!("checkpoint-payloads", checkpoint_payloads::retract_checkpointed_pushes, loads: &[Load::Normal], configure: checkpoint_payloads::configure_setup),
     define_scenario!("checkpoints", checkpoints::damage_checkpoints, configure: checkpoints::configure_setup),
     define_scenario!("replicas-destroyed", replicas::destroy_two_replicas, quick_load: NORMAL),
     define_scenario!("sole-survivor", replicas::restore_from_one_survivor, quick_load: HEAVY, configure: Setup::use_three_nodes),

@@ -36,12 +36,14 @@ impl Engine {
     /// writes a new one, keeps the old one if it lacks only a few additions, or deletes it if the
     /// set is too small to need one. Returns whether it wrote one. After an error there is none.
     ///
-    /// `admit_size` may refuse the disk space. Merges can run meanwhile, and wait only while one
+    /// `admit_size` may refuse the disk space. `before_commit` runs when every tile is copied, and
+    /// before the new file replaces the old. Merges can run meanwhile, and wait only while one
     /// tile is copied. Only one call may run at a time.
     pub fn update_checkpoint(
         &self,
         open_payload: &OpenPayload<'_>,
         admit_size: impl FnOnce(u64) -> io::Result<()>,
+        before_commit: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<bool> {
         let (path, target, is_accumulating) = {
             let state = self.state.lock();
@@ -66,10 +68,12 @@ impl Engine {
             return Ok(false);
         }
         let result = admit_size(size).and_then(|()| {
-            self.write_checkpoint(&path, &target, open_payload).map_err(|error| match error {
-                PassError::Checkpoint(error) => error,
-                PassError::LostPayload(_, error) => io::Error::other(error),
-                PassError::Merge(error) => io::Error::other(error),
+            self.write_checkpoint(&path, &target, open_payload, before_commit).map_err(|error| {
+                match error {
+                    PassError::Checkpoint(error) => error,
+                    PassError::LostPayload(_, error) => io::Error::other(error),
+                    PassError::Merge(error) => io::Error::other(error),
+                }
             })
         });
         result.inspect_err(|_| self.delete_checkpoint()).map(|()| true)
@@ -80,6 +84,7 @@ impl Engine {
         path: &Path,
         target: &Arc<Snapshot>,
         open_payload: &OpenPayload<'_>,
+        before_commit: impl FnOnce() -> io::Result<()>,
     ) -> Result<(), PassError> {
         let describe = PassError::Checkpoint;
         let mut writer = CheckpointWriter::create(path, self.format).map_err(describe)?;
@@ -116,6 +121,7 @@ impl Engine {
             writer.write_pending(!is_resident).map_err(describe)?;
         }
         writer.write_manifest().map_err(describe)?;
+        before_commit().map_err(describe)?;
         // This lock keeps a closed engine from replacing its successor's file.
         let _file_guard = self.checkpoint_file_lock.lock();
         if self.state.lock().checkpoint_path.is_some() {

@@ -77,7 +77,7 @@ impl Subject {
     }
 
     fn update_checkpoint(&self) -> io::Result<bool> {
-        self.engine.update_checkpoint(&|hash| self.set.open_payload(hash), |_| Ok(()))
+        self.engine.update_checkpoint(&|hash| self.set.open_payload(hash), |_| Ok(()), || Ok(()))
     }
 
     fn flip_checkpoint_bit(&self, fraction: f64) {
@@ -345,7 +345,7 @@ fn a_refused_checkpoint_leaves_no_file_and_a_working_engine() {
     assert!(
         subject
             .engine
-            .update_checkpoint(&|hash| subject.set.open_payload(hash), refuse_size)
+            .update_checkpoint(&|hash| subject.set.open_payload(hash), refuse_size, || Ok(()))
             .is_err()
     );
     assert_eq!(fs::read_dir(subject.get_checkpoint_path().parent().unwrap()).unwrap().count(), 0);

@@ -1,11 +1,17 @@
 //! Writes, verifies and deletes the checkpoints in `pools/`, and tells the state machine when they
 //! no longer need retracted payloads.
 
-use std::{fs, io, ops::Range, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    fs, io,
+    ops::Range,
+    path::PathBuf,
+    sync::{Arc, PoisonError},
+    time::Duration,
+};
 
 use mergemesh_merge::TEMPORARY_CHECKPOINT_SUFFIX;
 use mergemesh_protocol::Event;
-use mergemesh_store::DataDirectory;
+use mergemesh_store::{DataDirectory, evict_stale_pages};
 use mergemesh_types::Hash;
 use tokio::{sync::oneshot, time::sleep};
 
@@ -16,6 +22,7 @@ use crate::driver::{Driver, run_and_wait};
 /// nodes of a machine or a fleet don't all write at once.
 const DELAY_SHARES: Range<f64> = 0.5..1.0;
 const CHECKPOINT_THREAD_NICENESS: i32 = 10;
+const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) fn get_checkpoint_path(directory: &DataDirectory, pool_id: &Hash) -> PathBuf {
@@ -59,7 +66,14 @@ pub async fn maintain_checkpoints(driver: Arc<Driver>, scrub_interval: Duration)
         sleep(scrub_interval).await;
         for pool in driver.list_pool_mergers() {
             let Some(engine) = pool.get_engine() else { continue };
-            let is_damaged = run_and_wait(move || !engine.verify_checkpoint()).await;
+            let path = get_checkpoint_path(&driver.disk.directory, &pool.pool_id);
+            let is_damaged = run_and_wait(move || {
+                if let Ok(file) = fs::File::open(path) {
+                    evict_stale_pages(&file, 0..u64::MAX);
+                }
+                !engine.verify_checkpoint()
+            })
+            .await;
             driver.count_damaged_checkpoints(&pool);
             if is_damaged {
                 driver.schedule_checkpoint(&pool);
@@ -103,12 +117,37 @@ impl Driver {
         }
     }
 
-    fn write_checkpoint(&self, pool: &PoolMerger) {
+    /// A restart cannot subtract a payload that it has lost, nor fetch it once it is retracted.
+    fn sync_held_blobs(self: &Arc<Self>) -> io::Result<()> {
+        let mut hashes = self.lock_state().core.list_unsynced_blobs();
+        self.handle_event(Event::SyncAllBlobs);
+        while !hashes.is_empty() {
+            if self.shutdown.is_cancelled() {
+                return Err(io::ErrorKind::Interrupted.into());
+            }
+            std::thread::sleep(SYNC_POLL_INTERVAL);
+            let state = self.lock_state();
+            hashes.retain(|hash| state.core.is_blob_unsynced(hash));
+        }
+        Ok(())
+    }
+
+    /// Call it before a merge. Sums that don't fit in memory would otherwise be rebuilt by every
+    /// merge until the timer writes a checkpoint.
+    pub(super) fn replace_unusable_checkpoint(self: &Arc<Self>, pool: &PoolMerger) {
+        if std::mem::take(&mut pool.lock_progress().is_checkpoint_unusable) {
+            self.write_checkpoint(pool);
+        }
+    }
+
+    fn write_checkpoint(self: &Arc<Self>, pool: &PoolMerger) {
+        let _guard = pool.checkpoint_lock.lock().unwrap_or_else(PoisonError::into_inner);
         pool.spare_model.delete_file();
         let Some(engine) = pool.get_engine() else { return };
         // A cache must not take the last free space from payloads.
         let admit_size = |size: u64| self.disk.reserve.admit_payload(size.saturating_mul(2));
-        match engine.update_checkpoint(&|hash| self.open_payload(hash), admit_size) {
+        let before_commit = || self.sync_held_blobs();
+        match engine.update_checkpoint(&|hash| self.open_payload(hash), admit_size, before_commit) {
             Ok(is_written) => self.merger.lock_counters().checkpoints += u64::from(is_written),
             Err(error) => tracing::warn!(%error, pool = %pool.pool_id, "cannot write a checkpoint"),
         }

@@ -6,7 +6,11 @@ mod model_files;
 use std::{
     io,
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc},
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicBool, Ordering},
+        mpsc,
+    },
     time::{Duration, Instant},
 };
 
@@ -73,6 +77,8 @@ pub(crate) struct PoolMerger {
     pool_id: Hash,
     spare_model: Arc<SpareModel>,
     progress: Mutex<Progress>,
+    /// Held while a checkpoint is written.
+    checkpoint_lock: Mutex<()>,
 }
 
 #[derive(Default)]
@@ -82,6 +88,8 @@ struct Progress {
     has_timer: bool,
     is_checkpoint_due: bool,
     is_writing_checkpoint: bool,
+    /// Whether the checkpoint needed a payload that is missing.
+    is_checkpoint_unusable: bool,
 }
 
 impl PoolMerger {
@@ -131,8 +139,8 @@ impl Driver {
         let pool = state.pools.entry(job.pool_id).or_default();
         let (discarded, previous) = (pool.candidate.take(), pool.latest.clone());
         let merger = pool.merger.get_or_insert_with(|| {
-            let (spare_model, progress) = Default::default();
-            Arc::new(PoolMerger { pool_id: job.pool_id, spare_model, progress })
+            let (spare_model, progress, checkpoint_lock) = Default::default();
+            Arc::new(PoolMerger { pool_id: job.pool_id, spare_model, progress, checkpoint_lock })
         });
         let (driver, merger, start) = (self.clone(), merger.clone(), Instant::now());
         let is_urgent = previous.is_some()
@@ -234,7 +242,7 @@ impl Driver {
     }
 
     fn run_merge(
-        &self,
+        self: &Arc<Self>,
         job: &MergeJob,
         merger: &PoolMerger,
         previous: Option<Arc<PublishedVersion>>,
@@ -257,15 +265,26 @@ impl Driver {
         if job.must_rebuild {
             self.drop_engine(merger);
         }
+        self.replace_unusable_checkpoint(merger);
         let engine = self.open_engine(merger, &recipe).map_err(convert_error)?;
         let path = self.disk.directory.get_path(&format!("models/{}.{}", job.pool_id, job.number));
         let (writer, model_file) = (merger.spare_model)
             .create_model(path, engine.get_model_size(), &self.disk.reserve)
             .inspect_err(|_| self.delete_cached_files())
             .map_err(describe_failure)?;
+        let has_missing_payload = AtomicBool::new(false);
+        let open_payload = |hash: &Hash| {
+            self.open_payload(hash)
+                .inspect_err(|_| has_missing_payload.store(true, Ordering::Relaxed))
+        };
         let merged = engine
-            .advance_to_set(&job.contributions, &|hash| self.open_payload(hash), &writer)
+            .advance_to_set(&job.contributions, &open_payload, &writer)
             .map_err(convert_error)?;
+        // The merge has succeeded, so the missing payload was one to subtract.
+        if has_missing_payload.into_inner() && engine.has_checkpoint() {
+            engine.delete_checkpoint();
+            merger.lock_progress().is_checkpoint_unusable = true;
+        }
         {
             let mut counters = self.merger.lock_counters();
             counters.merged_deltas += merged.delta_count as u64;

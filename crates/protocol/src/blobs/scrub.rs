@@ -5,7 +5,7 @@ use std::{ops::Bound, time::Duration};
 use mergemesh_types::Hash;
 use rand::RngExt;
 
-use crate::Core;
+use crate::{Core, Effect};
 
 const BYTES_PER_SECOND: f64 = 64e6;
 /// What opening a file costs, in bytes of reading.
@@ -24,7 +24,7 @@ pub(super) struct Scrub {
 impl Core {
     pub(super) fn advance_scrub(&mut self) {
         let (now, interval) = (self.now, self.config.scrub_interval);
-        let (scrub, held) = (&mut self.blobs.scrub, &self.blobs.held);
+        let (scrub, held) = (&mut self.blobs.scrub, &mut self.blobs.held);
         // Nodes that start together do not scrub together.
         let next_pass = *scrub
             .next_pass
@@ -39,15 +39,17 @@ impl Core {
                 Bound::Unbounded
             }
         };
-        let next_blob =
-            held.range((start, Bound::Unbounded)).next().map(|(_, held)| held.file.blob);
-        scrub.cursor = next_blob.map(|blob| blob.hash);
-        if let Some(blob) = next_blob {
+        let next_held = held.range_mut((start, Bound::Unbounded)).next().map(|(_, held)| held);
+        scrub.cursor = next_held.as_ref().map(|held| held.file.blob.hash);
+        if let Some(held) = next_held {
+            let blob = held.file.blob;
             let cost =
                 Duration::from_secs_f64((blob.size + FILE_OVERHEAD) as f64 / BYTES_PER_SECOND);
             scrub.next_file = scrub.next_file.max(now.saturating_sub(MAX_BURST)) + cost;
             self.counters.scrubbed_bytes += blob.size;
-            self.scan_blob(blob.hash);
+            if !std::mem::replace(&mut held.is_scanning, true) {
+                self.effects.push_back(Effect::ScrubFile(held.file));
+            }
         }
     }
 }

@@ -190,7 +190,7 @@ impl World {
             Effect::SaveMembers(members) => self.save_members(node, members),
             Effect::CreateFile(file) => self.create_file(node, file),
             Effect::CheckFile(file) => self.check_file(node, file),
-            Effect::ScanFile(file) => self.scan_file(node, file),
+            Effect::ScanFile(file) | Effect::ScrubFile(file) => self.scan_file(node, file),
             Effect::SyncFile(file) => self.sync_file(node, file, move |world, is_durable| {
                 world.deliver_event(node, Event::FileSynced { file, is_durable });
             }),

@@ -3,12 +3,45 @@
 use std::{io, os::unix::fs::FileExt};
 
 use mergemesh_tensor::chunk::{combine_chunk_hashes, hash_chunk};
-use mergemesh_types::{BlobFile, BlobRef, Hash, count_chunks};
+use mergemesh_types::{BlobFile, BlobRef, Hash, count_chunks, get_chunk_range};
 
 use super::{BlobStore, is_not_found};
-use crate::blob_file::{append_chunk, read_chunk_hashes};
+use crate::{
+    blob_file::{append_chunk, read_chunk_hashes},
+    direct::DirectReader,
+};
+
+/// Returns whether the disk holds the blob's bytes and, after them, their chunk hashes.
+fn is_intact(reader: &mut DirectReader, BlobRef { hash, size }: BlobRef) -> io::Result<bool> {
+    let compute_hash =
+        |index| Ok(hash_chunk(size, index, reader.read_range(get_chunk_range(size, index))?));
+    let hashes = (0..count_chunks(size)).map(compute_hash).collect::<io::Result<Vec<_>>>()?;
+    let table = encode_table(&hashes);
+    Ok(combine_chunk_hashes(&hashes) == hash
+        && reader.read_range(size..size + table.len() as u64)? == table)
+}
+
+fn encode_table(chunk_hashes: &[Hash]) -> Vec<u8> {
+    chunk_hashes.iter().flat_map(|hash| hash.0).collect()
+}
 
 impl BlobStore {
+    /// Does what [`Self::scan_file`] does, but reads the disk instead of the page cache.
+    pub fn scrub_file(&self, file: BlobFile) -> Option<Vec<u32>> {
+        if self.is_packed(file) {
+            self.pack.evict_stale_slot(file.file_id);
+        } else if let Ok(handle) = self.open_file(file, false)
+            && let Some(mut reader) = DirectReader::open(&handle)
+        {
+            if is_intact(&mut reader, file.blob).unwrap_or(false) {
+                return Some((0..count_chunks(file.blob.size)).collect());
+            }
+            // The scan and the repair must see the damage too.
+            reader.evict_file();
+        }
+        self.scan_file(file)
+    }
+
     /// Returns the indexes of the valid chunks, or `None` if the file is missing. All chunks are
     /// listed only if the blob matches its hash.
     pub fn scan_file(&self, file: BlobFile) -> Option<Vec<u32>> {
@@ -54,7 +87,7 @@ impl BlobStore {
 
     fn write_chunk_hashes(&self, file: BlobFile, chunk_hashes: &[Hash]) -> io::Result<()> {
         tracing::warn!(blob = %file.blob.hash, "repairing the chunk hashes of a payload file");
-        let table: Vec<u8> = chunk_hashes.iter().flat_map(|hash| hash.0).collect();
+        let table = encode_table(chunk_hashes);
         let handle = self.open_file(file, true)?;
         handle.write_all_at(&table, file.blob.size).and_then(|()| handle.sync_data())
     }
