@@ -243,11 +243,15 @@ impl Core {
             Message::TailResponse { step, records, is_complete } => {
                 self.handle_tail_response(link, step, records, is_complete);
             }
-            Message::Prepare { write_id, blobs } => self.handle_prepare(link, write_id, blobs),
-            Message::Commit { write_id, records } => self.handle_commit(link, write_id, records),
+            Message::Prepare { write_id, poll_ms, blobs } => {
+                self.handle_prepare(link, write_id, poll_ms, blobs);
+            }
+            Message::Commit { write_id, poll_ms, records } => {
+                self.handle_commit(link, write_id, poll_ms, records);
+            }
             Message::Release { write_id } => self.release_lease((link, write_id)),
-            Message::ReplicaStatus { write_id, status } => {
-                self.handle_replica_status(link, write_id, status);
+            Message::ReplicaStatus { write_id, poll_ms, status } => {
+                self.handle_replica_status(link, write_id, poll_ms, status);
             }
             Message::Want(hashes) => self.handle_want(link, &hashes),
             Message::Have(entries) => self.handle_have(link, entries),

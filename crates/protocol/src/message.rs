@@ -99,11 +99,14 @@ pub enum Message {
     /// Phase one: hold `blobs` durably. It is repeated to renew the lease and to poll.
     Prepare {
         write_id: RequestId,
+        /// The coordinator's time, which only it interprets.
+        poll_ms: u64,
         blobs: Vec<LeasedBlob>,
     },
     /// Phase two: store `records` durably.
     Commit {
         write_id: RequestId,
+        poll_ms: u64,
         records: Vec<Record>,
     },
     Release {
@@ -111,6 +114,8 @@ pub enum Message {
     },
     ReplicaStatus {
         write_id: RequestId,
+        /// That of the last `Prepare` or `Commit`, so that a delayed answer is not taken for a new one.
+        poll_ms: u64,
         status: ReplicaStatus,
     },
 

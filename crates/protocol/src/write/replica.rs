@@ -22,6 +22,7 @@ pub(crate) struct Lease {
     blobs: Vec<LeasedBlob>,
     verified_after: Duration,
     expiry: Duration,
+    poll_ms: u64,
     is_prepared: bool,
     /// The records of phase two, once it has started.
     records: Option<Vec<Record>>,
@@ -42,7 +43,8 @@ impl Core {
     }
 
     fn send_status(&mut self, (link, write_id): LeaseKey, status: ReplicaStatus) {
-        self.send(link, Message::ReplicaStatus { write_id, status });
+        let poll_ms = self.leases.get(&(link, write_id)).map_or(0, |lease| lease.poll_ms);
+        self.send(link, Message::ReplicaStatus { write_id, poll_ms, status });
     }
 
     fn end_lease(&mut self, key: LeaseKey, status: ReplicaStatus) {
@@ -54,6 +56,7 @@ impl Core {
         &mut self,
         link: LinkId,
         write_id: RequestId,
+        poll_ms: u64,
         blobs: Vec<LeasedBlob>,
     ) {
         let key = (link, write_id);
@@ -64,8 +67,10 @@ impl Core {
         blobs.iter().for_each(|leased| self.fetch_blob(leased.blob, true));
         let verified_after = self.now.saturating_sub(VERIFICATION_VALIDITY);
         let expiry = self.now + LEASE_TIMEOUT;
-        let lease = Lease { blobs, verified_after, expiry, is_prepared: false, records: None };
-        self.leases.entry(key).or_insert(lease).expiry = expiry;
+        let lease =
+            Lease { blobs, verified_after, expiry, poll_ms, is_prepared: false, records: None };
+        let lease = self.leases.entry(key).or_insert(lease);
+        (lease.expiry, lease.poll_ms) = (expiry, poll_ms);
         self.advance_lease(key, true);
     }
 
@@ -73,13 +78,14 @@ impl Core {
         &mut self,
         link: LinkId,
         write_id: RequestId,
+        poll_ms: u64,
         records: Vec<Record>,
     ) {
         let key = (link, write_id);
         let Some(lease) = self.leases.get_mut(&key).filter(|lease| lease.is_prepared) else {
             return self.end_lease(key, ReplicaStatus::Failed);
         };
-        lease.expiry = self.now + LEASE_TIMEOUT;
+        (lease.expiry, lease.poll_ms) = (self.now + LEASE_TIMEOUT, poll_ms);
         let is_repeated = lease.records.is_some();
         if !is_repeated {
             lease.records = Some(records.clone());

@@ -18,8 +18,10 @@ const RECOVERY_TIME: Duration = Duration::from_secs(2);
 
 pub(super) struct Deadline {
     start_time: Duration,
-    /// The last time at which three nodes were known to take part.
+    /// The last time at which three nodes were known to take part: when their polls were sent.
     last_quorum_time: Duration,
+    /// When their answers arrived, which a slow link does not set back.
+    last_quorum_answer: Duration,
     last_check: Duration,
     has_stalled: bool,
     recovery_end: Option<Duration>,
@@ -32,14 +34,16 @@ impl Deadline {
         Self {
             start_time: now,
             last_quorum_time: last_quorum_time.max(earliest),
+            last_quorum_answer: now,
             last_check: now,
             has_stalled: false,
             recovery_end: None,
         }
     }
 
-    pub fn record_quorum(&mut self, time: Duration) {
-        self.last_quorum_time = self.last_quorum_time.max(time);
+    pub fn record_quorum(&mut self, poll_time: Duration, answer_time: Duration) {
+        self.last_quorum_time = self.last_quorum_time.max(poll_time);
+        self.last_quorum_answer = self.last_quorum_answer.max(answer_time);
     }
 
     /// Must be called at every tick.
@@ -62,7 +66,7 @@ impl Deadline {
         let is_refusal_due = can_refuse
             && !self.has_stalled
             && now > refusal_time
-            && self.last_quorum_time + MIN_SILENCE <= refusal_time;
+            && self.last_quorum_answer + MIN_SILENCE <= refusal_time;
         is_refusal_due || now > self.last_quorum_time + QUORUM_TIMEOUT
     }
 }
@@ -88,7 +92,7 @@ mod tests {
             let now = get_time(age_ms);
             deadline.record_check(now);
             if !silence_ms.contains(&age_ms) {
-                deadline.record_quorum(now);
+                deadline.record_quorum(now, now);
             }
             !deadline.is_recovering(now) && deadline.has_expired(now, true)
         })
@@ -109,6 +113,17 @@ mod tests {
             let total_ms = upload_ms + find_refusal_ms(upload_ms, 0..u64::MAX, 0..0).unwrap();
             assert!((4000..5000).contains(&total_ms), "{upload_ms} ms gave {total_ms} ms");
         }
+    }
+
+    #[test]
+    fn answers_may_be_slow_but_a_delayed_one_postpones_no_refusal() {
+        let (get_time, delay_ms) = (Duration::from_millis, 3000);
+        let mut deadline = Deadline::new(get_time(0), get_time(0));
+        for poll_ms in (0..=10_000).step_by(250) {
+            assert!(!deadline.has_expired(get_time(poll_ms + delay_ms), true));
+            deadline.record_quorum(get_time(poll_ms), get_time(poll_ms + delay_ms));
+        }
+        assert!(deadline.has_expired(get_time(14_050), true));
     }
 
     #[test]

@@ -51,6 +51,8 @@ struct Replica {
     last_progress: Duration,
     /// The last answer other than a failure.
     last_answer: Option<Duration>,
+    /// When the latest poll that it has answered was sent.
+    answered_poll: Option<Duration>,
 }
 
 impl Write {
@@ -91,11 +93,16 @@ impl Write {
         remaining.map(|replica| replica.node_id).collect::<BTreeSet<_>>().len() < REPLICA_COUNT
     }
 
-    fn get_last_quorum_answer(&self, now: Duration) -> Duration {
+    /// Returns the third latest of the times that `select_time` gives for distinct nodes.
+    fn find_quorum_time(
+        &self,
+        now: Duration,
+        select_time: fn(&Replica) -> Option<Duration>,
+    ) -> Duration {
         let get_time = |replica: &Replica| match replica.status {
             ReplicaStatus::Committed => Some(now),
             ReplicaStatus::Failed => None,
-            _ => replica.last_answer,
+            _ => select_time(replica),
         };
         let mut answers: Vec<_> = self
             .replicas
@@ -181,6 +188,7 @@ impl Core {
         &mut self,
         link: LinkId,
         write_id: RequestId,
+        poll_ms: u64,
         status: ReplicaStatus,
     ) {
         let Some(write) = self.writes.get_mut(&write_id) else { return };
@@ -197,6 +205,8 @@ impl Core {
         };
         replica.status = status;
         replica.last_answer = Some(self.now);
+        let poll_time = Duration::from_millis(poll_ms).min(replica.last_poll);
+        replica.answered_poll = replica.answered_poll.max(Some(poll_time));
         if is_progress {
             replica.last_progress = self.now;
             write.last_progress = self.now;
@@ -206,7 +216,7 @@ impl Core {
 
     pub(crate) fn fail_link_replicas(&mut self, link: LinkId) {
         for write_id in self.writes.keys().copied().collect::<Vec<_>>() {
-            self.handle_replica_status(link, write_id, ReplicaStatus::Failed);
+            self.handle_replica_status(link, write_id, 0, ReplicaStatus::Failed);
         }
     }
 
@@ -249,10 +259,13 @@ impl Core {
             };
             write.phase = Phase::Committing;
             write.quorum_time = None;
-            write.deadline.record_quorum(self.now);
+            write.deadline.record_quorum(self.now, self.now);
             return None;
         }
-        write.deadline.record_quorum(write.get_last_quorum_answer(self.now));
+        write.deadline.record_quorum(
+            write.find_quorum_time(self.now, |replica| replica.answered_poll),
+            write.find_quorum_time(self.now, |replica| replica.last_answer),
+        );
         if write.deadline.is_recovering(self.now) {
             return None;
         }
@@ -282,7 +295,8 @@ impl Core {
 
     fn send_prepare(&mut self, write_id: RequestId, plan: &Plan, link: LinkId) {
         self.links.retain_link(link, self.now);
-        self.send(link, Message::Prepare { write_id, blobs: plan.blobs.clone() });
+        let poll_ms = self.now.as_millis() as u64;
+        self.send(link, Message::Prepare { write_id, poll_ms, blobs: plan.blobs.clone() });
         // Answering the replica's `Want` in advance saves a round trip.
         let uploads =
             plan.blobs.iter().filter(|leased| leased.must_reverify && link != LinkId::LOCAL);
@@ -308,7 +322,11 @@ impl Core {
                 self.links.retain_link(replica.link, self.now);
                 self.send(
                     replica.link,
-                    Message::Commit { write_id, records: write.plan.records.clone() },
+                    Message::Commit {
+                        write_id,
+                        poll_ms: self.now.as_millis() as u64,
+                        records: write.plan.records.clone(),
+                    },
                 );
             } else {
                 self.send_prepare(write_id, &write.plan, replica.link);

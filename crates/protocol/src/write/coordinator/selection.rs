@@ -102,6 +102,7 @@ impl Core {
                 last_poll: now,
                 last_progress: now,
                 last_answer: None,
+                answered_poll: None,
             });
             self.send_prepare(write_id, &write.plan, link);
         }
