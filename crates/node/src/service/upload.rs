@@ -14,7 +14,7 @@ use mergemesh_protocol::{Event, WriteError};
 use mergemesh_store::{TemporaryPath, Upload, is_disk_full};
 use mergemesh_tensor::{Ingest, IngestError, MAX_HEADER_SIZE, PayloadWriter, TemporarySpill};
 use mergemesh_types::{BlobFile, Hash};
-use tokio::sync::SemaphorePermit;
+use tokio::sync::{SemaphorePermit, mpsc};
 
 use super::convert_write_error;
 use crate::{
@@ -23,11 +23,11 @@ use crate::{
     storage,
 };
 
-/// The body is processed in batches of this size, one while the next arrives.
+/// The body is processed in batches of at least this size.
 const BATCH_SIZE: usize = 512 * 1024;
+/// Bounds an upload's memory: one batch arrives, one waits, and one is processed.
+const BATCH_COUNT: usize = 3;
 const REPLICA_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-
-type Writer = PayloadWriter<Upload, TemporarySpill>;
 
 /// A complete upload that the state machine does not know yet. Dropping it removes the file.
 pub(super) struct UploadedFile {
@@ -91,44 +91,49 @@ fn convert_ingest_error(error: IngestError) -> ApiError {
     }
 }
 
-fn write_batch(
-    progress: &mut Progress,
-    writer: &mut Writer,
-    batch: Vec<Bytes>,
-    is_last: bool,
-) -> Result<(), IngestError> {
-    for piece in batch {
-        writer
-            .feed(&piece, |layout| progress.driver.disk.blobs.create_upload(layout.get_size()))?;
-    }
-    // An upload of one batch is offered under its hash.
-    if let Some(upload) = writer.get_sink().filter(|_| !is_last || progress.upload_key.is_some()) {
-        progress.report_chunks(upload);
-    }
-    Ok(())
+/// Validates, hashes and writes the batches of one upload. Its methods block.
+struct BatchWriter {
+    progress: Progress,
+    writer: PayloadWriter<Upload, TemporarySpill>,
 }
 
-/// Returns the next pieces, and whether they are the last.
+impl BatchWriter {
+    fn write_batch(&mut self, batch: &[u8]) -> Result<(), IngestError> {
+        let blobs = &self.progress.driver.disk.blobs;
+        self.writer.feed(batch, |layout| blobs.create_upload(layout.get_size()))
+    }
+
+    fn report_chunks(&mut self) {
+        self.writer.get_sink().into_iter().for_each(|upload| self.progress.report_chunks(upload));
+    }
+
+    fn finish(self) -> Result<UploadedFile, IngestError> {
+        let stored = self.writer.finish()?;
+        let (file, path) = stored.sink.finish(stored.blob);
+        Ok(UploadedFile { file, path, progress: self.progress })
+    }
+}
+
+/// Refills `batch`, and returns whether the body has ended. The copy lets the HTTP server reuse its
+/// buffer; a new one for each piece costs more in page faults.
 async fn read_batch(
     body: &mut (impl Stream<Item = Result<Bytes, ApiError>> + Unpin),
-) -> Result<(Vec<Bytes>, bool), ApiError> {
-    let (mut batch, mut size) = (Vec::new(), 0);
-    while size < BATCH_SIZE {
-        let Some(piece) = body.next().await.transpose()? else { return Ok((batch, true)) };
-        // The overhead bounds the number of tiny pieces.
-        size += piece.len() + 256;
-        batch.push(piece);
+    batch: &mut Vec<u8>,
+) -> Result<bool, ApiError> {
+    batch.clear();
+    while batch.len() < BATCH_SIZE {
+        let Some(piece) = body.next().await.transpose()? else { return Ok(true) };
+        batch.extend_from_slice(&piece);
     }
-    Ok((batch, false))
+    Ok(false)
 }
 
 /// A header stays in memory until it is complete, so those larger than a batch share a budget.
 fn reserve_header_memory<'a>(
     driver: &'a Driver,
-    first_batch: &[Bytes],
+    first_batch: &[u8],
 ) -> Result<Option<SemaphorePermit<'a>>, ApiError> {
-    let prefix: Vec<u8> = first_batch.iter().flatten().take(8).copied().collect();
-    let size = prefix.try_into().map_or(0, u64::from_le_bytes);
+    let size = first_batch.first_chunk().copied().map_or(0, u64::from_le_bytes);
     // The parser refuses a header past its limit.
     if !(BATCH_SIZE as u64..=MAX_HEADER_SIZE).contains(&size) {
         return Ok(None);
@@ -141,36 +146,71 @@ fn reserve_header_memory<'a>(
     })
 }
 
+/// Receives the rest of `body` while another thread writes it, starting with `first_batch`.
+async fn write_batches(
+    driver: &Driver,
+    mut output: BatchWriter,
+    first_batch: Vec<u8>,
+    mut body: impl Stream<Item = Result<Bytes, ApiError>> + Unpin,
+) -> Result<BatchWriter, ApiError> {
+    let mut header_permit = reserve_header_memory(driver, &first_batch)?;
+    let (batch_sender, mut batches) = mpsc::unbounded_channel();
+    let (mut buffer_sender, mut buffers) = mpsc::unbounded_channel();
+    let _ = batch_sender.send(first_batch);
+    (1..BATCH_COUNT).for_each(|_| drop(buffer_sender.send(Vec::new())));
+    let receive = async move {
+        while let Some(mut batch) = buffers.recv().await {
+            let is_last = read_batch(&mut body, &mut batch).await?;
+            if batch_sender.send(batch).is_err() || is_last {
+                break;
+            }
+        }
+        Ok(())
+    };
+    let write = async move {
+        while let Some(first) = batches.recv().await {
+            let has_header_permit = header_permit.is_some();
+            // The thread is released when no batch waits, so a slow client holds none.
+            let write_waiting_batches = move || {
+                let mut next = Some(first);
+                while let Some(batch) = next {
+                    output.write_batch(&batch).map_err(convert_ingest_error)?;
+                    output.report_chunks();
+                    let _ = buffer_sender.send(batch);
+                    next = if has_header_permit { None } else { batches.try_recv().ok() };
+                }
+                Ok::<_, ApiError>((output, batches, buffer_sender))
+            };
+            (output, batches, buffer_sender) = run_and_wait(write_waiting_batches).await?;
+            header_permit.take_if(|_| output.writer.get_layout().is_some());
+        }
+        Ok(output)
+    };
+    Ok(tokio::try_join!(write, receive)?.0)
+}
+
 async fn write_body(
     driver: &Arc<Driver>,
     ingest: Ingest,
     body: impl Stream<Item = Result<Bytes, ApiError>>,
 ) -> Result<UploadedFile, ApiError> {
-    let mut body = pin!(body);
-    let mut progress =
-        Progress { driver: driver.clone(), upload_key: None, start_time: Instant::now() };
-    let mut writer =
-        PayloadWriter::new(ingest, TemporarySpill::new(driver.disk.directory.get_path("models")));
-    let (mut batch, mut is_last) = read_batch(&mut body).await?;
-    let mut header_permit = reserve_header_memory(driver, &batch)?;
-    while !is_last {
-        let write = run_and_wait(move || {
-            write_batch(&mut progress, &mut writer, batch, false).map_err(convert_ingest_error)?;
-            Ok((progress, writer))
-        });
-        ((progress, writer), (batch, is_last)) = tokio::try_join!(write, read_batch(&mut body))?;
-        header_permit.take_if(|_| writer.get_layout().is_some());
-    }
-    // Such an upload stays in memory, and takes less time than a thread switch.
-    let is_packed = writer.get_sink().is_none()
-        && driver.disk.blobs.can_pack(batch.iter().map(|piece| piece.len() as u64).sum());
-    let finish = move || {
-        write_batch(&mut progress, &mut writer, batch, true)?;
-        let stored = writer.finish()?;
-        let (file, path) = stored.sink.finish(stored.blob);
-        Ok(UploadedFile { file, path, progress })
+    let (mut body, mut batch) = (pin!(body), Vec::new());
+    let spill = TemporarySpill::new(driver.disk.directory.get_path("models"));
+    let mut output = BatchWriter {
+        progress: Progress { driver: driver.clone(), upload_key: None, start_time: Instant::now() },
+        writer: PayloadWriter::new(ingest, spill),
     };
-    if is_packed { finish() } else { run_and_wait(finish).await }.map_err(convert_ingest_error)
+    let result = if read_batch(&mut body, &mut batch).await? {
+        // A packed upload stays in memory, and takes less time than a thread switch.
+        let is_packed = driver.disk.blobs.can_pack(batch.len() as u64);
+        // An upload of one batch reports no chunks, and is offered under its hash.
+        let finish = move || output.write_batch(&batch).and_then(|()| output.finish());
+        if is_packed { finish() } else { run_and_wait(finish).await }
+    } else {
+        let output = write_batches(driver, output, batch, body).await?;
+        run_and_wait(|| output.finish()).await
+    };
+    result.map_err(convert_ingest_error)
 }
 
 impl Node {
