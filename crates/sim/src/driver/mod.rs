@@ -5,7 +5,10 @@ mod merger;
 mod storage;
 mod transport;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use mergemesh_crdt::{Operation, Record};
 use mergemesh_protocol::{Config, Core, Effect, Event, LinkId, Now};
@@ -24,6 +27,8 @@ pub(crate) struct Process {
     pub core: Core,
     pub start_time: Duration,
     pub links: BTreeMap<LinkId, LinkEnd>,
+    /// Closed links whose sockets still accept data, so that no reset overtakes their last messages.
+    lingering_links: BTreeSet<LinkId>,
     pub pools: BTreeMap<Hash, PoolState>,
     /// The work that became due during a pause, or `None` if the process runs.
     pub paused_tasks: Option<Vec<Task>>,
@@ -96,6 +101,7 @@ impl World {
             core,
             start_time: self.now,
             links: BTreeMap::new(),
+            lingering_links: BTreeSet::new(),
             pools: BTreeMap::new(),
             paused_tasks: None,
             crash_point: None,
@@ -181,7 +187,7 @@ impl World {
         self.write_trace(Some(node), format_args!("-> {effect:?}"));
         match effect {
             Effect::Dial { address } => self.dial_address(node, address),
-            Effect::CloseLink { link } => self.close_link(node, link),
+            Effect::CloseLink { link } => self.close_link_gracefully(node, link),
             Effect::Send { link, message } => self.send_message(node, link, message),
             Effect::SendChunk { link, file, index, requested_hash } => {
                 self.queue_chunk(node, link, file, index, requested_hash);

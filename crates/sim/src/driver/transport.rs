@@ -15,6 +15,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const HANDSHAKE_SIZE: u64 = 1200;
 /// The length prefix and the TLS record around a message.
 const FRAMING_SIZE: u64 = 26;
+/// How long `mergemesh-node` keeps the socket of a link that it has closed.
+const LINGER_TIME: Duration = Duration::from_millis(500);
 pub(super) const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// One end of a link. Both ends have the same [`LinkId`].
@@ -100,7 +102,15 @@ impl World {
         self.deliver_event(node, Event::LinkOpened { link, peer: identity, dialed_address });
     }
 
-    pub(super) fn close_link(&mut self, node: usize, link: LinkId) {
+    pub(super) fn close_link_gracefully(&mut self, node: usize, link: LinkId) {
+        self.close_link(node, link);
+        self.get_process(node).map(|process| process.lingering_links.insert(link));
+        self.schedule_work(node, LINGER_TIME, move |world| {
+            world.get_process(node).map(|process| process.lingering_links.remove(&link));
+        });
+    }
+
+    fn close_link(&mut self, node: usize, link: LinkId) {
         if let Some(end) = self.get_process(node).and_then(|process| process.links.remove(&link)) {
             self.send_close(node, link, &end);
         }
@@ -170,6 +180,9 @@ impl World {
             self.get_process(node).and_then(|process| process.paused_tasks.as_mut())
         {
             return tasks.push(Box::new(move |world| world.receive_frame(from, node, link, frame)));
+        }
+        if self.get_process(node).is_some_and(|process| process.lingering_links.contains(&link)) {
+            return;
         }
         let is_blocked = self.network.is_blocked(from, node);
         let Some(end) = self.get_link(node, link) else {
