@@ -146,10 +146,15 @@ impl Driver {
         let Some(engine) = pool.get_engine() else { return };
         // A cache must not take the last free space from payloads.
         let admit_size = |size: u64| self.disk.reserve.admit_payload(size.saturating_mul(2));
+        let had_checkpoint = engine.has_checkpoint();
         let before_commit = || self.sync_held_blobs();
         match engine.update_checkpoint(&|hash| self.open_payload(hash), admit_size, before_commit) {
             Ok(is_written) => self.merger.lock_counters().checkpoints += u64::from(is_written),
-            Err(error) => tracing::warn!(%error, pool = %pool.pool_id, "cannot write a checkpoint"),
+            Err(error) => {
+                tracing::warn!(%error, pool = %pool.pool_id, "cannot write a checkpoint");
+                // The old one, which is deleted now, may have needed a missing or corrupt payload.
+                pool.lock_progress().is_checkpoint_unusable |= had_checkpoint;
+            }
         }
     }
 }
