@@ -73,7 +73,7 @@ impl World {
         let Some(attempt) = self.check_write_result(request_id, &result) else { return };
         match result {
             Ok(ack) => {
-                self.meter.count_ack(attempt.first_byte_time, self.now);
+                self.meter_ack(&ack, attempt.first_byte_time);
                 self.workload.record_ack(&attempt, &ack, self.now);
                 self.inject_fault_after_ack(&ack);
             }

@@ -182,3 +182,39 @@ impl World {
         Ok(self.finish_phase())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use mergemesh_protocol::WriteRequest;
+    use mergemesh_types::BlobRef;
+
+    use super::*;
+
+    #[test]
+    fn replicas_span_regions_after_every_remote_neighbor_falls_silent() {
+        const WRITE_COUNT: u64 = 20;
+        let mut world = World::new(Scenario::create_scale_test(0, 100), None);
+        world.start_joined_fleet().unwrap();
+        world.run_for(SETTLING_TIME).unwrap();
+        let node = 10;
+        let links = &world.get_process(node).unwrap().links;
+        for peer in links.values().map(|end| end.peer).collect::<Vec<_>>() {
+            if world.network.get_region(peer) != world.network.get_region(node) {
+                world.pause_process(peer);
+            }
+        }
+        world.observe_disturbance();
+        // From now on a write would no longer wait for the silent neighbors.
+        world.run_for(Duration::from_secs(5)).unwrap();
+        world.start_phase();
+        for index in 0..WRITE_COUNT {
+            let base = BlobRef { hash: Hash(world.rng.random()), size: 1000 };
+            let (name, recipe) = (format!("pool{index}"), base.hash.0.to_vec());
+            world.send_request(node, WriteRequest::CreatePool { name, recipe, base }, 0);
+            world.run_for(Duration::from_millis(500)).unwrap();
+        }
+        world.run_for(Duration::from_secs(3)).unwrap();
+        let acks = world.finish_phase().acks;
+        assert_eq!((acks.total_count, acks.single_region_count), (WRITE_COUNT, 0));
+    }
+}

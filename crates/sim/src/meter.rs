@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_protocol::Message;
+use mergemesh_protocol::{Message, WriteAck};
 use rand::RngExt;
 
 use crate::world::World;
@@ -34,6 +34,7 @@ pub(crate) struct Meter {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct AckCounts {
     pub total_count: u64,
+    pub single_region_count: u64,
     /// Acknowledgements that took longer than [`SLOW_ACK_TIME`].
     pub slow_count: u64,
     /// When the last slow write began, from the start of the phase.
@@ -103,15 +104,6 @@ impl Meter {
         }
     }
 
-    pub fn count_ack(&mut self, write_start: Duration, now: Duration) {
-        self.acks.total_count += 1;
-        if now - write_start > SLOW_ACK_TIME {
-            let offset = write_start.saturating_sub(self.start_time);
-            self.acks.slow_count += 1;
-            self.acks.last_slow_start = self.acks.last_slow_start.max(offset);
-        }
-    }
-
     pub fn count_failed_dial(&mut self, node: usize) {
         if let Some(counts) = self.nodes.get_mut(node) {
             counts.failed_dial_count += 1;
@@ -137,6 +129,19 @@ impl World {
         }
         path.1 = now + PATH_IDLE_TIMEOUT;
         path.0.max(stall_end).saturating_sub(now)
+    }
+
+    pub fn meter_ack(&mut self, ack: &WriteAck, write_start: Duration) {
+        let replicas = self.hosts.iter().filter(|host| ack.replicas.contains(&host.disk.node_id));
+        let regions: HashSet<_> = replicas.map(|host| &host.region).collect();
+        let acks = &mut self.meter.acks;
+        acks.total_count += 1;
+        acks.single_region_count += u64::from(regions.len() == 1);
+        if self.now - write_start > SLOW_ACK_TIME {
+            acks.slow_count += 1;
+            let offset = write_start.saturating_sub(self.meter.start_time);
+            acks.last_slow_start = acks.last_slow_start.max(offset);
+        }
     }
 
     fn count_sessions(&self, node: usize) -> u64 {
