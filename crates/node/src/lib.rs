@@ -60,7 +60,7 @@ impl Node {
     /// Opens the data directory and starts the node on the current runtime. It returns before the
     /// node has caught up.
     pub async fn start(config: NodeConfig) -> Result<Self> {
-        let listener = transport::bind_listener(config.listen)
+        let listener = transport::bind_peer_listener(config.listen)
             .with_context(|| format!("cannot listen on --listen {}", config.listen))?;
         ensure!(
             config.advertise.is_some() || !config.listen.ip().is_unspecified(),

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use crate::{Core, Effect, Identity, Message, Summary};
+use crate::{Core, Effect, Identity, Message, Summary, membership::hash_address};
 
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 const LINK_TIMEOUT: Duration = Duration::from_secs(7);
@@ -28,6 +28,8 @@ impl LinkId {
 
 pub(crate) struct Link {
     pub peer: Identity,
+    /// The peer's position on the ring of keys.
+    pub peer_key: u64,
     pub is_dialer: bool,
     pub is_remote_region: bool,
     pub last_received: Duration,
@@ -82,11 +84,12 @@ impl Links {
         self.open.keys().copied().collect()
     }
 
-    /// Returns the earliest time since which a neighbor in this region has sent nothing.
-    pub fn get_local_silence_start(&self, now: Duration) -> Duration {
-        let local_links = self.open.values().filter(|link| !link.is_remote_region);
-        let earliest = local_links.map(|link| link.last_received).min();
-        earliest.filter(|_| now >= self.local_loss_end).unwrap_or_default()
+    /// Returns since when the member with `key` has sent nothing; zero if it has no link, or if a
+    /// link in this region was lost recently.
+    pub fn get_silence_start(&self, key: u64, now: Duration) -> Duration {
+        let links = self.open.values().filter(|link| link.peer_key == key);
+        let latest = links.map(|link| link.last_received).max();
+        latest.filter(|_| now >= self.local_loss_end).unwrap_or_default()
     }
 
     pub fn is_remote_region(&self, link: LinkId) -> bool {
@@ -143,6 +146,7 @@ impl Core {
             return self.emit(Effect::CloseLink { link });
         }
         let state = Link {
+            peer_key: hash_address(&peer.address),
             peer,
             is_dialer,
             is_remote_region,

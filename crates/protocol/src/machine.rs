@@ -263,6 +263,9 @@ impl Core {
                 self.handle_chunk_request(link, blob_hash, &indexes, may_wait)
             }
             Message::CorruptChunk { blob_hash } => self.scan_blob(blob_hash),
+            Message::CancelStripe { blob_hash, stripe_index } => {
+                self.handle_cancel_stripe(link, blob_hash, stripe_index)
+            }
         }
     }
 

@@ -157,6 +157,12 @@ pub enum Message {
     SyncRejected {
         step: u64,
     },
+
+    /// Withdraws requests with `may_wait` for the chunks of one stripe.
+    CancelStripe {
+        blob_hash: Hash,
+        stripe_index: u8,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -96,6 +96,13 @@ impl Overlay {
         (find_rank(own_key) + member_count - find_rank(point)) % member_count
     }
 
+    /// Returns the key of the live member of this node's region that precedes `own_key` on the ring.
+    pub fn get_predecessor_key(&self, own_key: u64) -> u64 {
+        let (earlier, _) =
+            self.local_keys.split_at(self.local_keys.partition_point(|key| *key < own_key));
+        *earlier.last().or(self.local_keys.last()).unwrap_or(&own_key)
+    }
+
     fn is_backing_off(&self, address: &str) -> bool {
         self.backoffs.get(address).is_some_and(|backoff| backoff.is_active)
     }

@@ -8,7 +8,7 @@ use std::{io, net::SocketAddr, sync::LazyLock, time::Duration};
 use mergemesh_auth::is_cluster_key_mismatch;
 use mergemesh_protocol::{Identity, PROTOCOL_VERSION};
 use serde::{Deserialize, Serialize};
-use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpSocket, TcpStream, lookup_host},
@@ -24,7 +24,7 @@ const LISTEN_BACKLOG: u32 = 4096;
 /// Heartbeats cover only the control connection, so the kernel watches the bulk connection.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(20);
 
-const REMOTE_RECEIVE_BUFFER_SIZE: usize = 4 << 20;
+const RECEIVE_BUFFER_SIZE: u32 = 4 << 20;
 
 pub(super) type Stream = Box<TlsStream<CountedStream>>;
 
@@ -54,7 +54,16 @@ fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
 
 /// Binds with a backlog that fits a whole fleet connecting at once.
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    start_listening(create_socket(address)?, address)
+}
+
+pub(crate) fn bind_peer_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = create_socket(address)?;
+    enlarge_receive_buffer(&socket);
+    start_listening(socket, address)
+}
+
+fn start_listening(socket: TcpSocket, address: SocketAddr) -> io::Result<TcpListener> {
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
@@ -67,21 +76,20 @@ fn prepare_stream(driver: &Driver, stream: TcpStream) -> io::Result<CountedStrea
     Ok(CountedStream::new(stream, driver.transport.control_traffic.clone()))
 }
 
-/// Prepares a socket for short bursts with idle time between them. Both settings are optional.
-fn tune_bulk_socket(socket: &Socket, is_remote_region: bool) {
+/// Must precede the handshake, which sets the initial receive window. From the default of 64 KB, the
+/// window needs several round trips to reach the size of a few chunks.
+fn enlarge_receive_buffer(socket: &TcpSocket) {
     // A fixed buffer turns off the kernel's autotuning, so it helps only if `rmem_max` permits it.
     static IS_BUFFER_SIZE_PERMITTED: LazyLock<bool> = LazyLock::new(|| {
         let probe = || {
-            let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
-            socket.set_recv_buffer_size(REMOTE_RECEIVE_BUFFER_SIZE)?;
+            let socket = TcpSocket::new_v4()?;
+            socket.set_recv_buffer_size(RECEIVE_BUFFER_SIZE)?;
             socket.recv_buffer_size()
         };
-        probe().is_ok_and(|size| size >= REMOTE_RECEIVE_BUFFER_SIZE)
+        probe().is_ok_and(|size| size >= RECEIVE_BUFFER_SIZE)
     });
-    // BBR paces a burst at the rate that it has measured, which for a mostly idle link is far too low.
-    let _ = socket.set_tcp_congestion(b"cubic");
-    if is_remote_region && *IS_BUFFER_SIZE_PERMITTED {
-        let _ = socket.set_recv_buffer_size(REMOTE_RECEIVE_BUFFER_SIZE);
+    if *IS_BUFFER_SIZE_PERMITTED {
+        let _ = socket.set_recv_buffer_size(RECEIVE_BUFFER_SIZE);
     }
 }
 
@@ -89,6 +97,7 @@ async fn connect_socket(driver: &Driver, address: &str) -> io::Result<TcpStream>
     let mut result = Err(io::Error::other("the name has no address"));
     for target in lookup_host(address).await? {
         let socket = create_socket(target)?;
+        enlarge_receive_buffer(&socket);
         if let Some(ip) = driver.transport.source_ip.filter(|ip| ip.is_ipv4() == target.is_ipv4()) {
             socket.bind(SocketAddr::new(ip, 0))?;
         }
@@ -170,7 +179,8 @@ async fn exchange_greetings(
         lane.or(answer.lane).ok_or_else(|| io::Error::other("the dialer named no lane"))?;
     if lane == Lane::Bulk {
         let is_remote_region = answer.identity.region != driver.identity.region;
-        tune_bulk_socket(&SockRef::from(&stream.get_ref().0.stream), is_remote_region);
+        // BBR paces a burst at the rate that it has measured, which for a mostly idle link is far too low.
+        let _ = SockRef::from(&stream.get_ref().0.stream).set_tcp_congestion(b"cubic");
         let transport = &driver.transport;
         let traffic =
             if is_remote_region { &transport.remote_bulk_traffic } else { &transport.bulk_traffic };

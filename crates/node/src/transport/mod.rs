@@ -16,6 +16,7 @@ use std::{
 
 pub(crate) use bulk::OutgoingChunk;
 pub use connection::bind_listener;
+pub(crate) use connection::bind_peer_listener;
 use mergemesh_auth::{PeerTls, create_peer_tls};
 use mergemesh_protocol::{Event, Identity, LinkId, Message};
 

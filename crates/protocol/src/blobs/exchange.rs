@@ -8,6 +8,8 @@ use super::route::get_stripe_index;
 use crate::{ChunkSet, Core, Effect, LinkId, Message, message::Availability};
 
 const MAX_HASHES_PER_MESSAGE: usize = 1024;
+/// While more chunks are in flight, new ones are announced when this many wait, or at the next tick.
+const ANNOUNCEMENT_BATCH_SIZE: usize = 4;
 /// Peers in other regions only need to know of chunks when an import has failed, so they are told
 /// at this interval instead of for each chunk.
 const REMOTE_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(150);
@@ -81,7 +83,15 @@ impl Core {
             return;
         }
         self.blobs.unannounced.insert(hash);
+        transfer.unannounced.extend(indexes);
+        if transfer.requested.is_empty() || transfer.unannounced.len() >= ANNOUNCEMENT_BATCH_SIZE {
+            self.announce_to_own_region(hash);
+        }
+    }
 
+    fn announce_to_own_region(&mut self, hash: Hash) {
+        let Some(transfer) = self.blobs.transfers.get_mut(&hash) else { return };
+        let indexes = std::mem::take(&mut transfer.unannounced);
         for (link, _) in self.links.open.iter().filter(|(_, link)| !link.is_remote_region) {
             let holder = transfer.holders.get(link).filter(|_| transfer.seed_link != Some(*link));
             let is_new =
@@ -94,7 +104,10 @@ impl Core {
         }
     }
 
-    pub(super) fn announce_to_remote_regions(&mut self) {
+    pub(super) fn flush_announcements(&mut self) {
+        for hash in self.blobs.unannounced.clone() {
+            self.announce_to_own_region(hash);
+        }
         if self.now >= self.blobs.next_remote_announcement {
             self.blobs.next_remote_announcement = self.now + REMOTE_ANNOUNCEMENT_INTERVAL;
             for hash in std::mem::take(&mut self.blobs.unannounced) {
@@ -162,8 +175,11 @@ impl Core {
             transfer.seed_link = Some(link);
         }
         for &index in indexes {
-            if !transfer.present.contains(index) && !transfer.requested.contains(index) {
-                transfer.route.stripes[get_stripe_index(index)].is_taken_over = false;
+            if !transfer.present.contains(index)
+                && !transfer.requested.contains(index)
+                && let Some(stripe) = transfer.route.get_stripe(index)
+            {
+                stripe.is_taken_over = false;
                 self.blobs.scheduler.enqueue(transfer);
             }
         }
@@ -204,6 +220,18 @@ impl Core {
             let availability =
                 self.get_availability(&hash).unwrap_or(Availability::Partial(ChunkSet::new()));
             self.send(link, Message::Have(vec![(hash, availability)]));
+        }
+    }
+
+    pub(crate) fn handle_cancel_stripe(&mut self, link: LinkId, key: Hash, stripe_index: u8) {
+        let hash = self.blobs.offers.resolve_key(key);
+        if let Some(transfer) = self.blobs.transfers.get_mut(&hash) {
+            transfer.waiting_peers.retain(|index, peers| {
+                if get_stripe_index(*index) == usize::from(stripe_index) {
+                    peers.retain(|(peer, _)| *peer != link);
+                }
+                !peers.is_empty()
+            });
         }
     }
 

@@ -369,7 +369,7 @@ impl Core {
 
     pub(crate) fn tick_blobs(&mut self) {
         self.hedge_chunk_requests();
-        self.announce_to_remote_regions();
+        self.flush_announcements();
         for hash in self.blobs.seedings.keys().copied().collect::<Vec<_>>() {
             self.advance_seeding(hash, &[]);
         }

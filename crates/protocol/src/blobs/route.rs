@@ -10,9 +10,13 @@
 
 use std::time::Duration;
 
+use mergemesh_types::count_chunks;
+
 use crate::{Core, LinkId, membership::hash_address, message::Offer};
 
-pub(super) const STRIPE_COUNT: usize = 16;
+/// A connection that has been idle sends only its initial congestion window in the first round trip,
+/// so a stripe should be short.
+pub(super) const STRIPE_COUNT: usize = 32;
 /// How long the first backup waits, in addition to one and a half round trips.
 const BACKUP_DELAY: Duration = Duration::from_millis(300);
 /// The delay grows linearly up to this distance, and logarithmically beyond it.
@@ -22,9 +26,9 @@ pub(super) fn get_stripe_index(chunk_index: u32) -> usize {
     chunk_index as usize % STRIPE_COUNT
 }
 
-#[derive(Default)]
 pub(super) struct Route {
-    pub stripes: [Stripe; STRIPE_COUNT],
+    /// Only the stripes that have a chunk.
+    pub stripes: Vec<Stripe>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -49,9 +53,8 @@ impl Stripe {
 
     /// Notes that the stripe is blocked, and returns whether it has been for too long.
     ///
-    /// While more urgent transfers progress, until `busy_until`, the importer is probably just as
-    /// busy. So a backup does not count that time, unless it is near the importer and a neighbor
-    /// has been silent since `silent_since`.
+    /// Until `busy_until`, chunks were arriving, so the stripe was probably queued behind them. That
+    /// time counts only for a near backup whose predecessor has been silent since `silent_since`.
     pub fn check_overdue(
         &mut self,
         now: Duration,
@@ -59,19 +62,28 @@ impl Stripe {
         silent_since: Duration,
         round_trip: Duration,
     ) -> bool {
-        let blocked_since = *self.blocked_since.get_or_insert(now);
         let (since, delay_count) = match self.distance {
-            0 => (blocked_since, 1),
-            1..FAR_BACKUP_DISTANCE => {
-                (blocked_since.max(busy_until.min(silent_since)), self.distance)
-            }
-            _ => (blocked_since.max(busy_until), self.distance.ilog2() + 2),
+            0 => (busy_until, 1),
+            1..FAR_BACKUP_DISTANCE => (busy_until.min(silent_since), self.distance),
+            _ => (busy_until, self.distance.ilog2() + 2),
         };
+        let since = since.max(*self.blocked_since.get_or_insert(now));
         now > since + (BACKUP_DELAY + round_trip * 3 / 2) * delay_count
     }
 }
 
 impl Route {
+    /// Returns a route on which this node imports every stripe of a blob of `size` bytes.
+    pub fn new(size: u64) -> Self {
+        let indexes = (0..count_chunks(size)).take(STRIPE_COUNT);
+        Self {
+            stripes: indexes.map(|next_index| Stripe { next_index, ..Stripe::default() }).collect(),
+        }
+    }
+
+    pub fn get_stripe(&mut self, chunk_index: u32) -> Option<&mut Stripe> {
+        self.stripes.get_mut(get_stripe_index(chunk_index))
+    }
     pub fn has_upstream(&self) -> bool {
         self.stripes.iter().any(|stripe| stripe.upstream.is_some())
     }
@@ -85,17 +97,18 @@ impl Route {
 
 impl Core {
     /// `key` selects the importers, and must be the same on every node that fetches the blob.
-    pub(super) fn create_route(&self, key: u64) -> Route {
-        let create_stripe = |index: usize| {
-            let point = key.wrapping_add(u64::MAX / STRIPE_COUNT as u64 * index as u64);
-            let distance = self.overlay.count_predecessors(point, self.membership.own_key);
-            Stripe { distance: distance as u32, next_index: index as u32, ..Stripe::default() }
-        };
-        Route { stripes: std::array::from_fn(create_stripe) }
+    pub(super) fn create_route(&self, key: u64, size: u64) -> Route {
+        let mut route = Route::new(size);
+        for (index, stripe) in (0..).zip(&mut route.stripes) {
+            let point = key.wrapping_add(u64::MAX / STRIPE_COUNT as u64 * index);
+            stripe.distance =
+                self.overlay.count_predecessors(point, self.membership.own_key) as u32;
+        }
+        route
     }
 
     pub(super) fn create_offer_route(&self, offer: &Offer) -> Route {
-        let mut route = self.create_route(hash_address(&offer.region));
+        let mut route = self.create_route(hash_address(&offer.region), offer.size);
         let source_links = self.links.open.iter().filter(|(_, link)| {
             link.is_remote_region && link.is_peer_caught_up && link.peer.region == offer.region
         });

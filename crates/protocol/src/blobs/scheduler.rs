@@ -35,7 +35,7 @@ pub(super) struct Source {
     /// The smoothed time from a request to its chunk.
     pub latency: Duration,
     timeout_count: u32,
-    last_delivery: Duration,
+    pub last_delivery: Duration,
     pub avoided_until: Duration,
 }
 
@@ -132,12 +132,15 @@ impl Blobs {
 
 impl Core {
     pub(super) fn finish_chunk_request(&mut self, link: LinkId, hash: Hash, index: u32) {
-        let Some(source) = self.blobs.scheduler.sources.get_mut(&link) else { return };
+        if !self.links.open.contains_key(&link) {
+            return;
+        }
+        let source = self.blobs.scheduler.sources.entry(link).or_default();
+        source.last_delivery = self.now;
         if let Some(request) = source.remove_request(&(hash, index)) {
             let sample = self.now - request.sent_at;
             source.latency = sample.max((source.latency * 7 + sample) / 8);
             source.timeout_count = 0;
-            source.last_delivery = self.now;
             self.blobs.reopen_chunk(&hash, index);
         }
     }

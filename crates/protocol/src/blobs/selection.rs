@@ -13,17 +13,21 @@ use super::{
     route::{STRIPE_COUNT, get_stripe_index},
     scheduler::Source,
     seeding::Seeding,
-    transfer::{Phase, Transfer},
+    transfer::{Phase, Transfer, get_nominal_duration},
 };
 use crate::{ChunkSet, Core, Effect, LinkId, Message, message::Availability};
 
 const MAX_ACTIVE_TRANSFERS: usize = 64;
 /// The bytes in flight from the whole region, in chunks.
-const LOCAL_WINDOW: u64 = 12;
+const LOCAL_WINDOW: u64 = 24;
 /// The whole fleet waits for a node that is seeding, so it fetches less, and thus forwards less.
 const SEEDING_LOCAL_WINDOW: u64 = 1;
-const MIN_LOCAL_LINK_WINDOW: u64 = 2;
+const MIN_LOCAL_LINK_WINDOW: u64 = 4;
+/// A busy link gets a request only when this many chunks fit its window, which saves messages.
+const MIN_REFILL_COUNT: u64 = 3;
 const REMOTE_LINK_WINDOW: u64 = 32;
+/// A backup importer requests little at once, since it stops when it sees the importer's chunks.
+const BACKUP_LINK_WINDOW: u64 = 4;
 /// How many chunks of a stripe may be requested from its upstream peer at once.
 const UPSTREAM_WINDOW: u32 = 16;
 /// How many of a holder's first useful chunks are compared.
@@ -193,7 +197,10 @@ impl Core {
     ) {
         let Some(transfer) = self.blobs.transfers.get_mut(&blob_hash) else { return };
         let has_upstream = transfer.route.has_upstream();
-        let silent_since = self.links.get_local_silence_start(self.now);
+        let predecessor_key = self.overlay.get_predecessor_key(self.membership.own_key);
+        let silent_since = self.links.get_silence_start(predecessor_key, self.now);
+        let (last_progress, duration) =
+            (transfer.last_progress, get_nominal_duration(&transfer.blob));
         let mut blocking_holders: [Option<&Candidate>; STRIPE_COUNT] = [None; STRIPE_COUNT];
         for candidate in
             candidates.iter().filter(|candidate| candidate.is_remote_region || has_upstream)
@@ -206,15 +213,29 @@ impl Core {
                 }
             }
         }
-        for (stripe, holder) in transfer.route.stripes.iter_mut().zip(blocking_holders) {
+        let stripes = transfer.route.stripes.iter_mut().zip(blocking_holders);
+        for (stripe_index, (stripe, holder)) in (0..).zip(stripes) {
             let Some(holder) = holder else {
                 stripe.blocked_since = None;
                 continue;
             };
             let round_trip = self.links.get_round_trip(stripe.upstream.unwrap_or(holder.link));
+            let upstream = stripe.upstream.and_then(|link| self.blobs.scheduler.sources.get(&link));
+            // The chunks of a large blob arrive in any order, so its other stripes count as well.
+            let blocked_since = stripe.blocked_since.unwrap_or(self.now);
+            let own_progress = last_progress.min(blocked_since + duration);
+            let busy_until =
+                upstream.map_or(busy_until.max(own_progress), |source| source.last_delivery);
             if stripe.check_overdue(self.now, busy_until, silent_since, round_trip) {
                 self.counters.backup_imports += 1;
-                stripe.is_taken_over = stripe.upstream.take().is_none();
+                tracing::debug!(blob = ?blob_hash, stripe_index, stripe.distance, "backup import");
+                match stripe.upstream.take() {
+                    Some(link) => {
+                        let message = Message::CancelStripe { blob_hash, stripe_index };
+                        self.effects.push_back(Effect::Send { link, message });
+                    }
+                    None => stripe.is_taken_over = true,
+                }
             }
         }
     }
@@ -239,12 +260,14 @@ impl Core {
         let has_room = |source: &Source, pass: &Pass| {
             source.bytes_in_flight < window && (is_exempt || pass.has_room())
         };
-        if !has_room(source, pass) {
+        let is_nearly_full = source.bytes_in_flight + MIN_REFILL_COUNT * CHUNK_SIZE as u64 > window;
+        if !has_room(source, pass) || is_nearly_full && !is_exempt {
             return;
         }
         let is_open = |index: &u32| {
             transfer.route.stripes[get_stripe_index(*index)].is_open(is_remote_region)
         };
+
         let unrequested =
             (chunks - &transfer.requested).into_iter().take(CANDIDATE_COUNT * STRIPE_COUNT);
         let rank_chunk = |index: u32| {
@@ -260,6 +283,11 @@ impl Core {
         for (.., index) in ranked {
             if !has_room(source, pass) {
                 break;
+            }
+            let is_backup =
+                is_remote_region && transfer.route.stripes[get_stripe_index(index)].is_taken_over;
+            if is_backup && source.bytes_in_flight >= BACKUP_LINK_WINDOW * CHUNK_SIZE as u64 {
+                continue;
             }
             let cost = source.add_request(transfer, index, self.now);
             pass.local_bytes_in_flight += if is_remote_region { 0 } else { cost };

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use mergemesh_types::{BlobFile, BlobRef, Hash, MAX_BLOB_SIZE, count_chunks};
 
-use super::route::{Route, get_stripe_index};
+use super::route::Route;
 use crate::{
     ChunkSet, Core, Effect, LinkId, Message,
     message::{Availability, Offer, OfferState},
@@ -34,6 +34,8 @@ pub(super) struct Transfer {
     was_resumed: bool,
     pub present: ChunkSet,
     pub requested: ChunkSet,
+    /// The chunks that neighbors in this region have not been told of.
+    pub unannounced: Vec<u32>,
     pub holders: BTreeMap<LinkId, Availability>,
     /// The link to the node that is seeding the blob.
     pub seed_link: Option<LinkId>,
@@ -65,9 +67,12 @@ pub(super) enum Phase {
     Verifying,
 }
 
+pub(super) fn get_nominal_duration(blob: &BlobRef) -> Duration {
+    Duration::from_secs_f64(blob.size as f64 / NOMINAL_BYTES_PER_SECOND)
+}
+
 impl Transfer {
     fn new(blob: BlobRef, route: Route, now: Duration) -> Self {
-        let duration = Duration::from_secs_f64(blob.size as f64 / NOMINAL_BYTES_PER_SECOND);
         Self {
             blob,
             file_id: None,
@@ -76,13 +81,14 @@ impl Transfer {
             was_resumed: false,
             present: ChunkSet::new(),
             requested: ChunkSet::new(),
+            unannounced: Vec::new(),
             holders: BTreeMap::new(),
             seed_link: None,
             waiting_peers: BTreeMap::new(),
             route,
             is_sealed: true,
             is_urgent: false,
-            deadline: now + LEASE_PRIORITY + duration,
+            deadline: now + LEASE_PRIORITY + get_nominal_duration(&blob),
             last_progress: now,
             has_failed: false,
             suspended_until: now,
@@ -134,7 +140,8 @@ impl Core {
     /// Starts fetching the blob, unless it is held or being fetched.
     pub(crate) fn fetch_blob(&mut self, blob: BlobRef, is_leased: bool) {
         if self.is_fetch_needed(&blob) {
-            let transfer = Transfer::new(blob, self.create_route(blob.hash.get_prefix()), self.now);
+            let route = self.create_route(blob.hash.get_prefix(), blob.size);
+            let transfer = Transfer::new(blob, route, self.now);
             self.blobs.transfers.insert(blob.hash, transfer);
             self.blobs.scheduler.new_wants.push(blob.hash);
         }
@@ -166,6 +173,9 @@ impl Core {
         if let Some(seeding) = self.blobs.seedings.remove(&key) {
             self.blobs.seedings.insert(hash, seeding);
         }
+        if self.blobs.unannounced.remove(&key) {
+            self.blobs.unannounced.insert(hash);
+        }
         let Some(transfer) = self.blobs.transfers.get(&key) else { return };
         let (phase, present_count) = (transfer.phase, transfer.present.len());
         let other = self.blobs.transfers.get(&hash);
@@ -191,7 +201,7 @@ impl Core {
 
     /// Creates a transfer for an existing file. One that was held is presumed complete until it is scanned.
     pub(super) fn resume_transfer(&mut self, file: BlobFile, was_held: bool) -> &mut Transfer {
-        let mut transfer = Transfer::new(file.blob, Route::default(), self.now);
+        let mut transfer = Transfer::new(file.blob, Route::new(file.blob.size), self.now);
         transfer.file_id = Some(file.file_id);
         transfer.phase = Phase::Receiving;
         transfer.was_held = was_held;
@@ -267,7 +277,9 @@ impl Core {
 
         if transfer.phase == Phase::Receiving && transfer.present.insert(index) {
             transfer.record_progress(now);
-            transfer.route.stripes[get_stripe_index(index)].blocked_since = None;
+            if let Some(stripe) = transfer.route.get_stripe(index) {
+                stripe.blocked_since = None;
+            }
             let check = transfer.start_check();
             self.blobs.scheduler.is_dirty = true;
             self.announce_chunks(file.blob.hash, &[index]);
