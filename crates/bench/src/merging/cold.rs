@@ -11,13 +11,15 @@ use std::{
 use anyhow::Result;
 use clap::Args;
 use mergemesh_harness::config::RecipeOptions;
-use mergemesh_merge::{Engine, EngineOptions, Recipe};
+use mergemesh_merge::{Engine, EngineOptions, Recipe, Tuning};
 use mergemesh_tensor::{CheckpointReader, ChunkSource, FileSink};
 use mergemesh_types::{Hash, Weight};
 use rayon::prelude::*;
 use tempfile::TempDir;
 
-use super::{Dataset, RecipeArguments, measure_seconds, rates::measure_memory_rate};
+use super::{
+    Dataset, RecipeArguments, TuningArguments, measure_seconds, rates::measure_memory_rate,
+};
 use crate::local::{ProductArguments, Samples, parse_size, process::run_command};
 
 const PEER_SCRIPT: &str =
@@ -29,6 +31,8 @@ pub struct MergeArguments {
     product: ProductArguments,
     #[command(flatten)]
     recipes: RecipeArguments,
+    #[command(flatten)]
+    tuning: TuningArguments,
     #[arg(long, default_value = "50MB", value_parser = parse_size)]
     delta_size: u64,
     #[arg(long, default_value_t = 32)]
@@ -62,7 +66,12 @@ impl Files {
 
     /// Returns the seconds of a new engine's first merge, which indexes and trims every payload but
     /// computes no payload hash, and of its second, which has those indexes.
-    fn time_engine(&self, recipe: &Recipe, thread_count: usize) -> Result<[(f64, Hash); 2]> {
+    fn time_engine(
+        &self,
+        recipe: &Recipe,
+        thread_count: usize,
+        tuning: Tuning,
+    ) -> Result<[(f64, Hash); 2]> {
         let open_reader = |hash: &Hash| {
             let reader: Arc<dyn ChunkSource> =
                 Arc::new(CheckpointReader::open(&[self.get_path(hash)])?);
@@ -80,7 +89,7 @@ impl Files {
         };
         let mut engine = None;
         let first = measure_seconds(|| {
-            let options = EngineOptions { thread_count, ..EngineOptions::default() };
+            let options = EngineOptions { thread_count, tuning, ..EngineOptions::default() };
             merge_set(engine.insert(Engine::open(recipe, &open_payload, options)?))
         })?;
         Ok([first, measure_seconds(|| merge_set(engine.as_ref().expect("it was just opened")))?])
@@ -132,7 +141,11 @@ pub fn run_benchmark(arguments: &MergeArguments) -> Result<()> {
             for _ in 0..arguments.repeats {
                 let mut runs = vec![files.time_command(&binary, &options, thread_count)?];
                 if !arguments.command_only {
-                    runs.extend(files.time_engine(&recipe, thread_count)?);
+                    runs.extend(files.time_engine(
+                        &recipe,
+                        thread_count,
+                        arguments.tuning.build_tuning()?,
+                    )?);
                 }
                 for (rates, (seconds, model_hash)) in rates.iter_mut().zip(runs) {
                     rates.add(gigabytes / seconds);

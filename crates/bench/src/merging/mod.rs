@@ -9,14 +9,16 @@ mod update;
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use mergemesh_harness::{
     config::{RecipeOptions, Workload},
     deltas::{DeltaGenerator, DeltaKey},
     oracle::build_recipe,
 };
-use mergemesh_merge::{Engine, EngineOptions, Recipe, reference::fold_set};
+use mergemesh_merge::{
+    Engine, EngineOptions, Recipe, Tuning, list_simd_levels, reference::fold_set,
+};
 use mergemesh_tensor::{ChunkSource, Ingest, IngestLimits, MemorySink, canonicalize};
 use mergemesh_types::{Contribution, Hash, derive_contribution_id};
 use rayon::prelude::*;
@@ -65,6 +67,24 @@ impl RecipeArguments {
             let density = self.density.clone();
             (&**name, RecipeOptions { strategy, density, mask, lambda: None, normalize: None })
         })
+    }
+}
+
+#[derive(Args)]
+struct TuningArguments {
+    /// 0 is the widest level of this CPU, and each next one is narrower. Hashes always use the widest
+    #[arg(long, default_value_t = 0)]
+    simd_level: usize,
+    #[arg(long, value_parser = crate::local::parse_size)]
+    tile_size: Option<u64>,
+}
+
+impl TuningArguments {
+    fn build_tuning(&self) -> Result<Tuning> {
+        let simd_level =
+            *list_simd_levels().get(self.simd_level).context("no such --simd-level")?;
+        let tile_size = self.tile_size.map(|size| size as usize);
+        Ok(Tuning { simd_level, tile_size, ..Tuning::default() })
     }
 }
 

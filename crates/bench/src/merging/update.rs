@@ -1,17 +1,20 @@
 //! `update`: the engine alone, on payload files as a node stores them.
 
-use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
+use std::{collections::BTreeMap, hint::black_box, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result};
 use clap::Args;
-use mergemesh_merge::{Engine, EngineOptions, MemoryBudget, Tuning, list_simd_levels};
+use mergemesh_merge::{Engine, EngineOptions, MemoryBudget};
 use mergemesh_store::BlobWriter;
 use mergemesh_tensor::{ChunkSink, ChunkSource, chunk::hash_chunk};
 use mergemesh_types::{CHUNK_SIZE, Hash};
 use tempfile::TempDir;
 
-use super::{Dataset, RecipeArguments, measure_seconds, rates::MergeRates};
+use super::{Dataset, RecipeArguments, TuningArguments, measure_seconds, rates::MergeRates};
 use crate::local::{Samples, parse_size};
+
+/// Writing this much empties the CPU's caches, as a node's other work does between two merges.
+const EVICTION_SIZE: usize = 128 << 20;
 
 #[derive(Args)]
 pub struct UpdateArguments {
@@ -26,11 +29,8 @@ pub struct UpdateArguments {
     rounds: usize,
     #[arg(long, default_value_t = 1)]
     threads: usize,
-    /// 0 is the widest level of this CPU, and each next one is narrower
-    #[arg(long, default_value_t = 0)]
-    simd_level: usize,
-    #[arg(long, value_parser = parse_size)]
-    tile_size: Option<u64>,
+    #[command(flatten)]
+    tuning: TuningArguments,
     /// Write each model to a new file instead of overwriting the last
     #[arg(long)]
     new_files: bool,
@@ -53,9 +53,8 @@ pub fn run_benchmark(arguments: &UpdateArguments) -> Result<()> {
     }
     let open_payload = |hash: &Hash| Ok(readers[hash].clone());
     let rates = MergeRates::measure(directory.path())?;
-    let simd_level =
-        *list_simd_levels().get(arguments.simd_level).context("no such --simd-level")?;
-    let tile_size = arguments.tile_size.map(|size| size as usize);
+    let (tuning, mut eviction_buffer) =
+        (arguments.tuning.build_tuning()?, vec![0u8; EVICTION_SIZE]);
     println!("{rates}; ms to add | retract | build; floors");
 
     for (name, options) in arguments.recipes.list_options() {
@@ -65,13 +64,14 @@ pub fn run_benchmark(arguments: &UpdateArguments) -> Result<()> {
                 thread_count: arguments.threads,
                 memory_budget: MemoryBudget::new(usize::MAX),
                 checkpoint_path: None,
-                tuning: Tuning { simd_level, tile_size, ..Tuning::default() },
+                tuning,
             };
             let engine = Engine::open(&recipe, &open_payload, engine_options)?;
             let create_model =
                 || BlobWriter::create(&directory.path().join("model"), engine.get_model_size());
             let reused_model = create_model()?.0;
-            let merge_range = |start: usize, end: usize| {
+            let mut merge_range = |start: usize, end: usize| {
+                black_box(&mut eviction_buffer).iter_mut().for_each(|byte| *byte ^= 1);
                 measure_seconds(|| {
                     let new_model = arguments.new_files.then(create_model).transpose()?;
                     let sink = new_model.as_ref().map_or(&reused_model, |(writer, _)| writer);
