@@ -58,15 +58,30 @@ impl Finalizer {
         sum: i128,
         agreeing_weight: i128,
     ) {
-        let base = dtype.decode_element(element);
+        if let Some(value) =
+            self.compute_value(dtype, dtype.decode_element(element), sum, agreeing_weight)
+        {
+            dtype.encode_element(value, element);
+        }
+    }
+
+    /// Returns the model's element before it is rounded to `dtype`, or `None` to keep the base's bits.
+    #[inline]
+    pub fn compute_value(
+        &self,
+        dtype: FloatDtype,
+        base: f32,
+        sum: i128,
+        agreeing_weight: i128,
+    ) -> Option<f32> {
         if sum == 0 || !base.is_finite() {
-            return;
+            return None;
         }
         let mut update = convert_to_f64(sum) * self.scale;
         if self.uses_agreeing_weight {
             update /= convert_to_f64(agreeing_weight);
         }
         let largest = f64::from(dtype.get_max());
-        dtype.encode_element((f64::from(base) + update).clamp(-largest, largest) as f32, element);
+        Some((f64::from(base) + update).clamp(-largest, largest) as f32)
     }
 }

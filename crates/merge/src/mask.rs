@@ -1,5 +1,6 @@
 //! The masks of randomized drop. `journal/merge-arithmetic.md` records how the PRF was chosen.
 
+use fearless_simd::prelude::*;
 use mergemesh_types::Hash;
 
 use crate::{Density, MaskMode, Recipe};
@@ -26,6 +27,37 @@ impl Prf {
         self.0.into_iter().zip(MULTIPLIERS).fold(counter, |state, (key, multiplier)| {
             (state ^ (state >> 16)).wrapping_add(key).wrapping_mul(multiplier)
         })
+    }
+
+    /// Returns the results for `first_counter` and the following counters of its block.
+    #[inline(always)]
+    pub fn start_stream<S: Simd>(self, simd: S, first_counter: u32) -> PrfStream<S> {
+        let counters = S::u32s::from_fn(simd, |lane| first_counter + lane as u32);
+        let mut keys = self.0;
+        // The multiplier is odd, so this flips the result's top bit.
+        keys[3] ^= TOP_BIT;
+        PrfStream { keys, first_round: (counters + keys[0]) * MULTIPLIERS[0] }
+    }
+}
+
+const TOP_BIT: u32 = 1 << 31;
+
+/// The results of a [`Prf`] for consecutive counters, less 2^31, since AVX2 has only signed comparisons.
+pub(crate) struct PrfStream<S: Simd> {
+    keys: [u32; 4],
+    /// A counter has 16 bits, so the first round is linear in it.
+    first_round: S::u32s,
+}
+
+impl<S: Simd> PrfStream<S> {
+    #[inline(always)]
+    pub fn draw_vector(&mut self) -> S::i32s {
+        let mut state = self.first_round;
+        self.first_round += MULTIPLIERS[0].wrapping_mul(S::u32s::LEN as u32);
+        for (&key, &multiplier) in self.keys[1..].iter().zip(&MULTIPLIERS[1..]) {
+            state = ((state ^ (state >> 16)) + key) * multiplier;
+        }
+        state.bitcast()
     }
 }
 
@@ -88,11 +120,6 @@ impl Masks {
         self.rotation_count.unwrap_or(1) as usize
     }
 
-    /// Returns the distance between two consecutive offsets.
-    pub fn get_offset_step(&self) -> u32 {
-        self.rotation_count.map_or(0, |count| ((1u64 << 32) / u64::from(count)) as u32)
-    }
-
     pub fn derive_block(&self, tensor_name: &str, block_index: u64) -> BlockMask {
         let derive_key = |domain: &[u8], digest: &[u8]| {
             Hash::hash_parts(&[domain, digest, &block_index.to_le_bytes(), tensor_name.as_bytes()])
@@ -105,7 +132,7 @@ impl Masks {
         let rotation = self.rotation_count.map(|count| Rotation {
             prf: Prf::new(derive_key(b"mergemesh offset v1\0", digest)),
             count,
-            step: self.get_offset_step(),
+            step: ((1u64 << 32) / u64::from(count)) as u32,
         });
         BlockMask { position_key, threshold: self.threshold, rotation }
     }
@@ -116,23 +143,39 @@ impl BlockMask {
         Prf::new(Hash::hash_bytes([self.position_key.0, contribution_id.0].as_flattened()))
     }
 
+    /// Returns the spec's `j`, or 0 for `redraw`.
     #[inline(always)]
-    pub fn compute_offset(&self, counter: u32) -> u32 {
-        self.rotation.map_or(0, |Rotation { prf, count, step }| {
-            ((prf.evaluate(counter) >> 8).wrapping_mul(count) >> 24).wrapping_mul(step)
+    fn compute_rotation(&self, counter: u32) -> u32 {
+        self.rotation.map_or(0, |Rotation { prf, count, .. }| {
+            (prf.evaluate(counter) >> 8).wrapping_mul(count) >> 24
         })
     }
 
     #[inline(always)]
-    pub fn compute_offsets(self, mut counter: u32, offsets: &mut [u32]) {
-        for offset in offsets {
-            *offset = self.compute_offset(counter);
+    pub fn compute_rotations(self, mut counter: u32, rotations: &mut [u32]) {
+        for rotation in rotations {
+            *rotation = self.compute_rotation(counter);
             counter = counter.wrapping_add(1);
         }
     }
 
+    pub fn compute_offset(&self, counter: u32) -> u32 {
+        self.compute_rotation(counter) * self.get_offset_step()
+    }
+
     #[inline(always)]
+    fn get_offset_step(&self) -> u32 {
+        self.rotation.map_or(0, |rotation| rotation.step)
+    }
+
     pub fn is_kept(&self, position: u32, offset: u32) -> bool {
         position.wrapping_sub(offset) < self.threshold
+    }
+
+    /// [`Self::is_kept`] for the `positions` of a [`PrfStream`].
+    #[inline(always)]
+    pub fn select_kept<S: Simd>(&self, positions: S::i32s, rotations: S::u32s) -> S::mask32s {
+        let offsets: S::i32s = (rotations * self.get_offset_step()).bitcast();
+        (positions - offsets).simd_lt((self.threshold ^ TOP_BIT) as i32)
     }
 }

@@ -20,7 +20,7 @@ use super::{
 };
 
 /// Changes whenever the meaning of a tile's bytes does.
-const LAYOUT_VERSION: u32 = 1;
+const LAYOUT_VERSION: u32 = 2;
 const TRAILER_SIZE: u64 = 8 + 32;
 /// Writes are synced in pieces, so that a write's fsync never waits behind more than this.
 const SYNC_INTERVAL: u64 = 4 << 20;

@@ -19,6 +19,7 @@ mod sums;
 mod tile;
 mod trim;
 mod update;
+mod vector;
 mod workers;
 
 use std::{collections::BTreeSet, io, path::PathBuf, sync::Arc};

@@ -2,7 +2,6 @@
 
 use std::{ops::Range, sync::Arc};
 
-use fearless_simd::dispatch;
 use mergemesh_tensor::{
     ChunkSink, ChunkSource,
     chunk::{combine_chunk_hashes, hash_chunk},
@@ -198,10 +197,7 @@ impl<'a> Pass<'a> {
                 let shape = Shape { group_count: 1, ..engine.get_shape(tile) };
                 let mut sums = TileSums::new(shape, scratch.spare_sums.pop().unwrap_or_default());
                 match accumulators.zip(mask) {
-                    Some((groups, TileMask { offsets, offset_step, .. })) => {
-                        let level = engine.indexer.tuning.simd_level;
-                        dispatch!(level, _ => groups.gather_groups(offsets, *offset_step, &mut sums));
-                    }
+                    Some((groups, mask)) => groups.gather_groups(&mask.rotations, &mut sums),
                     None => {
                         self.updater.apply_changes(
                             &self.additions,

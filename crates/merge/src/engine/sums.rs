@@ -5,16 +5,16 @@
 //! such group of planes for each offset. Each sum is the total of an i64 and an i128 part, and the
 //! i128 parts exist only while an addend that could overflow the i64 parts is in the set.
 
-use std::ops::Range;
-
+use fearless_simd::prelude::*;
 use mergemesh_tensor::FloatDtype;
 use mergemesh_types::Weight;
 
 use super::{
-    kernels::{self, Lane, MAX_NARROW_ADDEND},
+    kernels::{MAX_NARROW_ADDEND, find_max_magnitude, round_wide_term},
+    vector::{self, MAX_LANE_COUNT, Selector},
     workers::AlignedBuffer,
 };
-use crate::arithmetic::{Finalizer, TERM_SCALE, convert_to_f64};
+use crate::arithmetic::{Finalizer, TERM_SCALE};
 
 /// The planes of one group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,7 +28,7 @@ pub(super) enum Planes {
 pub(super) struct Shape {
     pub planes: Planes,
     pub group_count: usize,
-    /// The length of each plane, a multiple of a cache line.
+    /// The length of each plane, a multiple of [`MAX_LANE_COUNT`].
     pub plane_length: usize,
 }
 
@@ -37,13 +37,22 @@ impl Shape {
         self.planes as usize * self.group_count * self.plane_length
     }
 
-    /// Returns `range` of each plane of a group, and empty slices for the planes that it lacks.
+    fn get_sum_index(self, group: usize, plane: usize, index: usize) -> usize {
+        (group * self.planes as usize + plane) * self.plane_length + index
+    }
+
+    /// Returns the sums from index `start` on for `length` values, in each of the first `N` planes.
     #[inline(always)]
-    fn split_planes<T>(self, sums: &mut [T], group: usize, range: Range<usize>) -> [&mut [T]; 4] {
-        let group_length = self.planes as usize * self.plane_length;
-        let mut planes = sums[group * group_length..][..group_length].chunks_mut(self.plane_length);
+    fn split_planes<const N: usize>(
+        self,
+        sums: &mut [i64],
+        start: usize,
+        length: usize,
+    ) -> [&mut [i64]; N] {
+        let mut planes = sums.chunks_mut(self.plane_length);
         std::array::from_fn(|_| {
-            planes.next().map_or(&mut [][..], |plane| &mut plane[range.clone()])
+            &mut planes.next().unwrap_or_default()[start..]
+                [..length.next_multiple_of(MAX_LANE_COUNT)]
         })
     }
 }
@@ -86,22 +95,8 @@ impl Addend {
     #[inline(always)]
     fn is_narrow(&self, values: &[f32]) -> bool {
         self.is_always_narrow || {
-            let bits = kernels::find_max_magnitude(FloatDtype::F32, bytemuck::cast_slice(values));
+            let bits = find_max_magnitude(FloatDtype::F32, bytemuck::cast_slice(values));
             f64::from(f32::from_bits(bits)) <= self.narrow_magnitude
-        }
-    }
-
-    #[inline(always)]
-    fn add_values<T: Lane>(&self, planes: Planes, values: &[f32], sums: [&mut [T]; 4]) {
-        let Self { factor, integer_weight, .. } = *self;
-        let [positive, negative, positive_weights, negative_weights] = sums;
-        match planes {
-            Planes::Terms => kernels::add_terms(values, factor, positive),
-            Planes::SignedTerms => kernels::add_signed_terms(values, factor, positive, negative),
-            Planes::SignedTermsAndWeights => {
-                let (terms, weights) = ((positive, negative), (positive_weights, negative_weights));
-                kernels::add_weighted_terms(values, factor, integer_weight, terms, weights);
-            }
         }
     }
 }
@@ -136,133 +131,127 @@ impl TileSums {
         }
     }
 
-    /// Adds `values` to the elements of `group` from index `start` on.
+    /// Adds the selected `values` to the elements of `group` from index `start` on, which is a
+    /// multiple of [`MAX_LANE_COUNT`].
     #[inline(always)]
-    pub fn add_values(&mut self, group: usize, start: usize, values: &[f32], addend: &Addend) {
-        let (shape, range) = (self.shape, start..start + values.len());
-        if addend.is_narrow(values) {
-            let sums = self.narrow.grow_to::<i64>(shape.count_sums());
-            addend.add_values(shape.planes, values, shape.split_planes(sums, group, range));
-        } else {
-            self.add_wide_values(group, range, values, addend);
+    pub fn add_values<S: Simd>(
+        &mut self,
+        simd: S,
+        (group, start): (usize, usize),
+        values: &[f32],
+        selector: impl Selector<S>,
+        addend: &Addend,
+    ) {
+        if !addend.is_narrow(values) {
+            return vector::visit_selected(
+                simd,
+                values,
+                selector,
+                #[inline(always)]
+                |index, values| {
+                    self.add_wide_values(group, start + index, values.as_slice(), addend)
+                },
+            );
+        }
+        let (shape, length) = (self.shape, values.len());
+        let sums = &mut self.narrow.grow_to(shape.count_sums())[shape.get_sum_index(group, 0, 0)..];
+        let factors = (addend.factor, addend.integer_weight);
+        match shape.planes {
+            Planes::Terms => {
+                let planes = shape.split_planes::<1>(sums, start, length);
+                vector::add_terms(simd, values, selector, factors, planes);
+            }
+            Planes::SignedTerms => {
+                let planes = shape.split_planes::<2>(sums, start, length);
+                vector::add_terms(simd, values, selector, factors, planes);
+            }
+            Planes::SignedTermsAndWeights => {
+                let planes = shape.split_planes::<4>(sums, start, length);
+                vector::add_terms(simd, values, selector, factors, planes);
+            }
         }
     }
 
     #[inline(never)]
-    fn add_wide_values(
-        &mut self,
-        group: usize,
-        range: Range<usize>,
-        values: &[f32],
-        addend: &Addend,
-    ) {
-        self.wide.resize(self.shape.count_sums(), 0);
-        let sums = self.shape.split_planes(&mut self.wide, group, range);
-        addend.add_values(self.shape.planes, values, sums);
+    fn add_wide_values(&mut self, group: usize, start: usize, values: &[f32], addend: &Addend) {
+        let shape = self.shape;
+        self.wide.resize(shape.count_sums(), 0);
+        for (index, &value) in (start..).zip(values) {
+            let term = round_wide_term(f64::from(value) * addend.factor);
+            let side = usize::from(shape.planes != Planes::Terms && value < 0.0);
+            self.wide[shape.get_sum_index(group, side, index)] += term;
+            if shape.planes == Planes::SignedTermsAndWeights {
+                let weight = addend.integer_weight * i64::from(term != 0);
+                self.wide[shape.get_sum_index(group, 2 + side, index)] += i128::from(weight);
+            }
+        }
     }
 
-    /// Adds to `targets`, which has one group, each element's sums in the group of its offset.
-    #[inline(always)]
-    pub fn gather_groups(&self, offsets: &[u32], offset_step: u32, targets: &mut Self) {
-        let length = self.shape.plane_length;
+    /// Sets `targets`, which has one group, to each element's sums in the group of its rotation.
+    pub fn gather_groups(&self, rotations: &[u32], targets: &mut Self) {
         let narrow_targets = targets.narrow.grow_to(targets.shape.count_sums());
-        gather_planes(self.get_narrow(), length, offsets, offset_step, narrow_targets);
+        gather_planes(self.get_narrow(), rotations, narrow_targets);
         if !self.wide.is_empty() {
             targets.wide.resize(targets.shape.count_sums(), 0);
-            gather_planes(&self.wide, length, offsets, offset_step, &mut targets.wide);
+            gather_planes(&self.wide, rotations, &mut targets.wide);
         }
     }
 
     /// Replaces the base's `values`, which start at index `start` of the first group, with the model's.
     #[inline(always)]
-    pub fn finalize_values(
+    pub fn finalize_values<S: Simd>(
+        &self,
+        simd: S,
+        finalizer: &Finalizer,
+        dtype: FloatDtype,
+        start: usize,
+        values: &mut [f32],
+    ) {
+        if !self.wide.is_empty() {
+            return self.finalize_wide_values(finalizer, dtype, start, values);
+        }
+        let (largest, scale) = (dtype.get_max(), finalizer.scale);
+        let (sums, length) = (self.get_narrow(), values.len().next_multiple_of(MAX_LANE_COUNT));
+        let get_plane = |plane| &sums[self.shape.get_sum_index(0, plane, start)..][..length];
+        match self.shape.planes {
+            Planes::Terms => vector::finalize_values(simd, [get_plane(0)], scale, largest, values),
+            Planes::SignedTerms => {
+                vector::finalize_values(simd, [0, 1].map(get_plane), scale, largest, values);
+            }
+            Planes::SignedTermsAndWeights => {
+                vector::finalize_values(simd, [0, 1, 2, 3].map(get_plane), scale, largest, values);
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn finalize_wide_values(
         &self,
         finalizer: &Finalizer,
         dtype: FloatDtype,
         start: usize,
         values: &mut [f32],
     ) {
-        let (largest, scale, length) = (f64::from(dtype.get_max()), finalizer.scale, values.len());
-        if !self.wide.is_empty() {
-            return self.finalize_wide_values(scale, largest, start, values);
+        let (planes, narrow) = (self.shape.planes, self.get_narrow());
+        for (index, value) in (start..).zip(values) {
+            let get_sum = |plane: usize| {
+                let index = self.shape.get_sum_index(0, plane, index);
+                i128::from(narrow[index]) + self.wide[index]
+            };
+            let side = usize::from(planes != Planes::Terms && get_sum(0) + get_sum(1) < 0);
+            let weight = if finalizer.uses_agreeing_weight { get_sum(2 + side) } else { 0 };
+            *value =
+                finalizer.compute_value(dtype, *value, get_sum(side), weight).unwrap_or(*value);
         }
-        let sums = self.get_narrow();
-        let get_plane = |index: usize| &sums[index * self.shape.plane_length + start..][..length];
-        let positive = get_plane(0);
-        if self.shape.planes == Planes::Terms {
-            return kernels::finalize_values(
-                values,
-                largest,
-                #[inline(always)]
-                |index| (positive[index] != 0, positive[index] as f64 * scale),
-            );
-        }
-        let negative = get_plane(1);
-        if self.shape.planes == Planes::SignedTerms {
-            return kernels::finalize_values(
-                values,
-                largest,
-                #[inline(always)]
-                |index| {
-                    let terms = [positive[index], negative[index]];
-                    let sum = kernels::select_elected(terms, terms);
-                    (sum != 0, sum as f64 * scale)
-                },
-            );
-        }
-        let (positive_weights, negative_weights) = (get_plane(2), get_plane(3));
-        kernels::finalize_values(
-            values,
-            largest,
-            #[inline(always)]
-            |index| {
-                let terms = [positive[index], negative[index]];
-                let sum = kernels::select_elected(terms, terms);
-                let weight = kernels::select_elected(
-                    terms,
-                    [positive_weights[index], negative_weights[index]],
-                );
-                (sum != 0, sum as f64 * scale / weight as f64)
-            },
-        );
-    }
-
-    #[inline(never)]
-    fn finalize_wide_values(&self, scale: f64, largest: f64, start: usize, values: &mut [f32]) {
-        let Shape { planes, plane_length, .. } = self.shape;
-        let narrow = self.get_narrow();
-        kernels::finalize_values(
-            values,
-            largest,
-            #[inline(always)]
-            |index| {
-                let get_sum = |plane: usize| {
-                    let index = plane * plane_length + start + index;
-                    i128::from(narrow[index]) + self.wide[index]
-                };
-                let side = usize::from(planes != Planes::Terms && get_sum(0) + get_sum(1) < 0);
-                let mut update = convert_to_f64(get_sum(side)) * scale;
-                if planes == Planes::SignedTermsAndWeights {
-                    update /= convert_to_f64(get_sum(2 + side));
-                }
-                (get_sum(side) != 0, update)
-            },
-        );
     }
 }
 
-#[inline(always)]
-fn gather_planes<T: Lane>(
-    sums: &[T],
-    plane_length: usize,
-    offsets: &[u32],
-    offset_step: u32,
-    targets: &mut [T],
-) {
-    for (group, sums) in (0..).zip(sums.chunks(targets.len().max(1))) {
-        let planes = sums.chunks(plane_length.max(1)).zip(targets.chunks_mut(plane_length.max(1)));
-        for (sums, targets) in planes {
-            kernels::gather_sums(sums, offsets, group * offset_step, targets);
+/// `rotations` has the length of a plane, and `targets` that of a group.
+fn gather_planes<T: Copy>(sums: &[T], rotations: &[u32], targets: &mut [T]) {
+    let (group_length, plane_length) = (targets.len(), rotations.len().max(1));
+    for (start, targets) in (0..).step_by(plane_length).zip(targets.chunks_mut(plane_length)) {
+        for ((index, target), &rotation) in (start..).zip(targets).zip(rotations) {
+            *target = sums[rotation as usize * group_length + index];
         }
     }
 }

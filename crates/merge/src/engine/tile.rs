@@ -2,7 +2,7 @@
 
 use std::{io, ops::Range};
 
-use fearless_simd::{Level, dispatch};
+use fearless_simd::{Level, dispatch, prelude::*};
 use mergemesh_tensor::{ChunkSource, FloatDtype, Layout};
 use mergemesh_types::Hash;
 
@@ -11,17 +11,16 @@ use super::{
     kernels::{self, decode_values},
     sums::{Addend, TileSums},
     trim::Trim,
+    vector::MAX_LANE_COUNT,
     workers::{AlignedBuffer, BatchScratch},
 };
 use crate::{
     arithmetic::Finalizer,
-    mask::{BLOCK_LENGTH, BlockMask, Masks},
+    mask::{BLOCK_LENGTH, BlockMask, Masks, Prf},
 };
 
-/// Values are decoded, selected and summed in batches that stay in the L1 cache.
-const BATCH_LENGTH: usize = 1024;
-/// Each span's sums start on a cache line.
-const SPAN_ALIGNMENT: usize = 8;
+/// Values are decoded and summed in batches that stay in the L1 cache.
+const BATCH_LENGTH: usize = 2048;
 
 /// Consecutive elements of one float tensor, inside one tile and one mask block.
 struct Span {
@@ -55,10 +54,8 @@ pub(super) struct Tile<'a> {
 pub(super) struct TileMask {
     /// One for each span.
     blocks: Vec<BlockMask>,
-    /// Each element's offset in the current set, or empty where there is none to apply.
-    pub offsets: Vec<u32>,
-    /// The distance between the offsets of two consecutive groups of sums.
-    pub offset_step: u32,
+    /// Each element's `j` in the current set, or empty where there is none to apply.
+    pub rotations: Vec<u32>,
 }
 
 /// A delta that is added to or subtracted from a tile.
@@ -70,11 +67,20 @@ pub(super) struct DeltaInput<'a> {
 }
 
 /// The part of a delta that belongs to one span.
-struct Piece {
-    span_index: usize,
+struct Piece<'a> {
+    span: &'a Span,
     dtype: FloatDtype,
     trim: Option<Trim>,
+    mask: Option<PieceMask<'a>>,
     range: Range<u64>,
+}
+
+#[derive(Clone, Copy)]
+struct PieceMask<'a> {
+    block: &'a BlockMask,
+    prf: Prf,
+    /// From the span's first element on, or empty.
+    rotations: &'a [u32],
 }
 
 impl<'a> Tile<'a> {
@@ -94,26 +100,26 @@ impl<'a> Tile<'a> {
                 start = elements.end;
                 let span =
                     Span { tensor_index, dtype, elements, byte_offset, sum_index: plane_length };
-                plane_length += span.count_elements().next_multiple_of(SPAN_ALIGNMENT);
+                plane_length += span.count_elements().next_multiple_of(MAX_LANE_COUNT);
                 spans.push(span);
             }
         }
         Self { level, model, spans, plane_length }
     }
 
-    /// Without `has_offsets`, the mask serves `redraw` or the update of `rotate`'s accumulators.
-    pub fn derive_mask(&self, masks: &Masks, has_offsets: bool) -> TileMask {
+    /// Without `has_rotations`, the mask serves `redraw` or the update of `rotate`'s accumulators.
+    pub fn derive_mask(&self, masks: &Masks, has_rotations: bool) -> TileMask {
         let derive_block = |span: &Span| {
             let name = &self.model.get_tensors()[span.tensor_index].name;
             masks.derive_block(name, span.elements.start / BLOCK_LENGTH)
         };
         let blocks: Vec<BlockMask> = self.spans.iter().map(derive_block).collect();
-        let mut offsets = vec![0; if has_offsets { self.plane_length } else { 0 }];
-        for (span, block) in self.spans.iter().zip(&blocks).filter(|_| has_offsets) {
-            let offsets = &mut offsets[span.sum_index..][..span.count_elements()];
-            dispatch!(self.level, _ => block.compute_offsets(span.get_first_counter(), offsets));
+        let mut rotations = vec![0; if has_rotations { self.plane_length } else { 0 }];
+        for (span, block) in self.spans.iter().zip(&blocks).filter(|_| has_rotations) {
+            let rotations = &mut rotations[span.sum_index..][..span.count_elements()];
+            dispatch!(self.level, _ => block.compute_rotations(span.get_first_counter(), rotations));
         }
-        TileMask { blocks, offsets, offset_step: masks.get_offset_step() }
+        TileMask { blocks, rotations }
     }
 
     /// Adds the part of `delta` that falls in this tile to `sums`.
@@ -130,7 +136,12 @@ impl<'a> Tile<'a> {
             let Some((tensor, trim)) = delta.index.find_tensor(span.tensor_index) else { continue };
             let get_offset = |index| tensor.range.start + index * tensor.dtype.get_size() as u64;
             let range = get_offset(span.elements.start)..get_offset(span.elements.end);
-            pieces.push(Piece { span_index, dtype: tensor.dtype, trim, range });
+            let mask = mask.map(|TileMask { blocks, rotations }| PieceMask {
+                block: &blocks[span_index],
+                prf: blocks[span_index].derive_position_prf(delta.contribution_id),
+                rotations: rotations.get(span.sum_index..).unwrap_or_default(),
+            });
+            pieces.push(Piece { span, dtype: tensor.dtype, trim, mask, range });
         }
         // A delta with other dtypes than the base has another data order.
         pieces.sort_unstable_by_key(|piece| piece.range.start);
@@ -140,64 +151,10 @@ impl<'a> Tile<'a> {
             for piece in run {
                 let get_offset = |offset| (offset - range.start) as usize;
                 let bytes = &bytes[get_offset(piece.range.start)..get_offset(piece.range.end)];
-                dispatch!(self.level, _ => self.add_piece(delta, piece, bytes, mask, sums, scratch));
+                dispatch!(self.level, simd => piece.add_bytes(simd, bytes, &delta.addend, sums, scratch));
             }
         }
         Ok(())
-    }
-
-    #[inline(always)]
-    fn add_piece(
-        &self,
-        DeltaInput { contribution_id, addend, .. }: &DeltaInput<'_>,
-        piece: &Piece,
-        bytes: &[u8],
-        mask: Option<&TileMask>,
-        sums: &mut TileSums,
-        scratch: &mut BatchScratch,
-    ) {
-        let span = &self.spans[piece.span_index];
-        let mask = mask.map(|mask| {
-            let block = mask.blocks[piece.span_index];
-            (mask, block, block.derive_position_prf(contribution_id))
-        });
-        let batches = bytes.chunks(BATCH_LENGTH * piece.dtype.get_size());
-        for (start, batch) in (0..).step_by(BATCH_LENGTH).zip(batches) {
-            let values = decode_values(piece.dtype, batch, &mut scratch.decoded);
-            let selected = scratch.selected.grow_to(values.len());
-            let sum_index = span.sum_index + start;
-            let Some((mask, block, prf)) = mask else {
-                let values = match piece.trim {
-                    Some(trim) => {
-                        trim.select_values(span.elements.start + start as u64, values, selected);
-                        selected
-                    }
-                    None => values,
-                };
-                sums.add_values(0, sum_index, values, addend);
-                continue;
-            };
-            let first_counter = span.get_first_counter() + start as u32;
-            if sums.shape.group_count == 1 && mask.offsets.is_empty() {
-                kernels::select_drawn_values(values, prf, first_counter, block, selected);
-                sums.add_values(0, sum_index, selected, addend);
-                continue;
-            }
-            let positions = scratch.positions.grow_to(values.len());
-            kernels::draw_positions(prf, first_counter, positions);
-            for group in 0..sums.shape.group_count {
-                if sums.shape.group_count == 1 {
-                    let pairs = positions.iter().zip(&mask.offsets[sum_index..]);
-                    let flags = pairs.map(|(&position, &offset)| block.is_kept(position, offset));
-                    kernels::select_values(values, flags, selected);
-                } else {
-                    let offset = group as u32 * mask.offset_step;
-                    let flags = positions.iter().map(|&position| block.is_kept(position, offset));
-                    kernels::select_values(values, flags, selected);
-                }
-                sums.add_values(group, sum_index, selected, addend);
-            }
-        }
     }
 
     /// Replaces the base's elements in the tile's `bytes` with the model's.
@@ -211,33 +168,108 @@ impl<'a> Tile<'a> {
         for span in &self.spans {
             let size = span.count_elements() * span.dtype.get_size();
             let bytes = &mut bytes[span.byte_offset..][..size];
-            dispatch!(self.level, _ => finalize_span(span, sums, finalizer, bytes, scratch));
+            dispatch!(self.level, simd => finalize_span(simd, span, sums, finalizer, bytes, scratch));
+        }
+    }
+}
+
+impl Piece<'_> {
+    #[inline(always)]
+    fn add_bytes<S: Simd>(
+        &self,
+        simd: S,
+        bytes: &[u8],
+        addend: &Addend,
+        sums: &mut TileSums,
+        BatchScratch { decoded, positions, .. }: &mut BatchScratch,
+    ) {
+        let batches = bytes.chunks(BATCH_LENGTH * self.dtype.get_size());
+        for (start, batch) in (0..).step_by(BATCH_LENGTH).zip(batches) {
+            let values = decode_values(self.dtype, batch, decoded);
+            let sum_index = self.span.sum_index + start;
+            // Each selector gets a loop of its own, in which it is inlined.
+            macro_rules! add_selected {
+                ($group:expr, |$index:pat_param| $is_kept:expr) => {
+                    sums.add_values(
+                        simd,
+                        ($group, sum_index),
+                        values,
+                        #[inline(always)]
+                        |$index, _| $is_kept,
+                        addend,
+                    )
+                };
+            }
+            let Some(PieceMask { block: &block, prf, rotations }) = self.mask else {
+                let first_index = self.span.elements.start + start as u64;
+                match self.trim {
+                    Some(trim) => {
+                        let selector = trim.create_selector(simd, first_index);
+                        sums.add_values(simd, (0, sum_index), values, selector, addend);
+                    }
+                    None => add_selected!(0, |_| S::mask32s::splat(simd, true)),
+                }
+                continue;
+            };
+            let mut stream = prf.start_stream(simd, self.span.get_first_counter() + start as u32);
+            let lane_count = S::i32s::LEN;
+            if sums.shape.group_count > 1 {
+                let positions = positions.grow_to(values.len().next_multiple_of(lane_count));
+                for vector in positions.chunks_exact_mut(lane_count) {
+                    stream.draw_vector().store_slice(vector);
+                }
+                for group in 0..sums.shape.group_count {
+                    let rotations = S::u32s::splat(simd, group as u32);
+                    add_selected!(group, |index| {
+                        let positions =
+                            S::i32s::from_slice(simd, &positions[index..index + lane_count]);
+                        block.select_kept::<S>(positions, rotations)
+                    });
+                }
+            } else if rotations.is_empty() {
+                let rotations = S::u32s::splat(simd, 0);
+                add_selected!(0, |_| block.select_kept::<S>(stream.draw_vector(), rotations));
+            } else {
+                let rotations = &rotations[start..];
+                add_selected!(0, |index| {
+                    let rotations =
+                        S::u32s::from_slice(simd, &rotations[index..index + lane_count]);
+                    block.select_kept::<S>(stream.draw_vector(), rotations)
+                });
+            }
         }
     }
 }
 
 #[inline(always)]
-fn finalize_span(
+fn finalize_span<S: Simd>(
+    simd: S,
     &Span { dtype, sum_index, .. }: &Span,
     sums: &TileSums,
     finalizer: &Finalizer,
     bytes: &mut [u8],
-    BatchScratch { decoded, selected, .. }: &mut BatchScratch,
+    BatchScratch { decoded, rounded, .. }: &mut BatchScratch,
 ) {
     if dtype == FloatDtype::F32 {
-        return sums.finalize_values(finalizer, dtype, sum_index, bytemuck::cast_slice_mut(bytes));
+        return sums.finalize_values(
+            simd,
+            finalizer,
+            dtype,
+            sum_index,
+            bytemuck::cast_slice_mut(bytes),
+        );
     }
     for (start, batch) in
         (sum_index..).step_by(BATCH_LENGTH).zip(bytes.chunks_mut(2 * BATCH_LENGTH))
     {
         let length = decode_values(dtype, batch, decoded).len();
         let values = &mut decoded[..length];
-        sums.finalize_values(finalizer, dtype, start, values);
+        sums.finalize_values(simd, finalizer, dtype, start, values);
         kernels::encode_halves(
             dtype,
             values,
             bytemuck::cast_slice_mut(batch),
-            selected.grow_to(length),
+            rounded.grow_to(length),
         );
     }
 }

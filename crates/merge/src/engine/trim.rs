@@ -8,6 +8,7 @@ use std::{convert::Infallible, hint::select_unpredictable, io};
 
 use fearless_simd::{Level, dispatch, prelude::*};
 
+use super::vector::Selector;
 use crate::plan::get_magnitude;
 
 /// Bisection is faster than sampling for at most this many values.
@@ -66,17 +67,19 @@ impl Trim {
         Ok(Self { magnitude, last_index: next_index })
     }
 
-    /// Copies the kept `values`, the first of which has `first_index` in its tensor, and zeroes for
-    /// the others.
+    /// Returns the selector for a batch of values, the first of which has `first_index` in its tensor.
     #[inline(always)]
-    pub fn select_values(self, first_index: u64, values: &[f32], selected: &mut [f32]) {
+    pub fn create_selector<S: Simd>(self, simd: S, first_index: u64) -> impl Selector<S> {
         let inclusive_count = self.last_index.saturating_add(1).saturating_sub(first_index);
-        let inclusive_count = inclusive_count.min(values.len() as u64) as usize;
-        let ranges = [0..inclusive_count, inclusive_count..values.len()];
-        for (range, minimum) in ranges.into_iter().zip([self.magnitude, self.magnitude + 1]) {
-            for (target, &value) in selected[range.clone()].iter_mut().zip(&values[range]) {
-                *target = if get_magnitude(value) >= minimum { value } else { 0.0 };
-            }
+        let inclusive_count = inclusive_count.min(i32::MAX as u64) as i32;
+        let mut remaining_counts = S::i32s::from_fn(simd, |lane| inclusive_count - lane as i32);
+        let magnitude = S::i32s::splat(simd, self.magnitude as i32);
+        #[inline(always)]
+        move |_, values: S::f32s| {
+            // A true lane is -1.
+            let largest_dropped = magnitude + remaining_counts.simd_gt(0).to_vector();
+            remaining_counts -= S::i32s::LEN as i32;
+            values.abs().bitcast::<S::i32s>().simd_gt(largest_dropped)
         }
     }
 }

@@ -46,7 +46,7 @@ pub(super) struct Scratch {
 #[derive(Default)]
 pub(super) struct BatchScratch {
     pub decoded: Vec<f32>,
-    pub selected: AlignedBuffer,
+    pub rounded: AlignedBuffer,
     pub positions: AlignedBuffer,
 }
 
