@@ -12,6 +12,10 @@ pub(crate) const BLOCK_LENGTH: u64 = 1 << 16;
 pub(crate) const REDRAWN_SET_SIZE_PER_ROTATION: usize = 16;
 
 const MULTIPLIERS: [u32; 4] = [0x9e37_79b1, 0x85eb_ca6b, 0xc2b2_ae35, 0x27d4_eb2f];
+const TOP_BIT: u32 = 1 << 31;
+/// The rounds of this many vectors alternate, which hides the latency of each multiplication.
+const INTERLEAVED_COUNT: usize = 4;
+pub(crate) const POSITION_ALIGNMENT: usize = INTERLEAVED_COUNT * 16;
 
 /// A counter-based pseudorandom function that needs only 32-bit lane operations.
 #[derive(Clone, Copy)]
@@ -29,35 +33,32 @@ impl Prf {
         })
     }
 
-    /// Returns the results for `first_counter` and the following counters of its block.
+    /// Fills `positions`, whose length is a multiple of [`POSITION_ALIGNMENT`], with the results for
+    /// `first_counter` and the following counters of its block. Each is less 2^31, because AVX2 has
+    /// only signed comparisons.
     #[inline(always)]
-    pub fn start_stream<S: Simd>(self, simd: S, first_counter: u32) -> PrfStream<S> {
-        let counters = S::u32s::from_fn(simd, |lane| first_counter + lane as u32);
-        let mut keys = self.0;
+    pub fn draw_positions<S: Simd>(self, simd: S, first_counter: u32, positions: &mut [i32]) {
+        let Self(mut keys) = self;
         // The multiplier is odd, so this flips the result's top bit.
         keys[3] ^= TOP_BIT;
-        PrfStream { keys, first_round: (counters + keys[0]) * MULTIPLIERS[0] }
-    }
-}
-
-const TOP_BIT: u32 = 1 << 31;
-
-/// The results of a [`Prf`] for consecutive counters, less 2^31, since AVX2 has only signed comparisons.
-pub(crate) struct PrfStream<S: Simd> {
-    keys: [u32; 4],
-    /// A counter has 16 bits, so the first round is linear in it.
-    first_round: S::u32s,
-}
-
-impl<S: Simd> PrfStream<S> {
-    #[inline(always)]
-    pub fn draw_vector(&mut self) -> S::i32s {
-        let mut state = self.first_round;
-        self.first_round += MULTIPLIERS[0].wrapping_mul(S::u32s::LEN as u32);
-        for (&key, &multiplier) in self.keys[1..].iter().zip(&MULTIPLIERS[1..]) {
-            state = ((state ^ (state >> 16)) + key) * multiplier;
+        // A counter has 16 bits, so the first round is linear in it.
+        let counters = S::u32s::from_fn(simd, |lane| first_counter + lane as u32);
+        let mut first_round = (counters + keys[0]) * MULTIPLIERS[0];
+        for positions in positions.chunks_exact_mut(INTERLEAVED_COUNT * S::u32s::LEN) {
+            let mut states = [first_round; INTERLEAVED_COUNT];
+            for state in &mut states {
+                *state = first_round;
+                first_round += MULTIPLIERS[0].wrapping_mul(S::u32s::LEN as u32);
+            }
+            for (&key, &multiplier) in keys[1..].iter().zip(&MULTIPLIERS[1..]) {
+                for state in &mut states {
+                    *state = ((*state ^ (*state >> 16)) + key) * multiplier;
+                }
+            }
+            for (state, vector) in states.iter().zip(positions.chunks_exact_mut(S::u32s::LEN)) {
+                state.bitcast::<S::i32s>().store_slice(vector);
+            }
         }
-        state.bitcast()
     }
 }
 
@@ -172,10 +173,28 @@ impl BlockMask {
         position.wrapping_sub(offset) < self.threshold
     }
 
-    /// [`Self::is_kept`] for the `positions` of a [`PrfStream`].
     #[inline(always)]
-    pub fn select_kept<S: Simd>(&self, positions: S::i32s, rotations: S::u32s) -> S::mask32s {
-        let offsets: S::i32s = (rotations * self.get_offset_step()).bitcast();
-        (positions - offsets).simd_lt((self.threshold ^ TOP_BIT) as i32)
+    pub fn subtract_offsets(&self, rotations: &[u32], positions: &mut [i32]) {
+        for (position, &rotation) in positions.iter_mut().zip(rotations) {
+            *position =
+                position.wrapping_sub_unsigned(rotation.wrapping_mul(self.get_offset_step()));
+        }
+    }
+
+    /// Returns [`Self::is_kept`] at `rotation` for the vector at an index of `positions`, which are
+    /// from [`Prf::draw_positions`].
+    #[inline(always)]
+    pub fn create_selector<S: Simd>(
+        &self,
+        simd: S,
+        positions: &[i32],
+        rotation: u32,
+    ) -> impl FnMut(usize, S::f32s) -> S::mask32s {
+        let (offset, threshold) = (rotation * self.get_offset_step(), self.threshold ^ TOP_BIT);
+        #[inline(always)]
+        move |index, _| {
+            let positions = S::i32s::from_slice(simd, &positions[index..index + S::i32s::LEN]);
+            (positions - offset as i32).simd_lt(threshold as i32)
+        }
     }
 }

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     arithmetic::Finalizer,
-    mask::{BLOCK_LENGTH, BlockMask, Masks, Prf},
+    mask::{BLOCK_LENGTH, BlockMask, Masks, POSITION_ALIGNMENT, Prf},
 };
 
 /// Values are decoded and summed in batches that stay in the L1 cache.
@@ -187,55 +187,27 @@ impl Piece<'_> {
         for (start, batch) in (0..).step_by(BATCH_LENGTH).zip(batches) {
             let values = decode_values(self.dtype, batch, decoded);
             let sum_index = self.span.sum_index + start;
-            // Each selector gets a loop of its own, in which it is inlined.
-            macro_rules! add_selected {
-                ($group:expr, |$index:pat_param| $is_kept:expr) => {
-                    sums.add_values(
-                        simd,
-                        ($group, sum_index),
-                        values,
-                        #[inline(always)]
-                        |$index, _| $is_kept,
-                        addend,
-                    )
-                };
-            }
             let Some(PieceMask { block: &block, prf, rotations }) = self.mask else {
-                let first_index = self.span.elements.start + start as u64;
-                match self.trim {
-                    Some(trim) => {
-                        let selector = trim.create_selector(simd, first_index);
-                        sums.add_values(simd, (0, sum_index), values, selector, addend);
-                    }
-                    None => add_selected!(0, |_| S::mask32s::splat(simd, true)),
+                if let Some(trim) = self.trim {
+                    let selector =
+                        trim.create_selector(simd, self.span.elements.start + start as u64);
+                    sums.add_values(simd, (0, sum_index), values, selector, addend);
+                } else {
+                    let is_kept = S::mask32s::splat(simd, true);
+                    let selector = |_, _| is_kept;
+                    sums.add_values(simd, (0, sum_index), values, selector, addend);
                 }
                 continue;
             };
-            let mut stream = prf.start_stream(simd, self.span.get_first_counter() + start as u32);
-            let lane_count = S::i32s::LEN;
-            if sums.shape.group_count > 1 {
-                let positions = positions.grow_to(values.len().next_multiple_of(lane_count));
-                for vector in positions.chunks_exact_mut(lane_count) {
-                    stream.draw_vector().store_slice(vector);
-                }
-                for group in 0..sums.shape.group_count {
-                    let rotations = S::u32s::splat(simd, group as u32);
-                    add_selected!(group, |index| {
-                        let positions =
-                            S::i32s::from_slice(simd, &positions[index..index + lane_count]);
-                        block.select_kept::<S>(positions, rotations)
-                    });
-                }
-            } else if rotations.is_empty() {
-                let rotations = S::u32s::splat(simd, 0);
-                add_selected!(0, |_| block.select_kept::<S>(stream.draw_vector(), rotations));
-            } else {
-                let rotations = &rotations[start..];
-                add_selected!(0, |index| {
-                    let rotations =
-                        S::u32s::from_slice(simd, &rotations[index..index + lane_count]);
-                    block.select_kept::<S>(stream.draw_vector(), rotations)
-                });
+            // In the loop of the sums, the PRF's long dependency chain would limit both.
+            let positions = positions.grow_to(values.len().next_multiple_of(POSITION_ALIGNMENT));
+            prf.draw_positions(simd, self.span.get_first_counter() + start as u32, positions);
+            if sums.shape.group_count == 1 && !rotations.is_empty() {
+                block.subtract_offsets(&rotations[start..], positions);
+            }
+            for group in 0..sums.shape.group_count {
+                let selector = block.create_selector(simd, positions, group as u32);
+                sums.add_values(simd, (group, sum_index), values, selector, addend);
             }
         }
     }
