@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 use super::{
+    index::compute_checksum,
     snapshot::{Snapshot, intern_snapshot},
     sums::TileSums,
 };
@@ -117,7 +118,7 @@ impl Checkpoint {
     ) -> io::Result<()> {
         let read_part = |bytes: &mut [u8], offset, checksum| {
             self.file.read_exact_at(bytes, offset)?;
-            if crc_fast::crc64_nvme(bytes) == checksum {
+            if compute_checksum(bytes) == checksum {
                 return Ok(());
             }
             Err(describe_damage(format!("the sums at offset {offset} don't match their checksum")))
@@ -153,7 +154,7 @@ impl CheckpointWriter {
         let offset = self.written_size + self.pending.len() as u64;
         let mut add_part = |bytes: &[u8]| {
             self.pending.extend_from_slice(bytes);
-            crc_fast::crc64_nvme(bytes)
+            compute_checksum(bytes)
         };
         let narrow_checksum = add_part(bytemuck::cast_slice(sums.get_narrow()));
         let wide_checksum =

@@ -1,8 +1,8 @@
 //! The one verified scan of a payload, and the checked reads that it makes possible.
 //!
-//! The scan reads each chunk through the source's BLAKE3 verification, and keeps a CRC-64 of every
-//! block. A later read needs only those CRCs, which are five times as fast and let a tile read its
-//! own part of a chunk.
+//! The scan reads each chunk through the source's BLAKE3 verification, and keeps a checksum of every
+//! block. A later read needs only those checksums, which are five times as fast and let a tile
+//! read its own part of a chunk.
 
 use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
@@ -27,6 +27,11 @@ use crate::{
 
 pub(super) const BLOCK_SIZE: u64 = 8192;
 const MAX_CACHED_HEADER_COUNT: usize = 16;
+
+/// XXH3 runs at the same rate with AVX2 as with AVX-512, whereas CRC-64 falls to a third.
+pub(super) fn compute_checksum(bytes: &[u8]) -> u64 {
+    twox_hash::XxHash3_64::oneshot(bytes)
+}
 
 /// A non-empty float tensor of a delta.
 pub(super) struct DeltaTensor {
@@ -81,20 +86,20 @@ impl PayloadIndex {
         source: &dyn ChunkSource,
         range: Range<u64>,
         buffer: &'a mut AlignedBuffer,
-    ) -> io::Result<&'a [u8]> {
+    ) -> io::Result<&'a mut [u8]> {
         let first_block = range.start / BLOCK_SIZE;
         let start = first_block * BLOCK_SIZE;
         let end = range.end.next_multiple_of(BLOCK_SIZE).min(self.size);
         let bytes = buffer.grow_to((end - start) as usize);
         source.read_unverified(start, bytes)?;
         for (index, block) in (first_block..).zip(bytes.chunks(BLOCK_SIZE as usize)) {
-            if crc_fast::crc64_nvme(block) != self.checksums[index as usize] {
+            if compute_checksum(block) != self.checksums[index as usize] {
                 let offset = index * BLOCK_SIZE;
                 let message = format!("the block at offset {offset} changed after it was verified");
                 return Err(io::Error::new(io::ErrorKind::InvalidData, message));
             }
         }
-        Ok(&bytes[(range.start - start) as usize..(range.end - start) as usize])
+        Ok(&mut bytes[(range.start - start) as usize..(range.end - start) as usize])
     }
 
     fn visit_values(
@@ -266,7 +271,7 @@ impl Indexer {
         });
         ChunkSummary {
             max_magnitude: magnitudes.max().unwrap_or(0),
-            checksums: bytes.chunks(BLOCK_SIZE as usize).map(crc_fast::crc64_nvme).collect(),
+            checksums: bytes.chunks(BLOCK_SIZE as usize).map(compute_checksum).collect(),
             hash: options.must_hash.then(|| hash_chunk(payload_size, index, bytes)),
         }
     }

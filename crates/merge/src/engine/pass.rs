@@ -121,8 +121,7 @@ impl<'a> Pass<'a> {
         let size = self.engine.get_model_size();
         let range = get_chunk_range(size, index as u32);
         let mut output = std::mem::take(&mut scratch.output);
-        let bytes = output.grow_to((range.end - range.start) as usize);
-        self.read_base(base, header, range.clone(), bytes, &mut scratch.input)?;
+        let bytes = self.read_base(base, header, range.clone(), &mut output, &mut scratch.input)?;
         let tile_size = self.engine.tile_size as usize;
         let first_tile = range.start as usize / tile_size;
         for (tile_index, bytes) in (first_tile..).zip(bytes.chunks_mut(tile_size)) {
@@ -134,27 +133,33 @@ impl<'a> Pass<'a> {
         Ok(chunk_hash)
     }
 
-    /// Fills `bytes`, which is `range` of the model, with the model's header and the base's data.
-    fn read_base(
+    /// Returns `range` of the model in `output`, with the model's header and the base's data.
+    fn read_base<'b>(
         &self,
         base: &dyn ChunkSource,
         header: &[u8],
         range: Range<u64>,
-        bytes: &mut [u8],
+        output: &'b mut AlignedBuffer,
         buffer: &mut AlignedBuffer,
-    ) -> Result<(), MergeError> {
-        let header = header.get(range.start as usize..).unwrap_or_default();
-        let (header_bytes, data) = bytes.split_at_mut(header.len().min(bytes.len()));
-        header_bytes.copy_from_slice(&header[..header_bytes.len()]);
-        if !data.is_empty() {
-            // The two files differ only in their headers, so their data sections end together.
-            let Engine { indexer, base_index, recipe, .. } = self.engine;
-            let end = range.end - (self.engine.get_model_size() - indexer.base_layout.get_size());
-            let base_data = (base_index.read_range(base, end - data.len() as u64..end, buffer))
-                .map_err(|error| MergeError::for_payload(recipe.get_base_payload_hash(), error))?;
-            data.copy_from_slice(base_data);
+    ) -> Result<&'b mut [u8], MergeError> {
+        let Engine { indexer, base_index, recipe, .. } = self.engine;
+        let describe_error = |error| MergeError::for_payload(recipe.get_base_payload_hash(), error);
+        // The two files differ only in their headers, so their data sections end together.
+        let shift = self.engine.get_model_size() - indexer.base_layout.get_size();
+        let data_start = (header.len() as u64).clamp(range.start, range.end);
+        let get_base_range = || data_start - shift..range.end - shift;
+        if data_start == range.start {
+            return base_index.read_range(base, get_base_range(), output).map_err(describe_error);
         }
-        Ok(())
+        let bytes = output.grow_to((range.end - range.start) as usize);
+        let (header_bytes, data) = bytes.split_at_mut((data_start - range.start) as usize);
+        header_bytes.copy_from_slice(&header[range.start as usize..data_start as usize]);
+        if !data.is_empty() {
+            data.copy_from_slice(
+                base_index.read_range(base, get_base_range(), buffer).map_err(describe_error)?,
+            );
+        }
+        Ok(bytes)
     }
 
     fn merge_tile(
