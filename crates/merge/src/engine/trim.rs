@@ -2,21 +2,22 @@
 //!
 //! A sample gives two magnitudes that almost surely bracket the threshold. One vectorized pass counts
 //! the values above the bracket and collects the few inside it, and the search continues among those.
-//! Short inputs, and a sample that misleads, are bisected by counting.
+//! Short inputs, and a sample that misleads, are bisected by counting, until the count is the rank.
 
-use std::{convert::Infallible, hint::select_unpredictable, io};
+use std::{convert::Infallible, hint::select_unpredictable, io, ops::RangeInclusive};
 
 use fearless_simd::{Level, dispatch, prelude::*};
 
-use super::vector::Selector;
+use super::vector::{MAX_LANE_COUNT, Selector};
 use crate::plan::get_magnitude;
 
 /// Bisection is faster than sampling for at most this many values.
-const MAX_BISECTED_LENGTH: usize = 1024;
+const MAX_BISECTED_LENGTH: usize = 2048;
 const MAX_SAMPLE_LENGTH: u64 = 1 << 18;
 /// The bracket's half-width in standard deviations. It misses about once in 16,000 tensors.
 const BRACKET_DEVIATIONS: f64 = 4.0;
 const PIECE_LENGTH: usize = 1024;
+const MAX_MAGNITUDE: u32 = u32::MAX >> 1;
 
 /// Passes all of a tensor's values to its argument, in index order, whenever it is called.
 pub(super) type Scan<'a, E> = dyn FnMut(&mut dyn FnMut(&[f32])) -> Result<(), E> + 'a;
@@ -28,25 +29,27 @@ pub(super) struct Trim {
     last_index: u64,
 }
 
-/// The magnitude of some rank, and the counts of values that are above it and equal to it.
+/// A magnitude that `count` values reach, which is at least some rank. If `count` exceeds the rank
+/// by more than the search's tolerance, this is the rank's own magnitude and `larger_count` values
+/// are above it.
 struct Threshold {
     magnitude: u32,
+    count: u64,
     larger_count: u64,
-    equal_count: u64,
 }
 
 impl Trim {
-    /// Selects the largest `kept_count` of `length` finite values.
+    /// Selects the largest `kept_count` of `length` values.
     pub fn select(
         level: Level,
         length: u64,
         kept_count: u64,
         scan: &mut Scan<'_, io::Error>,
     ) -> io::Result<Self> {
-        let Threshold { magnitude, larger_count, equal_count } =
-            find_threshold(level, length, kept_count, scan)?;
+        let Threshold { magnitude, count, larger_count } =
+            find_threshold(level, length, kept_count, 0, scan)?;
         // A zero adds nothing, whether or not it is kept.
-        if larger_count + equal_count == kept_count || magnitude == 0 {
+        if count == kept_count || magnitude == 0 {
             return Ok(Self { magnitude, last_index: u64::MAX });
         }
         let (mut remaining_count, mut next_index) = (kept_count - larger_count, 0);
@@ -91,12 +94,20 @@ fn count_values(values: &[f32], is_counted: impl Fn(u32) -> bool) -> u64 {
     flags.fold(0, u32::wrapping_add).into()
 }
 
-fn find_threshold_in(level: Level, values: &[f32], rank: u64) -> Threshold {
+fn count_from<E>(level: Level, minimum: u32, scan: &mut Scan<'_, E>) -> Result<u64, E> {
+    let mut count = 0;
+    scan(&mut |values| {
+        count += dispatch!(level, _ => count_values(values, |other| other >= minimum))
+    })?;
+    Ok(count)
+}
+
+fn find_threshold_in(level: Level, values: &[f32], rank: u64, tolerance: u64) -> Threshold {
     let scan = &mut |visit: &mut dyn FnMut(&[f32])| {
         visit(values);
         Ok::<_, Infallible>(())
     };
-    let Ok(threshold) = find_threshold(level, values.len() as u64, rank, scan);
+    let Ok(threshold) = find_threshold(level, values.len() as u64, rank, tolerance, scan);
     threshold
 }
 
@@ -105,67 +116,87 @@ fn find_threshold<E>(
     level: Level,
     length: u64,
     rank: u64,
+    tolerance: u64,
     scan: &mut Scan<'_, E>,
 ) -> Result<Threshold, E> {
     if length <= MAX_BISECTED_LENGTH as u64 {
-        let (mut buffer, mut filled_length) = ([0.0; MAX_BISECTED_LENGTH], 0);
+        let (mut buffer, mut filled_length) = ([0; MAX_BISECTED_LENGTH], 0);
         scan(&mut |values| {
-            buffer[filled_length..][..values.len()].copy_from_slice(values);
+            buffer[filled_length..][..values.len()].copy_from_slice(bytemuck::cast_slice(values));
             filled_length += values.len();
         })?;
-        return Ok(dispatch!(level, simd => bisect_buffer(simd, &mut buffer, filled_length, rank)));
+        return Ok(
+            dispatch!(level, simd => bisect_buffer(simd, &mut buffer, filled_length, rank, tolerance)),
+        );
     }
     if let Some(threshold) = search_bracket(level, length, rank, scan)? {
         return Ok(threshold);
     }
-    bisect_magnitudes(length, rank, |minimum| {
-        let mut count = 0;
-        scan(&mut |values| {
-            count += dispatch!(level, _ => count_values(values, |other| other >= minimum));
-        })?;
-        Ok(count)
+    bisect_magnitudes(0..=MAX_MAGNITUDE, length, rank, tolerance, |minimum| {
+        count_from(level, minimum, scan)
     })
 }
 
-/// `buffer` has zeros after `length`, which no step counts, so the loop needs no scalar remainder.
+/// `buffer` has zeros after the bits of `length` values. No step counts them, so the loop needs no
+/// scalar remainder.
 #[inline(always)]
-fn bisect_buffer<S: Simd>(simd: S, buffer: &mut [f32], length: usize, rank: u64) -> Threshold {
-    let values = &mut buffer[..length.next_multiple_of(S::u32s::LEN)];
-    values.iter_mut().for_each(|value| *value = value.abs());
+fn bisect_buffer<S: Simd>(
+    simd: S,
+    buffer: &mut [i32],
+    length: usize,
+    rank: u64,
+    tolerance: u64,
+) -> Threshold {
+    let (mut low, mut high) = (i32::MAX, 0);
+    for bits in &mut buffer[..length] {
+        *bits &= i32::MAX;
+        (low, high) = (low.min(*bits), high.max(*bits));
+    }
+    let magnitudes = &buffer[..length.next_multiple_of(4 * S::i32s::LEN)];
     let Ok(threshold) = bisect_magnitudes(
+        low as u32..=high as u32,
         length as u64,
         rank,
+        tolerance,
         #[inline(always)]
         |minimum| {
-            let mut count = 0u64;
-            for vector in bytemuck::cast_slice::<f32, u32>(values).chunks_exact(S::u32s::LEN) {
-                let is_counted = S::u32s::from_slice(simd, vector).simd_ge(minimum);
-                count = count.wrapping_add(is_counted.to_bitmask().count_ones().into());
+            let mut counts = [S::i32s::splat(simd, 0); 4];
+            for vectors in magnitudes.chunks_exact(4 * S::i32s::LEN) {
+                for (counts, vector) in counts.iter_mut().zip(vectors.chunks_exact(S::i32s::LEN)) {
+                    *counts -=
+                        S::i32s::from_slice(simd, vector).simd_gt(minimum as i32 - 1).to_vector();
+                }
             }
-            Ok::<_, Infallible>(count)
+            Ok::<_, Infallible>(
+                (counts[0] + counts[1] + (counts[2] + counts[3])).reduce_sum() as u64
+            )
         },
     );
     threshold
 }
 
-/// `count_from` returns how many magnitudes are at least its argument, which is never 0.
+/// `range` holds all `length` magnitudes. `count_from` returns how many are at least its argument,
+/// which is never 0.
 #[inline(always)]
 fn bisect_magnitudes<E>(
+    range: RangeInclusive<u32>,
     length: u64,
     rank: u64,
+    tolerance: u64,
     mut count_from: impl FnMut(u32) -> Result<u64, E>,
 ) -> Result<Threshold, E> {
-    // `count` values are at least `magnitude`, and `larger_count` are beyond the remaining range.
-    let (mut magnitude, mut count, mut larger_count) = (0, length, 0);
-    for bit in (0..31).rev() {
-        let trial = magnitude | 1 << bit;
+    // `count` values are at least `low`, and `larger_count` are above `high`.
+    let ((mut low, mut high), mut count, mut larger_count) = (range.into_inner(), length, 0);
+    while low < high && count > rank + tolerance {
+        let trial = low.midpoint(high) + 1;
         let trial_count = count_from(trial)?;
         let is_reached = trial_count >= rank;
-        magnitude = select_unpredictable(is_reached, trial, magnitude);
+        low = select_unpredictable(is_reached, trial, low);
+        high = select_unpredictable(is_reached, high, trial - 1);
         count = select_unpredictable(is_reached, trial_count, count);
         larger_count = select_unpredictable(is_reached, larger_count, trial_count);
     }
-    Ok(Threshold { magnitude, larger_count, equal_count: count - larger_count })
+    Ok(Threshold { magnitude: low, count, larger_count })
 }
 
 /// Returns `None` if the sample was not representative.
@@ -178,40 +209,41 @@ fn search_bracket<E>(
     let sample = draw_sample(length, scan)?;
     let (sample_length, fraction) = (sample.len() as f64, rank as f64 / length as f64);
     let margin = BRACKET_DEVIATIONS * (sample_length * fraction * (1.0 - fraction)).sqrt() + 2.0;
+    let tolerance = margin / 4.0;
     let find_magnitude = |sample_rank: f64| match sample_rank {
-        ..1.0 => f32::INFINITY.to_bits(),
+        ..1.0 => MAX_MAGNITUDE,
         _ if sample_rank > sample_length => 0,
-        _ => find_threshold_in(level, &sample, sample_rank as u64).magnitude,
+        _ => find_threshold_in(level, &sample, sample_rank as u64, tolerance as u64).magnitude,
     };
+    let expected_count = length as f64 * (2.0 * margin + tolerance) / sample_length;
+    let max_candidate_count = (2.0 * expected_count).min(0.75 * length as f64) as usize;
     let mut bracket = Bracket {
-        high: find_magnitude(sample_length * fraction - margin),
+        high: find_magnitude(sample_length * fraction - margin - tolerance),
         low: find_magnitude(sample_length * fraction + margin),
-        counts: [0; 3],
-        candidates: Vec::new(),
-        max_candidate_count: (length as f64 * (4.0 * margin / sample_length).min(0.75)) as usize,
+        high_count: 0,
+        candidates: Vec::with_capacity(max_candidate_count + PIECE_LENGTH),
+        max_candidate_count,
     };
-    scan(&mut |values| {
-        for piece in values.chunks(PIECE_LENGTH) {
-            dispatch!(level, simd => bracket.add_values(simd, piece));
+    scan(&mut |values| dispatch!(level, simd => bracket.add_values(simd, values)))?;
+    let Bracket { high, low, high_count, candidates, .. } = bracket;
+    let above_low_count = high_count + candidates.len() as u64;
+    let threshold = if rank <= high_count {
+        Threshold {
+            magnitude: high,
+            count: high_count,
+            larger_count: count_from(level, high + 1, scan)?,
         }
-    })?;
-    let Bracket { high, low, counts: [above_high, from_high, from_low], candidates, .. } = bracket;
-    let above_low = from_high + candidates.len() as u64;
-    let create_threshold = |magnitude, larger_count, count: u64| {
-        Some(Threshold { magnitude, larger_count, equal_count: count - larger_count })
-    };
-    Ok(if rank <= above_high || rank > from_low {
-        None
-    } else if rank <= from_high {
-        create_threshold(high, above_high, from_high)
-    } else if candidates.len() > bracket.max_candidate_count {
-        None
-    } else if rank > above_low {
-        create_threshold(low, above_low, from_low)
+    } else if candidates.len() > max_candidate_count {
+        return Ok(None);
+    } else if rank > above_low_count {
+        let count = if low == 0 { length } else { count_from(level, low, scan)? };
+        Threshold { magnitude: low, count, larger_count: above_low_count }
     } else {
-        let threshold = find_threshold_in(level, &candidates, rank - from_high);
-        Some(Threshold { larger_count: threshold.larger_count + from_high, ..threshold })
-    })
+        let Threshold { magnitude, count, larger_count } =
+            find_threshold_in(level, &candidates, rank - high_count, 0);
+        Threshold { magnitude, count: count + high_count, larger_count: larger_count + high_count }
+    };
+    Ok((threshold.larger_count < rank && rank <= threshold.count).then_some(threshold))
 }
 
 /// Takes one value from each stride, at a varying offset so that a matrix's columns don't alias.
@@ -235,9 +267,9 @@ fn draw_sample<E>(length: u64, scan: &mut Scan<'_, E>) -> Result<Vec<f32>, E> {
 struct Bracket {
     high: u32,
     low: u32,
-    /// The counts of magnitudes above `high`, at least `high`, and at least `low`.
-    counts: [u64; 3],
-    /// The magnitudes strictly between `low` and `high`. Copies of either bound are only counted,
+    /// The count of magnitudes that are at least `high`.
+    high_count: u64,
+    /// The magnitudes strictly between `low` and `high`. Copies of either bound are not collected,
     /// since a sparse or low-precision tensor has very many.
     candidates: Vec<f32>,
     max_candidate_count: usize,
@@ -246,26 +278,31 @@ struct Bracket {
 impl Bracket {
     #[inline(always)]
     fn add_values<S: Simd>(&mut self, simd: S, values: &[f32]) {
-        let Self { high, low, .. } = *self;
-        self.counts[0] += count_values(values, |magnitude| magnitude > high);
-        self.counts[1] += count_values(values, |magnitude| magnitude >= high);
-        self.counts[2] += count_values(values, |magnitude| magnitude >= low);
-        if self.candidates.len() > self.max_candidate_count {
-            return;
+        let (low, below_high) = (self.low as i32, self.high as i32 - 1);
+        let mut inside = [0; PIECE_LENGTH + MAX_LANE_COUNT];
+        for piece in bytemuck::cast_slice::<f32, i32>(values).chunks(PIECE_LENGTH) {
+            let (mut high_counts, mut inside_count) = (S::i32s::splat(simd, 0), 0);
+            let mut vectors = piece.chunks_exact(S::i32s::LEN);
+            for vector in &mut vectors {
+                let magnitudes = S::i32s::from_slice(simd, vector) & i32::MAX;
+                let is_high = magnitudes.simd_gt(below_high);
+                let is_inside = magnitudes.simd_gt(low) & !is_high;
+                high_counts -= is_high.to_vector();
+                // The remainder only removes the bounds check.
+                let targets = &mut inside[inside_count % PIECE_LENGTH..][..S::i32s::LEN];
+                magnitudes.compress(is_inside).store_slice(targets);
+                inside_count += is_inside.to_bitmask().count_ones() as usize;
+            }
+            self.high_count += high_counts.reduce_sum() as u64;
+            for magnitude in vectors.remainder().iter().map(|bits| bits & i32::MAX) {
+                inside[inside_count] = magnitude;
+                inside_count += usize::from(low < magnitude && magnitude <= below_high);
+                self.high_count += u64::from(magnitude > below_high);
+            }
+            if self.candidates.len() <= self.max_candidate_count {
+                self.candidates.extend_from_slice(bytemuck::cast_slice(&inside[..inside_count]));
+            }
         }
-        let (mut inside, mut inside_count) = ([0u32; PIECE_LENGTH], 0);
-        let mut vectors = bytemuck::cast_slice::<f32, u32>(values).chunks_exact(S::u32s::LEN);
-        for vector in &mut vectors {
-            let magnitudes = S::u32s::from_slice(simd, vector) & (u32::MAX >> 1);
-            let is_inside = magnitudes.simd_gt(low) & magnitudes.simd_lt(high);
-            magnitudes.compress(is_inside).store_slice(&mut inside[inside_count..][..S::u32s::LEN]);
-            inside_count += is_inside.to_bitmask().count_ones() as usize;
-        }
-        for magnitude in vectors.remainder().iter().map(|bits| bits & (u32::MAX >> 1)) {
-            inside[inside_count] = magnitude;
-            inside_count += usize::from(low < magnitude && magnitude < high);
-        }
-        self.candidates.extend_from_slice(bytemuck::cast_slice(&inside[..inside_count]));
     }
 }
 
@@ -289,12 +326,15 @@ mod tests {
             let mut sorted = values.clone();
             sorted.sort_by(|left, right| right.total_cmp(left));
             for rank in [1, 10_000, 25_000, 50_000] {
-                let threshold = find_threshold_in(Level::new(), &values, rank as u64);
-                let expected = sorted[rank - 1];
-                assert_eq!(threshold.magnitude, expected.to_bits());
-                let count = |limit: f32| sorted.partition_point(|&value| value > limit) as u64;
-                assert_eq!(threshold.larger_count, count(expected));
-                assert_eq!(threshold.equal_count, count(expected.next_down()) - count(expected));
+                let threshold = find_threshold_in(Level::new(), &values, rank, 0);
+                let count_from = |minimum: u32| {
+                    sorted.partition_point(|value| value.to_bits() >= minimum) as u64
+                };
+                assert_eq!(threshold.count, count_from(threshold.magnitude));
+                if threshold.count != rank {
+                    assert_eq!(threshold.magnitude, sorted[rank as usize - 1].to_bits());
+                    assert_eq!(threshold.larger_count, count_from(threshold.magnitude + 1));
+                }
             }
         }
     }
