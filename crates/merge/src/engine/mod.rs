@@ -14,6 +14,7 @@ mod options;
 mod parallel;
 mod pass;
 mod persist;
+mod scan;
 mod snapshot;
 mod sums;
 mod tile;
@@ -43,8 +44,9 @@ pub use self::{
     options::{EngineOptions, MemoryBudget, Tuning, list_simd_levels},
 };
 pub(crate) use self::{
-    index::{Indexer, PayloadIndex, ScanOptions},
+    index::PayloadIndex,
     parallel::map_in_parallel,
+    scan::{Indexer, ScanOptions},
 };
 use crate::{
     MaskMode, MergeError, Recipe,

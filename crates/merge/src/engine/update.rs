@@ -11,8 +11,9 @@ use mergemesh_types::Hash;
 
 use super::{
     Engine, OpenPayload,
-    index::{PayloadIndex, ScanOptions},
+    index::PayloadIndex,
     parallel::map_in_parallel,
+    scan::ScanOptions,
     snapshot::{Change, Snapshot},
     sums::{Addend, TileSums},
     tile::{DeltaInput, Tile, TileMask},

@@ -35,6 +35,7 @@ impl AlignedBuffer {
 /// costs more than merging a small delta.
 #[derive(Default)]
 pub(super) struct Scratch {
+    pub first_chunk: Vec<u8>,
     pub chunk: Vec<u8>,
     pub input: AlignedBuffer,
     pub output: AlignedBuffer,
