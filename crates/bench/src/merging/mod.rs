@@ -3,9 +3,11 @@
 mod cold;
 mod large;
 mod nodes;
+mod preload;
 mod rates;
 mod storm;
 mod update;
+mod write_floor;
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Instant};
 

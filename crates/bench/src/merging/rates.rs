@@ -63,6 +63,11 @@ impl MergeRates {
         Ok(Self { page_cache_read, page_cache_overwrite, hash, update })
     }
 
+    /// Returns the seconds to read and hash the set digest's input: an id and a weight for each member.
+    pub fn compute_manifest_hash_time(&self, live_count: usize) -> f64 {
+        36.0 * live_count as f64 * (1.0 / self.hash + 1.0 / self.page_cache_read)
+    }
+
     /// Returns the seconds to read the base and one F32 delta of `size` bytes, update the
     /// accumulators, and hash and write the model. A new delta is also verified.
     pub fn compute_floor(&self, options: &RecipeOptions, size: usize, is_addition: bool) -> f64 {

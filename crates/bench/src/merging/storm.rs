@@ -5,23 +5,21 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::Args;
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::future::try_join_all;
 use mergemesh_harness::config::RecipeOptions;
-use mergemesh_types::{Contribution, Hash};
+use mergemesh_types::Contribution;
 use rayon::prelude::*;
 
 use super::{
     Dataset, RecipeArguments,
     nodes::{NODE_COUNT, Nodes},
+    preload::preload_pools,
     rates::MergeRates,
+    write_floor::WriteFloor,
 };
-use crate::local::{
-    ProductArguments, Samples, parse_size,
-    rates::{ByteCosts, measure_durable_copies, measure_sync_latency},
-};
+use crate::local::{ProductArguments, Samples, parse_size};
 
 const WRITE_INTERVAL: Duration = Duration::from_millis(1200);
-const PRELOAD_CONCURRENCY: usize = 24;
 /// Shorter than the default, so that a short run has checkpoints beside its writes.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(8);
 
@@ -33,7 +31,7 @@ pub struct StormArguments {
     recipes: RecipeArguments,
     #[arg(long, default_value = "256KB", value_parser = parse_size)]
     delta_size: u64,
-    /// In ascending order. Each node stores this many deltas
+    /// In ascending order. The disk and this process hold the largest count of deltas once
     #[arg(long, value_delimiter = ',', default_value = "100,1000,25000")]
     live_counts: Vec<usize>,
     /// Timed writes into each pool at each live count, 50 a minute, of which half are retractions
@@ -58,12 +56,6 @@ struct Timings {
 }
 
 impl Pool<'_> {
-    async fn push_contribution(&self, index: usize) -> Result<Hash> {
-        let Contribution { payload_hash, weight, .. } = &self.dataset.contributions[index];
-        let delta = Bytes::copy_from_slice(&self.dataset.payloads[payload_hash]);
-        self.nodes.push_delta(&self.name, index % NODE_COUNT, *weight, delta).await
-    }
-
     /// Pushes the contributions from `next_index` on, and retracts those from `oldest_index` on.
     async fn play_writes(
         &self,
@@ -102,18 +94,6 @@ impl Pool<'_> {
     }
 }
 
-/// Returns the seconds that a retraction and a push of `payload` need before their merge.
-fn measure_write_floors(product: &ProductArguments, payload: &[u8]) -> Result<[f64; 2]> {
-    let directory = &product.scratch_directory;
-    let copies = (0..9).map(|_| measure_durable_copies(directory, payload, NODE_COUNT));
-    let copy_seconds = copies.collect::<Result<Samples>>()?.get_median();
-    let costs = ByteCosts::measure(directory)?;
-    // Transfer and disk overlap, and each node hashes and decrypts on one core.
-    let transfer_seconds = (costs.tcp + costs.cipher + costs.hash) * payload.len() as f64 / 1e9;
-    let sync_seconds = measure_sync_latency(directory)?;
-    Ok([sync_seconds, sync_seconds + copy_seconds.max(transfer_seconds)])
-}
-
 pub async fn run_benchmark(arguments: &StormArguments) -> Result<()> {
     let StormArguments { product, live_counts, merge_threads, .. } = arguments;
     ensure!(live_counts.is_sorted(), "--live-counts must be in ascending order");
@@ -123,7 +103,7 @@ pub async fn run_benchmark(arguments: &StormArguments) -> Result<()> {
         Dataset::generate(arguments.delta_size, max_count + pair_count * live_counts.len())?;
     let (rates, size) =
         (MergeRates::measure(&product.scratch_directory)?, dataset.get_base().len());
-    let write_floors = measure_write_floors(product, dataset.get_base())?;
+    let write_floor = WriteFloor::measure(&product.scratch_directory, dataset.get_base())?;
     let interval = CHECKPOINT_INTERVAL.as_secs().to_string();
     let environment = [
         ("MERGEMESH_MERGE_THREADS", &**merge_threads),
@@ -137,18 +117,22 @@ pub async fn run_benchmark(arguments: &StormArguments) -> Result<()> {
         pools.push(Pool { name, options, nodes: &nodes, dataset: &dataset });
     }
 
-    println!("{rates}\nmedian/max/floor ms: push, its merge | retraction, its merge");
+    println!(
+        "{rates}\n{write_floor}\nmedian/max/floor ms: push, its merge | retraction, its merge"
+    );
     let (mut live, mut served) = (0..0, Vec::new());
     for &live_count in live_counts {
         let indexes = live.end..live.start + live_count;
         live.end = indexes.end;
-        let pushes =
-            indexes.flat_map(|index| pools.iter().map(move |pool| pool.push_contribution(index)));
-        stream::iter(pushes)
-            .buffer_unordered(PRELOAD_CONCURRENCY)
-            .try_for_each(async |_| Ok(()))
-            .await?;
+        let start = Instant::now();
+        preload_pools(&nodes, &dataset, &dataset.contributions[indexes])?;
+        let preload_time = start.elapsed();
         try_join_all(pools.iter().map(|pool| nodes.wait_for_count(&pool.name, live_count))).await?;
+        println!(
+            "{live_count} live: preloaded in {preload_time:.1?}, merged in {:.1?}; hashing the manifest takes {:.3} ms",
+            start.elapsed() - preload_time,
+            rates.compute_manifest_hash_time(live_count) * 1e3,
+        );
         rustix::fs::syncfs(std::fs::File::open(nodes.cluster.get_directory())?)?;
         let play_writes = |(number, pool): (u32, _)| {
             let delay = WRITE_INTERVAL * number / pools.len() as u32;
@@ -158,8 +142,11 @@ pub async fn run_benchmark(arguments: &StormArguments) -> Result<()> {
         live = live.start + pair_count..live.end + pair_count;
         for (pool, Timings { publications, merges }) in pools.iter().zip(all_timings) {
             let [retraction, push] = [0, 1].map(|kind| {
-                let floor = rates.compute_floor(&pool.options, size, kind == 1) * 1e3;
-                let whole = publications[kind].format_with_floor(floor + write_floors[kind] * 1e3);
+                let floor = 1e3
+                    * (rates.compute_floor(&pool.options, size, kind == 1)
+                        + rates.compute_manifest_hash_time(live_count));
+                let whole = publications[kind]
+                    .format_with_floor(floor + write_floor.get_seconds(kind == 1) * 1e3);
                 format!("{whole} {}", merges[kind].format_with_floor(floor))
             });
             println!("{live_count} {}: {push} | {retraction}", pool.name);
