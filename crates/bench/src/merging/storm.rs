@@ -1,6 +1,9 @@
 //! `storm`: each strategy has a pool on the same three nodes, and the pools' writes are interleaved.
 
-use std::time::{Duration, Instant};
+use std::{
+    ops::Range,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -46,6 +49,8 @@ struct Pool<'a> {
     options: RecipeOptions,
     nodes: &'a Nodes,
     dataset: &'a Dataset,
+    /// The contributions that only this pool receives, so that no timed push finds its payload stored.
+    pushes: &'a [Contribution],
 }
 
 /// Milliseconds of retractions and of pushes.
@@ -56,21 +61,16 @@ struct Timings {
 }
 
 impl Pool<'_> {
-    /// Pushes the contributions from `next_index` on, and retracts those from `oldest_index` on.
-    async fn play_writes(
-        &self,
-        (oldest_index, next_index): (usize, usize),
-        write_count: u32,
-        delay: Duration,
-    ) -> Result<Timings> {
+    /// Alternates between pushes and retractions, for the indexes in `pair_indexes`.
+    async fn play_writes(&self, pair_indexes: Range<usize>, delay: Duration) -> Result<Timings> {
         let subscription = self.nodes.subscribe_to_pool(&self.name).await?;
         let first_time = tokio::time::Instant::now() + WRITE_INTERVAL + delay;
         let get_merges = || self.nodes.get_metrics(0, ["merges_total", "merge_seconds_total"]);
         let send_write = async |number: u32| {
             let is_push = number.is_multiple_of(2);
-            let index = number as usize / 2 + if is_push { next_index } else { oldest_index };
+            let index = pair_indexes.start + number as usize / 2;
             let Contribution { contribution_id, payload_hash, weight } =
-                self.dataset.contributions[index];
+                if is_push { self.pushes[index] } else { self.dataset.contributions[index] };
             let delta = Bytes::copy_from_slice(&self.dataset.payloads[&payload_hash]);
             tokio::time::sleep_until(first_time + WRITE_INTERVAL * number).await;
             let (before, start, node) = (get_merges().await?, Instant::now(), index % NODE_COUNT);
@@ -85,7 +85,8 @@ impl Pool<'_> {
             anyhow::Ok((usize::from(is_push), (end - start).as_secs_f64(), merge_seconds))
         };
         let mut timings = Timings::default();
-        for (kind, seconds, merge_seconds) in try_join_all((0..write_count).map(send_write)).await?
+        for (kind, seconds, merge_seconds) in
+            try_join_all((0..2 * pair_indexes.len() as u32).map(send_write)).await?
         {
             timings.publications[kind].add(seconds * 1e3);
             merge_seconds.inspect(|seconds| timings.merges[kind].add(seconds * 1e3));
@@ -99,8 +100,14 @@ pub async fn run_benchmark(arguments: &StormArguments) -> Result<()> {
     ensure!(live_counts.is_sorted(), "--live-counts must be in ascending order");
     let max_count = *live_counts.last().context("--live-counts is empty")?;
     let pair_count = arguments.write_count as usize / 2;
-    let dataset =
-        Dataset::generate(arguments.delta_size, max_count + pair_count * live_counts.len())?;
+    let push_count = pair_count * live_counts.len();
+    ensure!(
+        push_count <= live_counts[0],
+        "--write-count would retract {push_count} contributions, more than the first of --live-counts"
+    );
+    let delta_count = max_count + push_count * arguments.recipes.strategies.len();
+    let dataset = Dataset::generate(arguments.delta_size, delta_count)?;
+    let (shared, pushes) = dataset.contributions.split_at(max_count);
     let (rates, size) =
         (MergeRates::measure(&product.scratch_directory)?, dataset.get_base().len());
     let write_floor = WriteFloor::measure(&product.scratch_directory, dataset.get_base())?;
@@ -111,21 +118,22 @@ pub async fn run_benchmark(arguments: &StormArguments) -> Result<()> {
     ];
     let nodes = Nodes::start(product, &environment, None).await?;
     let mut pools = Vec::new();
-    for (name, options) in arguments.recipes.list_options() {
+    for ((name, options), pushes) in arguments.recipes.list_options().zip(pushes.chunks(push_count))
+    {
         let name = name.replace(':', "-");
         nodes.create_pool(&name, &options, Bytes::copy_from_slice(dataset.get_base())).await?;
-        pools.push(Pool { name, options, nodes: &nodes, dataset: &dataset });
+        pools.push(Pool { name, options, nodes: &nodes, dataset: &dataset, pushes });
     }
 
     println!(
         "{rates}\n{write_floor}\nmedian/max/floor ms: push, its merge | retraction, its merge"
     );
-    let (mut live, mut served) = (0..0, Vec::new());
-    for &live_count in live_counts {
-        let indexes = live.end..live.start + live_count;
-        live.end = indexes.end;
+    let (mut preloaded_count, mut served) = (0, Vec::new());
+    for (round, &live_count) in live_counts.iter().enumerate() {
+        let pair_indexes = round * pair_count..(round + 1) * pair_count;
         let start = Instant::now();
-        preload_pools(&nodes, &dataset, &dataset.contributions[indexes])?;
+        preload_pools(&nodes, &dataset, &shared[preloaded_count..live_count])?;
+        preloaded_count = live_count;
         let preload_time = start.elapsed();
         try_join_all(pools.iter().map(|pool| nodes.wait_for_count(&pool.name, live_count))).await?;
         println!(
@@ -136,10 +144,9 @@ pub async fn run_benchmark(arguments: &StormArguments) -> Result<()> {
         rustix::fs::syncfs(std::fs::File::open(nodes.cluster.get_directory())?)?;
         let play_writes = |(number, pool): (u32, _)| {
             let delay = WRITE_INTERVAL * number / pools.len() as u32;
-            Pool::play_writes(pool, (live.start, live.end), 2 * pair_count as u32, delay)
+            Pool::play_writes(pool, pair_indexes.clone(), delay)
         };
         let all_timings = try_join_all((0..).zip(&pools).map(play_writes)).await?;
-        live = live.start + pair_count..live.end + pair_count;
         for (pool, Timings { publications, merges }) in pools.iter().zip(all_timings) {
             let [retraction, push] = [0, 1].map(|kind| {
                 let floor = 1e3
@@ -151,7 +158,9 @@ pub async fn run_benchmark(arguments: &StormArguments) -> Result<()> {
             });
             println!("{live_count} {}: {push} | {retraction}", pool.name);
             let model_hash = nodes.wait_for_count(&pool.name, live_count).await?;
-            served.push((dataset.build_recipe(&pool.options)?, live.clone(), model_hash));
+            let live =
+                [&shared[pair_indexes.end..live_count], &pool.pushes[..pair_indexes.end]].concat();
+            served.push((dataset.build_recipe(&pool.options)?, live, model_hash));
         }
     }
 
@@ -168,7 +177,6 @@ pub async fn run_benchmark(arguments: &StormArguments) -> Result<()> {
     drop(nodes);
 
     served.par_iter().try_for_each(|(recipe, live, model_hash)| {
-        let contributions = &dataset.contributions[live.clone()];
-        dataset.check_model(&arguments.recipes, recipe, contributions, &[*model_hash])
+        dataset.check_model(&arguments.recipes, recipe, live, &[*model_hash])
     })
 }
