@@ -16,6 +16,7 @@ use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 use anyhow::{Context, Result, ensure};
 pub use archive::{DEFAULT_VERSION_CACHE_SIZE, ResolvedVersion, VersionDescription};
 pub use fleet::{FleetAnswers, NodeReport, PoolReport, ServedReport};
+pub use memory::limit_allocator_arenas;
 use mergemesh_auth::ClusterKey;
 pub use mergemesh_protocol::{Counters, LATENCY_BOUNDS, LatencyHistogram};
 use mergemesh_protocol::{Identity, RestoredState};

@@ -5,13 +5,28 @@ use std::{
     time::Duration,
 };
 
-use crate::driver::{Driver, run_and_wait};
+use crate::{
+    NodeConfig,
+    driver::{Driver, run_and_wait},
+};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(4);
 /// An interval with less traffic between nodes than this is quiet.
 const MAX_QUIET_SIZE: u64 = 64 * 1024;
 /// Less traffic than this since the last release leaves too little garbage for another one.
 const MIN_BURST_SIZE: u64 = 4 << 20;
+
+/// Limits glibc to one arena for each thread that can be busy, instead of eight for each core. Every
+/// short-lived thread of a burst would otherwise leave its own partly used pages behind. Call it
+/// before any thread starts.
+pub fn limit_allocator_arenas(config: &NodeConfig) {
+    let _arena_count = config.io_threads.max(config.merge_threads).try_into().unwrap_or(i32::MAX);
+    #[cfg(target_env = "gnu")]
+    // SAFETY: the function has no precondition.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, _arena_count);
+    }
+}
 
 fn release_free_memory() {
     #[cfg(target_env = "gnu")]

@@ -18,7 +18,7 @@ use mergemesh_auth::{ClusterKey, TokenAuthority};
 use mergemesh_http::{HttpConfig, Limits, load_tls_config, serve_http};
 use mergemesh_node::{
     DEFAULT_CHECKPOINT_INTERVAL, DEFAULT_MERGE_MEMORY, DEFAULT_SCRUB_INTERVAL,
-    DEFAULT_VERSION_CACHE_SIZE, Node, NodeConfig, bind_listener,
+    DEFAULT_VERSION_CACHE_SIZE, Node, NodeConfig, bind_listener, limit_allocator_arenas,
 };
 use settings::{LogFormat, NodeSettings};
 use tokio::net::unix::pipe;
@@ -59,6 +59,7 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
     let http_address = settings.http_listen.unwrap_or(DEFAULT_HTTP_LISTEN);
     let http_config = create_http_config(&settings, http_address, &node_config.cluster_key)?;
     initialize_logging(&settings)?;
+    limit_allocator_arenas(&node_config);
 
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(node_config.io_threads.div_ceil(IO_THREADS_PER_MESSAGE_THREAD))
