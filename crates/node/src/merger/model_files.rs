@@ -62,17 +62,22 @@ impl SpareModel {
         size: u64,
         reserve: &Reserve,
     ) -> io::Result<(BlobWriter, ModelFile)> {
-        let spare_file = self.lock_file().take();
-        let reused =
-            spare_file.filter(|file| file.creation_time.elapsed() < MAX_REUSED_AGE).and_then(
-                |file| Some((BlobWriter::overwrite(file.path.get_path()?, size).ok()?, file)),
-            );
+        // Deleting a large file takes longer than a merge, so an old one stays until the next
+        // publication replaces it.
+        let spare_file =
+            self.lock_file().take_if(|file| file.creation_time.elapsed() < MAX_REUSED_AGE);
+        let reused = spare_file.and_then(|file| {
+            Some((BlobWriter::overwrite(file.path.get_path()?, size).ok()?, file))
+        });
         let create_file = || {
             let (writer, path) = BlobWriter::create(&path, size)?;
             writer.allocate()?;
             Ok((writer, CreatedFile { path, creation_time: Instant::now() }))
         };
-        let (writer, file) = reused.map_or_else(|| reserve.spend(create_file), Ok)?;
+        let (writer, file) = reused.map_or_else(create_file, Ok).or_else(|_| {
+            self.delete_file();
+            reserve.spend(create_file)
+        })?;
         let spare = if size <= MAX_REUSED_SIZE { Arc::downgrade(self) } else { Weak::new() };
         Ok((writer, ModelFile { file: Some(file), spare }))
     }
