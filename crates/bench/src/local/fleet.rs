@@ -51,30 +51,40 @@ pub fn enter_network_namespace() -> Result<()> {
     run_command(Command::new("ip").args(["link", "set", "lo", "up"])).map(drop)
 }
 
-/// Returns for each node the time of the reading, its sent bytes and its CPU seconds.
-async fn read_counters(cluster: &Cluster) -> Result<Vec<(Instant, f64, f64)>> {
-    let mut counters = Vec::new();
-    for (node, pid) in cluster.list_pids()?.into_iter().enumerate() {
+/// Returns for each node the time of the reading, and its sent bytes.
+async fn read_sent_sizes(cluster: &Cluster) -> Result<Vec<(Instant, f64)>> {
+    let mut sizes = Vec::new();
+    for node in 0..cluster.run.client.fleet.nodes.len() {
         let sent = cluster.run.client.fleet.get_status(node).await?.bytes_sent;
-        counters.push((
-            Instant::now(),
-            (sent.control + sent.payload) as f64,
-            read_cpu_seconds(pid)?,
-        ));
+        sizes.push((Instant::now(), (sent.control + sent.payload) as f64));
     }
-    Ok(counters)
+    Ok(sizes)
+}
+
+/// Returns for each node the time of the reading, and its CPU seconds.
+fn read_cpu_times(cluster: &Cluster) -> Result<Vec<(Instant, f64)>> {
+    let read_time = |pid| Ok((Instant::now(), read_cpu_seconds(pid)?));
+    cluster.list_pids()?.into_iter().map(read_time).collect()
+}
+
+fn compute_rates(start: &[(Instant, f64)], end: &[(Instant, f64)], scale: f64) -> Vec<f64> {
+    let compute_rate = |(start, end): (&(Instant, f64), &(Instant, f64))| {
+        (end.1 - start.1) * scale / (end.0 - start.0).as_secs_f64()
+    };
+    start.iter().zip(end).map(compute_rate).collect()
 }
 
 async fn measure_idle_nodes(cluster: &Cluster, duration: Duration) -> Result<String> {
-    let start = read_counters(cluster).await?;
+    // The status requests lie outside the interval of the CPU times.
+    let (start_sizes, start_times) = (read_sent_sizes(cluster).await?, read_cpu_times(cluster)?);
     tokio::time::sleep(duration).await;
-    let [mut traffic, mut cpu, mut memory, mut threads, mut descriptors] =
-        std::array::from_fn(|_| Samples::default());
-    for (end, start) in read_counters(cluster).await?.into_iter().zip(start) {
-        let seconds = (end.0 - start.0).as_secs_f64();
-        traffic.add((end.1 - start.1) / 1e3 / seconds);
-        cpu.add((end.2 - start.2) * 100.0 / seconds);
-    }
+    let cpu = compute_rates(&start_times, &read_cpu_times(cluster)?, 100.0);
+    let traffic = compute_rates(&start_sizes, &read_sent_sizes(cluster).await?, 1e-3);
+    let busiest =
+        (0..cpu.len()).max_by(|&left, &right| cpu[left].total_cmp(&cpu[right])).unwrap_or(0);
+    let busiest = format!("node {busiest}, which sent {:.3} KB/s", traffic[busiest]);
+    let [cpu, traffic] = [cpu, traffic].map(Samples::from_iter);
+    let [mut memory, mut threads, mut descriptors] = std::array::from_fn(|_| Samples::default());
     for pid in cluster.list_pids()? {
         let process = Process::new(pid as i32)?;
         let status = process.status()?;
@@ -83,7 +93,7 @@ async fn measure_idle_nodes(cluster: &Cluster, duration: Duration) -> Result<Str
         descriptors.add(process.fd_count()? as f64);
     }
     Ok(format!(
-        "idle private MB: {memory}\nidle % of a core: {cpu}\nidle KB/s sent: {traffic}\n\
+        "idle private MB: {memory}\nidle % of a core: {cpu}, the most on {busiest}\nidle KB/s sent: {traffic}\n\
          threads: {threads}; file descriptors: {descriptors}"
     ))
 }

@@ -47,11 +47,15 @@ pub struct CoreSplit {
 
 impl CoreSplit {
     pub fn new(measured_count: usize) -> Result<Self> {
-        let (mut measured, mut others) = (CpuSet::new(), sched_getaffinity(None)?);
+        Self::split_cores(sched_getaffinity(None)?, measured_count)
+    }
+
+    fn split_cores(mut others: CpuSet, measured_count: usize) -> Result<Self> {
+        let mut measured = CpuSet::new();
         let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|core| others.is_set(*core)).collect();
         ensure!(
             (1..cores.len()).contains(&measured_count),
-            "--cores must be at least 1 and below this machine's {}, got {measured_count}",
+            "--cores must be at least 1 and below the {} unassigned cores, got {measured_count}",
             cores.len()
         );
         for &core in &cores[..measured_count] {
@@ -59,6 +63,11 @@ impl CoreSplit {
             others.unset(core);
         }
         Ok(Self { measured, others })
+    }
+
+    /// Returns the split of the other cores into as many as are measured here, and the rest.
+    pub fn split_others(&self) -> Result<Self> {
+        Self::split_cores(self.others, self.measured.count() as usize)
     }
 
     /// Moves the threads for which `is_measured` holds to the measured cores, and the rest off them.

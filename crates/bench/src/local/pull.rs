@@ -1,4 +1,5 @@
-//! `pull`. Each server runs on the same cores, and the clients on the others.
+//! `pull`. Each server runs on the same cores, and the clients on the others. While time to fleet is
+//! measured, each node has cores of its own, as it would have a machine.
 
 use std::{
     fs,
@@ -14,7 +15,11 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use mergemesh_harness::{cluster::spawn_child, deltas::DeltaKey, load::wait_until};
-use reqwest::{Method, header::AUTHORIZATION};
+use mergemesh_types::Hash;
+use reqwest::{
+    Method,
+    header::{AUTHORIZATION, ETAG},
+};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::{
@@ -23,6 +28,10 @@ use super::{
 };
 
 const NODE_COUNT: usize = 3;
+/// More models than the version cache holds, so that every request for one is a derivation.
+const OLD_VERSION_COUNT: u32 = 10;
+/// How long a load runs before the timed push.
+const WARM_UP_DURATION: Duration = Duration::from_millis(300);
 const SAMPLE_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
@@ -33,11 +42,15 @@ pub struct PullArguments {
     size: u64,
     #[arg(long, default_value_t = 32)]
     clients: usize,
-    /// The server's cores
+    /// Each node's cores. The machine needs more than three times as many
     #[arg(long, default_value_t = 8)]
     cores: usize,
+    /// Samples of the download rate
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(1..))]
     samples: u32,
+    /// Samples of time to fleet under each load
+    #[arg(long, default_value_t = 9, value_parser = clap::value_parser!(u32).range(1..))]
+    pushes: u32,
     /// The nginx executable. Without it, the peer is not run
     #[arg(long)]
     nginx: Option<PathBuf>,
@@ -171,12 +184,42 @@ async fn measure_time_to_fleet(cluster: &Cluster, index: u32) -> Result<f64> {
     Ok(start.elapsed().as_secs_f64())
 }
 
+/// Times a push while node 0 derives `versions` back to back. Also returns the number of derivations.
+async fn measure_during_derivations(
+    cluster: &Cluster,
+    index: u32,
+    versions: &mut impl Iterator<Item = (Hash, Hash)>,
+) -> Result<(f64, u32)> {
+    let (fleet, should_stop) = (&cluster.run.client.fleet, AtomicBool::new(false));
+    let derive_versions = async {
+        let mut derivation_count = 0;
+        while !should_stop.load(Ordering::Relaxed) {
+            let (set_digest, model_hash) = versions.next().context("there is no old version")?;
+            let path = fleet.format_pool_path(&format!("/model?version={set_digest}"));
+            let response = fleet.build_request(Method::HEAD, 0, &path, None).send().await?;
+            let tag = response.error_for_status_ref()?.headers()[ETAG].to_str()?;
+            ensure!(tag.contains(&model_hash.to_string()), "ETag is {tag}, expected {model_hash}");
+            derivation_count += 1;
+        }
+        Ok(derivation_count)
+    };
+    let measure_push = async {
+        tokio::time::sleep(WARM_UP_DURATION).await;
+        let seconds = measure_time_to_fleet(cluster, index).await;
+        should_stop.store(true, Ordering::Relaxed);
+        seconds
+    };
+    tokio::try_join!(measure_push, derive_versions)
+}
+
 pub async fn run_benchmark(arguments: PullArguments) -> Result<()> {
     let PullArguments { product, size, clients, cores, .. } = &arguments;
     let options = create_run_options(*size);
     let mut cluster = Cluster::create(product, (NODE_COUNT, 1), Some(*cores), options)?;
     cluster.run.set_up().await?;
     let (core_split, pids) = (CoreSplit::new(*cores)?, cluster.list_pids()?);
+    let second_split = core_split.split_others()?;
+    let third_split = second_split.split_others()?;
     for &pid in pids.iter().chain([&std::process::id()]) {
         core_split.assign_threads(pid, |_| pid == pids[0])?;
     }
@@ -201,7 +244,7 @@ pub async fn run_benchmark(arguments: PullArguments) -> Result<()> {
         None => None,
     };
 
-    let [mut rate, mut cpu, mut peer_rate, mut idle_time, mut loaded_time] =
+    let [mut rate, mut cpu, mut peer_rate, mut idle_time, mut loaded_time, mut derivation_time] =
         std::array::from_fn(|_| Samples::default());
     cluster.wait_until_idle().await?;
     for _ in 0..arguments.samples {
@@ -213,12 +256,28 @@ pub async fn run_benchmark(arguments: PullArguments) -> Result<()> {
             peer_rate.add(nginx.target.measure_rate(*clients, &model)?);
         }
     }
-    for index in 0..arguments.samples {
-        idle_time.add(measure_time_to_fleet(&cluster, 2 * index).await?);
+    second_split.assign_threads(pids[1], |_| true)?;
+    third_split.assign_threads(pids[2], |_| true)?;
+    third_split.assign_threads(std::process::id(), |_| false)?;
+    let mut old_versions = Vec::new();
+    for index in 0..OLD_VERSION_COUNT {
+        measure_time_to_fleet(&cluster, index).await?;
+        old_versions.extend(cluster.run.get_served_version(0));
+    }
+    let (mut old_versions, mut derivation_count) = (old_versions.into_iter().cycle(), 0);
+    cluster.wait_until_idle().await?;
+    for index in (OLD_VERSION_COUNT..).step_by(3).take(arguments.pushes as usize) {
+        tokio::time::sleep(WARM_UP_DURATION).await;
+        idle_time.add(measure_time_to_fleet(&cluster, index).await?);
+        cluster.wait_until_idle().await?;
+        let (seconds, count) =
+            measure_during_derivations(&cluster, index + 1, &mut old_versions).await?;
+        derivation_time.add(seconds);
+        derivation_count += count;
         cluster.wait_until_idle().await?;
         let measure = || {
-            thread::sleep(Duration::from_millis(300));
-            let task = measure_time_to_fleet(&cluster, 2 * index + 1);
+            thread::sleep(WARM_UP_DURATION);
+            let task = measure_time_to_fleet(&cluster, index + 2);
             tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(task))
         };
         loaded_time.add(target.run_with_clients(*clients, None, measure)?.0?);
@@ -227,6 +286,7 @@ pub async fn run_benchmark(arguments: PullArguments) -> Result<()> {
     cluster.finish().await?;
     println!("{clients} downloads of {size} bytes from {cores} cores");
     println!("time to fleet s, idle: {idle_time}; during downloads: {loaded_time}");
+    println!("time to fleet s during {derivation_count} derivations: {derivation_time}");
     if nginx.is_some() {
         println!("nginx GB/s: {peer_rate}");
     }

@@ -99,11 +99,12 @@ impl WriteFloor {
         })
     }
 
-    /// A retraction needs the request, the record's broadcast, its fsync and the event. A push first
-    /// sends the payload to the replicas, whose disks overlap the transfer, and gets their answers.
+    /// A refused write must change nothing, so the replicas answer before the record spreads. The
+    /// messages are the request, that round trip, the record and the event. The replicas' disks
+    /// overlap a payload's transfer.
     pub fn get_seconds(&self, is_push: bool) -> f64 {
-        let first_phase = 2.0 * self.message + self.payload_sync.max(self.transfer);
-        3.0 * self.message + self.record_sync + if is_push { first_phase } else { 0.0 }
+        let payload_seconds = if is_push { self.payload_sync.max(self.transfer) } else { 0.0 };
+        5.0 * self.message + payload_seconds + self.record_sync
     }
 }
 
