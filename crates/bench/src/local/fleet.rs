@@ -19,8 +19,8 @@ use super::{
 };
 
 const REGION_COUNT: usize = 4;
-/// Links that only the join needed are closed within this time.
-const SETTLING_TIME: Duration = Duration::from_secs(10);
+/// Links that only the join needed are closed within this time, and nodes release their free memory.
+const SETTLING_TIME: Duration = Duration::from_secs(15);
 const PARTITION_WRITE_INTERVAL: Duration = Duration::from_millis(1200);
 
 #[derive(Args)]

@@ -105,14 +105,19 @@ impl fmt::Display for ByteCosts {
     }
 }
 
-fn write_durable_file(directory: &Path, bytes: &[u8]) -> std::io::Result<std::fs::File> {
-    let mut file = tempfile::tempfile_in(directory)?;
+/// Writes and fsyncs `bytes`, with the disk busy from the start.
+pub fn write_durably(mut file: &std::fs::File, bytes: &[u8]) -> std::io::Result<()> {
     for block in bytes.chunks(16 * CHUNK_SIZE) {
         file.write_all(block)?;
         // SAFETY: the descriptor is open, and the call reads no memory.
         unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
     }
-    file.sync_all().map(|()| file)
+    file.sync_all()
+}
+
+fn write_durable_file(directory: &Path, bytes: &[u8]) -> std::io::Result<std::fs::File> {
+    let file = tempfile::tempfile_in(directory)?;
+    write_durably(&file, bytes).map(|()| file)
 }
 
 /// Returns the seconds to make `copy_count` files of `bytes` durable, written concurrently and with

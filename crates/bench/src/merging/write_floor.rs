@@ -18,7 +18,10 @@ use std::{
 use anyhow::Result;
 
 use super::nodes::NODE_COUNT;
-use crate::local::{Samples, rates::ByteCosts};
+use crate::local::{
+    Samples,
+    rates::{ByteCosts, write_durably},
+};
 
 const SAMPLE_COUNT: usize = 21;
 const PAUSE: Duration = Duration::from_millis(20);
@@ -89,8 +92,7 @@ impl WriteFloor {
             message: measure_message_latency()?,
             transfer: (costs.tcp + costs.cipher + costs.hash) * payload.len() as f64 / 1e9,
             payload_sync: measure_on_each_node(directory, |directory, _, index| {
-                let mut file = File::create_new(directory.join(index.to_string()))?;
-                file.write_all(payload).and_then(|()| file.sync_all())?;
+                write_durably(&File::create_new(directory.join(index.to_string()))?, payload)?;
                 File::open(directory)?.sync_all()
             })?,
             record_sync: measure_on_each_node(directory, |_, file, _| {
