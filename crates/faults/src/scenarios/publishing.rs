@@ -1,26 +1,19 @@
 //! Nothing stops a node from publishing. The assertions count versions, and so do not depend on
 //! the machine's speed.
 
-use std::{collections::HashMap, fs, time::Duration};
+use std::{fs, time::Duration};
 
 use anyhow::{Result, ensure};
-use futures::{
-    StreamExt, TryStreamExt,
-    future::{join_all, try_join_all},
-    stream,
-};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use mergemesh_harness::{
     client::PreparedWrite, deltas::DeltaKey, load::wait_until, record::WriteKind,
 };
-use tokio::{
-    sync::SetOnce,
-    time::{Instant, sleep, sleep_until},
-};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Setup;
 use crate::{
     context::{Context, sleep_seconds},
-    requests::PROGRESS_TIMEOUT,
+    requests::{PROGRESS_TIMEOUT, has_error_code, is_acknowledged},
 };
 
 const RETRACTIONS_PER_MERGE: u32 = 4;
@@ -75,30 +68,30 @@ async fn list_sequences(context: &Context) -> Result<Vec<u64>> {
     try_join_all(context.list_nodes().into_iter().map(get_sequence)).await
 }
 
+/// Repeats `write` until it is acknowledged, or until it is a push that its retraction has overtaken.
+/// The checker accepts `retracted` only after that retraction has been sent.
+async fn complete_write(context: &Context, write: &PreparedWrite, node: usize) -> Result<()> {
+    wait_until(PROGRESS_TIMEOUT, || async {
+        let response = context.send_write(write, node).await;
+        let is_final = is_acknowledged(&response)
+            || write.kind == WriteKind::Push && has_error_code(&response, "retracted");
+        ensure!(is_final, "node {node} answered a {:?} with {response:?}", write.kind);
+        Ok(())
+    })
+    .await
+}
+
 /// Starts one of `writes` every `interval`, in open loop. Every node must publish in each quarter
-/// of that time. A retraction also waits for the last attempt of its push, if that is in `writes`,
-/// since a later attempt would get `retracted`.
+/// of that time.
 async fn require_publications(
     context: &Context,
     writes: &[PreparedWrite],
     interval: Duration,
 ) -> Result<()> {
     let (start, node_count) = (Instant::now(), context.setup.cluster.node_count);
-    let pushes = writes.iter().filter(|write| write.kind == WriteKind::Push);
-    let push_ends: HashMap<_, _> =
-        pushes.map(|push| (push.get_contribution_id(), SetOnce::new())).collect();
     let sends = writes.iter().zip(0..).map(async |(write, index)| {
         sleep_until(start + interval * index).await;
-        let push_end = push_ends.get(&write.get_contribution_id());
-        let is_push = write.kind == WriteKind::Push;
-        if let Some(push_end) = push_end.filter(|_| !is_push) {
-            push_end.wait().await;
-        }
-        let result = context.save_write(write, index as usize % node_count).await;
-        if let Some(push_end) = push_end.filter(|_| is_push) {
-            push_end.set(())?;
-        }
-        result.map(drop)
+        complete_write(context, write, index as usize % node_count).await
     });
     let watch_sequences = async {
         let mut previous = list_sequences(context).await?;
@@ -115,9 +108,7 @@ async fn require_publications(
         }
         Ok(())
     };
-    // A canceled request is missing from the history, so an error must not cancel the other sends.
-    let (send_results, watch_result) = tokio::join!(join_all(sends), watch_sequences);
-    send_results.into_iter().chain([watch_result]).collect()
+    tokio::try_join!(try_join_all(sends), watch_sequences).map(drop)
 }
 
 /// Adds 25 pushes and 25 retractions a second to the load, so that writes are always in flight.
