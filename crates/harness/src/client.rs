@@ -252,14 +252,7 @@ impl Client {
         if write.kind == WriteKind::Push {
             request = attach_body(request, write.body.clone(), send_time.clone());
         }
-        let response = match read_write_response(request, write).await {
-            Ok(response) => response,
-            Err(error) if error.is_connect() => Response::NotConnected,
-            Err(error) => {
-                Response::Interrupted(format!("{:#}", anyhow::Error::new(error.without_url())))
-            }
-        };
-        let record = Write {
+        let canceled = Write {
             kind: write.kind,
             operation,
             node: delivery.node,
@@ -268,12 +261,23 @@ impl Client {
             revision: write.revision,
             body_size: write.body.len() as u64,
             lag: start - delivery.scheduled_time,
-            send_duration: send_time.load(Ordering::Relaxed) - start,
-            duration: get_time() - start,
-            response: response.clone(),
+            send_duration: 0,
+            duration: 0,
+            response: Response::create_canceled(),
         };
-        self.update_state(&record);
-        self.recorder.append_at(start, Record::Write(record));
+        let request_id = self.recorder.start_request(start, Record::Write(canceled.clone()));
+        // The guard also runs if this future is dropped.
+        let mut record = scopeguard::guard(canceled, |record| self.update_state(&record));
+        let response = match read_write_response(request, write).await {
+            Ok(response) => response,
+            Err(error) if error.is_connect() => Response::NotConnected,
+            Err(error) => {
+                Response::Interrupted(format!("{:#}", anyhow::Error::new(error.without_url())))
+            }
+        };
+        record.send_duration = send_time.load(Ordering::Relaxed) - start;
+        (record.duration, record.response) = (get_time() - start, response.clone());
+        self.recorder.end_request(request_id, Record::Write(record.clone()));
         response
     }
 

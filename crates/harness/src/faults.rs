@@ -150,6 +150,17 @@ impl FaultIndex {
         Some(times.into_iter().nth_back(1).unwrap_or(start)).filter(|&time| time <= end)
     }
 
+    /// Returns true if, in all of `start..end`, `origin` can reach at most one of its peers.
+    pub fn lacks_quorum(&self, origin: usize, start: Micros, end: Micros) -> bool {
+        let is_unreachable = |node| {
+            let mut intervals = self.list_unreachable_intervals(origin, node);
+            intervals.any(|interval| interval.start <= start && end <= interval.end)
+        };
+        let mut peers =
+            (0..self.outages.len()).filter(|&node| node != origin && !is_unreachable(node));
+        peers.nth(1).is_none()
+    }
+
     /// Returns the intervals in which `node` is down or partitioned from `origin`.
     pub fn list_unreachable_intervals(
         &self,

@@ -1,6 +1,10 @@
 //! The merged history of a run, with all times on one clock.
 
-use std::{collections::HashMap, ops::Deref, path::PathBuf};
+use std::{
+    collections::{HashMap, HashSet},
+    ops::Deref,
+    path::PathBuf,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use walkdir::WalkDir;
@@ -121,6 +125,14 @@ impl History {
             clock_error = clock.error.max(clock_error);
             records.extend(file_records.into_iter().map(|(time, r)| (time - clock.offset, r)));
         }
+        // Keeps the last record of each request.
+        let mut request_ids = HashSet::new();
+        records.reverse();
+        records.retain(|(_, record)| match record {
+            Record::Request(id, _) => request_ids.insert(*id),
+            _ => true,
+        });
+        records.reverse();
         records.sort_by_key(|&(time, _)| time);
         let run = records.iter().find_map(|(_, record)| match record {
             Record::Run(run) => Some(RunInfo::clone(run)),
@@ -149,6 +161,7 @@ impl History {
                 self.run.workload,
                 run.workload
             ),
+            Record::Request(_, record) => self.insert_record(time, *record, fault_indexes)?,
             Record::LoadStart => self.load_start = self.load_start.or(Some(time)),
             Record::Write(value) => self.writes.push(Timed { time, value }),
             Record::Download(value) => self.downloads.push(Timed { time, value }),

@@ -55,6 +55,9 @@ pub enum Record {
     Rates(probe::MachineRates),
     PinWrite(PinWrite),
     Pull(Pull),
+    /// A request with an unknown outcome, or the same request with its response. The second record
+    /// with an id replaces the first.
+    Request(u64, Box<Record>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -127,13 +130,18 @@ pub enum Response {
     },
     /// No byte of the request was sent.
     NotConnected,
-    /// The connection failed or timed out after it was established.
+    /// The connection failed or timed out after it was established, or the request was canceled.
     Interrupted(String),
     /// The response does not have the documented form, or names another contribution.
     Malformed(String),
 }
 
 impl Response {
+    /// Returns the response that a request has in the history until it ends.
+    pub fn create_canceled() -> Self {
+        Self::Interrupted("the request was canceled".into())
+    }
+
     /// Returns false if the product promises that this request changed nothing.
     pub fn may_take_effect(&self) -> bool {
         match *self {

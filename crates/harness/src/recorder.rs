@@ -36,6 +36,9 @@ struct State {
 #[must_use = "a fault lasts forever unless it is passed to end_fault"]
 pub struct FaultId(u32);
 
+/// Identifies a request that [`Recorder::start_request`] recorded, and holds its start time.
+pub(crate) struct RequestId(u64, Micros);
+
 pub fn get_hostname() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
@@ -66,6 +69,19 @@ impl Recorder {
         if state.first_error.is_none() {
             state.first_error = state.file.write_all(&bytes).err();
         }
+    }
+
+    /// Records a request before it is sent. `record` must have an unknown outcome, and stays in the
+    /// history if the request is canceled or this process is killed.
+    pub(crate) fn start_request(&self, start: Micros, record: Record) -> RequestId {
+        let id = rand::random();
+        self.append_at(start, Record::Request(id, Box::new(record)));
+        RequestId(id, start)
+    }
+
+    /// Replaces the request's record with `record`, which has its response.
+    pub(crate) fn end_request(&self, RequestId(id, start): RequestId, record: Record) {
+        self.append_at(start, Record::Request(id, Box::new(record)));
     }
 
     /// Records that a fault starts now. Call it just before the fault is applied.

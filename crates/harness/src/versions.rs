@@ -98,6 +98,16 @@ impl Client {
         let request =
             self.fleet.build_request(method, node, &path, None).timeout(self.get_timeout());
         let (start, mut model_hash) = (get_time(), None);
+        let canceled = PinWrite {
+            is_unpin,
+            node,
+            name: name.to_owned(),
+            set_digest,
+            model_hash,
+            duration: 0,
+            response: Response::create_canceled(),
+        };
+        let request_id = self.recorder.start_request(start, Record::PinWrite(canceled.clone()));
         let read_response = async {
             let response = match send_request(request).await? {
                 Ok(response) => response,
@@ -116,17 +126,9 @@ impl Client {
             Ok(Response::Acknowledged { replicas, is_duplicate })
         };
         let response = read_response.await.unwrap_or_else(describe_failure);
-        let (name, duration) = (name.to_owned(), get_time() - start);
-        let write = PinWrite {
-            is_unpin,
-            node,
-            name,
-            set_digest,
-            model_hash,
-            duration,
-            response: response.clone(),
-        };
-        self.recorder.append_at(start, Record::PinWrite(write));
+        let duration = get_time() - start;
+        let write = PinWrite { model_hash, duration, response: response.clone(), ..canceled };
+        self.recorder.end_request(request_id, Record::PinWrite(write));
         response
     }
 

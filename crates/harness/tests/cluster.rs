@@ -8,13 +8,16 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use mergemesh_harness::{
     check::{Check, check_history},
     clock::{get_time, to_seconds},
     cluster::{ClusterOptions, LocalCluster, spawn_child},
     config::Workload,
+    deltas::DeltaKey,
+    load::wait_until,
     product::find_or_build_binary,
+    record::Response,
     recorder::Recorder,
     report::build_report,
     run::{Run, RunOptions},
@@ -72,6 +75,45 @@ async fn promises_hold_under_load_with_a_restart_and_a_pause() -> Result<()> {
     assert!(report.pushes.time_to_fleet.count > 0 && report.retractions.time_to_fleet.count > 0);
     assert_eq!(history.nodes[1].disconnects.len(), 1);
     assert!(!cluster_directory.exists() && !Path::new(&format!("/proc/{pid}")).exists());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_canceled_push_that_takes_effect_has_an_unknown_outcome() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let workload = Workload { seed: 1, delta_size: 100_000, live_count: 1, ..Workload::default() };
+    let options = RunOptions { workload, ..RunOptions::default() };
+    let cluster_options = ClusterOptions { node_count: 3, region_count: 1, ..Default::default() };
+    let mut run =
+        Run::create_local(&find_or_build_binary()?, cluster_options, options, directory.path())?;
+    run.set_up().await?;
+    let (client, cluster) = (&run.client, run.get_cluster());
+    let push = client.prepare_push(DeltaKey::Full(1)).await?;
+    let wait_for_upload = wait_until(Duration::from_secs(60), || async {
+        ensure!(client.fleet.has_payload(0, push.payload_hash).await?, "node 0 has no payload");
+        Ok(())
+    });
+    cluster.pause_node(2)?;
+    tokio::select! {
+        response = client.send_write(&push, client.build_delivery(0)) => bail!("got {response:?}"),
+        result = wait_for_upload => result?,
+    }
+    cluster.resume_node(2)?;
+    wait_until(Duration::from_secs(60), || async {
+        let count = client.fleet.get_manifest(0).await?.contributions.len();
+        ensure!(count == 2, "node 0 serves {count} contributions");
+        Ok(())
+    })
+    .await?;
+    let history = run.finish().await?;
+
+    let responses: Vec<_> = history.writes.iter().map(|write| &write.response).collect();
+    assert!(
+        matches!(responses[..], [.., Response::Acknowledged { .. }, Response::Interrupted(_)]),
+        "{responses:?}"
+    );
+    let verdict = check_history(&history)?;
+    assert_eq!(verdict.count_violations(), 0, "\n{verdict}");
     Ok(())
 }
 

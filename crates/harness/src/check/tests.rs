@@ -148,6 +148,26 @@ fn times_a_refusal_from_the_loss_of_the_quorum() {
 }
 
 #[test]
+fn detects_a_write_that_waits_without_a_quorum_instead_of_being_refused() {
+    for (partition, near_side, seconds, expected) in [
+        (19.0..27.0, &[0, 1][..], 8, &[PromptRefusal][..]),
+        (19.0..27.0, &[0, 1], 5, &[]),
+        (19.0..23.0, &[0, 1], 8, &[]),
+        (21.0..27.0, &[0, 1], 8, &[]),
+        (19.0..27.0, &[0, 1, 2], 8, &[]),
+    ] {
+        for response in [Response::Interrupted("".into()), build_error(504, "outcome_unknown")] {
+            assert_failures(expected, |builder| {
+                builder.add_write(WriteKind::Push, 2, 20.0, response);
+                builder.history.writes[3].value.duration = seconds * SECOND;
+                let sides = vec![near_side.to_vec(), (near_side.len()..4).collect()];
+                builder.add_fault(partition.start, partition.end, FaultKind::Partition(sides));
+            });
+        }
+    }
+}
+
+#[test]
 fn detects_undocumented_responses() {
     for response in [
         build_error(409, "retracted"),

@@ -41,6 +41,7 @@ impl Checker<'_> {
         for write in &self.history.writes {
             let id = write.get_contribution_id().into();
             self.check_response(write, push_starts.get(&id).map_or(&[], Vec::as_slice));
+            self.check_refusal_time(write);
             let Response::Acknowledged { replicas, .. } = &write.response else { continue };
             self.check_replicas(write, replicas);
             let is_intact = |replica| {
@@ -91,15 +92,25 @@ impl Checker<'_> {
         self.require(Check::DocumentedResponse, is_documented, || {
             format!("{} got {:?}", describe_write(write), write.response)
         });
-        if write.get_error_code() == Some("refused")
-            && !self.faults.is_down(write.node, write.time, end)
-        {
+    }
+
+    fn check_refusal_time(&self, write: &Timed<Write>) {
+        let (upload_end, end) = (write.time + write.send_duration, write.get_end());
+        let deadline = upload_end + REFUSAL_LIMIT;
+        if self.faults.is_down(write.node, write.time, end) {
+            return;
+        }
+        if write.get_error_code() == Some("refused") {
             // Until the quorum is lost, the write may be waiting for slow replicas.
-            let upload_end = write.time + write.send_duration;
             let quorum_loss = self.faults.find_quorum_loss(write.node, upload_end, end);
             let delay = end - quorum_loss.unwrap_or(upload_end);
             self.require(Check::PromptRefusal, delay <= REFUSAL_LIMIT, || {
                 format!("{} was refused after {} s", describe_write(write), format_time(delay))
+            });
+        } else if self.faults.lacks_quorum(write.node, write.time, deadline) {
+            self.require(Check::PromptRefusal, end <= deadline, || {
+                let response = &write.response;
+                format!("{} had no quorum, and waited for {response:?}", describe_write(write))
             });
         }
     }
