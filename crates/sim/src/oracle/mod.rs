@@ -121,6 +121,7 @@ impl World {
 
     pub fn observe_disturbance(&mut self) {
         self.oracle.last_disturbance = Some(self.now);
+        self.observe_quorums();
     }
 
     pub fn observe_impairment(&mut self, node: usize) {

@@ -7,7 +7,7 @@ use std::{
 
 use mergemesh_crdt::{Operation, Record};
 use mergemesh_protocol::{REPLICA_COUNT, RequestId, WriteAck, WriteError, WriteRequest};
-use mergemesh_types::derive_contribution_id;
+use mergemesh_types::{Hash, derive_contribution_id};
 
 use super::{durability::Subject, ledger::Tag};
 use crate::{Check, clients::Attempt, world::World};
@@ -26,6 +26,8 @@ pub(super) struct Writes {
 pub(super) struct PendingWrite {
     attempt: Attempt,
     start_time: Duration,
+    /// Since when its node has been healthy and has reached only these ids, fewer than three.
+    quorum_loss: Option<(Duration, BTreeSet<Hash>)>,
     /// Whether its node has reached fewer than three nodes for longer than a refusal may take.
     is_refusal_overdue: bool,
     /// Whether the write has reached phase two. A duplicate creates no record, so it stays false.
@@ -76,11 +78,13 @@ impl World {
         let write = PendingWrite {
             attempt,
             start_time: self.now,
+            quorum_loss: None,
             is_refusal_overdue: false,
             has_record: false,
             was_overdue_without_record: false,
         };
         self.oracle.writes.pending.insert(request_id, write);
+        self.observe_quorum(request_id);
     }
 
     /// Finds the writes behind a record that `node` is the first to send or store.
@@ -111,6 +115,7 @@ impl World {
         request_id: RequestId,
         result: &Result<WriteAck, WriteError>,
     ) -> Option<Attempt> {
+        self.observe_quorum(request_id);
         let Some(write) = self.oracle.writes.pending.remove(&request_id) else {
             self.report_violation(
                 Check::CorrectResponse,
@@ -210,34 +215,54 @@ impl World {
         }
     }
 
-    /// Returns how many distinct node ids the node can exchange messages with, itself included.
-    fn count_reachable_ids(&self, node: usize) -> usize {
+    /// Returns the node ids that the node can exchange messages with, its own included.
+    fn list_reachable_ids(&self, node: usize) -> BTreeSet<Hash> {
         let reachable = self.iter_processes().filter(|(other, process)| {
             process.paused_tasks.is_none() && !self.network.is_blocked_either_way(node, *other)
         });
-        reachable.map(|(other, _)| self.hosts[other].disk.node_id).collect::<BTreeSet<_>>().len()
+        reachable.map(|(other, _)| self.hosts[other].disk.node_id).collect()
+    }
+
+    /// Updates whether the write has lacked a quorum for longer than a refusal may take.
+    fn observe_quorum(&mut self, request_id: RequestId) {
+        let Some(write) = self.oracle.writes.pending.get(&request_id) else { return };
+        let (node, now) = (write.attempt.node, self.now);
+        let (is_healthy, reachable_ids) =
+            (self.is_node_healthy(node), self.list_reachable_ids(node));
+        let last_disturbance = self.oracle.last_disturbance.unwrap_or_default();
+        let Some(write) = self.oracle.writes.pending.get_mut(&request_id) else { return };
+        // Replicas that are reachable in turn can complete a write, so all of them count.
+        let lasting_loss =
+            write.quorum_loss.take().map(|(time, ids)| (time, &ids | &reachable_ids));
+        // Only a step of a fault ends a quorum or restores the node's health.
+        let new_loss = (write.start_time.max(last_disturbance), reachable_ids);
+        let mut losses = lasting_loss.into_iter().chain([new_loss]);
+        write.quorum_loss = losses.find(|(_, ids)| is_healthy && ids.len() < REPLICA_COUNT);
+        write.is_refusal_overdue |=
+            write.quorum_loss.as_ref().is_some_and(|(time, _)| now > *time + REFUSAL_TIMEOUT);
+        write.was_overdue_without_record |= write.is_refusal_overdue && !write.has_record;
+    }
+
+    /// Must be called at each step of a fault, so that a brief quorum restarts the timeout.
+    pub(super) fn observe_quorums(&mut self) {
+        for request_id in self.oracle.writes.pending.keys().copied().collect::<Vec<_>>() {
+            self.observe_quorum(request_id);
+        }
     }
 
     pub(super) fn check_pending_writes(&mut self) {
-        let undisturbed_time = self.now - self.oracle.last_disturbance.unwrap_or_default();
-        let mut pending = std::mem::take(&mut self.oracle.writes.pending);
-        for (request_id, write) in &mut pending {
+        self.observe_quorums();
+        let mut pending = self.oracle.writes.pending.iter();
+        let stall_message = pending.find_map(|(request_id, write)| {
             let node = write.attempt.node;
             let process = self.hosts[node].process.as_ref();
-            let Some(process) = process.filter(|process| process.paused_tasks.is_none()) else {
-                continue;
-            };
+            let process = process.filter(|process| process.paused_tasks.is_none())?;
             let duration = self.now - write.start_time.max(process.observation.last_impairment);
-            write.is_refusal_overdue |= duration.min(undisturbed_time) > REFUSAL_TIMEOUT
-                && self.is_node_healthy(node)
-                && self.count_reachable_ids(node) < REPLICA_COUNT;
-            write.was_overdue_without_record |= write.is_refusal_overdue && !write.has_record;
-            if duration > ANSWER_TIMEOUT {
-                let message =
-                    format!("node{node} has not answered write {request_id} for {duration:?}");
-                self.report_violation(Check::NoStall, message);
-            }
+            (duration > ANSWER_TIMEOUT)
+                .then(|| format!("node{node} has not answered write {request_id} for {duration:?}"))
+        });
+        if let Some(message) = stall_message {
+            self.report_violation(Check::NoStall, message);
         }
-        self.oracle.writes.pending = pending;
     }
 }
