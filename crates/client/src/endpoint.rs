@@ -3,7 +3,7 @@
 use std::{path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt, stream};
+use futures::{Stream, TryStreamExt, future::select_all, stream};
 use mergemesh_api::{ErrorResponse, quote_text};
 use reqwest::{
     Body, Certificate, Method, RequestBuilder, Response,
@@ -11,13 +11,22 @@ use reqwest::{
     redirect,
 };
 use serde::de::DeserializeOwned;
-use tokio::{fs::File, io::AsyncReadExt, sync::Notify, time::timeout};
+use tokio::{
+    fs::File,
+    io::AsyncReadExt,
+    sync::Notify,
+    time::{sleep, timeout},
+};
 use tokio_util::io::ReaderStream;
 use url::{Host, Url};
 
 use crate::{ClientConfig, ClientError, ProgressCallback};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The interval of health checks while a response is awaited.
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_millis(750);
+const MAX_ALTERNATIVES: usize = 3;
 const UPLOAD_BUFFER_SIZE: usize = 512 * 1024;
 
 /// After the last byte of an upload, a node may still be replicating it. The timeout for the
@@ -34,6 +43,8 @@ pub(crate) struct Endpoint {
     authorization: HeaderValue,
     idle_timeout: Duration,
     progress_callback: Option<ProgressCallback>,
+    /// The nodes in whose favor a request is abandoned if this node stops answering.
+    alternatives: Vec<Endpoint>,
 }
 
 fn parse_url(text: &str) -> Result<Url, ClientError> {
@@ -100,18 +111,62 @@ impl Endpoint {
             authorization: authorization.clone(),
             idle_timeout: config.idle_timeout,
             progress_callback: config.progress_callback.clone(),
+            alternatives: Vec::new(),
         };
         Ok(urls.into_iter().map(create_endpoint).collect())
     }
 
+    /// Returns `endpoints`, each with the next few as its alternatives.
+    pub fn link_alternatives(endpoints: &[Self]) -> Vec<Self> {
+        let link = |(index, endpoint): (usize, &Self)| {
+            let others = endpoints[index + 1..].iter().chain(&endpoints[..index]);
+            Self {
+                alternatives: others.take(MAX_ALTERNATIVES).cloned().collect(),
+                ..endpoint.clone()
+            }
+        };
+        endpoints.iter().enumerate().map(link).collect()
+    }
+
+    fn build_url(&self, segments: &[&str]) -> Url {
+        let mut url = self.url.clone();
+        url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(segments);
+        url
+    }
+
+    /// Returns whether the node answers at all.
+    async fn check_health(&self) -> bool {
+        self.http_client.get(self.build_url(&["healthz"])).send().await.is_ok()
+    }
+
+    /// Returns once a health check is overdue while an alternative answers one. The comparison
+    /// keeps a slow link at the client from counting against the node.
+    async fn wait_until_unresponsive(&self) -> ClientError {
+        if self.alternatives.is_empty() {
+            return std::future::pending().await;
+        }
+        let wait_until_healthy = async |endpoint: &Self| {
+            sleep(HEALTH_CHECK_TIMEOUT).await;
+            while !endpoint.check_health().await {
+                sleep(HEALTH_CHECK_INTERVAL).await;
+            }
+        };
+        loop {
+            sleep(HEALTH_CHECK_INTERVAL).await;
+            let checks = self.alternatives.iter().map(|other| Box::pin(wait_until_healthy(other)));
+            tokio::select! {
+                biased;
+                _ = self.check_health() => {}
+                _ = select_all(checks) => {
+                    return self.create_transport_error("no answer to a health check");
+                }
+            }
+        }
+    }
+
     /// Starts a request for `/v1/` followed by `segments`, each of which is percent-encoded.
     pub fn build_request(&self, method: Method, segments: &[&str]) -> RequestBuilder {
-        let mut url = self.url.clone();
-        url.path_segments_mut()
-            .expect("an HTTP URL has a path")
-            .pop_if_empty()
-            .push("v1")
-            .extend(segments);
+        let url = self.build_url(&[&["v1"], segments].concat());
         self.http_client.request(method, url).header(AUTHORIZATION, self.authorization.clone())
     }
 
@@ -139,9 +194,10 @@ impl Endpoint {
 
     /// Sends a request without a body, and returns the response if its status is a success.
     pub async fn send_request(&self, request: RequestBuilder) -> Result<Response, ClientError> {
-        match timeout(self.idle_timeout, request.send()).await {
-            Ok(result) => self.check_status(result).await,
-            Err(_) => Err(self.create_timeout_error(self.idle_timeout)),
+        tokio::select! {
+            result = request.send() => self.check_status(result).await,
+            () = sleep(self.idle_timeout) => Err(self.create_timeout_error(self.idle_timeout)),
+            error = self.wait_until_unresponsive() => Err(error),
         }
     }
 
@@ -174,6 +230,7 @@ impl Endpoint {
         tokio::select! {
             result = request.send() => self.check_status(result).await,
             () = wait_for_stall => Err(self.create_timeout_error(stall_timeout)),
+            error = self.wait_until_unresponsive() => Err(error),
         }
     }
 

@@ -65,15 +65,19 @@ impl Client {
     where
         F: Future<Output = Result<T, ClientError>>,
     {
+        let endpoints = match operation {
+            Operation::NonIdempotentWrite => &self.endpoints,
+            Operation::Read | Operation::IdempotentWrite => &self.monitored_endpoints,
+        };
         let first_index = self.preferred_index.load(Ordering::Relaxed);
         let mut first_failure_time = None;
         let mut unknown_outcome_cause = None;
         let mut reported_error = None;
         let mut backoff = MIN_BACKOFF;
         'rounds: loop {
-            for offset in 0..self.endpoints.len() {
-                let index = (first_index + offset) % self.endpoints.len();
-                let error = match attempt(&self.endpoints[index]).await {
+            for offset in 0..endpoints.len() {
+                let index = (first_index + offset) % endpoints.len();
+                let error = match attempt(&endpoints[index]).await {
                     Ok(value) => {
                         self.preferred_index.store(index, Ordering::Relaxed);
                         return Ok(value);

@@ -57,6 +57,8 @@ impl ClientConfig {
 #[derive(Clone)]
 pub struct Client {
     endpoints: Arc<[Endpoint]>,
+    /// The same nodes, for requests that are safe to abandon and repeat elsewhere.
+    monitored_endpoints: Arc<[Endpoint]>,
     /// The index of the endpoint that answered last, which the next call tries first.
     preferred_index: Arc<AtomicUsize>,
     retry_timeout: Duration,
@@ -64,8 +66,10 @@ pub struct Client {
 
 impl Client {
     pub fn new(config: &ClientConfig) -> Result<Self, ClientError> {
+        let endpoints = Endpoint::create_all(config)?;
         Ok(Self {
-            endpoints: Endpoint::create_all(config)?.into(),
+            monitored_endpoints: Endpoint::link_alternatives(&endpoints).into(),
+            endpoints: endpoints.into(),
             preferred_index: Arc::default(),
             retry_timeout: config.retry_timeout,
         })

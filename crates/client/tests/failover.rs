@@ -31,14 +31,16 @@ async fn start_server(responses: impl IntoIterator<Item = Response>) -> Scripted
     let responses = Arc::new(Mutex::new(Vec::from_iter(responses).into_iter()));
     let requests = Arc::new(Mutex::new(Vec::new()));
     let recorded_requests = requests.clone();
-    let router = Router::new().fallback(move |uri: Uri, body: Bytes| async move {
-        recorded_requests.lock().unwrap().push((uri, body));
-        let response = responses.lock().unwrap().next();
-        match response {
-            Some(response) => response,
-            None => std::future::pending().await,
-        }
-    });
+    let router = Router::new().route("/healthz", axum::routing::get(())).fallback(
+        move |uri: Uri, body: Bytes| async move {
+            recorded_requests.lock().unwrap().push((uri, body));
+            let response = responses.lock().unwrap().next();
+            match response {
+                Some(response) => response,
+                None => std::future::pending().await,
+            }
+        },
+    );
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(axum::serve(listener, router).into_future());
@@ -201,4 +203,26 @@ async fn skips_keep_alives_in_the_event_stream() {
     let client = create_client(&[&server.url], Duration::ZERO);
     let events = client.subscribe_events(&get_pool()).await.unwrap();
     assert_eq!(events.try_collect::<Vec<_>>().await.unwrap(), [event]);
+}
+
+#[tokio::test]
+async fn leaves_a_paused_node_without_waiting_for_the_idle_timeout() {
+    // The kernel accepts connections for a paused process.
+    let paused_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let paused_url = format!("http://{}", paused_listener.local_addr().unwrap());
+    let server = start_server([create_push_response()]).await;
+    let defaults = ClientConfig::new(vec![paused_url, server.url], "token".to_owned());
+    let config = ClientConfig { idle_timeout: Duration::from_secs(3600), ..defaults };
+    let client = Client::new(&config).unwrap();
+    let push = tokio::time::timeout(Duration::from_secs(60), push_delta(&client, None));
+    push.await.expect("the client did not fail over").unwrap();
+}
+
+#[tokio::test]
+async fn waits_for_a_slow_node_that_answers_health_checks() {
+    let (slow_server, other_server) = (start_server([]).await, start_server([]).await);
+    let defaults = ClientConfig::new(vec![slow_server.url, other_server.url], "token".to_owned());
+    let client = Client::new(&defaults).unwrap();
+    tokio::time::timeout(Duration::from_secs(2), push_delta(&client, None)).await.unwrap_err();
+    assert_eq!(other_server.requests.lock().unwrap().len(), 0);
 }

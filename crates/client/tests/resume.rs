@@ -32,39 +32,43 @@ struct Server {
 async fn start_server(versions: &'static [&'static [u8]], byte_limit: usize) -> Server {
     let offsets = Arc::new(Mutex::new(Vec::new()));
     let recorded_offsets = offsets.clone();
-    let router = Router::new().fallback(move |uri: Uri, headers: HeaderMap| async move {
-        let create_error =
-            |status, code| (status, Json(ErrorResponse { error: ApiError::new(code, "") }));
-        let query = uri.query().unwrap_or_default().trim_start_matches("version=");
-        let mut hashes = versions.iter().map(|model| (*model, Hash::hash_bytes(model).to_string()));
-        let Some((model, hash)) = hashes.rfind(|(_, hash)| hash.starts_with(query)) else {
-            return create_error(StatusCode::NOT_FOUND, ErrorCode::VersionNotFound).into_response();
-        };
-        let (mut status, mut offset) = (StatusCode::OK, 0);
-        if headers.get("if-range").is_some_and(|tag| *tag == format!("\"{hash}\"")) {
-            let range = headers["range"].to_str().unwrap();
-            status = StatusCode::PARTIAL_CONTENT;
-            offset = range.trim_start_matches("bytes=").trim_end_matches('-').parse().unwrap();
-        }
-        if offset >= model.len() {
-            let code = ErrorCode::RangeNotSatisfiable;
-            return create_error(StatusCode::RANGE_NOT_SATISFIABLE, code).into_response();
-        }
-        recorded_offsets.lock().unwrap().push(offset);
-        let rest = &model[offset..];
-        let failure = stream::once(async {
-            // Lets the server flush the chunk first.
-            tokio::time::sleep(Duration::from_millis(50)).await;
-            Err(io::Error::other("scripted"))
-        });
-        let chunks = stream::iter([Ok(&rest[..rest.len().min(byte_limit)])]).chain(failure);
-        let headers = [
-            ("content-length", rest.len().to_string()),
-            ("x-set-digest", hash.clone()),
-            ("x-model-hash", hash),
-        ];
-        (status, headers, Body::from_stream(chunks)).into_response()
-    });
+    let router = Router::new().route("/healthz", axum::routing::get(())).fallback(
+        move |uri: Uri, headers: HeaderMap| async move {
+            let create_error =
+                |status, code| (status, Json(ErrorResponse { error: ApiError::new(code, "") }));
+            let query = uri.query().unwrap_or_default().trim_start_matches("version=");
+            let mut hashes =
+                versions.iter().map(|model| (*model, Hash::hash_bytes(model).to_string()));
+            let Some((model, hash)) = hashes.rfind(|(_, hash)| hash.starts_with(query)) else {
+                return create_error(StatusCode::NOT_FOUND, ErrorCode::VersionNotFound)
+                    .into_response();
+            };
+            let (mut status, mut offset) = (StatusCode::OK, 0);
+            if headers.get("if-range").is_some_and(|tag| *tag == format!("\"{hash}\"")) {
+                let range = headers["range"].to_str().unwrap();
+                status = StatusCode::PARTIAL_CONTENT;
+                offset = range.trim_start_matches("bytes=").trim_end_matches('-').parse().unwrap();
+            }
+            if offset >= model.len() {
+                let code = ErrorCode::RangeNotSatisfiable;
+                return create_error(StatusCode::RANGE_NOT_SATISFIABLE, code).into_response();
+            }
+            recorded_offsets.lock().unwrap().push(offset);
+            let rest = &model[offset..];
+            let failure = stream::once(async {
+                // Lets the server flush the chunk first.
+                tokio::time::sleep(Duration::from_millis(50)).await;
+                Err(io::Error::other("scripted"))
+            });
+            let chunks = stream::iter([Ok(&rest[..rest.len().min(byte_limit)])]).chain(failure);
+            let headers = [
+                ("content-length", rest.len().to_string()),
+                ("x-set-digest", hash.clone()),
+                ("x-model-hash", hash),
+            ];
+            (status, headers, Body::from_stream(chunks)).into_response()
+        },
+    );
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(axum::serve(listener, router).into_future());
