@@ -7,11 +7,15 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, ensure};
-use futures::future::join_all;
+use futures::{
+    StreamExt,
+    future::{join_all, try_join_all},
+};
 use mergemesh_harness::{
     client::PreparedWrite, cluster::spawn_child, deltas::DeltaKey, load::wait_until,
     product::generate_cluster_key,
 };
+use reqwest::{Body, Method};
 
 use super::Setup;
 use crate::{
@@ -69,6 +73,47 @@ pub async fn refuse_without_quorum(context: &Context) -> Result<()> {
         context.wait_until_recovered().await?;
     }
     Ok(())
+}
+
+/// Sends a push whose body takes `upload_time`, and returns the time to its refusal.
+async fn measure_upload_refusal(
+    context: &Context,
+    node: usize,
+    upload_time: Duration,
+) -> Result<Duration> {
+    const PIECE_COUNT: usize = 20;
+    let (body, fleet) = (context.prepare_push().await?.body, &context.get_client().fleet);
+    let pieces: Vec<_> =
+        body.chunks(body.len().div_ceil(PIECE_COUNT)).map(<[u8]>::to_vec).collect();
+    let stream = futures::stream::iter(pieces).then(move |piece| async move {
+        tokio::time::sleep(upload_time / PIECE_COUNT as u32).await;
+        std::io::Result::Ok(piece)
+    });
+    let request =
+        fleet.build_request(Method::POST, node, &fleet.format_pool_path("/contributions"), None);
+    let start = Instant::now();
+    let response = request.body(Body::wrap_stream(stream)).timeout(PROGRESS_TIMEOUT).send().await?;
+    let (duration, text) = (start.elapsed(), response.text().await?);
+    ensure!(text.contains(r#""refused""#), "node {node} answered a slow upload with {text}");
+    Ok(duration)
+}
+
+/// The 5 s include the upload, also while the silent links are still open.
+pub async fn refuse_slow_uploads(context: &Context) -> Result<()> {
+    let nodes = context.shuffle_nodes();
+    let (remaining, others) = nodes.split_at(2);
+    let firewall = context.partition_nodes(&[remaining, others])?;
+    let require_refusal = async |seconds| {
+        let duration =
+            measure_upload_refusal(context, remaining[0], Duration::from_secs(seconds)).await?;
+        context.require(duration <= REFUSAL_LIMIT, || {
+            format!("an upload of {seconds} s was refused after {duration:?}")
+        });
+        anyhow::Ok(())
+    };
+    try_join_all([1, 3, 20].map(require_refusal)).await?;
+    drop(firewall);
+    context.wait_until_recovered().await
 }
 
 pub fn configure_clone(setup: &mut Setup) {

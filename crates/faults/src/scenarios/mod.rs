@@ -133,6 +133,7 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("partition-flapping", partitions::flap_partitions),
     define_scenario!("partition-regions", partitions::partition_regions, quick_load: HEAVY, configure: partitions::configure_average),
     define_scenario!("no-quorum", admission::refuse_without_quorum, quick_load: NORMAL),
+    define_scenario!("no-quorum-upload", admission::refuse_slow_uploads, loads: &[Load::Normal]),
     define_scenario!("full-disk", disks::fill_disks, quick_load: NORMAL, configure: Setup::use_simulated_disks),
     define_scenario!("fsync-errors", disks::fail_syncs, quick_load: HEAVY, configure: Setup::use_three_nodes),
     define_scenario!("fsync-errors-one-node", disks::fail_syncs_on_one_node, configure: Setup::use_simulated_disks),
