@@ -98,6 +98,10 @@ impl Directory {
         &self.bucket_hashes
     }
 
+    pub fn count_entries(&self) -> usize {
+        self.entries.len()
+    }
+
     pub fn iter_entries(&self) -> impl Iterator<Item = (u64, &Entry)> {
         self.entries.iter().map(|(key, entry)| (*key, entry))
     }

@@ -34,9 +34,11 @@ const MAX_FLEET_PROBES: u32 = 32;
 const MIN_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(4);
 /// How long a member that this node cannot reach is not marked down again after it has refuted a
-/// mark. The delay doubles with each refutation.
-const MIN_MARK_DELAY: Duration = Duration::from_secs(30);
-const MAX_MARK_DELAY: Duration = Duration::from_secs(240);
+/// mark.
+const FIRST_MARK_DELAY: Duration = Duration::from_secs(30);
+/// After further refutations the delay grows with the fleet, to about one such mark a second in all.
+const MIN_REPEATED_MARK_DELAY: Duration = Duration::from_secs(240);
+const MARK_DELAY_PER_MEMBER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Overlay {
@@ -137,7 +139,12 @@ impl Core {
         let incarnation = self.membership.get_incarnation(address);
         // A member that refutes between two failures is up, and another mark would only flap.
         if is_repeated && failure.incarnation.is_some() && failure.incarnation != incarnation {
-            failure.mark_delay = (failure.mark_delay * 2).clamp(MIN_MARK_DELAY, MAX_MARK_DELAY);
+            failure.mark_delay = if failure.mark_delay.is_zero() {
+                FIRST_MARK_DELAY
+            } else {
+                let member_count = self.membership.directory.count_entries() as u32;
+                MIN_REPEATED_MARK_DELAY.max(MARK_DELAY_PER_MEMBER * member_count)
+            };
             failure.next_mark = self.now + failure.mark_delay;
         }
         (failure.incarnation, failure.consecutive_until) =
