@@ -182,7 +182,8 @@ pub struct Offer {
     pub fingerprint: u64,
     /// Where the upload arrives.
     pub region: Arc<str>,
-    pub origin: u64,
+    /// The member keys of the intended replicas, which start writeback early.
+    pub replica_keys: [Option<u64>; 2],
     pub sequence: u32,
     pub state: OfferState,
 }

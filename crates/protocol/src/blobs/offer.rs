@@ -57,9 +57,11 @@ impl Core {
         self.blobs.offers.protected.contains_key(hash)
     }
 
-    pub(crate) fn get_offer_origin(&self, hash: &Hash) -> Option<u64> {
+    /// Returns whether the latest offer of the blob names the member as a replica.
+    pub(crate) fn is_intended_replica(&self, hash: &Hash, member_key: u64) -> bool {
         let Offers { protected, entries, .. } = &self.blobs.offers;
-        Some(entries.get(protected.get(hash)?)?.offer.origin)
+        let entry = protected.get(hash).and_then(|key| entries.get(key));
+        entry.is_some_and(|entry| entry.offer.replica_keys.contains(&Some(member_key)))
     }
 
     /// Ends the protection of a blob whose record has arrived, so that a retraction stops it.
@@ -67,14 +69,14 @@ impl Core {
         self.blobs.offers.protected.remove(hash);
     }
 
-    fn create_offer(&self, blob: BlobRef, fingerprint: u64, state: OfferState) -> Offer {
+    fn create_offer(&mut self, blob: BlobRef, fingerprint: u64, state: OfferState) -> Offer {
         let region = self.config.identity.region.clone();
         Offer {
             key: blob.hash,
             size: blob.size,
             fingerprint,
             region,
-            origin: self.membership.own_key,
+            replica_keys: self.select_intended_replicas(),
             sequence: 0,
             state,
         }
@@ -89,10 +91,8 @@ impl Core {
         if is_worthwhile {
             self.resume_transfer(file, false).phase = Phase::Uploading;
             self.start_seeding(file.blob);
-            self.handle_offer(
-                LinkId::LOCAL,
-                self.create_offer(file.blob, fingerprint, OfferState::Uploading),
-            );
+            let offer = self.create_offer(file.blob, fingerprint, OfferState::Uploading);
+            self.handle_offer(LinkId::LOCAL, offer);
         }
     }
 

@@ -22,7 +22,7 @@ use mergemesh_types::{BlobRef, Hash, Weight};
 pub use pins::PinError;
 pub(crate) use replica::Lease;
 
-use crate::{Core, membership::hash_address};
+use crate::Core;
 
 pub const REPLICA_COUNT: usize = 3;
 
@@ -129,13 +129,9 @@ pub enum WriteError {
 }
 
 impl Core {
-    /// Returns whether a write is likely to wait for this node's fsync of the blob. The node that
-    /// receives an upload selects the other replicas among its peers.
+    /// Returns whether a write is likely to wait for this node's fsync of the blob.
     pub fn is_likely_replica(&self, blob_hash: &Hash) -> bool {
-        let is_peer = |origin| {
-            self.links.open.values().any(|link| hash_address(&link.peer.address) == origin)
-        };
-        self.get_offer_origin(blob_hash).is_some_and(is_peer) || self.is_leased(blob_hash)
+        self.is_intended_replica(blob_hash, self.membership.own_key) || self.is_leased(blob_hash)
     }
 
     /// Returns the number of writes that this node coordinates.

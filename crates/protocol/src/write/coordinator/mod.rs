@@ -56,6 +56,19 @@ struct Replica {
 }
 
 impl Write {
+    fn new(request: WriteRequest, now: Duration, last_quorum_time: Duration) -> Self {
+        Self {
+            request,
+            phase: Phase::Refreshing,
+            plan: Plan::default(),
+            replicas: Vec::new(),
+            deadline: Deadline::new(now, last_quorum_time),
+            quorum_time: None,
+            next_dial: now,
+            last_progress: now,
+        }
+    }
+
     fn has_finished_phase(&self, replica: &Replica) -> bool {
         replica.status == ReplicaStatus::Committed
             || replica.status == ReplicaStatus::Prepared && self.phase == Phase::Preparing
@@ -134,16 +147,7 @@ impl Core {
             Err(error) => error.may_be_stale(),
         };
         let last_quorum_time = self.get_quorum_contact().max(self.now.saturating_sub(upload_time));
-        let write = Write {
-            request,
-            phase: Phase::Refreshing,
-            plan: Plan::default(),
-            replicas: Vec::new(),
-            deadline: Deadline::new(self.now, last_quorum_time),
-            quorum_time: None,
-            next_dial: self.now,
-            last_progress: self.now,
-        };
+        let write = Write::new(request, self.now, last_quorum_time);
         if needs_refresh {
             self.writes.insert(request_id, write);
             self.start_refresh(request_id, true);

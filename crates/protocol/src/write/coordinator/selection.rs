@@ -2,10 +2,11 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use mergemesh_types::BlobRef;
 use rand::RngExt;
 
 use super::{POLL_INTERVAL, Phase, QUORUM_TIMEOUT, REPLICA_COUNT, Replica, Write};
-use crate::{Core, LinkId, RequestId, message::ReplicaStatus};
+use crate::{Core, LinkId, RequestId, links::Link, message::ReplicaStatus};
 
 /// A replica without progress for this long, plus time for its round trips and disk, is hedged.
 const HEDGE_DELAY: Duration = Duration::from_millis(300);
@@ -108,31 +109,108 @@ impl Core {
         }
     }
 
-    /// Returns the best unused peer: in this region before others, and then the nearest.
+    /// Returns the member keys of the peers that a write would select now.
+    pub(crate) fn select_intended_replicas(&mut self) -> [Option<u64>; 2] {
+        let first = (self.select_peer(&[], |_, link| link.is_remote_region))
+            .or_else(|| self.select_peer(&[], |_, _| true));
+        let second = self.select_peer(&[], |id, _| Some(id) != first);
+        [first, second].map(|id| Some(self.links.open.get(&id?)?.peer_key))
+    }
+
     fn select_replica(
         &mut self,
         write: &Write,
         excluded_region: Option<&Arc<str>>,
     ) -> Option<LinkId> {
-        let mut best = None;
-        for (id, link) in &self.links.open {
+        self.select_peer(&write.request.list_uploaded_blobs(), |id, link| {
             // A node whose link failed may be asked again over a new link.
             let is_used = write.replicas.iter().any(|replica| {
-                replica.link == *id
+                replica.link == id
                     || replica.node_id == link.peer.node_id
                         && replica.status != ReplicaStatus::Failed
             });
-            let is_eligible =
-                link.is_peer_caught_up && excluded_region != Some(&link.peer.region) && !is_used;
+            excluded_region != Some(&link.peer.region) && !is_used
+        })
+    }
+
+    /// Returns the best eligible peer: in this region before others, then one that an offer of
+    /// `uploads` has named, and then the nearest.
+    fn select_peer(
+        &mut self,
+        uploads: &[BlobRef],
+        is_eligible: impl Fn(LinkId, &Link) -> bool,
+    ) -> Option<LinkId> {
+        let mut best = None;
+        for (id, link) in &self.links.open {
+            let is_intended =
+                uploads.iter().any(|blob| self.is_intended_replica(&blob.hash, link.peer_key));
             let is_quiet = link.is_quiet(self.now);
             // Round trips within 10 ms count as equal, so that the load spreads.
             let distance = link.round_trip.map_or(u128::MAX, |time| time.as_millis() / 10);
             let distance = if link.is_remote_region { distance } else { 0 };
-            let rank = (is_quiet, link.is_remote_region, distance, self.rng.random::<u32>(), *id);
-            if is_eligible && best.is_none_or(|best| rank < best) {
+            let rank = (
+                is_quiet,
+                link.is_remote_region,
+                !is_intended,
+                distance,
+                self.rng.random::<u32>(),
+                *id,
+            );
+            if link.is_peer_caught_up
+                && is_eligible(*id, link)
+                && best.is_none_or(|best| rank < best)
+            {
                 best = Some(rank);
             }
         }
-        best.map(|rank| rank.4)
+        best.map(|rank| rank.5)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mergemesh_types::Hash;
+
+    use super::*;
+    use crate::{
+        Config, Effect, Identity, Message, Now, RestoredState, WriteRequest, write::plan::Plan,
+    };
+
+    #[test]
+    fn a_write_prepares_the_replicas_that_its_offer_names() {
+        for (random_seed, region_count) in (0..20).zip([1, 3].into_iter().cycle()) {
+            let create_identity = |index: u64| Identity {
+                node_id: Hash([index as u8; 32]),
+                address: format!("node-{index}:1").into(),
+                region: format!("region-{}", index % region_count).into(),
+            };
+            let (identity, scrub_interval) = (create_identity(0), Duration::from_secs(3600));
+            let config = Config { identity, seeds: Vec::new(), random_seed, scrub_interval };
+            let mut core = Core::new(config, RestoredState::default(), Now::default());
+            for index in 1..12 {
+                core.handle_link_opened(LinkId(index), create_identity(index), None);
+            }
+            core.links.open.values_mut().for_each(|link| link.is_peer_caught_up = true);
+            let base = BlobRef { hash: Hash([1; 32]), size: 1 << 20 };
+            let request = WriteRequest::CreatePool { name: "p".into(), recipe: Vec::new(), base };
+            let write = Write::new(request, Duration::ZERO, Duration::ZERO);
+            core.start_preparing(1, write, Ok(Plan::default()));
+
+            let (mut intended_keys, mut prepared_keys) = (None, Vec::new());
+            for effect in &core.effects {
+                match effect {
+                    Effect::Send { message: Message::Offer(offer), .. } => {
+                        intended_keys = Some(offer.replica_keys.to_vec());
+                    }
+                    Effect::Send { link, message: Message::Prepare { .. } } => {
+                        prepared_keys.push(Some(core.links.open[link].peer_key));
+                    }
+                    _ => {}
+                }
+            }
+            let sort_keys = BTreeSet::from_iter;
+            assert_eq!(prepared_keys.len(), 2);
+            assert_eq!(intended_keys.map(sort_keys), Some(sort_keys(prepared_keys)));
+        }
     }
 }
