@@ -33,6 +33,23 @@ pub struct LargeArguments {
     merge_threads: String,
 }
 
+fn list_processes(nodes: &Nodes) -> Result<Vec<Process>> {
+    let open_process =
+        |node| Ok(Process::new(nodes.cluster.get_pid(node).context("a node has exited")? as i32)?);
+    (0..NODE_COUNT).map(open_process).collect()
+}
+
+/// Returns the CPU seconds in user mode and in the kernel. Only the latter depend on the page cache.
+fn read_cpu_times(processes: &[Process]) -> Result<[f64; 2]> {
+    let (mut user_ticks, mut kernel_ticks) = (0, 0);
+    for process in processes {
+        let stat = process.stat()?;
+        user_ticks += stat.utime;
+        kernel_ticks += stat.stime;
+    }
+    Ok([user_ticks, kernel_ticks].map(|ticks| ticks as f64 / procfs::ticks_per_second() as f64))
+}
+
 async fn run_size(arguments: &LargeArguments, delta_size: u64) -> Result<()> {
     let workload = Workload { delta_size, ..Workload::default() };
     let base_workload =
@@ -52,6 +69,8 @@ async fn run_size(arguments: &LargeArguments, delta_size: u64) -> Result<()> {
         Nodes::start(&arguments.product, &environment, Some(arguments.memory_limit)).await?;
     nodes.create_pool(POOL, &arguments.recipe, files[0].clone()).await?;
 
+    let processes = list_processes(&nodes)?;
+    let start_times = read_cpu_times(&processes)?;
     let (mut seconds, mut versions) = (Vec::new(), Vec::new());
     for (node, delta) in files[1..].iter().enumerate() {
         let start = Instant::now();
@@ -63,6 +82,9 @@ async fn run_size(arguments: &LargeArguments, delta_size: u64) -> Result<()> {
             start.elapsed().as_secs_f64()
         ));
     }
+    let (end_times, gigabytes) = (read_cpu_times(&processes)?, 2.0 * delta_size as f64 / 1e9);
+    let [user_cost, kernel_cost] =
+        [0, 1].map(|index| (end_times[index] - start_times[index]) / gigabytes);
     let start = Instant::now();
     nodes.retract_contribution(POOL, 2, versions[1].0).await?;
     let model_hash = nodes.wait_for_count(POOL, 1).await?;
@@ -74,17 +96,16 @@ async fn run_size(arguments: &LargeArguments, delta_size: u64) -> Result<()> {
     ensure!(nodes.hash_model(POOL, 2).await? == model_hash, "the download has another hash");
 
     let (mut resident_size, mut mapped_size) = (0, 0);
-    for node in 0..NODE_COUNT {
-        let status =
-            Process::new(nodes.cluster.get_pid(node).context("a node has exited")? as i32)?
-                .status()?;
+    for process in &processes {
+        let status = process.status()?;
         resident_size =
             resident_size.max(status.vmhwm.context("VmHWM is missing")? * 1024 / 1_000_000);
         mapped_size =
             mapped_size.max(status.vmpeak.context("VmPeak is missing")? * 1024 / 1_000_000);
     }
     println!(
-        "{} MB: pushes {} s, disk floor {floor:.2}; retraction {retraction_seconds:.2} s; \
+        "{} MB: pushes {} s, disk floor {floor:.2}; CPU s per pushed GB, all nodes: user \
+         {user_cost:.2}, kernel {kernel_cost:.2}; retraction {retraction_seconds:.2} s; \
          peak MB resident {resident_size}, mapped {mapped_size}",
         delta_size / 1_000_000,
         seconds.join(", ")
