@@ -31,6 +31,9 @@ pub struct UpdateArguments {
     threads: usize,
     #[command(flatten)]
     tuning: TuningArguments,
+    /// Before the rounds, add this many of the live deltas one by one, and print each time
+    #[arg(long, default_value_t = 0)]
+    growth_steps: usize,
     /// Write each model to a new file instead of overwriting the last
     #[arg(long)]
     new_files: bool,
@@ -87,7 +90,13 @@ pub fn run_benchmark(arguments: &UpdateArguments) -> Result<()> {
                 })
                 .map(|(seconds, (merged, _))| (seconds * 1e3, merged.model.hash))
             };
-            let (build_time, mut model_hash) = merge_range(0, live_count)?;
+            let first_count = live_count.saturating_sub(arguments.growth_steps);
+            let (build_time, mut model_hash) = merge_range(0, first_count)?;
+            for count in first_count + 1..=live_count {
+                let time;
+                (time, model_hash) = merge_range(0, count)?;
+                println!("{name} grows to {count}: {time:.0}");
+            }
             let (mut additions, mut retractions) = (Samples::default(), Samples::default());
             for round in 0..arguments.rounds {
                 additions.add(merge_range(round, live_count + round + 1)?.0);

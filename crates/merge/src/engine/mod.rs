@@ -58,6 +58,7 @@ use crate::{
 /// The sums that one delta updates in one tile. With the delta's bytes, they fit in the L2 cache.
 const TILE_SUMS_SIZE: usize = 512 << 10;
 const MIN_DEFAULT_TILE_SIZE: usize = 16 << 10;
+const BUILD_STEP_COUNT: usize = 8;
 
 /// Opens the canonical payload with a given hash. It may be called many times for one payload.
 /// [`ChunkSource::read_chunk`] must verify the bytes against the hash.
@@ -275,19 +276,36 @@ impl Engine {
         if set_size > state.capacity || state.capacity == 0 {
             state.capacity = (4 * set_size).max(min_capacity).next_power_of_two();
         }
-        // Reading and writing a plane costs about as much as adding two deltas.
-        let direct_limit = match (&self.accumulator_masks, self.recipe.get_mask()) {
-            (Some(_), MaskMode::Redraw) => return (state.capacity, false),
-            (Some(masks), MaskMode::Auto) => {
-                REDRAWN_SET_SIZE_PER_ROTATION * masks.get_rotation_count()
-            }
-            _ => 2 * self.count_planes(),
-        };
+        let Some(direct_limit) = self.get_direct_limit() else { return (state.capacity, false) };
         // With hysteresis, a set that crosses the limit back and forth is not rebuilt each time.
         let limit = if state.is_accumulating { direct_limit / 2 } else { direct_limit };
         let has_storage = self.memory_budget.get_limit() > 0 || state.checkpoint_path.is_some();
         state.is_accumulating = has_storage && (must_accumulate || set_size > limit);
         (state.capacity, state.is_accumulating)
+    }
+
+    /// Returns the size of the largest set that needs no accumulators, unless none does.
+    fn get_direct_limit(&self) -> Option<usize> {
+        match (&self.accumulator_masks, self.recipe.get_mask()) {
+            (Some(_), MaskMode::Redraw) => None,
+            (Some(masks), MaskMode::Auto) => {
+                Some(REDRAWN_SET_SIZE_PER_ROTATION * masks.get_rotation_count())
+            }
+            // Reading and writing a plane costs about as much as adding two deltas.
+            _ => Some(2 * self.count_planes()),
+        }
+    }
+
+    /// Returns how many tiles one merge builds from the empty set. Near the direct limit a build costs
+    /// several direct merges, so a set that grows past it spreads that over its next versions.
+    fn count_built_tiles(&self, set_size: usize) -> usize {
+        let is_near_limit = self.get_direct_limit().is_some_and(|limit| set_size <= 2 * limit);
+        if !is_near_limit || self.state.lock().latest.is_none() {
+            return usize::MAX;
+        }
+        let sums_size = 2 * self.tile_size as usize * self.count_planes();
+        (self.indexer.tuning.min_build_size / sums_size)
+            .max(self.tiles.len().div_ceil(BUILD_STEP_COUNT))
     }
 
     /// Bounds the memory that stays allocated, except for what the next pass would need again.

@@ -36,6 +36,8 @@ pub struct Tuning {
     pub must_accumulate: bool,
     /// The contribution count for which new i64 sums leave room, at least.
     pub min_capacity: usize,
+    /// A build that is spread over several merges makes at least this many bytes of sums in each.
+    pub min_build_size: usize,
 }
 
 impl Default for Tuning {
@@ -47,6 +49,7 @@ impl Default for Tuning {
             max_buffered_tensor_size: 4 << 20,
             must_accumulate: false,
             min_capacity: 1 << 16,
+            min_build_size: 8 << 20,
         }
     }
 }

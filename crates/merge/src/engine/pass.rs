@@ -24,6 +24,8 @@ enum Origin {
     Memory(Changes),
     Checkpoint(Changes),
     Empty,
+    /// A later merge builds them, and this one merges the tile directly.
+    Deferred,
 }
 
 pub(super) struct Pass<'a> {
@@ -55,6 +57,7 @@ impl<'a> Pass<'a> {
     ) -> Result<Self, PassError> {
         let checkpoint = engine.get_checkpoint();
         let mut origins = Vec::new();
+        let mut build_quota = 0..engine.count_built_tiles(updater.target.contributions.len());
         for (tile_index, slot) in engine.tiles.iter().enumerate() {
             let resident_snapshot = slot.lock().as_ref().map(|tile| tile.snapshot.clone());
             let mut origin = None;
@@ -70,12 +73,13 @@ impl<'a> Pass<'a> {
                 let snapshot = checkpoint.get_snapshot(tile_index);
                 origin = updater.prepare_changes(snapshot, true)?.map(Origin::Checkpoint);
             }
-            origins.extend(is_accumulating.then(|| origin.unwrap_or(Origin::Empty)));
+            let choose_build = || build_quota.next().map_or(Origin::Deferred, |_| Origin::Empty);
+            origins.extend(is_accumulating.then(|| origin.unwrap_or_else(choose_build)));
         }
         let mut pass = Self::without_origins(engine, plan, updater);
         let needs_set = pass.is_redrawn
             || !is_accumulating
-            || origins.iter().any(|origin| matches!(origin, Origin::Empty));
+            || origins.iter().any(|origin| matches!(origin, Origin::Empty | Origin::Deferred));
         if needs_set {
             pass.additions = pass.updater.prepare_additions(true)?;
         }
@@ -231,7 +235,10 @@ impl<'a> Pass<'a> {
         scratch: &mut Scratch,
     ) -> Result<Option<TileSums>, PassError> {
         let (engine, shape) = (self.engine, self.engine.get_shape(tile));
-        let Some(origin) = self.origins.get(tile_index) else { return Ok(None) };
+        let origin = match self.origins.get(tile_index) {
+            None | Some(Origin::Deferred) => return Ok(None),
+            Some(origin) => origin,
+        };
         // Emptying the slot first means that an error or a panic leaves no half-updated sums.
         let (mut sums, reservation) = match slot.take() {
             Some(ResidentTile { sums, reservation, .. }) => (sums, Some(reservation)),

@@ -215,6 +215,7 @@ proptest! {
             max_buffered_tensor_size,
             must_accumulate,
             min_capacity,
+            min_build_size: if seed % 2 == 0 { 0 } else { usize::MAX },
         };
         let mut subject = Subject::new(set, thread_count, memory_limit, tuning);
         run_random_history(&mut subject, &mut StdRng::seed_from_u64(seed), 30);
@@ -296,6 +297,26 @@ fn crossing_the_switch_of_auto_rebuilds_only_once() {
         assert_eq!(subject.merge_checked().delta_count, 33, "32 redrawn and 1 subtracted");
         subject.add_contribution();
         assert_eq!(subject.merge_checked().delta_count, 1);
+    }
+}
+
+#[test]
+fn a_set_that_grows_past_the_direct_limit_builds_its_accumulators_in_steps() {
+    for (options, direct_limit) in [("ties density=0.2", 8), ("dare_linear density=0.5", 32)] {
+        let mut subject = Subject::with_vectors(options, direct_limit, usize::MAX);
+        subject.options.tuning =
+            Tuning { tile_size: Some(4096), min_build_size: 0, ..Tuning::default() };
+        subject.restart_engine();
+        subject.merge_checked();
+        let full_size = subject.engine.estimate_accumulator_size() as usize;
+        for step in 1..=8 {
+            subject.add_contribution();
+            assert_eq!(subject.merge_checked().delta_count, direct_limit + step);
+            let used_size = subject.options.memory_budget.get_used_size();
+            assert!(used_size.abs_diff(full_size * step / 8) < full_size / 16, "{options}, {step}");
+        }
+        subject.add_contribution();
+        assert_eq!(subject.merge_checked().delta_count, 1, "{options}");
     }
 }
 
