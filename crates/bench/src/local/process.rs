@@ -70,6 +70,14 @@ impl CoreSplit {
         Self::split_cores(self.others, self.measured.count() as usize)
     }
 
+    /// Returns a split that measures only one of the measured cores, chosen round-robin by `index`.
+    pub fn select_core(&self, index: usize) -> Self {
+        let cores = (0..CpuSet::MAX_CPU).filter(|core| self.measured.is_set(*core));
+        let mut measured = CpuSet::new();
+        cores.cycle().nth(index).into_iter().for_each(|core| measured.set(core));
+        Self { measured, others: self.others }
+    }
+
     /// Moves the threads for which `is_measured` holds to the measured cores, and the rest off them.
     pub fn assign_threads(&self, pid: u32, is_measured: impl Fn(&Task) -> bool) -> Result<()> {
         list_threads(pid)?

@@ -14,7 +14,8 @@ use std::{
 use anyhow::{Result, ensure};
 use clap::Args;
 use mergemesh_harness::deltas::DeltaKey;
-use mergemesh_types::Hash;
+use mergemesh_types::{CHUNK_SIZE, Hash};
+use procfs::process::Schedstat;
 use serde::Deserialize;
 
 use super::{
@@ -37,6 +38,9 @@ pub struct SpreadArguments {
     size: u64,
     #[arg(long, default_value_t = 8)]
     cores: usize,
+    /// Restrict each node to one of the cores, as on a one-core machine
+    #[arg(long)]
+    pin_nodes: bool,
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(1..))]
     samples: u32,
     /// A Python interpreter that has the package libtorrent. Without it, the peer is not run
@@ -50,23 +54,21 @@ struct PeerResult {
     cpu_seconds: f64,
 }
 
-/// Returns the CPU nanoseconds of each thread that does not merge. Those threads exit only after
-/// idling for longer than a sample.
-fn read_transfer_times(pids: &[u32]) -> Result<HashMap<i32, u64>> {
-    let mut times = HashMap::new();
+/// Returns the scheduler's statistics of each thread that does not merge. Those threads exit only
+/// after idling for longer than a sample.
+fn read_transfer_statistics(pids: &[u32]) -> Result<HashMap<i32, Schedstat>> {
+    let mut statistics = HashMap::new();
     for &pid in pids {
         let threads = list_threads(pid)?.into_iter().filter(|thread| !is_merge_thread(thread));
-        times
-            .extend(threads.filter_map(|thread| {
-                Some((thread.tid, thread.schedstat().ok()?.sum_exec_runtime))
-            }));
+        statistics
+            .extend(threads.filter_map(|thread| Some((thread.tid, thread.schedstat().ok()?))));
     }
-    Ok(times)
+    Ok(statistics)
 }
 
 /// Moves merge threads off the measured cores as they start, until `should_stop`.
 fn move_merge_threads(pids: &[u32], cores: &CoreSplit, should_stop: &AtomicBool) -> Result<()> {
-    let known_threads = read_transfer_times(pids)?;
+    let known_threads = read_transfer_statistics(pids)?;
     while !should_stop.load(Ordering::Relaxed) {
         for &pid in pids {
             let new_threads = list_threads(pid)?
@@ -128,14 +130,16 @@ pub async fn run_benchmark(arguments: SpreadArguments) -> Result<()> {
     cluster.run.set_up().await?;
     let pids = cluster.list_pids()?;
     let delivered_size = (*size * (*nodes as u64 - 1)) as f64;
-    let [mut time, mut cpu, mut received, mut imported, mut peer_time, mut peer_cpu] =
+    let [mut time, mut cpu, mut switches, mut received, mut imported, mut peer_time, mut peer_cpu] =
         std::array::from_fn(|_| Samples::default());
     for index in 0..arguments.samples {
         let push = cluster.run.client.prepare_push(DeltaKey::Full(index)).await?;
         cluster.wait_until_idle().await?;
         core_split.assign_threads(std::process::id(), |_| false)?;
-        for &pid in &pids {
-            core_split.assign_threads(pid, |thread| !is_merge_thread(thread))?;
+        for (node, &pid) in pids.iter().enumerate() {
+            let node_cores =
+                if arguments.pin_nodes { &core_split.select_core(node) } else { &core_split };
+            node_cores.assign_threads(pid, |thread| !is_merge_thread(thread))?;
         }
         let start_bytes = sum_received_bytes(&cluster).await?;
         let start_imports = read_import_counters(&cluster)?;
@@ -145,12 +149,18 @@ pub async fn run_benchmark(arguments: SpreadArguments) -> Result<()> {
                 (pids.clone(), core_split.clone(), should_stop.clone());
             move || move_merge_threads(&pids, &cores, &should_stop)
         });
-        let start_times = read_transfer_times(&pids)?;
+        let start_statistics = read_transfer_statistics(&pids)?;
         let wait_for_nodes = async {
             time.add(wait_until_held(&cluster, push.payload_hash).await?);
-            let times = read_transfer_times(&pids)?.into_iter();
-            let increases = times.map(|(tid, time)| time - start_times.get(&tid).unwrap_or(&0));
-            cpu.add(increases.sum::<u64>() as f64 / delivered_size);
+            let statistics = read_transfer_statistics(&pids)?;
+            let sum_increases = |get_counter: fn(&Schedstat) -> u64| {
+                let increases = statistics.iter().map(|(tid, end)| {
+                    get_counter(end) - start_statistics.get(tid).map_or(0, get_counter)
+                });
+                increases.sum::<u64>() as f64 / delivered_size
+            };
+            cpu.add(sum_increases(|thread| thread.sum_exec_runtime));
+            switches.add(sum_increases(|thread| thread.pcount) * CHUNK_SIZE as f64);
             Ok(())
         };
         let entry_node = index as usize % nodes;
@@ -191,6 +201,7 @@ pub async fn run_benchmark(arguments: SpreadArguments) -> Result<()> {
         println!("libtorrent s: {peer_time}; CPU s/GB: {peer_cpu}");
     }
     println!("received / minimum: {received}; into the busiest region / size: {imported}");
+    println!("context switches per delivered chunk: {switches:.2}");
     println!("mergemesh s: {time}; CPU s/GB: {cpu}");
     Ok(())
 }
