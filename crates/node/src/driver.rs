@@ -5,7 +5,10 @@
 use std::{
     collections::HashMap,
     io,
+    mem::take,
+    ops::{Deref, DerefMut},
     sync::{Arc, Mutex, MutexGuard, atomic::AtomicBool, mpsc},
+    task::Waker,
     time::{Duration, Instant, SystemTime},
 };
 
@@ -64,6 +67,46 @@ pub(crate) struct State {
     /// Numbers links and requests.
     last_id: u64,
     timer_deadline: Duration,
+    /// The tasks of the connections whose outbox was filled under this lock.
+    message_wakers: Vec<Waker>,
+    chunk_wakers: Vec<Waker>,
+}
+
+/// Wakes the connections' tasks after it unlocks. A thread that is woken earlier preempts this one,
+/// sends only the first message, and blocks on the lock.
+pub(crate) struct StateGuard<'a> {
+    /// `None` only during the drop.
+    state: Option<MutexGuard<'a, State>>,
+    driver: &'a Driver,
+}
+
+impl Deref for StateGuard<'_> {
+    type Target = State;
+
+    fn deref(&self) -> &State {
+        self.state.as_ref().expect("only the drop unlocks")
+    }
+}
+
+impl DerefMut for StateGuard<'_> {
+    fn deref_mut(&mut self) -> &mut State {
+        self.state.as_mut().expect("only the drop unlocks")
+    }
+}
+
+impl Drop for StateGuard<'_> {
+    fn drop(&mut self) {
+        let (message_wakers, chunk_wakers) =
+            (take(&mut self.message_wakers), take(&mut self.chunk_wakers));
+        self.state = None;
+        if message_wakers.len() > 1 && transport::is_bulk_thread() {
+            // One task wakes the others on their own runtime, which costs one thread switch in all.
+            self.driver.runtime.spawn(async { message_wakers.into_iter().for_each(Waker::wake) });
+        } else {
+            message_wakers.into_iter().for_each(Waker::wake);
+        }
+        chunk_wakers.into_iter().for_each(Waker::wake);
+    }
 }
 
 impl State {
@@ -103,6 +146,8 @@ impl Driver {
             query_waiters: HashMap::new(),
             last_id: 0,
             timer_deadline: Duration::ZERO,
+            message_wakers: Vec::new(),
+            chunk_wakers: Vec::new(),
         };
         let (record_queue, record_batches) = mpsc::channel();
         let driver = Arc::new(Self {
@@ -133,9 +178,10 @@ impl Driver {
         Ok(driver)
     }
 
-    pub fn lock_state(&self) -> MutexGuard<'_, State> {
+    pub fn lock_state(&self) -> StateGuard<'_> {
         // A panic may have left the state inconsistent, and a restart recovers from the disk.
-        self.state.lock().unwrap_or_else(|_| std::process::abort())
+        let state = self.state.lock().unwrap_or_else(|_| std::process::abort());
+        StateGuard { state: Some(state), driver: self }
     }
 
     pub fn handle_event(self: &Arc<Self>, event: Event) {
@@ -143,10 +189,18 @@ impl Driver {
     }
 
     pub fn handle_locked_event(self: &Arc<Self>, state: &mut State, event: Event) {
+        self.handle_locked_events(state, [event]);
+    }
+
+    pub fn handle_locked_events(
+        self: &Arc<Self>,
+        state: &mut State,
+        events: impl IntoIterator<Item = Event>,
+    ) {
         if self.shutdown.is_cancelled() {
             return;
         }
-        state.core.handle_event(read_clocks(self.start), event);
+        state.core.handle_events(read_clocks(self.start), events);
         while let Some(effect) = state.core.poll_effect() {
             self.dispatch_effect(state, effect);
         }
@@ -164,12 +218,15 @@ impl Driver {
             Effect::CloseLink { link } => drop(state.links.remove(&link)),
             Effect::Send { link, message } => {
                 if let Some(handle) = state.links.get(&link) {
-                    handle.send_message(message);
+                    handle.send_message(message, &mut state.message_wakers);
                 }
             }
             Effect::SendChunk { link, file, index, requested_hash } => {
                 if let Some(handle) = state.links.get(&link) {
-                    handle.send_chunk(OutgoingChunk { file, index, requested_hash });
+                    handle.send_chunk(
+                        OutgoingChunk { file, index, requested_hash },
+                        &mut state.chunk_wakers,
+                    );
                 }
             }
             Effect::StoreRecords(records) => drop(self.record_queue.send(records)),

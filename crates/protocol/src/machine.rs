@@ -150,14 +150,22 @@ impl Core {
     }
 
     pub fn handle_event(&mut self, now: Now, event: Event) {
+        self.handle_events(now, [event]);
+    }
+
+    /// Handles `events` in order, and schedules transfers and merges once, after the last.
+    pub fn handle_events(&mut self, now: Now, events: impl IntoIterator<Item = Event>) {
         self.now = now.elapsed.max(self.now);
         self.unix_ms = now.unix_ms;
-        let may_end_deferral = matches!(event, Event::MergeFinished { .. } | Event::Timeout);
-        self.dispatch_event(event);
-        while let Some(message) = self.local_messages.pop_front() {
-            self.handle_message(LinkId::LOCAL, message);
+        let mut may_end_deferral = false;
+        for event in events {
+            may_end_deferral |= matches!(event, Event::MergeFinished { .. } | Event::Timeout);
+            self.dispatch_event(event);
+            while let Some(message) = self.local_messages.pop_front() {
+                self.handle_message(LinkId::LOCAL, message);
+            }
         }
-        // Scheduling once per event lets a batch of records share requests and merges.
+        // Scheduling only here lets a batch of records or chunks share requests and merges.
         self.schedule_transfers();
         self.schedule_merges();
         if may_end_deferral {

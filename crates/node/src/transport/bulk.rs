@@ -3,22 +3,41 @@
 //! These connections run on their own threads, which read, hash and write chunks without a thread
 //! switch. A slow disk blocks only those threads, so it delays other chunks but no message.
 
-use std::{io, sync::Arc};
+use std::{cell::RefCell, future::poll_fn, io, sync::Arc};
 
 use mergemesh_protocol::{Event, LinkId};
 use mergemesh_tensor::chunk::hash_chunk;
 use mergemesh_types::{BlobFile, CHUNK_SIZE, Hash, get_chunk_range};
 use serde::{Deserialize, Serialize};
-use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    sync::mpsc::Receiver,
-};
-use tokio_rustls::TlsStream;
 
-use super::connection::Stream;
-use crate::{driver::Driver, storage};
+use super::{
+    chunk_events,
+    outbox::{Activity, Outbox},
+    tls::TlsStream,
+};
+use crate::driver::Driver;
 
 const HEADER_SIZE: usize = 72;
+const MAX_FRAME_SIZE: usize = HEADER_SIZE + CHUNK_SIZE;
+const MAX_FREE_BUFFERS: usize = 4;
+
+thread_local! {
+    /// The last buffer is likely to be in the CPU cache, while a new one causes page faults.
+    static FREE_BUFFERS: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
+}
+
+fn take_buffer() -> Vec<u8> {
+    FREE_BUFFERS.with_borrow_mut(Vec::pop).unwrap_or_else(|| Vec::with_capacity(MAX_FRAME_SIZE))
+}
+
+fn release_buffer(mut buffer: Vec<u8>) {
+    buffer.clear();
+    FREE_BUFFERS.with_borrow_mut(|buffers| {
+        if buffers.len() < MAX_FREE_BUFFERS && buffer.capacity() >= MAX_FRAME_SIZE {
+            buffers.push(buffer);
+        }
+    });
+}
 
 #[derive(Clone, Copy)]
 pub(crate) struct OutgoingChunk {
@@ -41,80 +60,85 @@ struct ChunkHeader {
 pub(super) async fn run_lane(
     driver: Arc<Driver>,
     link: LinkId,
-    mut stream: Stream,
-    queue: Receiver<OutgoingChunk>,
+    mut stream: Box<TlsStream>,
+    outbox: Arc<Outbox<OutgoingChunk>>,
 ) -> io::Result<()> {
-    stream.get_mut().0.start_bulk_mode()?;
-    // A whole frame is encrypted and then sent with one system call. Each frame is flushed, which
-    // bounds the buffer.
-    match &mut *stream {
-        TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(None),
-        TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(None),
-    }
-    let (reader, writer) = tokio::io::split(stream);
-    tokio::select! {
-        result = receive_chunks(&driver, link, reader) => result,
-        result = send_chunks(&driver, writer, queue) => result,
+    stream.move_to_current_runtime()?;
+    store_chunks(&driver, link, stream.get_received())?;
+    loop {
+        // Only a connection with an incomplete frame holds a buffer.
+        let activity = poll_fn(|context| {
+            let received = stream.get_received();
+            if received.capacity() == 0 {
+                *received = take_buffer();
+            }
+            // Reading no further than the frame's end avoids moving the start of the next one.
+            let missing_size = MAX_FRAME_SIZE - received.len();
+            let activity = outbox.poll_activity(context, &mut stream, missing_size);
+            let received = stream.get_received();
+            let awaited_size = store_chunks(&driver, link, received)?;
+            if received.is_empty() {
+                release_buffer(std::mem::take(received));
+            }
+            stream.set_awaited_size(awaited_size)?;
+            activity
+        });
+        match activity.await? {
+            Activity::Item(chunk) => send_chunk(&driver, &mut stream, chunk)?,
+            Activity::Received => {}
+            Activity::Closed => return Ok(()),
+        }
+        chunk_events::deliver_overdue_events(&driver);
     }
 }
 
-async fn send_chunks(
+fn send_chunk(
     driver: &Arc<Driver>,
-    mut writer: impl AsyncWrite + Unpin,
-    mut queue: Receiver<OutgoingChunk>,
+    stream: &mut TlsStream,
+    chunk: OutgoingChunk,
 ) -> io::Result<()> {
-    while let Some(chunk) = queue.recv().await {
-        // While the chunk was queued, its upload may have ended and its file been renamed.
-        let read_renamed_file = |_| {
-            let file = driver.lock_state().core.resolve_file(chunk.file);
-            read_frame(driver, OutgoingChunk { file, ..chunk })
-        };
-        match read_frame(driver, chunk).or_else(read_renamed_file) {
-            Ok(frame) => {
-                writer.write_all(&frame).await?;
-                drop(frame);
-                writer.flush().await?;
-            }
-            Err(_) => driver.handle_event(Event::FileUnreadable(chunk.file)),
-        }
+    let mut frame = take_buffer();
+    // While the chunk was queued, its upload may have ended and its file been renamed.
+    let result = read_frame(driver, chunk, &mut frame).or_else(|_| {
+        let file = driver.lock_state().core.resolve_file(chunk.file);
+        read_frame(driver, OutgoingChunk { file, ..chunk }, &mut frame)
+    });
+    match result {
+        Ok(()) => stream.send(&frame)?,
+        Err(_) => driver.handle_event(Event::FileUnreadable(chunk.file)),
     }
+    release_buffer(frame);
     Ok(())
 }
 
-fn read_frame(driver: &Driver, chunk: OutgoingChunk) -> io::Result<Vec<u8>> {
+fn read_frame(driver: &Driver, chunk: OutgoingChunk, frame: &mut Vec<u8>) -> io::Result<()> {
     let OutgoingChunk { file, index, requested_hash } = chunk;
-    let mut frame = vec![0; HEADER_SIZE];
-    let chunk_hash = driver.disk.blobs.append_unverified_chunk(file, index, &mut frame)?;
+    frame.resize(HEADER_SIZE, 0);
+    let chunk_hash = driver.disk.blobs.append_unverified_chunk(file, index, frame)?;
     let size = (frame.len() - HEADER_SIZE) as u32;
     let header = ChunkHeader { blob_hash: requested_hash, chunk_hash, index, size };
-    postcard::to_slice(&header, &mut frame[..HEADER_SIZE]).map_err(io::Error::other)?;
-    Ok(frame)
+    postcard::to_slice(&header, &mut frame[..HEADER_SIZE]).map(drop).map_err(io::Error::other)
 }
 
-async fn receive_chunks(
-    driver: &Arc<Driver>,
-    link: LinkId,
-    mut reader: impl AsyncRead + Unpin,
-) -> io::Result<()> {
-    loop {
-        let mut header = [0; HEADER_SIZE];
-        reader.read_exact(&mut header).await?;
-        let header: ChunkHeader = postcard::from_bytes(&header).map_err(io::Error::other)?;
+/// Stores the complete frames of `received`, and removes them. Returns how many bytes of the next
+/// chunk are missing, or 0 if its header is incomplete.
+fn store_chunks(driver: &Arc<Driver>, link: LinkId, received: &mut Vec<u8>) -> io::Result<usize> {
+    let (mut unread, mut missing_size) = (&received[..], 0);
+    while let Some((header, rest)) = unread.split_at_checked(HEADER_SIZE) {
+        let header: ChunkHeader = postcard::from_bytes(header).map_err(io::Error::other)?;
         if header.size as usize > CHUNK_SIZE {
-            return Err(io::Error::other(format!(
-                "a chunk of {} bytes exceeds the limit",
-                header.size
-            )));
+            let message = format!("a chunk of {} bytes exceeds the limit", header.size);
+            return Err(io::Error::other(message));
         }
-        let mut bytes = Vec::with_capacity(header.size as usize);
-        let mut body = (&mut reader).take(header.size.into());
-        while body.limit() > 0 {
-            if body.read_buf(&mut bytes).await? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
-        }
-        store_chunk(driver, link, &header, &bytes);
+        let Some((bytes, rest)) = rest.split_at_checked(header.size as usize) else {
+            missing_size = header.size as usize - rest.len();
+            break;
+        };
+        store_chunk(driver, link, &header, bytes);
+        unread = rest;
     }
+    received.drain(..received.len() - unread.len());
+    Ok(missing_size)
 }
 
 fn store_chunk(driver: &Arc<Driver>, link: LinkId, header: &ChunkHeader, bytes: &[u8]) {
@@ -134,9 +158,5 @@ fn store_chunk(driver: &Arc<Driver>, link: LinkId, header: &ChunkHeader, bytes: 
     } else {
         Event::ChunkStored { link, file, index }
     };
-    let mut state = driver.lock_state();
-    if storage::is_writeback_due(index) && state.core.is_likely_replica(&file.blob.hash) {
-        storage::start_writeback(driver, file);
-    }
-    driver.handle_locked_event(&mut state, event);
+    chunk_events::queue_event(driver, event);
 }

@@ -7,26 +7,22 @@ use std::{io, net::SocketAddr, sync::LazyLock, time::Duration};
 
 use mergemesh_auth::is_cluster_key_mismatch;
 use mergemesh_protocol::{Identity, PROTOCOL_VERSION};
+use rustls::{client::UnbufferedClientConnection, server::UnbufferedServerConnection};
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
-    net::{TcpListener, TcpSocket, TcpStream, lookup_host},
-};
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
-use super::counted::CountedStream;
+use super::tls::{Session, TlsStream};
 use crate::driver::Driver;
 
 const MAGIC: [u8; 4] = *b"MMSH";
-const MAX_GREETING_SIZE: u32 = 1024;
+const GREETING_HEADER_SIZE: usize = 12;
+const MAX_GREETING_SIZE: usize = 1024;
 const LISTEN_BACKLOG: u32 = 4096;
 /// Heartbeats cover only the control connection, so the kernel watches the bulk connection.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(20);
 
 const RECEIVE_BUFFER_SIZE: u32 = 4 << 20;
-
-pub(super) type Stream = Box<TlsStream<CountedStream>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Lane {
@@ -42,7 +38,7 @@ struct Greeting {
 }
 
 pub(super) struct Connection {
-    pub stream: Stream,
+    pub stream: Box<TlsStream>,
     pub peer: Identity,
     pub lane: Lane,
     pub nonce: u64,
@@ -69,11 +65,18 @@ fn start_listening(socket: TcpSocket, address: SocketAddr) -> io::Result<TcpList
     socket.listen(LISTEN_BACKLOG)
 }
 
-fn prepare_stream(driver: &Driver, stream: TcpStream) -> io::Result<CountedStream> {
-    stream.set_nodelay(true)?;
+async fn open_connection(
+    driver: &Driver,
+    socket: TcpStream,
+    session: Session,
+    lane: Option<(Lane, u64)>,
+) -> io::Result<Connection> {
+    socket.set_nodelay(true)?;
     let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_TIME).with_interval(KEEPALIVE_TIME / 4);
-    SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
-    Ok(CountedStream::new(stream, driver.transport.control_traffic.clone()))
+    SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
+    let traffic = driver.transport.control_traffic.clone();
+    let stream = TlsStream::run_handshake(socket, session, traffic).await?;
+    exchange_greetings(driver, stream, lane).await
 }
 
 /// Must precede the handshake, which sets the initial receive window. From the default of 64 KB, the
@@ -116,20 +119,18 @@ pub(super) async fn dial(
     nonce: u64,
 ) -> io::Result<Connection> {
     let tls = &driver.transport.tls;
-    let stream = prepare_stream(driver, connect_socket(driver, address).await?)?;
-    let handshake = async {
-        let stream =
-            TlsConnector::from(tls.client.clone()).connect(tls.server_name.clone(), stream).await?;
-        exchange_greetings(driver, Box::new(stream.into()), Some((lane, nonce))).await
-    };
-    handshake.await.map_err(describe_key_mismatch)
+    let socket = connect_socket(driver, address).await?;
+    let session = UnbufferedClientConnection::new(tls.client.clone(), tls.server_name.clone());
+    let session = Session::Client(session.map_err(io::Error::other)?);
+    open_connection(driver, socket, session, Some((lane, nonce)))
+        .await
+        .map_err(describe_key_mismatch)
 }
 
-pub(super) async fn accept(driver: &Driver, stream: TcpStream) -> io::Result<Connection> {
-    let acceptor = TlsAcceptor::from(driver.transport.tls.server.clone());
-    let stream =
-        acceptor.accept(prepare_stream(driver, stream)?).await.map_err(describe_key_mismatch)?;
-    exchange_greetings(driver, Box::new(stream.into()), None).await
+pub(super) async fn accept(driver: &Driver, socket: TcpStream) -> io::Result<Connection> {
+    let session = UnbufferedServerConnection::new(driver.transport.tls.server.clone());
+    let session = Session::Server(session.map_err(io::Error::other)?);
+    open_connection(driver, socket, session, None).await.map_err(describe_key_mismatch)
 }
 
 fn describe_rejection(message: String) -> io::Error {
@@ -151,40 +152,49 @@ fn encode_greeting(greeting: &Greeting, version: u32) -> io::Result<Vec<u8>> {
     Ok([&MAGIC[..], &version.to_le_bytes(), &(body.len() as u32).to_le_bytes(), &body].concat())
 }
 
-async fn read_greeting(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Greeting> {
-    if stream.read_u32().await?.to_be_bytes() != MAGIC {
+/// Removes the greeting from the start of `received`, or returns `None` if it is incomplete.
+fn take_greeting(received: &mut Vec<u8>) -> io::Result<Option<Greeting>> {
+    let [magic, version, size, ..] = *received.as_chunks().0 else { return Ok(None) };
+    if magic != MAGIC {
         return Err(describe_rejection("it is not a mergemesh node".to_owned()));
     }
-    let version = stream.read_u32_le().await?;
+    let version = u32::from_le_bytes(version);
     if version != PROTOCOL_VERSION {
         return Err(describe_rejection(format!(
             "it speaks wire protocol version {version}, and this node version {PROTOCOL_VERSION}"
         )));
     }
-    let mut body = vec![0; stream.read_u32_le().await?.min(MAX_GREETING_SIZE) as usize];
-    stream.read_exact(&mut body).await?;
-    postcard::from_bytes(&body).map_err(io::Error::other)
+    let end = GREETING_HEADER_SIZE + MAX_GREETING_SIZE.min(u32::from_le_bytes(size) as usize);
+    let Some(body) = received.get(GREETING_HEADER_SIZE..end) else { return Ok(None) };
+    let greeting = postcard::from_bytes(body).map_err(io::Error::other)?;
+    received.drain(..end);
+    Ok(Some(greeting))
 }
 
 async fn exchange_greetings(
     driver: &Driver,
-    mut stream: Stream,
+    mut stream: Box<TlsStream>,
     lane: Option<(Lane, u64)>,
 ) -> io::Result<Connection> {
     let greeting = Greeting { identity: driver.identity.clone(), lane };
-    stream.write_all(&encode_greeting(&greeting, PROTOCOL_VERSION)?).await?;
+    stream.send(&encode_greeting(&greeting, PROTOCOL_VERSION)?)?;
+    let answer = loop {
+        match take_greeting(stream.get_received())? {
+            Some(answer) => break answer,
+            None => stream.receive().await?,
+        }
+    };
     stream.flush().await?;
-    let answer = read_greeting(&mut stream).await?;
     let (lane, nonce) =
         lane.or(answer.lane).ok_or_else(|| io::Error::other("the dialer named no lane"))?;
     if lane == Lane::Bulk {
         let is_remote_region = answer.identity.region != driver.identity.region;
         // BBR paces a burst at the rate that it has measured, which for a mostly idle link is far too low.
-        let _ = SockRef::from(&stream.get_ref().0.stream).set_tcp_congestion(b"cubic");
+        let _ = SockRef::from(&stream.socket).set_tcp_congestion(b"cubic");
         let transport = &driver.transport;
         let traffic =
             if is_remote_region { &transport.remote_bulk_traffic } else { &transport.bulk_traffic };
-        stream.get_mut().0.traffic = traffic.clone();
+        stream.traffic = traffic.clone();
     }
     Ok(Connection { stream, peer: answer.identity, lane, nonce })
 }
@@ -195,15 +205,18 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn names_both_versions_when_they_differ() {
+    #[test]
+    fn names_both_versions_when_they_differ() {
         let identity =
             Identity { node_id: Hash([1; 32]), address: "a:1".into(), region: "r".into() };
         let greeting = Greeting { identity, lane: Some((Lane::Bulk, 7)) };
-        let current = encode_greeting(&greeting, PROTOCOL_VERSION).unwrap();
-        assert_eq!(read_greeting(&mut &current[..]).await.unwrap(), greeting);
-        let newer = encode_greeting(&greeting, 99).unwrap();
-        let message = read_greeting(&mut &newer[..]).await.unwrap_err().to_string();
+        let mut current = encode_greeting(&greeting, PROTOCOL_VERSION).unwrap();
+        assert_eq!(take_greeting(&mut current[..20].to_vec()).unwrap(), None);
+        let mut newer = encode_greeting(&greeting, 99).unwrap();
+        current.push(5);
+        assert_eq!(take_greeting(&mut current).unwrap(), Some(greeting));
+        assert_eq!(current, [5]);
+        let message = take_greeting(&mut newer).unwrap_err().to_string();
         assert!(message.contains(&format!("version 99, and this node version {PROTOCOL_VERSION}")));
     }
 }

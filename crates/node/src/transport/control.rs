@@ -1,75 +1,80 @@
 //! The control connection: each frame is a 4-byte length and one [`Message`].
 
-use std::{io, sync::Arc, time::Duration};
+use std::{future::poll_fn, io, sync::Arc, time::Duration};
 
 use mergemesh_protocol::{Event, LinkId, MAX_MESSAGE_SIZE, Message};
-use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    sync::mpsc::Receiver,
-    time::timeout,
-};
+use tokio::time::{timeout, timeout_at};
 
-use super::connection::Stream;
+use super::{
+    outbox::{Activity, Outbox},
+    tls::TlsStream,
+};
 use crate::driver::Driver;
 
-/// Queued messages share one write up to this size.
+/// Queued messages share one write up to this size, and so do received ones a read.
 const BATCH_SIZE: usize = 64 * 1024;
+/// An idle connection keeps a buffer of this size.
+const IDLE_BUFFER_SIZE: usize = 512;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(15);
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) async fn run_lane(
     driver: &Arc<Driver>,
     link: LinkId,
-    stream: Stream,
-    queue: Receiver<Message>,
+    mut stream: Box<TlsStream>,
+    outbox: &Outbox<Message>,
 ) -> io::Result<()> {
-    let (reader, writer) = tokio::io::split(stream);
-    tokio::select! {
-        result = receive_messages(driver, link, reader) => result,
-        result = send_messages(writer, queue) => result,
+    loop {
+        handle_messages(driver, link, stream.get_received())?;
+        let blocked_since = stream.get_blocked_since();
+        let wait = poll_fn(|context| outbox.poll_activity(context, &mut stream, BATCH_SIZE));
+        let activity = match blocked_since {
+            Some(start) => timeout_at(start + WRITE_TIMEOUT, wait).await??,
+            None => wait.await?,
+        };
+        match activity {
+            Activity::Item(first) => {
+                let result = stream.send(&encode_batch(first, outbox));
+                // A peer that has closed the link fails the write, but its last messages count.
+                handle_messages(driver, link, stream.get_received()).and(result)?;
+            }
+            Activity::Received => {}
+            Activity::Closed => return timeout(CLOSE_TIMEOUT, stream.close()).await?,
+        }
     }
 }
 
-async fn receive_messages(
-    driver: &Arc<Driver>,
-    link: LinkId,
-    mut reader: impl AsyncRead + Unpin,
-) -> io::Result<()> {
-    loop {
-        let size = reader.read_u32_le().await? as usize;
+/// Delivers the complete frames of `received`, and removes them.
+fn handle_messages(driver: &Arc<Driver>, link: LinkId, received: &mut Vec<u8>) -> io::Result<()> {
+    let mut unread = &received[..];
+    while let Some((size, rest)) = unread.split_first_chunk() {
+        let size = u32::from_le_bytes(*size) as usize;
         if size > MAX_MESSAGE_SIZE {
             return Err(io::Error::other(format!("a message of {size} bytes exceeds the limit")));
         }
-        let mut frame = vec![0; size];
-        reader.read_exact(&mut frame).await?;
-        let message = Message::decode(&frame).map_err(io::Error::other)?;
+        let Some((frame, rest)) = rest.split_at_checked(size) else { break };
+        let message = Message::decode(frame).map_err(io::Error::other)?;
         driver.handle_event(Event::Message { link, message });
+        unread = rest;
     }
+    let handled_size = received.len() - unread.len();
+    if handled_size > 0 {
+        received.drain(..handled_size);
+        received.shrink_to(IDLE_BUFFER_SIZE);
+    }
+    Ok(())
 }
 
-async fn send_messages(
-    mut writer: impl AsyncWrite + Unpin,
-    mut queue: Receiver<Message>,
-) -> io::Result<()> {
-    while let Some(first) = queue.recv().await {
-        let mut batch = Vec::with_capacity(256);
-        let mut next = Some(first);
-        while let Some(message) = next {
-            let start = batch.len();
-            batch.extend([0; 4]);
-            message.encode(&mut batch);
-            let size = (batch.len() - start - 4) as u32;
-            batch[start..start + 4].copy_from_slice(&size.to_le_bytes());
-            next = if batch.len() < BATCH_SIZE { queue.try_recv().ok() } else { None };
-        }
-        let write = async {
-            writer.write_all(&batch).await?;
-            writer.flush().await
-        };
-        timeout(WRITE_TIMEOUT, write).await??;
+fn encode_batch(first: Message, outbox: &Outbox<Message>) -> Vec<u8> {
+    let mut batch = Vec::with_capacity(256);
+    let mut next = Some(first);
+    while let Some(message) = next {
+        let start = batch.len();
+        batch.extend([0; 4]);
+        message.encode(&mut batch);
+        let size = (batch.len() - start - 4) as u32;
+        batch[start..start + 4].copy_from_slice(&size.to_le_bytes());
+        next = if batch.len() < BATCH_SIZE { outbox.pop_item() } else { None };
     }
-    timeout(CLOSE_TIMEOUT, writer.shutdown()).await??;
-    // Closing a socket with unread input resets it, which could discard the last messages.
-    tokio::time::sleep(CLOSE_TIMEOUT).await;
-    Ok(())
+    batch
 }

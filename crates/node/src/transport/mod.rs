@@ -2,15 +2,19 @@
 //! chunks, so that bulk bytes never delay a record or a heartbeat.
 
 mod bulk;
+mod chunk_events;
 mod connection;
 mod control;
-mod counted;
+mod outbox;
+mod tls;
 
 use std::{
+    cell::Cell,
     collections::HashMap,
     io,
     net::{IpAddr, SocketAddr},
     sync::{Arc, Mutex, PoisonError},
+    task::Waker,
     time::{Duration, Instant},
 };
 
@@ -23,14 +27,16 @@ use mergemesh_protocol::{Event, Identity, LinkId, Message};
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::{Builder, Handle, Runtime},
-    sync::{Semaphore, mpsc, oneshot},
+    sync::{Semaphore, oneshot},
     time::timeout,
 };
 use tokio_util::sync::CancellationToken;
 
 use self::{
+    chunk_events::ChunkEvents,
     connection::{Connection, Lane},
-    counted::Traffic,
+    outbox::Outbox,
+    tls::Traffic,
 };
 use crate::{NodeConfig, driver::Driver};
 
@@ -46,6 +52,14 @@ const MAX_BULK_THREADS: usize = 4;
 const BULK_THREAD_NICENESS: i32 = 5;
 const REJECTION_LOG_INTERVAL: Duration = Duration::from_secs(5);
 
+thread_local! {
+    static IS_BULK_THREAD: Cell<bool> = const { Cell::new(false) };
+}
+
+pub(crate) fn is_bulk_thread() -> bool {
+    IS_BULK_THREAD.get()
+}
+
 pub(crate) struct Transport {
     tls: PeerTls,
     /// The address to send from, so that firewall rules can tell nodes on one machine apart.
@@ -56,6 +70,7 @@ pub(crate) struct Transport {
     pub remote_bulk_traffic: Arc<Traffic>,
     /// Accepted connections that wait for the other lane of their link, by link nonce.
     half_links: Mutex<HashMap<u64, oneshot::Sender<Connection>>>,
+    chunk_events: ChunkEvents,
     last_rejection_log: Mutex<Option<Instant>>,
     /// Runs the bulk connections. It is `None` only during the drop.
     bulk_runtime: Option<Runtime>,
@@ -70,20 +85,27 @@ impl Drop for Transport {
 
 /// Dropping it closes the link after the queued messages.
 pub(crate) struct LinkHandle {
-    messages: mpsc::Sender<Message>,
-    chunks: mpsc::Sender<OutgoingChunk>,
+    messages: Arc<Outbox<Message>>,
+    chunks: Arc<Outbox<OutgoingChunk>>,
     abort: CancellationToken,
 }
 
 impl LinkHandle {
-    pub fn send_message(&self, message: Message) {
-        if self.messages.try_send(message).is_err() {
+    pub fn send_message(&self, message: Message, wakers: &mut Vec<Waker>) {
+        if !self.messages.push_item(message, wakers) {
             self.abort.cancel();
         }
     }
 
-    pub fn send_chunk(&self, chunk: OutgoingChunk) {
-        let _ = self.chunks.try_send(chunk);
+    pub fn send_chunk(&self, chunk: OutgoingChunk, wakers: &mut Vec<Waker>) {
+        self.chunks.push_item(chunk, wakers);
+    }
+}
+
+impl Drop for LinkHandle {
+    fn drop(&mut self) {
+        self.messages.close();
+        self.chunks.close();
     }
 }
 
@@ -92,7 +114,10 @@ impl Transport {
         let bulk_runtime = Builder::new_multi_thread()
             .worker_threads(config.io_threads.clamp(1, MAX_BULK_THREADS))
             .thread_name("bulk")
-            .on_thread_start(|| _ = rustix::process::nice(BULK_THREAD_NICENESS))
+            .on_thread_start(|| {
+                IS_BULK_THREAD.set(true);
+                let _ = rustix::process::nice(BULK_THREAD_NICENESS);
+            })
             .enable_all()
             .build()?;
         Ok(Self {
@@ -102,6 +127,7 @@ impl Transport {
             bulk_traffic: Arc::default(),
             remote_bulk_traffic: Arc::default(),
             half_links: Mutex::default(),
+            chunk_events: ChunkEvents::default(),
             last_rejection_log: Mutex::default(),
             bulk_runtime: Some(bulk_runtime),
         })
@@ -194,18 +220,20 @@ async fn run_link(
     bulk: Connection,
     dialed_address: Option<Arc<str>>,
 ) {
-    let (messages, message_queue) = mpsc::channel(MESSAGE_QUEUE_SIZE);
-    let (chunks, chunk_queue) = mpsc::channel(CHUNK_QUEUE_SIZE);
+    let messages = Arc::new(Outbox::new(MESSAGE_QUEUE_SIZE));
+    let chunks = Arc::new(Outbox::new(CHUNK_QUEUE_SIZE));
     let abort = CancellationToken::new();
     let peer: Identity = control.peer.clone();
     let link = {
         let mut state = driver.lock_state();
         let link = LinkId(state.allocate_id());
-        state.links.insert(link, LinkHandle { messages, chunks, abort: abort.clone() });
+        let handle =
+            LinkHandle { messages: messages.clone(), chunks: chunks.clone(), abort: abort.clone() };
+        state.links.insert(link, handle);
         driver.handle_locked_event(&mut state, Event::LinkOpened { link, peer, dialed_address });
         link
     };
-    let bulk_lane = bulk::run_lane(driver.clone(), link, bulk.stream, chunk_queue);
+    let bulk_lane = bulk::run_lane(driver.clone(), link, bulk.stream, chunks);
     let bulk_abort = abort.clone();
     driver.spawn_on(driver.transport.get_bulk_runtime(), async move {
         if let Some(result) = bulk_abort.run_until_cancelled(bulk_lane).await {
@@ -215,9 +243,8 @@ async fn run_link(
             bulk_abort.cancel();
         }
     });
-    let result = abort
-        .run_until_cancelled(control::run_lane(driver, link, control.stream, message_queue))
-        .await;
+    let result =
+        abort.run_until_cancelled(control::run_lane(driver, link, control.stream, &messages)).await;
     tracing::debug!(?link, ?result, peer = %control.peer.address, "link ended");
     abort.cancel();
     let mut state = driver.lock_state();
