@@ -131,3 +131,36 @@ loads. The load average was under 100, so the stall did not recur.
 
 Still open: after a kill, a node sometimes lacks a retracted payload that its checkpoint needs. That costs rebuilds until
 the next checkpoint, and gave no wrong model. Why the payload is missing was not found.
+
+### The payload that a checkpoint lacked
+
+A node fsyncs a fetched payload 1 to 5 s after it arrives, and a checkpoint could count the payload before that. A kill
+loses an unsynced payload in two ways: a small one is only in memory, and a streamed one has the upload's key in its trailer
+instead of its hash. If it was retracted before the restart, nothing fetched it again. No fault was found in garbage collection.
+`checkpoint-payloads` reproduces the streamed case: 4 of 4 restarts read 46 to 49 deltas, the whole set.
+
+| Option | Why not, or why |
+|---|---|
+| Write the trailer when the hash is known | It covers neither small payloads nor a power loss. |
+| Fsync before a merge | It delays every publication. |
+| Fsync held payloads before the checkpoint is written | Merges continue during the write, so its later tiles count newer payloads. |
+| Fsync them after the write, before the rename | Chosen. None of 10 restarts rebuilt. |
+
+The rebuilds repeated because sums beyond the memory budget exist only in the checkpoint, and its next update failed for the
+same payload. A merge that misses a payload now deletes the checkpoint, and the next merge first writes a new one. With a
+payload deleted on purpose, 5 further pushes caused 2 or 3 more rebuilds without that, and none with it. Writing the new
+checkpoint computes the sums beyond the budget once more.
+
+### The scrub and the page cache
+
+Earlier scenarios flipped bits through the file system, so the cache had them too. With a flip only in the simulated disk,
+the scrub repaired neither a payload nor a packed payload in 60 s.
+
+| Option | Why not, or why |
+|---|---|
+| Evict each file before reading it | It discards hot payloads once an hour, and fills the cache with cold ones. |
+| `O_DIRECT` for every verification | A write that verifies a base or a duplicate would wait for the disk. |
+| `O_DIRECT` for the scrub, and eviction only after a mismatch | Chosen. Without the eviction, a repair would compare the fetched chunk with the cache, and write nothing. |
+
+Payloads are hashed from direct reads. The log, the pack, models and checkpoints are compared with their cached pages and
+then verified as before, which reads them twice. No scenario flips a checkpoint behind the cache.

@@ -80,3 +80,40 @@ arrived, and sessions prefer peers in the node's region.
   never refuted it and stayed down forever. A mark on a known member is now timed by the receiver's clock.
 - Sessions ran one at a time, so with distant peers a refresh missed its 1.5 s timeout and a healthy node
   refused a write (2 of about 900 seeds). Up to 3 now run while a refresh waits.
+
+## Flapping in a non-transitive partition
+
+Two random sides are cut from each other, and a fifth of the nodes reach both (`control-plane --bridged-time`). A node
+marks a neighbor that it cannot dial, the neighbor refutes through a bridge, and the next two dials mark it again. Only the
+100 ms batches bounded the messages, and the bytes grew with the fleet.
+
+A refutation between two failed dials shows that the path has failed, not the member. That node now delays its next mark
+of that member. Nodes that can reach the member still mark it at once when it dies. Directory messages and bytes that the
+median node sends per second, in the second half of the partition:
+
+| Delay of the next mark | Partition | 45 nodes | 300 nodes | 1,000 nodes |
+|---|---|---|---|---|
+| None | 240 s; 60 s at 1,000 | 46, 4.9 KB | 83, 32 KB | 87, 103 KB |
+| 30 s, doubling to 240 s | 480 s | 1.5 | 12 | 21, 2.8 KB |
+| 30 s, then 1 s per member and at least 240 s (chosen) | 480 s | 1.8, 0.17 KB | 12, 1.3 KB | 5.2, 0.51 KB |
+
+The chosen delay allows about one repeated mark a second in the whole fleet. At 1,000 nodes the second half contains no
+expiry of it, so the long-run rate is nearer that of 300 nodes. The first half, with the first two marks of each member,
+costs 21 messages and 6.4 KB a second there. The price: a member that no node can dial, and that then dies, stays listed
+for up to that delay.
+
+## A mass join of 10,000 nodes
+
+Every change of the view scanned the whole directory, up to five times a second, and every rejected node cost the seed
+another scan. The directory now keeps each region's keys in a list. That halved the CPU time to simulate a join of 2,000
+nodes, from 82 to 41 s, and made 10,000 feasible.
+
+| Change | Join of 2,000: time, seed's bytes | Join of 10,000: time, seed's bytes |
+|---|---|---|
+| Bounded dialed links and the index | 8.5 s, 28 MB | 23.5 s, 383 MB |
+| The simulator keeps a closed socket for 500 ms, as the transport does | 4.5 s, 13 MB | 4.5 s, 68 MB |
+| Also defer repairs while floods arrive (dropped) | 6.5 s, 13 MB | Not completed |
+
+The second row corrects the model, not the product: a reset had overtaken the seed's sample of members, so a rejected node
+had to wait for a free link at the seed. The third was a wrong guess, that repairs of a changing directory were much of the
+traffic. It saved 0.6% of the fleet's bytes at 2,000 nodes; the floods are nearly all of it.
