@@ -76,7 +76,7 @@ impl MergeRates {
         let rotation_count =
             if percent < 100.0 { (100.0 / percent.min(100.0 - percent)).ceil() } else { 1.0 };
         let plane_count = match &*options.strategy {
-            "ties" => 4.0,
+            "ties" => 3.0,
             "dare_linear" => rotation_count,
             "dare_ties" => 2.0 * rotation_count,
             _ => 1.0,

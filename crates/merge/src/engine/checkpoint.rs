@@ -21,7 +21,7 @@ use super::{
 };
 
 /// Changes whenever the meaning of a tile's bytes does.
-const LAYOUT_VERSION: u32 = 2;
+const LAYOUT_VERSION: u32 = 3;
 const TRAILER_SIZE: u64 = 8 + 32;
 /// Writes are synced in pieces, so that a write's fsync never waits behind more than this.
 const SYNC_INTERVAL: u64 = 4 << 20;
@@ -106,8 +106,12 @@ impl Checkpoint {
 
     /// Overwrites `sums`, which has the tile's shape. After an error its content is undefined.
     pub fn read_tile(&self, tile_index: usize, sums: &mut TileSums) -> io::Result<()> {
+        let entry = &self.manifest.tiles[tile_index];
+        if entry.narrow_size > size_of_val(sums.get_narrow()) {
+            sums.unpack_weights();
+        }
         let narrow = sums.narrow.grow_to(size_of_val(sums.get_narrow()));
-        self.read_entry(&self.manifest.tiles[tile_index], narrow, &mut sums.wide)
+        self.read_entry(entry, narrow, &mut sums.wide)
     }
 
     fn read_entry(

@@ -153,8 +153,7 @@ impl<'a> Derivation<'a> {
             // The pages are touched before the lock is taken.
             let mut sums = TileSums::new(shape, scratch.spare_sums.pop().unwrap_or_default());
             let snapshot = self.engine.tiles[tile_index].lock().as_ref().map(|resident| {
-                sums.narrow.grow_to(shape.count_sums()).copy_from_slice(resident.sums.get_narrow());
-                sums.wide.clone_from(&resident.sums.wide);
+                sums.copy_from(&resident.sums);
                 resident.snapshot.clone()
             });
             if let Some(snapshot) = snapshot

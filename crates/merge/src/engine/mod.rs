@@ -150,7 +150,9 @@ impl Engine {
         let digest_offset = header_bytes.take_while(|(left, right)| left == right).count();
         let planes = match recipe.get_strategy().has_sign_election() {
             false => Planes::Terms,
-            true if Finalizer::new(recipe, 0).uses_agreeing_weight => Planes::SignedTermsAndWeights,
+            true if Finalizer::new(recipe, 0).uses_agreeing_weight => {
+                Planes::SignedTermsAndPackedWeights
+            }
             true => Planes::SignedTerms,
         };
         let accumulator_masks = Masks::for_accumulators(recipe);
@@ -299,7 +301,9 @@ impl Engine {
     /// Returns how many tiles one merge builds from the empty set. Near the direct limit a build costs
     /// several direct merges, so a set that grows past it spreads that over its next versions.
     fn count_built_tiles(&self, set_size: usize) -> usize {
-        let is_near_limit = self.get_direct_limit().is_some_and(|limit| set_size <= 2 * limit);
+        let is_near_limit = self
+            .get_direct_limit()
+            .is_some_and(|limit| set_size <= limit + limit.max(BUILD_STEP_COUNT));
         if !is_near_limit || self.state.lock().latest.is_none() {
             return usize::MAX;
         }

@@ -24,7 +24,7 @@ impl Engine {
         self.get_checkpoint().is_some()
     }
 
-    /// Returns the size in bytes of all accumulators, without i128 parts and padding.
+    /// Returns the size in bytes of all accumulators, without i128 parts, unpacked weights and padding.
     pub fn estimate_accumulator_size(&self) -> u64 {
         let tensors = self.model_layout.get_tensors().iter();
         let floats = tensors.filter(|tensor| tensor.dtype.to_float().is_some());

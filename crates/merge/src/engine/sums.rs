@@ -4,6 +4,9 @@
 //! positive and the negative terms and perhaps their weights. The accumulators of `rotate` have one
 //! such group of planes for each offset. Each sum is the total of an i64 and an i128 part, and the
 //! i128 parts exist only while an addend that could overflow the i64 parts is in the set.
+//!
+//! Small sums of weights share one plane, 32 bits each. A tile splits that plane from its own
+//! content once a set needs more, so that step reads no delta.
 
 use fearless_simd::prelude::*;
 use mergemesh_tensor::FloatDtype;
@@ -11,16 +14,18 @@ use mergemesh_types::Weight;
 
 use super::{
     kernels::{MAX_NARROW_ADDEND, find_max_magnitude, round_wide_term},
-    vector::{self, MAX_LANE_COUNT, Selector},
+    vector::{self, MAX_LANE_COUNT, PACKED_WEIGHT_UNIT, Selector},
     workers::AlignedBuffer,
 };
 use crate::arithmetic::{Finalizer, TERM_SCALE};
 
 /// The planes of one group.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Planes {
     Terms = 1,
     SignedTerms = 2,
+    /// The positive terms' weight is in the low half of the third plane, in [`PACKED_WEIGHT_UNIT`]s.
+    SignedTermsAndPackedWeights = 3,
     SignedTermsAndWeights = 4,
 }
 
@@ -80,7 +85,8 @@ impl Addend {
         let limit = ((1 << 62) / capacity.next_power_of_two() as i64).min(MAX_NARROW_ADDEND);
         let factor = f64::from(weight.to_f32()) * TERM_SCALE;
         let integer_weight = weight.to_integer();
-        let is_weight_wide = planes == Planes::SignedTermsAndWeights && integer_weight > limit;
+        let is_weight_wide =
+            planes >= Planes::SignedTermsAndPackedWeights && integer_weight > limit;
         let narrow_magnitude = if is_weight_wide { -1.0 } else { limit as f64 / factor };
         let sign = if is_removal { -1 } else { 1 };
         Self {
@@ -124,6 +130,47 @@ impl TileSums {
         size_of_val(self.get_narrow()) + size_of_val(&*self.wide)
     }
 
+    pub fn copy_from(&mut self, source: &Self) {
+        self.shape = source.shape;
+        self.narrow.grow_to(self.shape.count_sums()).copy_from_slice(source.get_narrow());
+        self.wide.clone_from(&source.wide);
+    }
+
+    /// Prepares for adding or subtracting `weights`, after which the set has `total_weight`.
+    pub fn reserve_weights(
+        &mut self,
+        total_weight: i128,
+        mut weights: impl Iterator<Item = Weight>,
+    ) {
+        if self.shape.planes == Planes::SignedTermsAndPackedWeights
+            && (total_weight >= i128::from(PACKED_WEIGHT_UNIT) << 32
+                || weights.any(|weight| weight.to_integer() % PACKED_WEIGHT_UNIT != 0))
+        {
+            self.unpack_weights();
+        }
+    }
+
+    /// Gives each sum of weights a plane of its own, if they are packed.
+    pub fn unpack_weights(&mut self) {
+        if self.shape.planes != Planes::SignedTermsAndPackedWeights {
+            return;
+        }
+        self.shape.planes = Planes::SignedTermsAndWeights;
+        let (count, length) = (self.shape.count_sums(), self.shape.plane_length);
+        let (positives, negatives) =
+            self.narrow.grow_to::<i64>(count)[2 * length..].split_at_mut(length);
+        for (positive, negative) in positives.iter_mut().zip(negatives) {
+            [*positive, *negative] = split_weights(*positive);
+        }
+        if !self.wide.is_empty() {
+            self.wide.resize(count, 0);
+            for index in 2 * length..3 * length {
+                [self.wide[index], self.wide[index + length]] =
+                    split_weights(self.wide[index] as i64).map(i128::from);
+            }
+        }
+    }
+
     /// Frees the i128 parts if the last addend that needed them has been subtracted.
     pub fn shrink_sums(&mut self) {
         if self.wide.iter().all(|&sum| sum == 0) {
@@ -165,6 +212,10 @@ impl TileSums {
                 let planes = shape.split_planes::<2>(sums, start, length);
                 vector::add_terms(simd, values, selector, factors, planes);
             }
+            Planes::SignedTermsAndPackedWeights => {
+                let planes = shape.split_planes::<3>(sums, start, length);
+                vector::add_terms(simd, values, selector, factors, planes);
+            }
             Planes::SignedTermsAndWeights => {
                 let planes = shape.split_planes::<4>(sums, start, length);
                 vector::add_terms(simd, values, selector, factors, planes);
@@ -180,10 +231,15 @@ impl TileSums {
             let term = round_wide_term(f64::from(value) * addend.factor);
             let side = usize::from(shape.planes != Planes::Terms && value < 0.0);
             self.wide[shape.get_sum_index(group, side, index)] += term;
-            if shape.planes == Planes::SignedTermsAndWeights {
-                let weight = addend.integer_weight * i64::from(term != 0);
-                self.wide[shape.get_sum_index(group, 2 + side, index)] += i128::from(weight);
-            }
+            let weight = addend.integer_weight * i64::from(term != 0);
+            let (plane, weight) = match shape.planes {
+                Planes::Terms | Planes::SignedTerms => continue,
+                Planes::SignedTermsAndPackedWeights => {
+                    (2, i128::from(weight / PACKED_WEIGHT_UNIT) << (32 * side))
+                }
+                Planes::SignedTermsAndWeights => (2 + side, weight.into()),
+            };
+            self.wide[shape.get_sum_index(group, plane, index)] += weight;
         }
     }
 
@@ -218,6 +274,9 @@ impl TileSums {
             Planes::SignedTerms => {
                 vector::finalize_values(simd, [0, 1].map(get_plane), scale, largest, values);
             }
+            Planes::SignedTermsAndPackedWeights => {
+                vector::finalize_values(simd, [0, 1, 2].map(get_plane), scale, largest, values);
+            }
             Planes::SignedTermsAndWeights => {
                 vector::finalize_values(simd, [0, 1, 2, 3].map(get_plane), scale, largest, values);
             }
@@ -239,11 +298,22 @@ impl TileSums {
                 i128::from(narrow[index]) + self.wide[index]
             };
             let side = usize::from(planes != Planes::Terms && get_sum(0) + get_sum(1) < 0);
-            let weight = if finalizer.uses_agreeing_weight { get_sum(2 + side) } else { 0 };
+            let weight = match planes {
+                Planes::Terms | Planes::SignedTerms => 0,
+                Planes::SignedTermsAndPackedWeights => {
+                    split_weights(get_sum(2) as i64)[side].into()
+                }
+                Planes::SignedTermsAndWeights => get_sum(2 + side),
+            };
             *value =
                 finalizer.compute_value(dtype, *value, get_sum(side), weight).unwrap_or(*value);
         }
     }
+}
+
+/// Returns the integer weights of the positive and of the negative terms.
+fn split_weights(packed: i64) -> [i64; 2] {
+    [packed as u32, (packed >> 32) as u32].map(|weight| i64::from(weight) * PACKED_WEIGHT_UNIT)
 }
 
 /// `rotations` has the length of a plane, and `targets` that of a group.

@@ -174,6 +174,8 @@ impl<'a> Updater<'a> {
         sums: &mut TileSums,
         scratch: &mut Scratch,
     ) -> Result<(), PassError> {
+        let weights = changes.iter().map(|change| change.contribution.weight);
+        sums.reserve_weights(self.target.contributions.get_total_weight(), weights);
         for change in changes.iter().filter(|_| tile.plane_length > 0) {
             let Change { contribution, is_removal } = change;
             let OpenDelta { index, retained_source } = &self.deltas[&contribution.payload_hash];

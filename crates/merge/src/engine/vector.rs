@@ -7,6 +7,8 @@ use super::kernels::ROUNDING_BIAS;
 
 /// The most f32 lanes of any level. A slice of sums is padded to a multiple of this.
 pub(super) const MAX_LANE_COUNT: usize = 16;
+/// The integer weight of 2^-24. Every weight from 0.5 on is a multiple of it, and 32 bits reach 256.
+pub(super) const PACKED_WEIGHT_UNIT: i64 = 1 << 9;
 /// In sums. The CPU's own prefetcher starts again at each page.
 const PREFETCH_DISTANCE: usize = 128;
 
@@ -65,7 +67,8 @@ pub(super) fn add_terms<S: Simd, const N: usize>(
     (factor, weight): (f64, i64),
     mut planes: [&mut [i64]; N],
 ) {
-    let (zero, weight) = (S::i64s::splat(simd, 0), S::i64s::splat(simd, weight));
+    let weight = S::i64s::splat(simd, if N == 3 { weight / PACKED_WEIGHT_UNIT } else { weight });
+    let zero = S::i64s::splat(simd, 0);
     let bias = S::f64s::splat(simd, ROUNDING_BIAS);
     visit_selected(
         simd,
@@ -80,9 +83,11 @@ pub(super) fn add_terms<S: Simd, const N: usize>(
                 let term =
                     values.mul_add(factor, bias).bitcast::<S::i64s>() - bias.bitcast::<S::i64s>();
                 let is_positive = values.simd_gt(0.0);
+                let weight = if N == 3 { is_positive.select(weight, weight << 32) } else { weight };
                 let weight = term.simd_eq(zero).select(zero, weight);
                 let positive_term = if N == 1 { term } else { is_positive.select(term, zero) };
-                let positive_weight = is_positive.select(weight, zero);
+                let positive_weight =
+                    if N == 3 { weight } else { is_positive.select(weight, zero) };
                 *addends = [
                     positive_term,
                     term - positive_term,
@@ -159,6 +164,16 @@ fn compute_update<S: Simd, const N: usize>(
     let is_negative = (sums[0] + sums[1]).simd_lt(0);
     let sum = if N == 1 { sums[0] } else { is_negative.select(sums[1], sums[0]) };
     let update = sum.to_float::<S::f64s>() * scale;
-    let weight = is_negative.select(sums[3], sums[2]).to_float::<S::f64s>();
-    (sum, if N == 4 { update / weight } else { update })
+    let weight = match N {
+        3 => {
+            // The last bit of this number is worth one unit.
+            let bias = S::f64s::splat(simd, (PACKED_WEIGHT_UNIT << 52) as f64);
+            let packed: S::u64s = sums[2].bitcast();
+            let units = is_negative.select(packed >> 32, packed & u64::from(u32::MAX));
+            S::f64s::from_bits(units | bias.to_bits()) - bias
+        }
+        4 => is_negative.select(sums[3], sums[2]).to_float(),
+        _ => return (sum, update),
+    };
+    (sum, update / weight)
 }

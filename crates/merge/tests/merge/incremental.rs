@@ -207,7 +207,11 @@ proptest! {
         seed: u64,
     ) {
         let options = format!("{strategy} density={} normalize={normalize}", f64::from(percent) / 100.0);
-        let set = generate_set(&options, seed, 1..max_length, 45);
+        let mut set = generate_set(&options, seed, 1..max_length, 45);
+        // Without the largest weights, `ties` keeps its sums of weights packed.
+        for entry in set.contributions.iter_mut().filter(|_| seed % 4 < 2) {
+            entry.weight = entry.weight.to_f32().min(40.0).try_into().unwrap();
+        }
         let tuning = Tuning {
             simd_level,
             tile_size,
@@ -290,6 +294,36 @@ fn an_exploded_delta_is_added_and_retracted_without_a_rebuild() {
 }
 
 #[test]
+fn weights_outgrow_32_bits_without_a_rebuild() {
+    // With 20 of weight 1, these are the largest packed total, the first beyond it, and a weight
+    // that is not a multiple of 2^-24.
+    for (weight, is_packed) in [(236f32.next_down(), true), (236.0, false), (0.1, false)] {
+        for (is_exploded, is_restarted) in [(false, false), (true, false), (true, true)] {
+            let mut subject = Subject::with_vectors("ties density=1", 19, usize::MAX);
+            let value = if is_exploded { -1e9 } else { -0.01 };
+            subject.set.add_delta(build_vector(&vec![value; 70_000]), 1.0);
+            subject.merge_checked();
+            let get_used_size = |subject: &Subject| subject.options.memory_budget.get_used_size();
+            let packed_size = get_used_size(&subject);
+            subject.set.add_delta(build_vector(&vec![-0.02; 70_000]), weight);
+            assert_eq!(subject.merge_checked().delta_count, 1);
+            assert_eq!(get_used_size(&subject), packed_size / 3 * if is_packed { 3 } else { 4 });
+            if is_restarted {
+                (0..6).for_each(|_| subject.add_contribution());
+                subject.merge_checked();
+                assert!(subject.update_checkpoint().unwrap());
+                subject.restart_engine();
+            }
+            for index in [20, 19] {
+                subject.retract_contribution(index);
+                subject.derive_checked();
+                assert_eq!(subject.merge_checked().delta_count, 1);
+            }
+        }
+    }
+}
+
+#[test]
 fn crossing_the_switch_of_auto_rebuilds_only_once() {
     let mut subject = Subject::with_vectors("dare_linear density=0.5", 33, usize::MAX);
     for _ in 0..2 {
@@ -302,7 +336,7 @@ fn crossing_the_switch_of_auto_rebuilds_only_once() {
 
 #[test]
 fn a_set_that_grows_past_the_direct_limit_builds_its_accumulators_in_steps() {
-    for (options, direct_limit) in [("ties density=0.2", 8), ("dare_linear density=0.5", 32)] {
+    for (options, direct_limit) in [("ties density=0.2", 6), ("dare_linear density=0.5", 32)] {
         let mut subject = Subject::with_vectors(options, direct_limit, usize::MAX);
         subject.options.tuning =
             Tuning { tile_size: Some(4096), min_build_size: 0, ..Tuning::default() };
