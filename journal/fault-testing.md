@@ -118,7 +118,7 @@ and does not close them.
 
 ### Causes of the three failed scenarios
 
-The product is unchanged. The changes to the scenarios and to `prompt-refusal` have had no independent review yet.
+The product was unchanged. [The second review](#second-independent-review) judges these changes.
 
 | Case | Cause | Change |
 |---|---|---|
@@ -164,3 +164,47 @@ the scrub repaired neither a payload nor a packed payload in 60 s.
 
 Payloads are hashed from direct reads. The log, the pack, models and checkpoints are compared with their cached pages and
 then verified as before, which reads them twice. No scenario flips a checkpoint behind the cache.
+
+## Second independent review
+
+Another model that wrote neither the product nor the checks read every later change, and those of the first review.
+
+| Change | Verdict |
+|---|---|
+| `prompt-refusal` counts from a fault that ends the quorum during the write | The old check was wrong: at 5 s those writes had 3 reachable nodes, so a refusal would have been false. The failed history passes the new one. Both versions timed only the answer `refused`, so a write could wait for a heal, or until the client's timeout. A write that has no quorum from its start must now get any answer within the same limit |
+| In `steady-writes`, a retraction waits for its push | **Not as strict.** The scenario was wrong only in rejecting `retracted`, and the wait removed that race and the open loop. The original schedule is back, and a push ends with `retracted`, which `documented-response` accepts only after a retraction was sent |
+| In `steady-writes`, an error cancels no request | It avoided a flaw of the history in one scenario. Reverted, and the history is fixed: see below |
+| `checkpoints` requires the detection of a flip only if the checkpoint is read, and repeats the flip until then | Right, since no promise requires reading it, and each node must still detect one. But it also excused a product bug, [the missing payload](#the-payload-that-a-checkpoint-lacked), which `checkpoint-payloads` now covers |
+| `request_timeout` only after 60 s; no wait for a quorum in the simulation; `rotating-survivor` | Stricter |
+| A stalled fetch is timed from the catch-up | Stricter. Of its three regression seeds, only one still failed without the fix, since each change to the state machine changes what a seed does |
+| Promises 6 and 9 state limits; promise 43 exempts `/` | Accepted: the page has no data. Promise 6 still allows `refused` after 30 s with 3 nodes that answer but make no progress |
+| The simulation keeps a closed socket for 500 ms | Right: the transport does the same |
+| Renamed functions, and the slowest seed in the simulation's report | No check changed |
+| Seed 1190 | **The product was wrong.** See [simulation.md](simulation.md#the-time-of-a-refusal) |
+
+### Canceled requests
+
+The diagnosis of the 104 violations holds. In each of 3 traced contributions, every recorded push got `overloaded`, which a
+node answers before it reads the body. Retries came about twice a second, and stopped 19 s before the scenario's error, so
+the next one was in flight at the cancellation. Why the writes stalled for 22 s is not known; the machine was overloaded.
+
+To reproduce it, 6 of 8 nodes were paused for 1 s, and an error then canceled the scenario's requests.
+
+| History | `refused-write-invisible`, normal and heavy load | Other violations |
+|---|---|---|
+| A request is recorded with its response | 192 and 112 | 229 and 220 |
+| It is recorded before it is sent, with an unknown outcome that the response replaces | 0 and 0 | 0 and 0 |
+
+The second form also covers pins, and a client that is killed.
+
+## Assumptions about libraries
+
+The code's assumptions were compared with the source of rustls 0.23.49, hyper 1.13.1, axum 0.8.9, tokio 1.55.1 and rustix 1.1.7.
+Those about client authentication, resumption, early data, header limits and timeouts, and cancellation in `select!` hold.
+
+| Assumption | Fact | State |
+|---|---|---|
+| A chunk of a request body costs its length, plus 256 bytes | It retains hyper's read buffer of 8 KiB or more. 128 uploads of 2,000 one-byte chunks took a node from 17 to 1,043 MiB. `slow-clients` sends too few chunks to show it | Fixed: chunks under 8 KiB are copied, which gives 33 MiB |
+| Blocking threads have the process's priority | tokio creates one from the calling thread, whose niceness it inherits. Under load, 21 of 70 threads of the main runtimes had niceness 5 | Open; the effect was not measured |
+| An fsync reports every failed write of its file | Chunks are written through other descriptors. Linux forgets the error if it evicts the inode while none is open | Open; not reproduced |
+| A timeout ends a dial | It does not end the name lookup, which holds one of the 512 blocking threads that fsyncs use | Open; not reproduced |

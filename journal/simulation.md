@@ -69,6 +69,21 @@ Each of these was traced before the oracle changed.
   comes after the directories agree, and may be retried.
 - The fault injector put a copied disk into a destroyed host, which then counted as a holder.
 
+## The time of a refusal
+
+In one of 3,000 seeds, a replica was paused, a duplicate of its last answer arrived 2.1 s later, and the refusal came 6.2 s
+after the pause. The oracle was right. Promise 6 has no exception for a delayed message, and a node needs none: it can count from
+the poll that an answer belongs to, and [now does](write-timeouts.md). With only pauses, duplication and reordering, 1 of 1,200
+seeds failed before that fix, and none of 4,000 after it. A rate that low needs the fix's unit test: with the fix undone on a later
+commit, 1,200 seeds passed.
+
+The oracle was too lenient instead, because a step of any fault in the fleet restarted its 5 s. It now times each write from
+the loss of its own quorum, and also checks at the answer, not only every 0.5 s. With the quorum timeout raised to 5.25 s, it
+fails 1 of 600 seeds, and the old one fails none.
+
+A first version required 3 nodes at one instant. It failed a seed in which two replicas were paused in turn, each for under 4 s,
+and both stored the payload. That write had reached 3 nodes, so the oracle counts every node that was reachable since the loss.
+
 ## Can it fail?
 
 Besides the defects that the tests inject into the driver, eleven edits were made to the state machine itself, one
