@@ -65,6 +65,8 @@ Each of these was traced before the oracle changed.
   retransmission.
 - It expected publication of a file that was complete on the disk but that the node had not yet verified.
 - It measured idle traffic while dials and duplicates from the last fault were still in flight. It now waits 10 s.
+- It counted the repair of a chunk as idle traffic, when a merge found a flip 33 s after the last fault. It now measures again, with
+  the same limit, if an injected flip has left the simulated disks meanwhile. Exempting payload bytes would hide a needless fetch.
 - It expected a write without a retry to succeed a second after a heal, which nothing promises. The final write now
   comes after the directories agree, and may be retried.
 - The fault injector put a copied disk into a destroyed host, which then counted as a holder.

@@ -186,23 +186,35 @@ impl World {
         Ok(pool_id)
     }
 
+    /// Returns how many chunks and chunk hashes still have a bit that a fault has flipped.
+    fn count_flipped_chunks(&self) -> u64 {
+        let files = self.hosts.iter().flat_map(|host| host.disk.files.values());
+        let damaged_files = files.filter(|file| file.was_damaged);
+        damaged_files.map(|file| file.corrupt_chunks.len() + file.corrupt_hashes.len()).sum()
+    }
+
     fn check_idle_traffic(&mut self) -> Result<(), Violation> {
         let count_sent_bytes = |world: &Self| -> u64 {
             let traffic = world.network.interfaces.iter().map(|interface| interface.traffic);
             traffic.map(|traffic| traffic.control_sent + traffic.payload_sent).sum()
         };
         self.run_for(QUIET_TIME)?;
-        let start_count = count_sent_bytes(self);
-        self.run_for(IDLE_TIME)?;
-        let node_seconds = IDLE_TIME.as_secs() * self.iter_processes().count() as u64;
-        let rate = (count_sent_bytes(self) - start_count) / node_seconds;
-        self.report.idle_bytes_per_second = rate;
-        if rate > MAX_IDLE_BYTES_PER_SECOND {
-            self.report_violation(
-                Check::BoundedIdleTraffic,
-                format!("an idle node sends {rate} B/s"),
-            );
+        loop {
+            let (start_count, flip_count) = (count_sent_bytes(self), self.count_flipped_chunks());
+            self.run_for(IDLE_TIME)?;
+            let node_seconds = IDLE_TIME.as_secs() * self.iter_processes().count() as u64;
+            let rate = (count_sent_bytes(self) - start_count) / node_seconds;
+            self.report.idle_bytes_per_second = rate;
+            if rate <= MAX_IDLE_BYTES_PER_SECOND {
+                return Ok(());
+            }
+            // A node that repairs an old flip is not idle. Each flip allows one more measurement.
+            self.run_for(QUIET_TIME)?;
+            if self.count_flipped_chunks() >= flip_count {
+                let message = format!("an idle node sends {rate} B/s");
+                self.report_violation(Check::BoundedIdleTraffic, message);
+                return Ok(());
+            }
         }
-        Ok(())
     }
 }
