@@ -24,6 +24,8 @@ impl Core {
         let hashes = unsynced.map(|(hash, _)| hash).chain(self.blobs.transfers.keys());
         let pending_blobs = hashes.copied().filter(|hash| self.pools.is_referenced(hash)).collect();
         self.blobs.recovery = Recovery { pending_blobs, start_time: self.now };
+        // From now on a removal releases its blob, so ticks need not visit every restored file.
+        self.blobs.garbage.retain(|hash, _| !self.pools.is_referenced(hash));
     }
 
     pub(crate) fn is_recovering(&self) -> bool {
