@@ -1,6 +1,7 @@
 //! Executes merge jobs on threads of their own. Long ones yield to gossip, writes and transfers.
 
 mod checkpoints;
+mod download_pacer;
 mod model_files;
 
 use std::{
@@ -21,7 +22,9 @@ use mergemesh_tensor::ChunkSource;
 use mergemesh_types::Hash;
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 
-use self::{checkpoints::get_checkpoint_path, model_files::SpareModel};
+use self::{
+    checkpoints::get_checkpoint_path, download_pacer::DownloadPacer, model_files::SpareModel,
+};
 pub(crate) use self::{
     checkpoints::{delete_incomplete_checkpoints, maintain_checkpoints},
     model_files::ModelFile,
@@ -53,6 +56,7 @@ pub struct MergeCounters {
 pub(crate) struct Merger {
     thread_count: usize,
     pub memory_budget: Arc<MemoryBudget>,
+    pub download_pacer: DownloadPacer,
     checkpoint_interval: Duration,
     counters: Mutex<MergeCounters>,
 }
@@ -62,6 +66,7 @@ impl Merger {
         Self {
             thread_count: config.merge_threads,
             memory_budget: MemoryBudget::new(config.merge_memory),
+            download_pacer: DownloadPacer::default(),
             checkpoint_interval: config.checkpoint_interval,
             counters: Mutex::default(),
         }
@@ -247,6 +252,7 @@ impl Driver {
         merger: &PoolMerger,
         previous: Option<Arc<PublishedVersion>>,
     ) -> Result<Candidate, MergeFailure> {
+        let _merge_guard = self.merger.download_pacer.register_merge();
         let recipe = Recipe::from_bytes(&job.definition.recipe).map_err(describe_failure)?;
         let base_hash = job.definition.base.hash;
         let convert_error = |error: MergeError| {
