@@ -158,8 +158,8 @@ impl Engine {
         let accumulator_masks = Masks::for_accumulators(recipe);
         let tile_size = options.tuning.tile_size.unwrap_or_else(|| {
             let group_count = accumulator_masks.as_ref().map_or(1, Masks::get_rotation_count);
-            // An F32 element has 8 bytes in each plane.
-            let size = TILE_SUMS_SIZE / (2 * planes as usize * group_count);
+            // An F32 element has 8 bytes in each plane, and three planes can become four.
+            let size = TILE_SUMS_SIZE / (2 * (planes as usize).next_power_of_two() * group_count);
             size.clamp(MIN_DEFAULT_TILE_SIZE, CHUNK_SIZE / 2)
         });
         let tile_size = tile_size.next_power_of_two().clamp(64, CHUNK_SIZE) as u64;
