@@ -33,6 +33,9 @@ A delayed duplicate of a replica's answer also restarted the timeout. An answer 
 the 4 s count. The 1.5 s still count from arrivals, so that a replica behind a slow link is not taken for a silent one.
 These changes were not measured one by one, except that the echo left the count of late refusals about equal (123 and 133).
 
+One later seed held a write for 110 s. Its upload was corrupted on the entry node, and each replica's lost link counted as
+progress, which restarted the 30 s. A failure no longer does.
+
 ## The wait for a second region
 
 A quorum within one region waited 1.5 s for another region while any member there was not marked down. On 1,000 machines

@@ -28,7 +28,7 @@ pub(crate) struct Write {
     /// When the current phase first had a quorum, in whichever regions.
     quorum_time: Option<Duration>,
     next_dial: Duration,
-    /// When the status of any replica last changed.
+    /// When any replica last made progress.
     last_progress: Duration,
 }
 
@@ -53,6 +53,17 @@ struct Replica {
     last_answer: Option<Duration>,
     /// When the latest poll that it has answered was sent.
     answered_poll: Option<Duration>,
+}
+
+/// A failure is no progress, or replicas that keep reconnecting would prolong a stuck write forever.
+fn is_progress(before: ReplicaStatus, after: ReplicaStatus, has_answered_before: bool) -> bool {
+    match (before, after) {
+        (_, ReplicaStatus::Failed) => false,
+        (ReplicaStatus::Preparing { progress: before }, ReplicaStatus::Preparing { progress }) => {
+            progress > before && has_answered_before
+        }
+        _ => before != after,
+    }
 }
 
 impl Write {
@@ -199,14 +210,10 @@ impl Core {
         let Some(replica) = write.replicas.iter_mut().find(|replica| replica.link == link) else {
             return;
         };
-        let is_progress = match (replica.status, status) {
-            (ReplicaStatus::Committed | ReplicaStatus::Failed, _) => return,
-            (
-                ReplicaStatus::Preparing { progress: before },
-                ReplicaStatus::Preparing { progress },
-            ) => progress > before && replica.last_answer.is_some(),
-            (before, after) => before != after,
-        };
+        if matches!(replica.status, ReplicaStatus::Committed | ReplicaStatus::Failed) {
+            return;
+        }
+        let is_progress = is_progress(replica.status, status, replica.last_answer.is_some());
         replica.status = status;
         replica.last_answer = Some(self.now);
         let poll_time = Duration::from_millis(poll_ms).min(replica.last_poll);
@@ -354,5 +361,18 @@ impl Core {
             self.release_blob(blob.hash);
         }
         self.emit(Effect::WriteFinished { request_id: write_id, result });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{ReplicaStatus::*, is_progress};
+
+    #[test]
+    fn a_replica_that_fails_and_reconnects_makes_no_progress() {
+        assert!(!is_progress(Preparing { progress: 48 }, Failed, true));
+        assert!(!is_progress(Preparing { progress: 0 }, Preparing { progress: 48 }, false));
+        assert!(is_progress(Preparing { progress: 48 }, Preparing { progress: 49 }, true));
+        assert!(is_progress(Preparing { progress: 0 }, Prepared, false));
     }
 }
