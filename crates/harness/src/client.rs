@@ -32,6 +32,8 @@ use crate::{
     schedule::build_zipf,
 };
 
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
 #[derive(Args, Clone, Debug)]
 pub struct ClientOptions {
     /// Requests that a client sends for one write, each to another node of its region.
@@ -40,6 +42,11 @@ pub struct ClientOptions {
     /// Timeout of a request. One second is added for each 5 MB of --delta-size.
     #[arg(long, default_value = "20s", value_parser = humantime::parse_duration)]
     pub request_timeout: Duration,
+    /// Abandon a write when its node leaves a health check unanswered for this long, as the
+    /// command line does after 750ms. Without it, a paused node holds a write for the whole
+    /// timeout, which the fault scenarios need.
+    #[arg(long, value_parser = humantime::parse_duration)]
+    pub health_timeout: Option<Duration>,
 }
 
 impl Default for ClientOptions {
@@ -268,17 +275,27 @@ impl Client {
         let request_id = self.recorder.start_request(start, Record::Write(canceled.clone()));
         // The guard also runs if this future is dropped.
         let mut record = scopeguard::guard(canceled, |record| self.update_state(&record));
-        let response = match read_write_response(request, write).await {
-            Ok(response) => response,
-            Err(error) if error.is_connect() => Response::NotConnected,
-            Err(error) => {
-                Response::Interrupted(format!("{:#}", anyhow::Error::new(error.without_url())))
-            }
+        let response = tokio::select! {
+            result = read_write_response(request, write) => result.unwrap_or_else(convert_error),
+            () = self.wait_until_unresponsive(delivery.node) => Response::create_canceled(),
         };
         record.send_duration = send_time.load(Ordering::Relaxed) - start;
         (record.duration, record.response) = (get_time() - start, response.clone());
         self.recorder.end_request(request_id, Record::Write(record.clone()));
         response
+    }
+
+    async fn wait_until_unresponsive(&self, node: usize) {
+        let Some(timeout) = self.options.health_timeout else {
+            return std::future::pending().await;
+        };
+        loop {
+            tokio::time::sleep(HEALTH_CHECK_INTERVAL).await;
+            let request = self.fleet.build_request(Method::GET, node, "/healthz", None);
+            if request.timeout(timeout).send().await.is_err_and(|error| error.is_timeout()) {
+                return;
+            }
+        }
     }
 
     fn update_state(&self, write: &Write) {
@@ -334,6 +351,13 @@ impl Client {
         };
         self.recorder.append_at(start, record);
     }
+}
+
+fn convert_error(error: reqwest::Error) -> Response {
+    if error.is_connect() {
+        return Response::NotConnected;
+    }
+    Response::Interrupted(format!("{:#}", anyhow::Error::new(error.without_url())))
 }
 
 async fn read_write_response(
