@@ -8,9 +8,6 @@ use tokio::time::{Instant, timeout};
 
 use crate::limits::{Limits, TransferBudget};
 
-/// A chunk keeps hyper's whole read buffer alive, which has 8 KiB or more. Smaller chunks are copied.
-const MIN_SHARED_CHUNK_SIZE: usize = 8 * 1024;
-
 /// The authentication layer ends a body with an `ApiError` when its token becomes invalid.
 fn convert_body_error(error: axum::Error, byte_count: u64) -> ApiError {
     let error = anyhow::Error::from(error);
@@ -29,10 +26,7 @@ pub(crate) fn stream_upload(
         let wait_start = Instant::now();
         match timeout(budget.get_remaining(), body.next()).await {
             Ok(None) => Ok(None),
-            Ok(Some(Ok(mut chunk))) => {
-                if chunk.len() < MIN_SHARED_CHUNK_SIZE {
-                    chunk = Bytes::copy_from_slice(&chunk);
-                }
+            Ok(Some(Ok(chunk))) => {
                 budget.record_transfer(wait_start.elapsed(), chunk.len());
                 let byte_count = byte_count + chunk.len() as u64;
                 Ok(Some((chunk, (body, budget, byte_count))))
@@ -76,17 +70,6 @@ mod tests {
             sleep(Duration::from_secs(node_delay)).await;
         }
         Ok(())
-    }
-
-    #[tokio::test]
-    async fn a_small_chunk_does_not_retain_its_read_buffer() {
-        for (chunk_size, is_released) in [(1, true), (MIN_SHARED_CHUNK_SIZE, false)] {
-            let read_buffer = Bytes::from(vec![7; 16 * 1024]);
-            let upload = stream_upload(read_buffer.slice(..chunk_size).into(), Limits::default());
-            let chunks: Vec<_> = upload.try_collect().await.unwrap();
-            assert_eq!(chunks, [vec![7; chunk_size]]);
-            assert_eq!(read_buffer.is_unique(), is_released);
-        }
     }
 
     #[tokio::test(start_paused = true)]
