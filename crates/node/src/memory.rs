@@ -20,6 +20,10 @@ const MIN_BURST_SIZE: u64 = 4 << 20;
 /// short-lived thread of a burst would otherwise leave its own partly used pages behind. Call it
 /// before any thread starts.
 pub fn limit_allocator_arenas(config: &NodeConfig) {
+    // An arena maps 64 MiB, so a limit on address space may need fewer.
+    if std::env::var_os("MALLOC_ARENA_MAX").is_some() {
+        return;
+    }
     let _arena_count = config.io_threads.max(config.merge_threads).try_into().unwrap_or(i32::MAX);
     #[cfg(target_env = "gnu")]
     // SAFETY: the function has no precondition.
