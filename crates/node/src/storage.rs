@@ -181,11 +181,9 @@ fn commit_pack(driver: &Arc<Driver>) {
     while let Some(files) = take_batch() {
         let blobs = &driver.disk.blobs;
         let is_synced = report_result("fsync small payloads", blobs.commit_pack(&files));
-        let mut state = driver.lock_state();
-        for file in files {
-            let is_durable = is_synced && blobs.is_packed(file);
-            driver.handle_locked_event(&mut state, Event::FileSynced { file, is_durable });
-        }
+        let create_event =
+            |file| Event::FileSynced { file, is_durable: is_synced && blobs.is_packed(file) };
+        driver.handle_locked_events(&mut driver.lock_state(), files.into_iter().map(create_event));
     }
 }
 

@@ -1,6 +1,6 @@
 //! The control connection: each frame is a 4-byte length and one [`Message`].
 
-use std::{future::poll_fn, io, sync::Arc, time::Duration};
+use std::{future::poll_fn, io, iter, sync::Arc, time::Duration};
 
 use mergemesh_protocol::{Event, LinkId, MAX_MESSAGE_SIZE, Message};
 use tokio::time::{timeout, timeout_at};
@@ -44,25 +44,33 @@ pub(super) async fn run_lane(
     }
 }
 
-/// Delivers the complete frames of `received`, and removes them.
+/// Removes the first frame from `unread`, unless it is incomplete.
+fn take_message(unread: &mut &[u8]) -> io::Result<Option<Message>> {
+    let Some((size, rest)) = unread.split_first_chunk() else { return Ok(None) };
+    let size = u32::from_le_bytes(*size) as usize;
+    if size > MAX_MESSAGE_SIZE {
+        return Err(io::Error::other(format!("a message of {size} bytes exceeds the limit")));
+    }
+    let Some((frame, rest)) = rest.split_at_checked(size) else { return Ok(None) };
+    *unread = rest;
+    Message::decode(frame).map(Some).map_err(io::Error::other)
+}
+
+/// Delivers the complete frames of `received` under one lock, and removes them.
 fn handle_messages(driver: &Arc<Driver>, link: LinkId, received: &mut Vec<u8>) -> io::Result<()> {
-    let mut unread = &received[..];
-    while let Some((size, rest)) = unread.split_first_chunk() {
-        let size = u32::from_le_bytes(*size) as usize;
-        if size > MAX_MESSAGE_SIZE {
-            return Err(io::Error::other(format!("a message of {size} bytes exceeds the limit")));
-        }
-        let Some((frame, rest)) = rest.split_at_checked(size) else { break };
-        let message = Message::decode(frame).map_err(io::Error::other)?;
-        driver.handle_event(Event::Message { link, message });
-        unread = rest;
+    let (mut unread, mut events) = (&received[..], Vec::new());
+    let result = iter::from_fn(|| take_message(&mut unread).transpose()).try_for_each(|message| {
+        message.map(|message| events.push(Event::Message { link, message }))
+    });
+    if !events.is_empty() {
+        driver.handle_locked_events(&mut driver.lock_state(), events);
     }
     let handled_size = received.len() - unread.len();
     if handled_size > 0 {
         received.drain(..handled_size);
         received.shrink_to(IDLE_BUFFER_SIZE);
     }
-    Ok(())
+    result
 }
 
 fn encode_batch(first: Message, outbox: &Outbox<Message>) -> Vec<u8> {
