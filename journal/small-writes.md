@@ -42,28 +42,3 @@ Wrong guesses: that fsyncs would remain the limit (they allow over 200,000 write
 verification or the scans over leases would matter (neither was among the top 30 functions of a profile). The profile is
 flat, and its top entries are wakeups and context switches, so a node now has a quarter as many threads for messages as
 for downloads.
-
-## Large payloads
-
-Replicas began their fsync after the last chunk. Now the uploading node and its peers, among which it selects the
-replicas, call `sync_file_range` every 4 MiB. Other nodes don't, since no write waits for them.
-
-| Acknowledgement of 200 MB on 4 nodes, median of 3 | Seconds | Floor |
-|---|---|---|
-| Without early writeback | 0.453 | 0.130 |
-| With it | 0.358 | 0.119 |
-| Also a seeding window of 8 chunks instead of 2, and a transfer window of 32; not kept | 0.352 | 0.119 |
-
-The disk is not the limit: the push takes 0.30 s on tmpfs. In a profile, the entry node handles the upload until the last
-50 ms of the transfer. Its message threads use 1.1 cores, with as much time in page faults of hyper's buffers as in `recv`.
-Its blocking threads use 0.8 cores: 0.08 s in `pwrite`, 0.04 s in BLAKE3, 0.035 s in `madvise` and 0.02 s in validation.
-The two wait for each other after every batch of 512 KiB.
-
-| Attempt on tmpfs, median of 3 on a busy machine; none kept | First series | Second series |
-|---|---|---|
-| Unchanged | 0.30 s | 0.42 s |
-| glibc's trim threshold fixed at 8 MiB, then at 4 MiB, and its mmap threshold at 4 MiB | 0.34 s | 0.41 s |
-| Also batches of 2 MiB | 0.63 s | 0.55 s |
-
-The noise exceeds any gain from the thresholds. A queue between the two tasks, and hashing and writing on several threads,
-were not tried.
