@@ -77,11 +77,60 @@ The first three backups of a stripe counted all the time for which it was blocke
 was merely busy, and payloads entered each region 1.7 times. They now discount the time in which more urgent transfers
 progress, unless a neighbor has gone silent, and a backup stops when it sees another node import the stripe.
 
-That did not solve it. On 1,000 machines the same workload still entered each region 1.6 times, and 200 MB deltas 2.4
-times (1.6 on 100 machines before the change), while 10 MB deltas entered 1.003 times. The simulation shows 1.0 to 1.03,
-so the cause is something that it leaves out. Two untested guesses: idle links send only a heartbeat every 2 s, so some
-neighbor always looks silent; and the most urgent transfer has no busy time to discount, although its chunks need longer
-than the backup delay to cross a saturated region.
+That did not solve it: on 1,000 machines the same workload still entered each region 1.6 times, and 200 MB deltas 2.4
+times, while the simulation showed 1.0 to 1.03. Three things were wrong:
+
+- An importer gave up on its upstream peer while that link was delivering an earlier payload. It then requested the
+  stripe again, often from the same peer, and the first requests were still answered. It now counts from the link's last
+  chunk, and cancels its requests when it does give up.
+- Any silent neighbor ended the discount, and an idle link is silent for 2 s. Now only the predecessor on the ring counts.
+- A backup requested up to 32 chunks at once, which is a whole stripe. It now requests 4.
+
+With the three together, on 52 machines with 50 MB deltas, backup imports fell from 22 to 6 and each region imported 1.005
+copies. The two runs had different writes. The stale `blocked_since` after an early return, which I suspected first, is
+harmless, because a stored chunk clears it.
+
+## The first round trip across regions
+
+The logs of 52 machines showed the source region complete after 0.25 s, and the farthest region after 0.9 to 1.4 s
+instead of about 0.5 s. A plain socket between two machines 200 ms apart reproduced it. Seconds for one request:
+
+| Socket | 2 chunks: first use | Later | 3 chunks: first use | Later | 3 chunks later, `tcp_slow_start_after_idle=0` |
+|---|---|---|---|---|---|
+| Receive buffer and CUBIC set after the handshake, as before | 0.63 | 0.24 | 0.80 | 0.41 | 0.24 |
+| Receive buffer set before it (kept) | 0.20 | 0.24 | 0.41 | 0.41 | 0.25 |
+| Both set before it | 0.20 | 0.20 | 0.40 | 0.40 | 0.20 |
+
+The handshake fixes the initial receive window, so the 4 MiB buffer had come too late. An idle connection also restarts
+with 10 segments, which held 2 chunks here but not 3, and 16 stripes of 10 MB have up to 3. There are now 32 stripes.
+
+CUBIC from the start also removes the pacing that BBR leaves switched on, which saves 40 ms. But unpaced bursts of 10 chunks
+then took 0.6 to 1.65 s against 0.25 s, presumably from losses, so CUBIC is still set after the handshake.
+
+## Fewer messages for each chunk
+
+Each chunk cost about six announcements sent, six received and a request. Nodes now announce four chunks at once while more
+are in flight, and refill a link's window of four when three slots are free. An earlier attempt at batching lost because it
+kept windows of two. One run each, with the same writes:
+
+| | One at a time, windows 2 / 12 | In fours, windows 4 / 24 |
+|---|---|---|
+| 52 machines, 50 MB: push p50 / maximum | 2.99 / 3.70 s | 2.29 / 3.14 s |
+| The same: CPU time of the median machine | 6.0 s | 5.4 s |
+| 52 machines, 10 MB: push p50 / maximum | 1.15 / 1.58 s | 1.08 / 1.52 s |
+| 1,000 simulated nodes, 10 MB: push p50 / maximum | 0.81 / 1.04 s | 0.79 / 0.95 s |
+| The same: control bytes per node and push | 14.8 KB | 11.3 KB |
+
+Batches of 8 with windows of 8 / 32 were no better. Batches of 4 with windows of 3 / 12 were worse in the simulation
+(0.94 / 1.31 s).
+
+## Where a machine's core goes
+
+With 50 MB deltas the median machine was busy for 1.1 s a push, and 0.6 s of that was outside the node process, in the
+tunnel that carries these machines' traffic. With 10 MB deltas the node's own time was 46% forwarding, 29% merging and 24%
+messages and HTTP. Its largest single item, 22%, was the kernel clearing new page cache, which on these machines faults
+into the hypervisor. That is about 6% of the machine's time. Recycling the files of retracted payloads would avoid most
+of it, but would keep retracted bytes on disk, so it was not built.
 
 ## Sharing one core
 
@@ -109,7 +158,7 @@ keeps one chunk in flight instead of twelve. That change was not measured alone.
 | Windows of 6 chunks and 1 per link, instead of 12 and 2 | No change: 1.06 / 2.85 s | No |
 | 3 rings instead of 4 | No change in time; a sixth less control traffic | Yes |
 | 6 rings | Simulated p50 0.83 s, 24 KB of control bytes | No |
-| Announcing four chunks at once during bursts | 6% less control traffic, and a slower maximum (2.94 against 2.42 s) | No |
+| Announcing four chunks at once during bursts, with unchanged windows | 6% less control traffic, and a slower maximum (2.94 against 2.42 s) | No |
 
 ## A wrong floor
 
