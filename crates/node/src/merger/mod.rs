@@ -161,10 +161,12 @@ impl Driver {
                 counters.merges += 1;
                 counters.merge_time += start.elapsed();
             }
-            // The effects of the result may create threads, which must not inherit this priority.
-            driver.clone().spawn(async move {
-                driver.finish_merge(&job, &merger, result.unwrap_or(Err(MergeFailure::Other)));
-            });
+            let result = result.unwrap_or(Err(MergeFailure::Other));
+            if is_urgent {
+                return driver.finish_merge(&job, &merger, result);
+            }
+            // The effects of the result may create threads, which must not inherit a low priority.
+            driver.clone().spawn(async move { driver.finish_merge(&job, &merger, result) });
         });
     }
 
