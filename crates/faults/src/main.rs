@@ -1,5 +1,6 @@
 //! Fault scenarios on real node processes. `docs/fault-testing.md` describes them.
 
+mod api;
 mod case;
 mod context;
 mod defects;

@@ -1,10 +1,12 @@
 //! The scenarios. Each runs under a background load, and the history checker judges the whole run.
 //! An error that starts with "precondition" means that the intended fault did not occur.
 
+mod administration;
 mod admission;
 mod checkpoint_payloads;
 mod checkpoints;
 mod clients;
+mod conflicts;
 mod corruption;
 mod disks;
 mod divergence;
@@ -16,6 +18,7 @@ mod publishing;
 mod replicas;
 mod retractions;
 mod scrub;
+mod waiting;
 
 use std::time::Duration;
 
@@ -155,6 +158,11 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("pin-restart-all", pins::pull_pin_after_restart, quick_load: NORMAL),
     define_scenario!("pin-across-partition", pins::pin_across_partition, quick_load: NORMAL),
     define_scenario!("pin-sole-survivor", replicas::restore_pin_from_one_survivor, configure: Setup::use_three_nodes),
+    define_scenario!("admin-sole-survivor", administration::restore_settings_from_one_survivor, configure: Setup::use_three_nodes),
+    define_scenario!("admin-old-disk", administration::restore_old_settings),
+    define_scenario!("conflicts-across-partition", conflicts::write_on_both_sides),
+    define_scenario!("read-own-writes", waiting::read_own_writes),
+    define_scenario!("replace-without-gap", waiting::replace_without_gap),
     define_scenario!("cloned-disk", admission::clone_disk, quick_load: NORMAL, configure: admission::configure_clone),
     define_scenario!("old-disk", retractions::restore_old_disks, quick_load: NORMAL, configure: Setup::use_large_set),
     define_scenario!("retry-across-partition", retractions::retry_across_partition, quick_load: NORMAL),
