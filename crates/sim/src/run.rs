@@ -8,7 +8,7 @@ use std::{
 
 use mergemesh_crdt::{Operation, PoolDefinition, Record};
 use mergemesh_protocol::{REPLICA_COUNT, WriteRequest};
-use mergemesh_types::{BlobRef, Hash};
+use mergemesh_types::{BlobRef, CHUNK_SIZE, Hash};
 use rand::{RngExt, seq::IteratorRandom};
 
 use crate::{
@@ -203,14 +203,18 @@ impl World {
             let (start_count, flip_count) = (count_sent_bytes(self), self.count_flipped_chunks());
             self.run_for(IDLE_TIME)?;
             let node_seconds = IDLE_TIME.as_secs() * self.iter_processes().count() as u64;
-            let rate = (count_sent_bytes(self) - start_count) / node_seconds;
+            let sent_bytes = count_sent_bytes(self) - start_count;
+            let rate = sent_bytes / node_seconds;
             self.report.idle_bytes_per_second = rate;
             if rate <= MAX_IDLE_BYTES_PER_SECOND {
                 return Ok(());
             }
-            // A node that repairs an old flip is not idle. Each flip allows one more measurement.
+            // A node that repairs an old flip is not idle. Each flip excuses one chunk, and the
+            // measurement is repeated.
             self.run_for(QUIET_TIME)?;
-            if self.count_flipped_chunks() >= flip_count {
+            let repair_count = flip_count.saturating_sub(self.count_flipped_chunks());
+            let other_bytes = sent_bytes.saturating_sub(repair_count * CHUNK_SIZE as u64);
+            if other_bytes / node_seconds > MAX_IDLE_BYTES_PER_SECOND {
                 let message = format!("an idle node sends {rate} B/s");
                 self.report_violation(Check::BoundedIdleTraffic, message);
                 return Ok(());
