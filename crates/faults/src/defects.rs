@@ -127,7 +127,7 @@ const SUBSTITUTIONS: &[(&str, &str, Edit)] = &[
     ("node", "fn encode_greeting(", Edit::Prepend(
         r#"let version = version + u32::from(is_active("other-protocol-version"));"#,
     )),
-    ("node", "fn read_greeting(", Edit::Prepend(
+    ("node", "fn take_greeting(", Edit::Prepend(
         r#"let own_version = PROTOCOL_VERSION + u32::from(is_active("other-protocol-version"));"#,
     )),
     ("node", "if version != PROTOCOL_VERSION", Edit::Replace("if version != own_version")),
