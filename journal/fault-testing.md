@@ -197,6 +197,38 @@ To reproduce it, 6 of 8 nodes were paused for 1 s, and an error then canceled th
 
 The second form also covers pins, and a client that is killed.
 
+## Third independent review
+
+A third model, which wrote neither the product nor the checks, judged the changes of the second review and all later ones.
+
+| Change | Verdict |
+|---|---|
+| `steady-writes` has its open loop again, and a push may end with `retracted` | As strict as the original. `documented-response` rejects that answer unless a retraction was sent |
+| A request is recorded before it is sent | Right: it excuses only the effect of a request that was sent and never answered |
+| A write without a quorum must get some answer in time | Stricter: it adds cases and removes none |
+| The simulation times a refusal from the loss of that write's quorum | Stricter: the new start time is never later than the old one |
+| The simulation measures idle traffic again after the repair of a flip | The old check was wrong, but the new one was **not as strict**: one repair excused any amount of traffic. Each repaired flip now excuses one chunk, and the measurement is still repeated. Seed 1568 passes that at the commit of the first change |
+| The simulation's closed socket lingers; it passes the upload's time, scrubs as it scans, and uses the shared sets; new meters and scenarios | No oracle became weaker |
+
+### Promises without a check
+
+The reviewer listed the promises from the user documentation before it read `docs/promises.md`. No run on real processes covered these:
+
+| Promise | New scenario |
+|---|---|
+| Pools, their files and deletions, unpins and revocations survive on one replica | `admin-sole-survivor` |
+| An old disk undoes no revocation, unpin or deletion | `admin-old-disk` |
+| Conflicting weights and recipes; resubmission, which the list marked as covered although no scenario resubmitted | `conflicts-across-partition` |
+| `includes`, `excludes` and the wait for the fleet | `read-own-writes` |
+| `push --replaces` leaves no gap | `replace-without-gap` |
+
+These check responses directly, since a record type for each request would have doubled the checker. The background load's
+history is checked as usual. All passed their first run under both loads. The deletion of retracted payloads, a change of the
+cluster key and the offline merge still have no fault scenario.
+
+Two statements were wrong. Writes to a pool are not idempotent across its deletion: a late retry creates it again, without
+its tombstones. And a deletion also removes pushes that it has not observed. Both are now stated as limits.
+
 ## Assumptions about libraries
 
 The code's assumptions were compared with the source of rustls 0.23.49, hyper 1.13.1, axum 0.8.9, tokio 1.55.1 and rustix 1.1.7.
