@@ -24,7 +24,7 @@ a bulk thread, never the thread that answers probes. That is why chunks are not 
 Batching announcements was a wrong guess. In a profile, the control connections' system calls cost about 40% as much as the
 bulk threads' own. But most announcements are followed at once by a request on the same link, which probably flushes
 the batch, and each chunk still needs its request. The protocol
-now [batches both](payload-distribution.md).
+now batches both.
 
 ## Wakeups
 
@@ -55,6 +55,10 @@ spawns the batch's task, so it overstates that row's gain.
 
 A batch never waits for a timer: it ends when the bulk thread runs out of work. The 20 ms limit was rejected because it
 would delay forwarding at every hop of a busy fleet, for a gain near the noise.
+
+With 50 MB to 8 nodes of one core each on plain loopback, the kept changes cut the switches from 4.0 to 2.4. The CPU time
+stayed within the noise: 1.83 s/GB, against 1.91 and 1.82 before. With 32 nodes it was 2.10 against 2.21 s/GB, and the time
+0.78 s (0.58 to 0.84) against libtorrent's 1.40 s in the same run, on a busy machine.
 
 ### Packets
 
