@@ -57,7 +57,7 @@ A batch never waits for a timer: it ends when the bulk thread runs out of work. 
 would delay forwarding at every hop of a busy fleet, for a gain near the noise.
 
 With 50 MB to 8 nodes of one core each on plain loopback, the kept changes cut the switches from 4.0 to 2.4. The CPU time
-stayed within the noise: 1.83 s/GB, against 1.91 and 1.82 before. With 32 nodes it was 2.10 against 2.21 s/GB, and the time
+stayed within the noise: 1.83 and 1.93 s/GB, against 1.91 and 1.82 before. With 32 nodes it was 2.10 against 2.21 s/GB, and the time
 0.78 s (0.58 to 0.84) against libtorrent's 1.40 s in the same run, on a busy machine.
 
 ### Packets
