@@ -120,7 +120,9 @@ impl Driver {
     /// A restart cannot subtract a payload that it has lost, nor fetch it once it is retracted.
     fn sync_held_blobs(self: &Arc<Self>) -> io::Result<()> {
         let mut hashes = self.lock_state().core.list_unsynced_blobs();
-        self.handle_event(Event::SyncAllBlobs);
+        // The fsyncs may create threads, which must not inherit this one's low priority.
+        let driver = self.clone();
+        self.spawn(async move { driver.handle_event(Event::SyncAllBlobs) });
         while !hashes.is_empty() {
             if self.shutdown.is_cancelled() {
                 return Err(io::ErrorKind::Interrupted.into());
