@@ -12,7 +12,7 @@ use std::{
 use mergemesh_tensor::chunk::{ChunkSink, ChunkSource, combine_chunk_hashes, hash_chunk};
 use mergemesh_types::{BlobRef, Hash, MAX_BLOB_SIZE, count_chunks, get_chunk_range};
 
-use crate::{pack::Pack, reserve::allocate_file};
+use crate::{blob_store::UnsyncedFiles, pack::Pack, reserve::allocate_file};
 
 const HASH_SIZE: u64 = 32;
 const TRAILER_SIZE: u64 = HASH_SIZE + 8;
@@ -84,6 +84,8 @@ pub struct TemporaryPath(Option<Location>);
 #[derive(Debug)]
 enum Location {
     File(PathBuf),
+    /// The file's space is free only when its descriptor is closed too.
+    Upload(PathBuf, Arc<UnsyncedFiles>, u64),
     Pack(Arc<Pack>, u64),
 }
 
@@ -96,7 +98,14 @@ impl TemporaryPath {
         Self(Some(Location::Pack(pack, file_id)))
     }
 
-    /// Returns `None` for a packed blob.
+    pub(crate) fn with_descriptor(mut self, unsynced: Arc<UnsyncedFiles>, file_id: u64) -> Self {
+        Self(self.0.take().map(|location| match location {
+            Location::File(path) => Location::Upload(path, unsynced, file_id),
+            other => other,
+        }))
+    }
+
+    /// Returns `None` for an upload or a packed blob.
     pub fn get_path(&self) -> Option<&Path> {
         if let Some(Location::File(path)) = &self.0 { Some(path) } else { None }
     }
@@ -110,6 +119,10 @@ impl Drop for TemporaryPath {
     fn drop(&mut self) {
         match &self.0 {
             Some(Location::File(path)) => drop(fs::remove_file(path)),
+            Some(Location::Upload(path, unsynced, file_id)) => {
+                unsynced.take_descriptor(*file_id);
+                drop(fs::remove_file(path));
+            }
             Some(Location::Pack(pack, file_id)) => drop(pack.delete_blob(*file_id)),
             None => {}
         }

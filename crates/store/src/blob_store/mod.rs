@@ -8,6 +8,7 @@ mod packed;
 mod scan;
 #[cfg(test)]
 mod tests;
+mod unsynced;
 mod upload;
 
 use std::{
@@ -20,6 +21,7 @@ use std::{
 
 use mergemesh_tensor::ChunkSink;
 use mergemesh_types::{BlobFile, BlobRef, Hash, MAX_BLOB_SIZE};
+pub(crate) use unsynced::UnsyncedFiles;
 pub use upload::Upload;
 
 use crate::{
@@ -33,6 +35,7 @@ pub struct BlobStore {
     directory: PathBuf,
     reserve: Arc<Reserve>,
     pack: Arc<Pack>,
+    unsynced: Arc<UnsyncedFiles>,
 }
 
 #[derive(Debug, Default)]
@@ -75,7 +78,7 @@ impl BlobStore {
         }
         // The previous process may have been killed between a rename and this fsync.
         sync_directory(&directory)?;
-        Ok((Self { directory, reserve, pack: Arc::new(pack) }, files))
+        Ok((Self { directory, reserve, pack: Arc::new(pack), unsynced: Arc::default() }, files))
     }
 
     fn get_partial_path(&self, file_id: u64) -> PathBuf {
@@ -106,6 +109,7 @@ impl BlobStore {
             BlobWriter::create(&self.get_partial_path(file.file_id), file.blob.size)?;
         writer.allocate()?;
         writer.write_trailer(&file.blob.hash)?;
+        self.unsynced.keep_descriptor(file.file_id, &writer.file);
         path.keep_file();
         Ok(())
     }
@@ -187,12 +191,20 @@ impl BlobStore {
         if self.is_packed(file) {
             return self.commit_pack(&[file]);
         }
+        let first_descriptor = self.unsynced.take_descriptor(file.file_id);
         // A file that was created under an upload's key has that key in its trailer.
         let writer = BlobWriter { file: self.open_file(file, true)?, blob_size: file.blob.size };
         writer.write_trailer(&file.blob.hash)?;
-        writer.file.sync_all().inspect_err(|_| discard_cached_pages(&writer.file))?;
-        let final_path = self.get_final_path(file);
-        let result = fs::rename(self.get_partial_path(file.file_id), &final_path);
+        let result = first_descriptor.as_ref().unwrap_or(&writer.file).sync_all();
+        result.inspect_err(|_| discard_cached_pages(&writer.file))?;
+        let (partial_path, final_path) =
+            (self.get_partial_path(file.file_id), self.get_final_path(file));
+        // A newer descriptor may not have seen a writeback error, so the disk's bytes decide.
+        if first_descriptor.is_none() && partial_path.try_exists()? {
+            discard_cached_pages(&writer.file);
+            BlobReader::new(writer.file, file.blob)?.verify()?;
+        }
+        let result = fs::rename(partial_path, &final_path);
         // A file that was synced before has its final name already.
         if !(is_not_found(&result) && final_path.exists()) {
             result?;
@@ -204,6 +216,7 @@ impl BlobStore {
         if self.try_delete_packed(file) {
             return self.commit_pack(&[]);
         }
+        self.unsynced.take_descriptor(file.file_id);
         let partial_path = self.get_partial_path(file.file_id);
         for path in [&partial_path, &self.get_final_path(file), &partial_path] {
             let result = fs::remove_file(path);

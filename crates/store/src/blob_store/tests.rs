@@ -87,3 +87,22 @@ fn reports_a_corrupt_chunk_and_repairs_a_corrupt_table() {
     );
     assert_eq!(store.scan_file(file), Some(vec![0, 2]));
 }
+
+#[test]
+fn an_fsync_without_the_first_descriptor_fails_for_lost_bytes() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _) = open_store(directory.path());
+    let create_upload = |_| store.create_upload(MAX_PACKED_SIZE + 1).unwrap();
+    let uploads: Vec<_> = (0..unsynced::MAX_DESCRIPTOR_COUNT).map(create_upload).collect();
+    let file = write_blob(&store, &[0, 2]);
+    assert_eq!(store.sync_file(file).unwrap_err().kind(), io::ErrorKind::InvalidData);
+    store.delete_file(file).unwrap();
+    store.sync_file(write_blob(&store, &[0, 1, 2])).unwrap();
+
+    // Aborted uploads and deleted files release their descriptors.
+    drop(uploads);
+    store.delete_file(write_blob(&store, &[])).unwrap();
+    assert!(store.unsynced.take_descriptor(file.file_id).is_none());
+    write_blob(&store, &[]);
+    assert!(store.unsynced.take_descriptor(file.file_id).is_some());
+}

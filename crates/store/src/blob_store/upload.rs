@@ -69,7 +69,8 @@ impl BlobStore {
             (Destination::Pack(self.pack.clone()), path)
         } else {
             let (writer, path) = BlobWriter::create(&self.get_partial_path(file_id), blob_size)?;
-            (Destination::File(writer), path)
+            self.unsynced.keep_descriptor(file_id, &writer.file);
+            (Destination::File(writer), path.with_descriptor(self.unsynced.clone(), file_id))
         };
         Ok(Upload { destination, blob_size, path, file_id, written_chunks: Mutex::default() })
     }
