@@ -1,7 +1,7 @@
 use std::{
     fs::{self, File, TryLockError},
     io::{self, Write},
-    os::unix::fs::DirBuilderExt,
+    os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
 };
 
@@ -20,6 +20,24 @@ pub struct DataDirectory {
 
 pub(crate) fn sync_directory(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
+}
+
+/// Makes the entry of `path` durable, and those of its ancestors, which may be new too.
+fn sync_ancestors(path: &Path) -> io::Result<()> {
+    let device = fs::metadata(path)?.dev();
+    for ancestor in path.ancestors().skip(1) {
+        if fs::metadata(ancestor)?.dev() != device {
+            break;
+        }
+        match sync_directory(ancestor) {
+            // A directory without read permission cannot be opened for an fsync.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                return Ok(rustix::fs::syncfs(File::open(path)?)?);
+            }
+            result => result?,
+        }
+    }
+    Ok(())
 }
 
 /// Makes later reads come from the device. A failed fsync of an earlier process may have left pages
@@ -93,8 +111,9 @@ impl DataDirectory {
                          directory; use an empty or new directory"
                     )));
                 }
-                replace_file(&path, expected.as_bytes())?;
-                self.path.parent().map_or(Ok(()), sync_directory)
+                // This comes first, so that a start after a kill repeats it.
+                sync_ancestors(&self.path)?;
+                replace_file(&path, expected.as_bytes())
             }
         }
     }
