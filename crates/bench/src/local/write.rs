@@ -57,8 +57,10 @@ async fn measure_large_pushes(arguments: &WriteArguments, sync_latency: f64) -> 
     for index in 0..arguments.samples {
         let push = cluster.run.client.prepare_push(DeltaKey::Full(index)).await?;
         cluster.wait_until_idle().await?;
-        let disk_time =
-            measure_durable_copies(&product.scratch_directory, &push.body, REPLICA_COUNT)?;
+        // On a virtual machine, the first probe may also wait for the host to provide its pages.
+        let measure_disk =
+            || measure_durable_copies(&product.scratch_directory, &push.body, REPLICA_COUNT);
+        let disk_time = measure_disk()?.min(measure_disk()?).min(measure_disk()?);
         floor.add(disk_time.max(stage_cost * *size as f64 / 1e9) + sync_latency);
         cluster.wait_until_idle().await?;
         latency.add(cluster.send_write(&push, index as usize % NODE_COUNT).await?);
