@@ -4,10 +4,11 @@
 
 use std::{
     collections::HashMap,
+    hint::spin_loop,
     io,
     mem::take,
     ops::{Deref, DerefMut},
-    sync::{Arc, Mutex, MutexGuard, atomic::AtomicBool, mpsc},
+    sync::{Arc, LazyLock, Mutex, MutexGuard, atomic::AtomicBool, mpsc},
     task::Waker,
     time::{Duration, Instant, SystemTime},
 };
@@ -35,6 +36,12 @@ use crate::{
 };
 
 const HEADER_BUDGET: usize = 64 << 20;
+
+/// Attempts to lock the state before a thread sleeps, since most events take less time than a sleep
+/// and a wakeup. On one core, the lock's holder cannot run meanwhile.
+static LOCK_ATTEMPT_COUNT: LazyLock<usize> = LazyLock::new(|| {
+    if std::thread::available_parallelism().is_ok_and(|count| count.get() > 1) { 100 } else { 0 }
+});
 
 pub(crate) struct Driver {
     pub identity: Identity,
@@ -179,8 +186,12 @@ impl Driver {
     }
 
     pub fn lock_state(&self) -> StateGuard<'_> {
+        let try_lock =
+            |_| self.state.try_lock().inspect_err(|_| (0..8).for_each(|_| spin_loop())).ok();
+        let state = (0..*LOCK_ATTEMPT_COUNT).find_map(try_lock);
         // A panic may have left the state inconsistent, and a restart recovers from the disk.
-        let state = self.state.lock().unwrap_or_else(|_| std::process::abort());
+        let state =
+            state.or_else(|| self.state.lock().ok()).unwrap_or_else(|| std::process::abort());
         StateGuard { state: Some(state), driver: self }
     }
 

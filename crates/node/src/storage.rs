@@ -18,6 +18,7 @@ use crate::{
 
 pub const MEMBERS_FILE: &str = "members";
 const WRITEBACK_CHUNK_COUNT: u32 = 16;
+const GROUP_COMMIT_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Logs a failure, and returns whether there was none.
 fn report_result(action: &str, result: io::Result<()>) -> bool {
@@ -30,6 +31,14 @@ fn report_result(action: &str, result: io::Result<()>) -> bool {
         Ok(()) => {}
     }
     result.is_ok()
+}
+
+/// After a commit of several items, lets the next one collect more. Concurrent writes then share
+/// their fsyncs, messages and merges, and a lone writer never waits.
+fn pace_commits(commit_start: Instant, item_count: usize) {
+    if item_count > 1 {
+        std::thread::sleep(GROUP_COMMIT_INTERVAL.saturating_sub(commit_start.elapsed()));
+    }
 }
 
 /// Appends records with one fsync for all that are waiting, and scrubs the log.
@@ -52,6 +61,7 @@ pub fn run_record_log(
         let first_batch = batches.recv_timeout(scrub_interval.saturating_sub(last_scrub.elapsed()));
         let records: Vec<_> = first_batch.into_iter().chain(batches.try_iter()).flatten().collect();
         if !records.is_empty() {
+            let (start, record_count) = (Instant::now(), records.len());
             if log.has_failed() {
                 rewrite_log(&mut log);
             }
@@ -60,6 +70,7 @@ pub fn run_record_log(
             let create_event =
                 if is_stored { Event::RecordsStored } else { Event::RecordsNotStored };
             driver.handle_event(create_event(records));
+            pace_commits(start, record_count);
         }
         if last_scrub.elapsed() >= scrub_interval {
             if !log.verify() || log.has_failed() {
@@ -179,11 +190,13 @@ fn commit_pack(driver: &Arc<Driver>) {
         queue.as_mut().map(|batch| std::mem::take(batch).files)
     };
     while let Some(files) = take_batch() {
+        let (start, file_count) = (Instant::now(), files.len());
         let blobs = &driver.disk.blobs;
         let is_synced = report_result("fsync small payloads", blobs.commit_pack(&files));
         let create_event =
             |file| Event::FileSynced { file, is_durable: is_synced && blobs.is_packed(file) };
         driver.handle_locked_events(&mut driver.lock_state(), files.into_iter().map(create_event));
+        pace_commits(start, file_count);
     }
 }
 
