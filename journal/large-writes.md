@@ -71,6 +71,10 @@ early, and the coordinator prefers them unless one has missed a heartbeat. With 
 | Also named replicas | 0.280 (0.171) |
 | Also a seeding window of 4 chunks, and writeback every 2 MiB; not kept | 0.407 (0.190) |
 
+`mergemesh-bench write` showed no gain on the same busy disk: 0.283 s with both changes and 0.257 s without, in one run
+each. Its floor was then 0.6 to 0.9 s, against the 0.25 s above, probably because its probe was the first to touch its pages.
+It now takes the fastest of three probes.
+
 ## Pushes above 1 GB
 
 `large` took 2.4, 12 and 25 s for 1, 2 and 4 GB. The guesses were work that grows with the chunk count, and the kernel's

@@ -42,3 +42,29 @@ Wrong guesses: that fsyncs would remain the limit (they allow over 200,000 write
 verification or the scans over leases would matter (neither was among the top 30 functions of a profile). The profile is
 flat, and its top entries are wakeups and context switches, so a node now has a quarter as many threads for messages as
 for downloads.
+
+## Contention for the state machine
+
+At 4,637 writes/s, the state machine's lock was held for 21% of the nodes' CPU time, and `futex` took another 13%. One
+message thread gave the same rate as two, and four gave less. Each write caused 22 context switches and 39 `futex` calls,
+counting the clients.
+
+Writes/s of 10,000 writes, with the builds in turn. The machine had a load of 15 to 50, so the nodes ran with real-time
+priority, and only figures within a column are comparable. Each row includes the kept rows above it.
+
+| Change | tmpfs 1 | tmpfs 2 | Disk 1 | Disk 2 | Disk 3 |
+|---|---|---|---|---|---|
+| Start, with the unbuffered [transport](bulk-transport.md) | 3,848 | 3,829 | 3,923 | 3,029 | 4,232 |
+| The messages of one read share a lock and a scheduling pass | 5,180 | 4,985 | 4,187 | 3,439 | 5,107 |
+| A thread tries the lock 100 times before it sleeps; 200 times on tmpfs | 5,790 | 1,119 | 4,036 | 3,507 | 6,350 |
+| A commit of several items delays the next until 1 ms after its start | 5,923 | 4,953 | 4,174 | 4,192 | 7,687 |
+| A connection yields before it sends; not kept | 6,080 | 4,664 | | | |
+| The same with 4 message threads; not kept | 5,857 | 4,674 | | | |
+
+The 1,119 was disturbed: its CPU time for each write also tripled, as in all of a third series on tmpfs, which gave 1,289
+to 1,833 for every build. Only the batch's gain clearly exceeds the noise. Spinning alone, before the batch, raised 3,225
+and 3,435 to 4,902 and 5,291. The delay alone cut the fsyncs for each write from 2.6 to 1.8.
+
+The remaining profile is flat: `futex` 16%, merges 17%, bulk threads 13%, HTTP 12% and `malloc` 8%. An index of leases by
+blob was not built, since their scans take 2%. Carrying a small payload in `Prepare` would save the bulk threads' share
+and one round trip, and was not built either.
