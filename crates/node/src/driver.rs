@@ -342,7 +342,7 @@ impl Driver {
 
     pub fn run_blocking(self: &Arc<Self>, work: impl FnOnce(&Arc<Self>) + Send + 'static) {
         let driver = self.clone();
-        self.runtime.spawn_blocking(move || work(&driver));
+        crate::threads::spawn_blocking(&self.runtime, move || work(&driver));
     }
 
     pub async fn shutdown(self: &Arc<Self>) {

@@ -8,6 +8,7 @@ mod memory;
 mod merger;
 mod service;
 mod storage;
+mod threads;
 mod transport;
 mod versions;
 

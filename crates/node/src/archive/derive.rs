@@ -15,7 +15,7 @@ use tokio::{
 };
 
 use super::{SingleFlight, VersionDescription};
-use crate::{Node, OpenBlob, driver::Driver, merger::spawn_thread};
+use crate::{Node, OpenBlob, driver::Driver, threads::spawn_thread};
 
 const MAX_QUEUED_DERIVATIONS: usize = 8;
 /// Not the lowest priority, since the threads briefly hold locks that publishing needs.
@@ -54,7 +54,7 @@ impl Node {
             let _running = driver.archive.deriver.running.lock().await;
             let (merge_driver, merged) = (driver.clone(), description.clone());
             let (sender, result) = oneshot::channel();
-            spawn_thread(&driver, "derive", DERIVE_THREAD_NICENESS, move || {
+            spawn_thread(&driver.runtime, "derive", DERIVE_THREAD_NICENESS, move || {
                 let _ = sender.send(merge_driver.merge_description(&merged));
             });
             let describe_panic = |_| ApiError::new(ErrorCode::Internal, "the derivation panicked");

@@ -15,8 +15,9 @@ use mergemesh_store::{DataDirectory, evict_stale_pages};
 use mergemesh_types::Hash;
 use tokio::{sync::oneshot, time::sleep};
 
-use super::{PoolMerger, spawn_thread};
+use super::PoolMerger;
 use crate::driver::{Driver, run_and_wait};
+use crate::threads::spawn_thread;
 
 /// The delay from a merge to its checkpoint, as a share of the interval. It varies so that the
 /// nodes of a machine or a fleet don't all write at once.
@@ -102,7 +103,7 @@ impl Driver {
             };
             let (driver, thread_pool, (sender, thread_end)) =
                 (self.clone(), pool.clone(), oneshot::channel::<()>());
-            spawn_thread(&self, "checkpoint", CHECKPOINT_THREAD_NICENESS, move || {
+            spawn_thread(&self.runtime, "checkpoint", CHECKPOINT_THREAD_NICENESS, move || {
                 driver.write_checkpoint(&thread_pool);
                 drop(sender);
             });
@@ -120,9 +121,7 @@ impl Driver {
     /// A restart cannot subtract a payload that it has lost, nor fetch it once it is retracted.
     fn sync_held_blobs(self: &Arc<Self>) -> io::Result<()> {
         let mut hashes = self.lock_state().core.list_unsynced_blobs();
-        // The fsyncs may create threads, which must not inherit this one's low priority.
-        let driver = self.clone();
-        self.spawn(async move { driver.handle_event(Event::SyncAllBlobs) });
+        self.handle_event(Event::SyncAllBlobs);
         while !hashes.is_empty() {
             if self.shutdown.is_cancelled() {
                 return Err(io::ErrorKind::Interrupted.into());

@@ -10,7 +10,6 @@ use std::{
     sync::{
         Arc, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicBool, Ordering},
-        mpsc,
     },
     time::{Duration, Instant},
 };
@@ -20,7 +19,6 @@ use mergemesh_protocol::{Event, MergeFailure, MergeJob, MergeOutput};
 use mergemesh_store::{BlobReader, BlobStore};
 use mergemesh_tensor::ChunkSource;
 use mergemesh_types::Hash;
-use rustix::process::{getpid, getpriority_process, setpriority_process};
 
 use self::{
     checkpoints::get_checkpoint_path, download_pacer::DownloadPacer, model_files::SpareModel,
@@ -32,6 +30,7 @@ pub(crate) use self::{
 use crate::{
     NodeConfig, OpenBlob, PublishedVersion,
     driver::{Driver, State},
+    threads::spawn_thread,
     versions::Candidate,
 };
 
@@ -107,29 +106,6 @@ impl PoolMerger {
     }
 }
 
-/// Runs `work` on a thread of its own, so that an idle node has none. The threads that `work`
-/// starts inherit `niceness`.
-pub(crate) fn spawn_thread(
-    driver: &Driver,
-    name: &str,
-    niceness: i32,
-    work: impl FnOnce() + Send + 'static,
-) {
-    let (sender, receiver) = mpsc::channel();
-    let run_work = move || {
-        // On Linux the process id names the main thread, and `None` only the calling one. The
-        // value is absolute, since the thread that spawned this one may have a low priority too.
-        let process_niceness = getpriority_process(Some(getpid())).unwrap_or(0);
-        let _ = setpriority_process(None, process_niceness + niceness);
-        receiver.recv().into_iter().for_each(|work: Box<dyn FnOnce() + Send>| work());
-    };
-    let _ = std::thread::Builder::new().name(name.to_owned()).spawn(run_work);
-    // If the thread could not be created, the runtime queues the work for one of its own.
-    if let Err(mpsc::SendError(work)) = sender.send(Box::new(work)) {
-        driver.runtime.spawn_blocking(work);
-    }
-}
-
 fn describe_failure(error: impl std::fmt::Display) -> MergeFailure {
     tracing::warn!(%error, "merge failed");
     MergeFailure::Other
@@ -151,23 +127,28 @@ impl Driver {
         let is_urgent = previous.is_some()
             && !job.must_rebuild
             && (job.has_removal || job.definition.base.size <= MAX_SHORT_MERGE_SIZE);
-        spawn_thread(self, "merge", if is_urgent { 0 } else { LONG_MERGE_NICENESS }, move || {
-            drop(discarded);
-            let result =
-                catch_unwind(AssertUnwindSafe(|| driver.run_merge(&job, &merger, previous)));
-            driver.count_damaged_checkpoints(&merger);
-            {
-                let mut counters = driver.merger.lock_counters();
-                counters.merges += 1;
-                counters.merge_time += start.elapsed();
-            }
-            let result = result.unwrap_or(Err(MergeFailure::Other));
-            if is_urgent {
-                return driver.finish_merge(&job, &merger, result);
-            }
-            // The effects of the result may create threads, which must not inherit a low priority.
-            driver.clone().spawn(async move { driver.finish_merge(&job, &merger, result) });
-        });
+        spawn_thread(
+            &self.runtime,
+            "merge",
+            if is_urgent { 0 } else { LONG_MERGE_NICENESS },
+            move || {
+                drop(discarded);
+                let result =
+                    catch_unwind(AssertUnwindSafe(|| driver.run_merge(&job, &merger, previous)));
+                driver.count_damaged_checkpoints(&merger);
+                {
+                    let mut counters = driver.merger.lock_counters();
+                    counters.merges += 1;
+                    counters.merge_time += start.elapsed();
+                }
+                let result = result.unwrap_or(Err(MergeFailure::Other));
+                if is_urgent {
+                    return driver.finish_merge(&job, &merger, result);
+                }
+                // Publishing holds the state's lock, which a low-priority thread could hold for long.
+                driver.clone().spawn(async move { driver.finish_merge(&job, &merger, result) });
+            },
+        );
     }
 
     fn finish_merge(

@@ -3,22 +3,33 @@
 //! A greeting is `MMSH`, the protocol version and the length of the rest, each 4 bytes, and then a
 //! [`Greeting`] in postcard. The first 8 bytes keep their meaning in every version.
 
-use std::{io, net::SocketAddr, sync::LazyLock, time::Duration};
+use std::{
+    io,
+    net::{IpAddr, SocketAddr, ToSocketAddrs},
+    sync::LazyLock,
+    time::Duration,
+};
 
+use futures::future::select_ok;
 use mergemesh_auth::is_cluster_key_mismatch;
 use mergemesh_protocol::{Identity, PROTOCOL_VERSION};
 use rustls::{client::UnbufferedClientConnection, server::UnbufferedServerConnection};
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::{
+    net::{TcpListener, TcpSocket, TcpStream},
+    sync::Semaphore,
+};
 
 use super::tls::{Session, TlsStream};
-use crate::driver::Driver;
+use crate::driver::{Driver, run_and_wait};
 
 const MAGIC: [u8; 4] = *b"MMSH";
 const GREETING_HEADER_SIZE: usize = 12;
 const MAX_GREETING_SIZE: usize = 1024;
 const LISTEN_BACKLOG: u32 = 4096;
+const MAX_CONCURRENT_LOOKUPS: usize = 32;
+const ADDRESS_FALLBACK_DELAY: Duration = Duration::from_millis(250);
 /// Heartbeats cover only the control connection, so the kernel watches the bulk connection.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(20);
 
@@ -96,20 +107,42 @@ fn enlarge_receive_buffer(socket: &TcpSocket) {
     }
 }
 
-async fn connect_socket(driver: &Driver, address: &str) -> io::Result<TcpStream> {
-    let mut result = Err(io::Error::other("the name has no address"));
-    for target in lookup_host(address).await? {
+async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
+    // A lookup cannot be canceled. During a DNS outage, lookups would take the threads of fsyncs.
+    static LOOKUP_PERMITS: Semaphore = Semaphore::const_new(MAX_CONCURRENT_LOOKUPS);
+    if let Ok(target) = address.parse() {
+        return Ok(vec![target]);
+    }
+    let (permit, address) = (LOOKUP_PERMITS.acquire().await, address.to_owned());
+    run_and_wait(move || {
+        let _permit = permit;
+        address.to_socket_addrs().map(Vec::from_iter)
+    })
+    .await
+}
+
+/// Starts the attempts for a name's addresses at intervals, so that a silent one hides no other.
+async fn connect_socket(
+    source_ip: Option<IpAddr>,
+    targets: &[SocketAddr],
+) -> io::Result<TcpStream> {
+    if targets.is_empty() {
+        return Err(io::Error::other("the name has no address"));
+    }
+    let connect = async |index: u32, target: SocketAddr| {
+        if index > 0 {
+            tokio::time::sleep(ADDRESS_FALLBACK_DELAY * index).await;
+        }
         let socket = create_socket(target)?;
         enlarge_receive_buffer(&socket);
-        if let Some(ip) = driver.transport.source_ip.filter(|ip| ip.is_ipv4() == target.is_ipv4()) {
+        if let Some(ip) = source_ip.filter(|ip| ip.is_ipv4() == target.is_ipv4()) {
             socket.bind(SocketAddr::new(ip, 0))?;
         }
-        result = socket.connect(target).await;
-        if result.is_ok() {
-            break;
-        }
-    }
-    result
+        socket.connect(target).await
+    };
+    let attempts: Vec<_> =
+        (0..).zip(targets).map(|(index, target)| Box::pin(connect(index, *target))).collect();
+    select_ok(attempts).await.map(|(stream, _)| stream)
 }
 
 pub(super) async fn dial(
@@ -119,7 +152,8 @@ pub(super) async fn dial(
     nonce: u64,
 ) -> io::Result<Connection> {
     let tls = &driver.transport.tls;
-    let socket = connect_socket(driver, address).await?;
+    let socket =
+        connect_socket(driver.transport.source_ip, &resolve_address(address).await?).await?;
     let session = UnbufferedClientConnection::new(tls.client.clone(), tls.server_name.clone());
     let session = Session::Client(session.map_err(io::Error::other)?);
     open_connection(driver, socket, session, Some((lane, nonce)))
@@ -218,5 +252,15 @@ mod tests {
         assert_eq!(current, [5]);
         let message = take_greeting(&mut newer).unwrap_err().to_string();
         assert!(message.contains(&format!("version 99, and this node version {PROTOCOL_VERSION}")));
+    }
+
+    #[tokio::test]
+    async fn connects_to_a_later_address_if_the_first_fails() {
+        let closed_socket = TcpSocket::new_v4().unwrap();
+        closed_socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let targets = [closed_socket.local_addr().unwrap(), listener.local_addr().unwrap()];
+        let stream = connect_socket(None, &targets).await.unwrap();
+        assert_eq!(stream.peer_addr().unwrap(), targets[1]);
     }
 }
