@@ -38,6 +38,17 @@ One run of 2 samples each, on a machine with varying load:
 Niceness stays 5, so that downloads yield to writes and gossip. Removing the download threads is no option: the defect
 shows what sending from the message threads costs.
 
+The benchmark overstated the delay: the other two nodes merged on the cores of its 32 client threads. With 8 cores for each
+node, and 9 pushes for each cell under a load average of 22 to 38:
+
+| Variant | Time to fleet, idle | During downloads |
+|---|---|---|
+| Downloads and long merges both at niceness 5; kept | 0.078 s | 0.100 s |
+| Downloads share 2 GB/s while a merge runs (commit b39c6e3) | 0.077 s | 0.110 s |
+
+The limit gained nothing measurable and costs download rate, so it was removed; it was not measured on an idle machine. In a
+trace, the serving node's merge took 28 to 62 ms instead of mostly 30 to 50, and storing the record up to 17 ms instead of 4.
+
 A shared heap cache was not built: it leaves one copy into the socket for each client, which nginx does not make.
 
 Memory files exist only while two downloads of one blob overlap, and take at most 256 MiB for each node. Downloads of a

@@ -53,6 +53,11 @@ The guess was that a preempted derivation holds a tile's lock. The run without t
 load, so the wait's own gain is unmeasured, and a delay of 10 to 35 ms remains on a saturated machine. The wait stays
 because it is bounded and costs only the derivation's time.
 
+`mergemesh-bench pull` times a push into a 200 MB model while the node derives old versions back to back. With 8 cores for each
+node on a busy machine, the medians of seven runs, without and with derivations, were 66 and 45, 90 and 90, 132 and 82, 62 and
+49, 82 and 90, 78 and 64, and 77 and 73 ms: no delay beyond the noise. Two earlier runs had 105 and 100, and 60 and 151 ms; the
+second may have been the stall that [write-latency.md](write-latency.md) describes.
+
 ## A vacuous check
 
 `no-lost-pin` first had no case in the restart scenario. The scenario pauses nodes before it kills them, and the checker

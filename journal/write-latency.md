@@ -30,6 +30,11 @@ Median milliseconds of 8 samples for `ties`, with 20 KB deltas on tmpfs, in conc
 - The digest's input is gathered in a fixed buffer of 32 KiB instead of a growing one. Gathering still costs as much as hashing,
   since it reads 68 cold bytes for each 36.
 
+With 256 KB deltas on disk and five pools, one run of 6 samples for each cell did not confirm this: pushes took 8.7 to 11 ms
+with 100 live and 16 to 23 ms with 25,000, and retractions 3.2 to 6.1 and 4.7 to 10.6 ms. The merge accounts for 0.5 to 3.4 ms
+of that. The rest was not isolated. Candidates are other load, the disk after a preload of 6.4 GB, and 15 checkpoints every
+6 s that each carry the list.
+
 ## One write
 
 Timestamps at every event and effect, in milliseconds, for a typical write of 256 KB on three nodes with 100 live:
@@ -67,8 +72,9 @@ a new delta), 10% to `pread`, 5% to CRCs, under 10% to writing the model file, a
 node adds about a fifth to an engine that works in memory. The job's reported time is wall time, which on one core includes
 the forwarding beside it.
 
-A model of 200 MB showed a real stall: a spare model file that was too old for reuse was deleted before the merge, and 5 of 27
-pushes waited 95 to 240 ms for their file. The next publication now deletes it.
+A model of 200 MB showed a real stall: 4 of 27 pushes waited 95 to 240 ms for their model file. The likely cause is that a
+spare file that was too old for reuse was deleted first. The next publication now deletes it. The slowest idle push was 0.31 s
+in that run, and 0.07 to 0.21 s in six later ones.
 
 ## The benchmark
 

@@ -1,7 +1,6 @@
 //! Executes merge jobs on threads of their own. Long ones yield to gossip, writes and transfers.
 
 mod checkpoints;
-mod download_pacer;
 mod model_files;
 
 use std::{
@@ -20,9 +19,7 @@ use mergemesh_store::{BlobReader, BlobStore};
 use mergemesh_tensor::ChunkSource;
 use mergemesh_types::Hash;
 
-use self::{
-    checkpoints::get_checkpoint_path, download_pacer::DownloadPacer, model_files::SpareModel,
-};
+use self::{checkpoints::get_checkpoint_path, model_files::SpareModel};
 pub(crate) use self::{
     checkpoints::{delete_incomplete_checkpoints, maintain_checkpoints},
     model_files::ModelFile,
@@ -55,7 +52,6 @@ pub struct MergeCounters {
 pub(crate) struct Merger {
     thread_count: usize,
     pub memory_budget: Arc<MemoryBudget>,
-    pub download_pacer: DownloadPacer,
     checkpoint_interval: Duration,
     counters: Mutex<MergeCounters>,
 }
@@ -65,7 +61,6 @@ impl Merger {
         Self {
             thread_count: config.merge_threads,
             memory_budget: MemoryBudget::new(config.merge_memory),
-            download_pacer: DownloadPacer::default(),
             checkpoint_interval: config.checkpoint_interval,
             counters: Mutex::default(),
         }
@@ -235,7 +230,6 @@ impl Driver {
         merger: &PoolMerger,
         previous: Option<Arc<PublishedVersion>>,
     ) -> Result<Candidate, MergeFailure> {
-        let _merge_guard = self.merger.download_pacer.register_merge();
         let recipe = Recipe::from_bytes(&job.definition.recipe).map_err(describe_failure)?;
         let base_hash = job.definition.base.hash;
         let convert_error = |error: MergeError| {

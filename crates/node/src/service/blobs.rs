@@ -149,21 +149,12 @@ impl Node {
             let should_load = Arc::strong_count(&cache) > 1 && part == whole;
             let segment = cache.get_segment(&blob, index as u32, should_load);
             let chunks = node.read_chunks(blob.clone(), part.clone());
-            let driver = node.0.clone();
             async move {
-                let (size, start) = (part.end - part.start, (part.start - start) as usize);
-                let parts = match OptionFuture::from(segment).await.flatten() {
-                    Some(bytes) => {
-                        stream::iter([Ok(bytes.slice(start..start + size as usize))]).right_stream()
-                    }
-                    None => chunks.left_stream(),
+                let Some(bytes) = OptionFuture::from(segment).await.flatten() else {
+                    return chunks.left_stream();
                 };
-                // It starts only when the previous segment has been sent.
-                stream::once(async move {
-                    driver.merger.download_pacer.wait_for_admission(size).await;
-                    parts
-                })
-                .flatten()
+                let bytes = bytes.slice((part.start - start) as usize..(part.end - start) as usize);
+                stream::iter([Ok(bytes)]).right_stream()
             }
         };
         stream::iter(segment_indexes).map(read_segment).buffered(2).flatten()
