@@ -73,7 +73,8 @@ early, and the coordinator prefers them unless one has missed a heartbeat. With 
 
 `mergemesh-bench write` showed no gain on the same busy disk: 0.283 s with both changes and 0.257 s without, in one run
 each. Its floor was then 0.6 to 0.9 s, against the 0.25 s above, probably because its probe was the first to touch its pages.
-It now takes the fastest of three probes.
+It now takes the fastest of three probes. A later run, at a load of 65, gave 0.344 s over a floor of 0.314 s with both
+changes and the unbuffered transport, and 0.434 s over 0.296 s without.
 
 ## Pushes above 1 GB
 
@@ -88,7 +89,8 @@ limit on dirty pages. Two probes without the product wrote three files at once:
 A new page costs five times as much after the first 3 GB, which is three copies of 1 GB. This virtual machine returns
 free memory to its host (free page reporting), so the likely cause is a fault in the host for each such page.
 
-`large` now prints the nodes' CPU time. One run on tmpfs, with 2 merge threads, at a load of 40:
+`large` now prints the nodes' CPU time. One run on tmpfs, with 2 merge threads, at a load of 40. The build had no LTO,
+which slows the merge several times:
 
 | Delta | Until acknowledged | Until published | User CPU s/GB | Kernel CPU s/GB |
 |---|---|---|---|---|
@@ -101,4 +103,4 @@ The product's work is linear, so nothing was changed. Dropping written pages fro
 node merges the payload next and would read it back from the disk.
 
 That run mapped up to 951 MB, because the node's own limit on glibc's arenas overrode `MALLOC_ARENA_MAX`. The variable now
-takes precedence.
+takes precedence, and a run with 8 merge threads mapped at most 319 MB for 1 and 2 GB.

@@ -65,6 +65,9 @@ The 1,119 was disturbed: its CPU time for each write also tripled, as in all of 
 to 1,833 for every build. Only the batch's gain clearly exceeds the noise. Spinning alone, before the batch, raised 3,225
 and 3,435 to 4,902 and 5,291. The delay alone cut the fsyncs for each write from 2.6 to 1.8.
 
+On disk at a load of 65, all of these changes and the transport's gave 4,152, 4,329 and 5,490 writes/s, against 3,456,
+3,151 and 3,565 in turn without them.
+
 The remaining profile is flat: `futex` 16%, merges 17%, bulk threads 13%, HTTP 12% and `malloc` 8%. An index of leases by
 blob was not built, since their scans take 2%. Carrying a small payload in `Prepare` would save the bulk threads' share
 and one round trip, and was not built either.
