@@ -33,7 +33,8 @@ Median milliseconds of 8 samples for `ties`, with 20 KB deltas on tmpfs, in conc
 With 256 KB deltas on disk and five pools, one run of 6 samples for each cell did not confirm this: pushes took 8.7 to 11 ms
 with 100 live and 16 to 23 ms with 25,000, and retractions 3.2 to 6.1 and 4.7 to 10.6 ms. The merge accounts for 0.5 to 3.4 ms
 of that. The rest was not isolated. Candidates are other load, the disk after a preload of 6.4 GB, and 15 checkpoints every
-6 s that each carry the list.
+6 s that each carry the list. In a profile at that size, the digest took 0.6 ms of each merge, and no other step of a write
+depended visibly on the live count.
 
 ## One write
 
