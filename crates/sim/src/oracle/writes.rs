@@ -23,11 +23,20 @@ pub(super) struct Writes {
     unconfirmed_records: Vec<(Record, BTreeSet<RequestId>)>,
 }
 
+/// A period in which a write's node has been healthy, and has reached fewer than three ids.
+#[derive(Clone, Default)]
+struct QuorumLoss {
+    start_time: Duration,
+    /// The nodes that a request could have reached.
+    polled_nodes: BTreeSet<usize>,
+    /// The ids of the polled nodes whose answer could then have returned, its own included.
+    reached_ids: BTreeSet<Hash>,
+}
+
 pub(super) struct PendingWrite {
     attempt: Attempt,
     start_time: Duration,
-    /// Since when its node has been healthy and has reached only these ids, fewer than three.
-    quorum_loss: Option<(Duration, BTreeSet<Hash>)>,
+    quorum_loss: Option<QuorumLoss>,
     /// Whether its node has reached fewer than three nodes for longer than a refusal may take.
     is_refusal_overdue: bool,
     /// Whether the write has reached phase two. A duplicate creates no record, so it stays false.
@@ -215,31 +224,36 @@ impl World {
         }
     }
 
-    /// Returns the node ids that the node can exchange messages with, its own included.
-    fn list_reachable_ids(&self, node: usize) -> BTreeSet<Hash> {
-        let reachable = self.iter_processes().filter(|(other, process)| {
-            process.paused_tasks.is_none() && !self.network.is_blocked_either_way(node, *other)
-        });
-        reachable.map(|(other, _)| self.hosts[other].disk.node_id).collect()
+    /// Adds the nodes that `node` reaches now. Replicas that are reachable in turn can complete a
+    /// write, and so can the two directions of a link.
+    fn extend_quorum_loss(&self, node: usize, mut loss: QuorumLoss) -> QuorumLoss {
+        let processes = self.iter_processes();
+        for (other, _) in processes.filter(|(_, process)| process.paused_tasks.is_none()) {
+            if !self.network.is_blocked(node, other) {
+                loss.polled_nodes.insert(other);
+            }
+            if loss.polled_nodes.contains(&other) && !self.network.is_blocked(other, node) {
+                loss.reached_ids.insert(self.hosts[other].disk.node_id);
+            }
+        }
+        loss
     }
 
     /// Updates whether the write has lacked a quorum for longer than a refusal may take.
     fn observe_quorum(&mut self, request_id: RequestId) {
         let Some(write) = self.oracle.writes.pending.get(&request_id) else { return };
         let (node, now) = (write.attempt.node, self.now);
-        let (is_healthy, reachable_ids) =
-            (self.is_node_healthy(node), self.list_reachable_ids(node));
-        let last_disturbance = self.oracle.last_disturbance.unwrap_or_default();
-        let Some(write) = self.oracle.writes.pending.get_mut(&request_id) else { return };
-        // Replicas that are reachable in turn can complete a write, so all of them count.
-        let lasting_loss =
-            write.quorum_loss.take().map(|(time, ids)| (time, &ids | &reachable_ids));
         // Only a step of a fault ends a quorum or restores the node's health.
-        let new_loss = (write.start_time.max(last_disturbance), reachable_ids);
-        let mut losses = lasting_loss.into_iter().chain([new_loss]);
-        write.quorum_loss = losses.find(|(_, ids)| is_healthy && ids.len() < REPLICA_COUNT);
+        let start_time = write.start_time.max(self.oracle.last_disturbance.unwrap_or_default());
+        let new_loss = QuorumLoss { start_time, ..QuorumLoss::default() };
+        let losses = write.quorum_loss.clone().into_iter().chain([new_loss]);
+        let loss = losses
+            .map(|loss| self.extend_quorum_loss(node, loss))
+            .find(|loss| self.is_node_healthy(node) && loss.reached_ids.len() < REPLICA_COUNT);
+        let Some(write) = self.oracle.writes.pending.get_mut(&request_id) else { return };
         write.is_refusal_overdue |=
-            write.quorum_loss.as_ref().is_some_and(|(time, _)| now > *time + REFUSAL_TIMEOUT);
+            loss.as_ref().is_some_and(|loss| now > loss.start_time + REFUSAL_TIMEOUT);
+        write.quorum_loss = loss;
         write.was_overdue_without_record |= write.is_refusal_overdue && !write.has_record;
     }
 
