@@ -223,7 +223,9 @@ The reviewer listed the promises from the user documentation before it read `doc
 | `push --replaces` leaves no gap | `replace-without-gap` |
 
 These check responses directly, since a record type for each request would have doubled the checker. The background load's
-history is checked as usual. All passed their first run under both loads. The deletion of retracted payloads, a change of the
+history is checked as usual. All passed their first run under both loads. Three were shown to fail: `admin-sole-survivor`
+with `skip-fsync`, `read-own-writes` without its conditions and with a wait for one node, and `replace-without-gap` with the
+retraction first. The deletion of retracted payloads, a change of the
 cluster key and the offline merge still have no fault scenario.
 
 Two statements were wrong. Writes to a pool are not idempotent across its deletion: a late retry creates it again, without
