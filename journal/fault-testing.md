@@ -210,6 +210,17 @@ A third model, which wrote neither the product nor the checks, judged the change
 | The simulation measures idle traffic again after the repair of a flip | The old check was wrong, but the new one was **not as strict**: one repair excused any amount of traffic. Each repaired flip now excuses one chunk, and the measurement is still repeated. Seed 1568 passes that at the commit of the first change |
 | The simulation's closed socket lingers; it passes the upload's time, scrubs as it scans, and uses the shared sets; new meters and scenarios | No oracle became weaker |
 
+### Seed 9238
+
+Of 10,000 seeds, this one failed `PromptRefusal`: a write was refused after 5.25 s. One one-way partition held the replicas'
+answers from the start of the write. A second one held the polls from 1.4 s on, and the first healed at 2.9 s. The answers then
+arrived, and the node refused 4 s after the last poll that was answered. The oracle saw no quorum at any time, since the two
+directions were never open at one instant.
+
+The oracle was wrong: round trips with both replicas completed, and a node cannot tell that from a slow link. It now counts a
+replica once a request and then an answer could pass. That is looser in this one case, and never starts the 5 s later than the
+oracle did before the second review. A model that did not write the change reviewed and accepted it. The product is unchanged.
+
 ### Promises without a check
 
 The reviewer listed the promises from the user documentation before it read `docs/promises.md`. No run on real processes covered these:
