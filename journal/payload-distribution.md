@@ -132,6 +132,28 @@ messages and HTTP. Its largest single item, 22%, was the kernel clearing new pag
 into the hypervisor. That is about 6% of the machine's time. Recycling the files of retracted payloads would avoid most
 of it, but would keep retracted bytes on disk, so it was not built.
 
+## Before and after on 1,000 machines
+
+One run each, with different seeds and different machines, and with changes to the merge and the transport in between. The
+second run also had `tcp_slow_start_after_idle=0`. So the table shows the direction, and no single change's gain.
+
+| | `cd00e74` | `11992e3` |
+|---|---|---|
+| Median and slowest link | 76 and 9.5 MB/s | 56 and 11 MB/s |
+| 10 MB push, p50 / p99 | 0.85 / 2.07 s | 0.95 / 1.67 s |
+| Retraction p99 | 1.003 s | 0.79 s |
+| 50 MB push, p50 / p99, and copies into a region | 5.28 / 8.80 s, 1.6 | 2.76 / 7.18 s, 1.05 |
+| 200 MB push, the same; the first run had more overlapping pushes | 20.5 / 27.6 s, 2.4 | 7.27 / 9.63 s, 1.09 |
+| Heal after 90 s, and the pushes during the partition | 13.3 s, 37 | 17.6 s, 54 |
+| Copies between regions in the load with failures and the partition | 2.0 | 2.8 |
+
+The last row is unexplained. That load had 44,582 backup imports, against under 130 in each fault-free run. A guess is the heal,
+where every importer starts dozens of payloads at once.
+
+Two ideas were estimated and not built. Standing requests from importers would save up to 0.14 s for the farthest pair of
+regions, but little in a burst. Canceling a merge that a retraction has made useless would shorten the mean for `redraw`,
+but not the tail, because the merge after it must not be canceled.
+
 ## Sharing one core
 
 On these machines the network costs CPU: about 140 ms to receive and forward 10 MB. In a burst a merge of 50 ms at
