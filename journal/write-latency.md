@@ -85,3 +85,11 @@ in that run, and 0.07 to 0.21 s in six later ones.
 - The floor had one `fdatasync` from a tight loop, and for a push three unnamed files: 0.3 and 1.9 ms on an idle machine. It
   left out the five messages that a write needs, the directory's fsync, and that three nodes fsync at once on a disk that has
   been idle. With those it is 1.4 and 3.8 ms here. The probes use no code of the product, and the benchmark prints each term.
+
+## A push of 10 MB
+
+Three nodes on tmpfs, 12 pushes with curl, on an idle machine with AVX-512. In the median, the upload ended after 12 ms, the
+last node held the payload after 31 ms, and the acknowledgement came after 37 ms. The floor's probe moves the same bytes in
+7 ms. `storm` was no faster on tmpfs than on disk, so the disk is not the limit. The untested guess is seeding: each of the two
+neighbors has at most two unconfirmed chunks, so 40 chunks take ten rounds of wakeups. A wider window was not tried here;
+the narrow one keeps a slow neighbor from holding chunks back in a fleet.
