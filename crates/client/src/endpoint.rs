@@ -194,9 +194,21 @@ impl Endpoint {
 
     /// Sends a request without a body, and returns the response if its status is a success.
     pub async fn send_request(&self, request: RequestBuilder) -> Result<Response, ClientError> {
+        self.wait_for_response(request, self.idle_timeout, &Notify::new()).await
+    }
+
+    /// Fails after `stall_timeout` without a notification of `progress`, or if the node is silent.
+    async fn wait_for_response(
+        &self,
+        request: RequestBuilder,
+        stall_timeout: Duration,
+        progress: &Notify,
+    ) -> Result<Response, ClientError> {
+        let wait_for_stall =
+            async { while timeout(stall_timeout, progress.notified()).await.is_ok() {} };
         tokio::select! {
             result = request.send() => self.check_status(result).await,
-            () = sleep(self.idle_timeout) => Err(self.create_timeout_error(self.idle_timeout)),
+            () = wait_for_stall => Err(self.create_timeout_error(stall_timeout)),
             error = self.wait_until_unresponsive() => Err(error),
         }
     }
@@ -221,17 +233,11 @@ impl Endpoint {
             }
         });
         let stall_timeout = self.idle_timeout + Duration::from_secs(size / MIN_REPLICATION_RATE);
-        let wait_for_stall =
-            async { while timeout(stall_timeout, progress.notified()).await.is_ok() {} };
         let request = request
             .header(CONTENT_TYPE, "application/octet-stream")
             .header(CONTENT_LENGTH, size)
             .body(Body::wrap_stream(body));
-        tokio::select! {
-            result = request.send() => self.check_status(result).await,
-            () = wait_for_stall => Err(self.create_timeout_error(stall_timeout)),
-            error = self.wait_until_unresponsive() => Err(error),
-        }
+        self.wait_for_response(request, stall_timeout, &progress).await
     }
 
     async fn check_status(

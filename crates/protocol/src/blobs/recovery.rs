@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use mergemesh_types::Hash;
 
-use super::{Durability, transfer::STALL_TIMEOUT};
+use super::transfer::STALL_TIMEOUT;
 use crate::Core;
 
 #[derive(Default)]
@@ -19,10 +19,9 @@ pub(super) struct Recovery {
 impl Core {
     /// Must be called after the publishers have started their transfers.
     pub(crate) fn start_recovery(&mut self) {
-        let unsynced =
-            self.blobs.held.iter().filter(|(_, held)| held.durability != Durability::Durable);
-        let hashes = unsynced.map(|(hash, _)| hash).chain(self.blobs.transfers.keys());
-        let pending_blobs = hashes.copied().filter(|hash| self.pools.is_referenced(hash)).collect();
+        let transfers = self.blobs.transfers.keys().copied();
+        let hashes = self.list_unsynced_blobs().into_iter().chain(transfers);
+        let pending_blobs = hashes.filter(|hash| self.pools.is_referenced(hash)).collect();
         self.blobs.recovery = Recovery { pending_blobs, start_time: self.now };
         // From now on a removal releases its blob, so ticks need not visit every restored file.
         self.blobs.garbage.retain(|hash, _| !self.pools.is_referenced(hash));
