@@ -1,7 +1,7 @@
 # Fault testing on real processes
 
 The simulation runs the state machines, but not the code around them: files, sockets, threads and the HTTP server. The
-scenarios in `crates/faults` cover that code. Their checks come from the documentation, not from the source.
+scenarios in `testing/faults` cover that code. Their checks come from the documentation, not from the source.
 
 ## Injecting disk faults
 

@@ -138,7 +138,9 @@ fn read_defective_sources() -> Result<BTreeMap<PathBuf, Vec<u8>>> {
     let (root, mut files) = (Path::new(WORKSPACE_PATH), BTreeMap::new());
     let is_source = |entry: &walkdir::DirEntry| {
         let name = entry.file_name().to_string_lossy();
-        entry.depth() != 1 || name == "crates" || name == "docs" || name.starts_with("Cargo.")
+        let is_included =
+            ["crates", "docs", "testing"].contains(&&*name) || name.starts_with("Cargo.");
+        if entry.depth() == 1 { is_included } else { name != "target" }
     };
     for entry in WalkDir::new(root).into_iter().filter_entry(is_source) {
         let entry = entry?;
@@ -216,7 +218,7 @@ mod tests {
     #[test]
     fn every_substitution_applies_and_every_defect_has_code_and_a_scenario() {
         let files = read_defective_sources().unwrap();
-        let product_files = files.iter().filter(|(path, _)| !path.starts_with("crates/faults"));
+        let product_files = files.iter().filter(|(path, _)| !path.starts_with("testing/faults"));
         let product: Vec<u8> = product_files.flat_map(|(_, bytes)| bytes).copied().collect();
         for defect in DEFECTS {
             let call = format!("is_defect_active({:?})", defect.name);
