@@ -40,16 +40,20 @@ pub struct FleetNode {
     pub pools: Vec<Option<NodePoolStatus>>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NodePoolStatus {
     /// The index of the served version in the pool's `versions`. Null if none is served.
     pub version_index: Option<usize>,
-    /// Live contributions whose payloads the node lacks.
+    /// The payloads, pinned files and other files of the pool that the node lacks.
     pub pending_count: u64,
     /// The age of the oldest write that the node has stored and does not serve.
     pub lag_seconds: f64,
-    /// Whether the node has stopped serving the pool because peers contradict its model.
+    /// Whether the node has stopped serving the pool, because peers contradict its model or it
+    /// cannot replace a version that has a retracted contribution.
     pub withdrawn: bool,
+    /// What stops the pool on this node, and the first few payloads that no node supplies.
+    #[serde(default)]
+    pub problems: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -43,8 +43,12 @@ pub struct PoolSummary {
     /// The size of the base model in bytes.
     pub base_size: u64,
     pub live_count: u64,
+    /// The payloads, pinned files and other files of the pool that this node lacks.
     pub pending_count: u64,
     pub retracted_count: u64,
+    /// What stops the pool on this node, and the first few payloads that no node supplies.
+    #[serde(default)]
+    pub problems: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -58,7 +58,8 @@ pub struct VersionInfo {
     /// Counts this node's publications.
     pub sequence: u64,
     pub contribution_count: u64,
-    /// Live contributions that this node knows of and that are not in this version.
+    /// Live contributions that this node knows of and that are not in this version, plus the
+    /// pinned files and other files of the pool that it lacks.
     pub pending_count: u64,
 }
 

@@ -4,7 +4,7 @@ use std::{fmt, sync::atomic::AtomicU64, time::Duration};
 
 use axum::http::{Method, StatusCode};
 use mergemesh_api::ErrorCode;
-use mergemesh_node::{LATENCY_BOUNDS, LatencyHistogram, Node};
+use mergemesh_node::{LATENCY_BOUNDS, LatencyHistogram, Node, PoolProblem};
 use prometheus_client::{
     encoding::{EncodeLabelSet, EncodeMetric, MetricEncoder, NoLabelSet, text::encode},
     metrics::{
@@ -59,10 +59,25 @@ impl EncodeMetric for ConstHistogram {
     }
 }
 
+/// Bounds the series of one pool after a large loss.
+const MAX_PROBLEM_SERIES_COUNT: usize = 32;
+
 fn register_pool_metrics(registry: &mut Registry, node: &Node) {
-    let [lags, digests] = [(); 2].map(|()| Family::<_, Gauge<f64, AtomicU64>>::default());
+    let [lags, digests, stops] = [(); 3].map(|()| Family::<_, Gauge<f64, AtomicU64>>::default());
+    let unavailable = Family::<_, Gauge>::default();
     for pool in node.get_pool_metrics() {
-        let labels = [("pool", pool.address)];
+        let labels = [("pool", pool.address.clone())];
+        let mut is_stopped = false;
+        for problem in pool.problems.iter().take(MAX_PROBLEM_SERIES_COUNT) {
+            is_stopped |= !matches!(problem, PoolProblem::PayloadUnavailable(_));
+            if let PoolProblem::PayloadUnavailable(hash) | PoolProblem::BaseUnavailable(hash) =
+                problem
+            {
+                let labels = [("pool", pool.address.clone()), ("payload_hash", hash.to_string())];
+                unavailable.get_or_create(&labels).set(1);
+            }
+        }
+        stops.get_or_create(&labels).set(f64::from(is_stopped));
         lags.get_or_create(&labels).set(pool.publish_lag.as_secs_f64());
         // As a label, each digest would add a series on every node. 48 bits are exact in an f64.
         if let Some(digest) = pool.set_digest {
@@ -73,6 +88,9 @@ fn register_pool_metrics(registry: &mut Registry, node: &Node) {
     let help = "Age of the oldest stored write that the served version does not reflect";
     registry.register_with_unit("publish_lag", help, Unit::Seconds, lags);
     registry.register("served_digest", "The first 12 hex digits of the served set digest", digests);
+    registry.register("pool_stopped", "1 while this node cannot publish the pool", stops);
+    let help = "1 for a payload that no reachable node supplies";
+    registry.register("unavailable_payload", help, unavailable);
 }
 
 impl Default for Metrics {

@@ -276,6 +276,7 @@ impl Driver {
                 self.run_blocking(move |driver| storage::delete_file(driver, file))
             }
             Effect::Merge(job) => self.start_merge(state, job),
+            Effect::CancelMerge { .. } => {}
             Effect::Publish { pool_id } => {
                 if let Some(replaced) =
                     state.pools.get_mut(&pool_id).and_then(PoolVersions::publish)

@@ -19,7 +19,7 @@ pub use archive::{DEFAULT_VERSION_CACHE_SIZE, ResolvedVersion, VersionDescriptio
 pub use fleet::{FleetAnswers, NodeReport, PoolReport, ServedReport};
 pub use memory::limit_allocator_arenas;
 use mergemesh_auth::ClusterKey;
-pub use mergemesh_protocol::{Counters, LATENCY_BOUNDS, LatencyHistogram};
+pub use mergemesh_protocol::{Counters, LATENCY_BOUNDS, LatencyHistogram, NotReady, PoolProblem};
 use mergemesh_protocol::{Identity, RestoredState};
 use mergemesh_store::{BlobStore, DataDirectory, RecordLog, Reserve};
 pub use merger::MergeCounters;
@@ -107,6 +107,7 @@ fn open_disk(config: &NodeConfig) -> Result<(Disk, RecordLog, RestoredState)> {
         records,
         members: members.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default(),
         durable_files: files.durable,
+        damaged_files: files.damaged,
         partial_files: files.partial,
     };
     Ok((Disk { directory, reserve, blobs }, record_log, restored))

@@ -126,8 +126,7 @@ pub fn create_file(driver: &Arc<Driver>, file: BlobFile) {
 }
 
 pub fn check_file(driver: &Arc<Driver>, file: BlobFile) {
-    let is_valid =
-        report_result("verify a payload file", driver.disk.blobs.open_reader(file).map(drop));
+    let is_valid = report_result("verify a payload file", driver.disk.blobs.check_file(file));
     driver.handle_event(Event::FileChecked { file, is_valid });
 }
 

@@ -37,7 +37,8 @@ pub enum Effect {
 
     /// Create an empty partial file: `FileCreated` or `FileUnwritable`.
     CreateFile(BlobFile),
-    /// Check that the stored chunk hashes combine into the blob's hash: `FileChecked`.
+    /// Check that the stored chunk hashes combine into the blob's hash, and label the file with
+    /// that hash, so that the next start finds it: `FileChecked`.
     CheckFile(BlobFile),
     /// Read and verify every chunk: `FileScanned`.
     ScanFile(BlobFile),
@@ -48,8 +49,13 @@ pub enum Effect {
     SyncFile(BlobFile),
     DeleteFile(BlobFile),
 
-    /// Merge without publishing: `MergeFinished`. At most one job per pool runs at a time.
+    /// Merge without publishing: `MergeFinished`. At most one job per pool runs at a time. When it
+    /// succeeds, every payload of its set survives a kill of the process.
     Merge(MergeJob),
+    /// The pool's running job will not be published. It still ends with `MergeFinished`.
+    CancelMerge {
+        pool_id: Hash,
+    },
     /// Serve the result of the pool's last merge, before any later effect is executed.
     Publish {
         pool_id: Hash,

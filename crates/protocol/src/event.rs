@@ -96,6 +96,10 @@ pub enum Event {
         pool_id: Hash,
         job_number: u64,
     },
+    /// The disk lacks `size` bytes for a push, a fetch, a record or a model.
+    SpaceNeeded {
+        size: u64,
+    },
     /// Starts the fsyncs of held blobs without their usual delay.
     SyncAllBlobs,
     /// The served model file failed verification.
@@ -139,6 +143,12 @@ pub enum MergeFailure {
     UnreadableBlob(Hash),
     /// This payload matches its hash, but is not a valid delta for the pool.
     InvalidPayload(Hash),
-    /// Any other error, such as a full disk. The job is retried later.
+    /// The job stopped after `CancelMerge`.
+    Cancelled,
+    /// This release cannot interpret the recipe, so the job is not retried.
+    UnsupportedRecipe,
+    /// The model's file could not be allocated. The job is retried later.
+    DiskFull,
+    /// Any other error. The job is retried later.
     Other,
 }

@@ -33,9 +33,11 @@ mod message;
 mod overlay;
 mod publisher;
 mod query;
+mod readiness;
 mod sync;
 mod write;
 
+pub use blobs::UNAVAILABLE_TIMEOUT;
 pub use directory::Member;
 pub use effect::{Effect, MergeJob};
 pub use event::{Event, MergeFailure, MergeOutput};
@@ -44,6 +46,7 @@ pub use links::LinkId;
 pub use machine::{Config, Core, Counters, Now, RestoredState};
 pub use message::{Identity, MAX_MESSAGE_SIZE, Message, PROTOCOL_VERSION, Summary};
 pub use query::{MAX_QUERY_TIMEOUT, QueryId, QueryRequest, QueryResult, QueryRow, QueryScope};
+pub use readiness::{NotReady, PoolProblem};
 pub use roaring::RoaringBitmap as ChunkSet;
 pub use write::{PinError, REPLICA_COUNT, Requester, WriteAck, WriteError, WriteRequest};
 

@@ -45,6 +45,8 @@ pub struct RestoredState {
     pub members: Vec<Arc<Member>>,
     /// Files that were verified and fsynced.
     pub durable_files: Vec<BlobFile>,
+    /// Those of `durable_files` whose size or chunk hashes are wrong.
+    pub damaged_files: Vec<BlobFile>,
     /// Files of interrupted transfers, with unknown content.
     pub partial_files: Vec<BlobFile>,
 }
@@ -129,6 +131,7 @@ impl Core {
         };
         core.restore_records(&restored.records);
         core.restore_files(restored.durable_files, restored.partial_files);
+        restored.damaged_files.into_iter().for_each(|file| core.handle_file_unreadable(file));
         core.handle_event(now, Event::Timeout);
         core
     }
@@ -214,6 +217,7 @@ impl Core {
             Event::MergeCheckpointed { pool_id, job_number } => {
                 self.handle_merge_checkpointed(pool_id, job_number);
             }
+            Event::SpaceNeeded { size } => self.evict_retained_blobs(size),
             Event::SyncAllBlobs => self.sync_all_blobs(),
             Event::ModelCorrupt { pool_id } => self.handle_model_corrupt(pool_id),
             Event::Query { request_id, request } => self.start_query(request_id, request),
@@ -289,6 +293,7 @@ impl Core {
         self.tick_writes();
         self.tick_leases();
         self.tick_blobs();
+        self.tick_publishers();
         self.tick_divergence();
     }
 

@@ -54,6 +54,8 @@ pub enum ReplicaStatus {
     Committed,
     /// The replica holds no lease for the write, or cannot store it.
     Failed,
+    /// The replica stores the records once its running merge has ended.
+    Deferred,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -4,9 +4,13 @@
 //! merge are coalesced into the next one, so timing selects which sets are published, never their
 //! bytes.
 //!
-//! A result that contains a contribution whose retraction is stored by then is discarded. If
-//! retractions arrived faster than merges finish, nothing would ever be published. So after a
-//! discard, retractions that would invalidate the next merge are stored only when it has finished.
+//! A job whose set has a contribution that has since been retracted is cancelled. If retractions
+//! arrived faster than merges finish, nothing would ever be published. So once cancelled jobs have
+//! wasted enough time, retractions that would invalidate the next merge are stored only after it.
+//!
+//! A published payload that the node loses, or one that it lacks after a start, is awaited: merges
+//! pause until it arrives or is unavailable. A pool that cannot be merged at all is stopped. It is
+//! served until its version has a retracted contribution, and never affects another pool.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,11 +21,21 @@ use mergemesh_crdt::{Change, LiveContribution, Record};
 use mergemesh_types::{Contribution, ContributionSet, Hash, derive_contribution_id};
 
 use crate::{
-    Core, Effect, MergeFailure, MergeJob, MergeOutput, divergence::Divergence,
+    Core, Effect, MergeFailure, MergeJob, MergeOutput, PoolProblem, divergence::Divergence,
     gossip::decode_removal, lag::UnpublishedWrites,
 };
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Fewer consecutive failures are usually a shortage of space that deletions are about to end.
+const MAX_FAILURE_COUNT: u32 = 3;
+/// A retraction waits this long for a neighbor to offer an awaited payload: a few round trips.
+const RETRACTION_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+/// A version with a retracted contribution is withdrawn once merges have been blocked this long,
+/// which exceeds the repair of a few chunks.
+const MAX_BLOCKED_RETRACTION_TIME: Duration = Duration::from_secs(5);
+/// Retractions are deferred once cancelled jobs have taken as long as a merge, or this long. Until
+/// then, a burst of retractions is acknowledged at once and shares one merge.
+const MAX_WASTED_TIME: Duration = Duration::from_secs(1);
 /// After a start, retracted payloads are kept at most this long for a checkpoint that may need them.
 const CHECKPOINT_LOAD_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -32,10 +46,16 @@ pub(crate) struct Publisher {
     /// How the ready set differs from `merged`, by contribution id.
     changes: BTreeMap<Hash, Option<Contribution>>,
     published: Option<ContributionSet>,
-    /// Blobs without which nothing is merged: the base, and published payloads that became corrupt.
-    required_blobs: BTreeSet<Hash>,
-    /// Payloads that were live at the catch-up, which the first version waits for unless they stall.
+    /// The base, while the node lacks it.
+    missing_base: Option<Hash>,
+    /// Missing payloads that were published, or may have been before the start.
     awaited_blobs: BTreeSet<Hash>,
+    /// When the first retraction was stored that the published version does not reflect.
+    retraction_time: Option<Duration>,
+    /// The last failure of a job, and how many jobs have failed in a row.
+    failure: Option<(MergeFailure, u32)>,
+    requires_upgrade: bool,
+    is_withdrawn: bool,
     /// Payloads that match their hash but not the base. Every node leaves out the same ones.
     invalid_payloads: BTreeSet<Hash>,
     /// Payloads that left the set, with the first job that does not include them.
@@ -44,8 +64,11 @@ pub(crate) struct Publisher {
     /// Whether the node is not ready until this pool is published.
     delays_readiness: bool,
     job_number: u64,
-    /// While a job runs, whether it is a rebuild.
-    running_job: Option<bool>,
+    running_job: Option<RunningJob>,
+    /// The duration of the last job that succeeded.
+    merge_time: Duration,
+    /// The duration of the jobs that were discarded since the last publication.
+    wasted_time: Duration,
     /// Whether retractions are deferred while a job runs.
     is_protected: bool,
     /// Whether a job is due even if the set is unchanged.
@@ -56,10 +79,29 @@ pub(crate) struct Publisher {
     unpublished: UnpublishedWrites,
 }
 
+struct RunningJob {
+    start_time: Duration,
+    is_rebuild: bool,
+    /// Whether a contribution of its set has left the ready set.
+    is_obsolete: bool,
+    is_cancelled: bool,
+}
+
 impl Publisher {
+    fn is_blocked(&self) -> bool {
+        self.requires_upgrade || self.missing_base.is_some() || !self.awaited_blobs.is_empty()
+    }
+
+    fn get_persistent_failure(&self) -> Option<MergeFailure> {
+        self.failure.filter(|(_, count)| *count >= MAX_FAILURE_COUNT).map(|(failure, _)| failure)
+    }
+
     fn record_write(&mut self, id: Hash, is_live: bool, now: Duration) {
         let is_published = self.published.as_ref().is_some_and(|set| set.contains_id(&id));
         self.unpublished.record_write(id, is_live, is_published, now);
+        if is_published && !is_live {
+            self.retraction_time.get_or_insert(now);
+        }
     }
 
     fn is_ready(&self, id: &Hash) -> bool {
@@ -73,6 +115,9 @@ impl Publisher {
             self.changes.remove(&id);
         } else {
             self.changes.insert(id, contribution);
+            if let Some(job) = &mut self.running_job {
+                job.is_obsolete |= contribution.is_none();
+            }
         }
     }
 
@@ -87,12 +132,21 @@ impl Publisher {
 }
 
 impl Core {
-    /// Returns whether this node also holds durably what it had to fetch after its catch-up.
-    pub fn is_ready(&self) -> bool {
-        self.has_published_initial_pools() && !self.is_recovering()
+    /// Returns why the node cannot publish the pool, if waiting is unlikely to change that.
+    pub fn get_stop_cause(&self, pool_id: &Hash) -> Option<PoolProblem> {
+        let publisher = self.publishers.get(pool_id)?;
+        if publisher.requires_upgrade {
+            return Some(PoolProblem::UpgradeRequired);
+        } else if let Some(hash) = publisher.missing_base {
+            return self.blobs.is_unavailable(&hash).then_some(PoolProblem::BaseUnavailable(hash));
+        }
+        publisher.get_persistent_failure().map(|failure| match failure {
+            MergeFailure::DiskFull => PoolProblem::DiskFull,
+            _ => PoolProblem::MergeFailing,
+        })
     }
 
-    /// Returns whether this node has caught up, and serves every pool that it knew at that time.
+    /// Returns whether this node has caught up, and has published or stopped each pool that it knew then.
     pub fn has_published_initial_pools(&self) -> bool {
         self.is_caught_up() && self.publishers.values().all(|publisher| !publisher.delays_readiness)
     }
@@ -121,7 +175,7 @@ impl Core {
         };
         let mut missing_blobs = Vec::new();
         if !self.blobs.is_held(&base.hash) {
-            publisher.required_blobs.insert(base.hash);
+            publisher.missing_base = Some(base.hash);
             missing_blobs.push(base);
         }
         for live in pool.contributions.iter_live() {
@@ -133,7 +187,8 @@ impl Core {
             }
         }
         if is_catch_up {
-            publisher.awaited_blobs = missing_blobs.iter().map(|blob| blob.hash).collect();
+            let payloads = missing_blobs.iter().skip(usize::from(publisher.missing_base.is_some()));
+            publisher.awaited_blobs = payloads.map(|blob| blob.hash).collect();
         }
         self.publishers.insert(pool_id, publisher);
         self.fetch_pool_files(&pool_id);
@@ -168,7 +223,6 @@ impl Core {
         before: Option<LiveContribution>,
         after: Option<LiveContribution>,
     ) {
-        let base_hash = self.get_base_hash(&pool_id);
         let Some(publisher) = self.publishers.get_mut(&pool_id) else { return };
         let get_id =
             |live: Option<LiveContribution>| live.map(|live| live.contribution.contribution_id);
@@ -177,10 +231,7 @@ impl Core {
         {
             publisher.record_write(contribution.contribution_id, false, self.now);
             publisher.set_ready(contribution.contribution_id, None);
-            if base_hash != Some(contribution.payload_hash) {
-                publisher.required_blobs.remove(&contribution.payload_hash);
-                publisher.awaited_blobs.remove(&contribution.payload_hash);
-            }
+            publisher.awaited_blobs.remove(&contribution.payload_hash);
         }
         if let Some(live) = after {
             let Contribution { contribution_id, payload_hash, .. } = live.contribution;
@@ -195,14 +246,10 @@ impl Core {
         }
     }
 
-    fn get_base_hash(&self, pool_id: &Hash) -> Option<Hash> {
-        Some(self.pools.get_pool(pool_id)?.get_definition()?.base.hash)
-    }
-
     pub(crate) fn handle_blob_held(&mut self, hash: Hash) {
         for (pool_id, _, pool) in self.pools.iter_existing() {
             let Some(publisher) = self.publishers.get_mut(pool_id) else { continue };
-            publisher.required_blobs.remove(&hash);
+            publisher.missing_base.take_if(|base| *base == hash);
             publisher.awaited_blobs.remove(&hash);
             if let Some(LiveContribution { contribution, .. }) = pool.contributions.get_live(&hash)
             {
@@ -215,45 +262,78 @@ impl Core {
         for (pool_id, definition, pool) in self.pools.iter_existing() {
             let Some(publisher) = self.publishers.get_mut(pool_id) else { continue };
             if definition.base.hash == hash {
-                publisher.required_blobs.insert(hash);
+                publisher.missing_base = Some(hash);
             }
             let Some(live) = pool.contributions.get_live(&hash) else { continue };
             let id = live.contribution.contribution_id;
-            match &publisher.published {
-                // A published contribution leaves only by retraction.
-                Some(published) if published.contains_id(&id) => {
-                    publisher.required_blobs.insert(hash);
-                    continue;
-                }
-                Some(_) => {}
-                None => drop(publisher.awaited_blobs.insert(hash)),
+            if publisher.published.as_ref().is_none_or(|published| published.contains_id(&id)) {
+                publisher.awaited_blobs.insert(hash);
             }
             publisher.set_ready(id, None);
         }
     }
 
-    pub(crate) fn drop_stalled_awaited_blobs(&mut self) {
-        let mut publishers = std::mem::take(&mut self.publishers);
-        let is_stalled = |hash: &Hash| self.has_stalled_since_catch_up(hash);
-        for publisher in publishers.values_mut() {
-            publisher.awaited_blobs.retain(|hash| !is_stalled(hash));
-            if publisher.awaited_blobs.is_empty() && !publisher.required_blobs.is_empty() {
-                // A pool without its base cannot be served, but the other pools can.
-                publisher.delays_readiness &= !publisher.required_blobs.iter().any(is_stalled);
+    /// Ends the waits for payloads, and withdraws the versions that a retraction cannot replace.
+    pub(crate) fn tick_publishers(&mut self) {
+        for pool_id in self.publishers.keys().copied().collect::<Vec<_>>() {
+            let publisher = &self.publishers[&pool_id];
+            let is_given_up = |hash: &&Hash| {
+                self.blobs.is_unavailable(hash)
+                    || publisher.retraction_time.is_some()
+                        && self.is_transfer_idle(hash, RETRACTION_FETCH_TIMEOUT)
+            };
+            let omitted: Vec<_> =
+                publisher.awaited_blobs.iter().filter(is_given_up).copied().collect();
+            let stop_cause = self.get_stop_cause(&pool_id);
+            let Some(publisher) = self.publishers.get_mut(&pool_id) else { continue };
+            for hash in omitted {
+                tracing::error!(%pool_id, payload_hash = %hash, "publishing without a payload");
+                publisher.awaited_blobs.remove(&hash);
+            }
+            publisher.delays_readiness &= stop_cause.is_none();
+            let is_retraction_blocked = publisher.retraction_time.is_some_and(|time| {
+                stop_cause.is_some()
+                    || publisher.is_blocked() && self.now > time + MAX_BLOCKED_RETRACTION_TIME
+            });
+            if is_retraction_blocked {
+                self.withdraw_pool(pool_id);
             }
         }
-        self.publishers = publishers;
+    }
+
+    fn withdraw_pool(&mut self, pool_id: Hash) {
+        if let Some(publisher) = self.publishers.get_mut(&pool_id)
+            && publisher.published.is_some()
+            && !std::mem::replace(&mut publisher.is_withdrawn, true)
+        {
+            tracing::error!(%pool_id, "not serving a pool whose version cannot be updated");
+            self.emit(Effect::Withdraw { pool_id });
+        }
+    }
+
+    /// What this release cannot interpret may be a retraction, so the served version is withdrawn.
+    fn stop_pool_for_upgrade(&mut self, pool_id: Hash) {
+        if let Some(publisher) = self.publishers.get_mut(&pool_id) {
+            tracing::error!(%pool_id, "{}", PoolProblem::UpgradeRequired);
+            (publisher.requires_upgrade, publisher.delays_readiness) = (true, false);
+            self.withdraw_pool(pool_id);
+        }
     }
 
     pub(crate) fn schedule_merges(&mut self) {
         let is_storing_released_records = self.gossip.is_storing_released_records();
         for (pool_id, publisher) in &mut self.publishers {
+            if let Some(job) = &mut publisher.running_job
+                && job.is_obsolete
+                && !std::mem::replace(&mut job.is_cancelled, true)
+            {
+                self.effects.push_back(Effect::CancelMerge { pool_id: *pool_id });
+            }
             let is_due = publisher.running_job.is_none()
                 && (publisher.must_merge
                     || publisher.must_rebuild
                     || !publisher.changes.is_empty())
-                && publisher.required_blobs.is_empty()
-                && publisher.awaited_blobs.is_empty()
+                && !publisher.is_blocked()
                 && self.now >= publisher.next_attempt
                 && !(publisher.is_protected && is_storing_released_records);
             if !is_due {
@@ -263,7 +343,12 @@ impl Core {
             let Some(definition) = definition.cloned() else { continue };
             let must_rebuild = std::mem::take(&mut publisher.must_rebuild);
             publisher.must_merge = false;
-            publisher.running_job = Some(must_rebuild);
+            publisher.running_job = Some(RunningJob {
+                start_time: self.now,
+                is_rebuild: must_rebuild,
+                is_obsolete: false,
+                is_cancelled: false,
+            });
             publisher.job_number += 1;
             let has_removal = publisher.changes.values().any(Option::is_none);
             publisher.apply_changes();
@@ -301,26 +386,36 @@ impl Core {
         result: Result<MergeOutput, MergeFailure>,
     ) {
         let Some(publisher) = self.publishers.get_mut(&pool_id) else { return };
-        let Some(was_rebuild) = publisher.running_job.take() else { return };
-        let output = match result {
-            Ok(output) => output,
+        let Some(job) = publisher.running_job.take() else { return };
+        let duration = self.now - job.start_time;
+        match result {
+            Ok(output) => {
+                publisher.divergence.record_version(output, job.is_rebuild);
+                (publisher.merge_time, publisher.failure) = (duration, None);
+            }
             Err(failure) => {
                 publisher.must_merge = true;
-                publisher.must_rebuild |= was_rebuild;
-                return self.handle_merge_failure(pool_id, failure);
+                publisher.must_rebuild |= job.is_rebuild;
+                if failure != MergeFailure::Cancelled {
+                    return self.handle_merge_failure(pool_id, failure);
+                }
             }
-        };
-        publisher.divergence.record_version(output, was_rebuild);
-        if publisher.changes.values().any(Option::is_none) || !publisher.required_blobs.is_empty() {
+        }
+        let is_valid = !publisher.changes.values().any(Option::is_none) && !publisher.is_blocked();
+        let Some(output) = result.ok().filter(|_| is_valid) else {
             self.counters.discarded_merges += 1;
             publisher.must_merge = true;
-            publisher.is_protected = true;
+            publisher.wasted_time += duration;
+            publisher.is_protected |=
+                publisher.wasted_time >= publisher.merge_time.min(MAX_WASTED_TIME);
             return;
-        }
+        };
+        publisher.wasted_time = Duration::ZERO;
         publisher.is_protected &= self.gossip.has_deferred_records();
         if !publisher.divergence.is_withdrawn() {
             publisher.published = Some(publisher.merged.clone());
-            publisher.delays_readiness = false;
+            (publisher.delays_readiness, publisher.is_withdrawn) = (false, false);
+            publisher.retraction_time = None;
             let is_published = |id: &Hash| publisher.merged.contains_id(id);
             let histogram = &mut self.counters.publish_latency;
             publisher.unpublished.record_publication(is_published, self.now, histogram);
@@ -343,6 +438,14 @@ impl Core {
                 publisher.set_ready(id, None);
             }
             return;
+        }
+        if failure == MergeFailure::UnsupportedRecipe {
+            return self.stop_pool_for_upgrade(pool_id);
+        }
+        // Each unreadable blob is repaired or omitted, so those failures do not repeat.
+        if !matches!(failure, MergeFailure::UnreadableBlob(_)) {
+            let count = publisher.failure.map_or(0, |(_, count)| count);
+            publisher.failure = Some((failure, count.saturating_add(1)));
         }
         publisher.next_attempt = self.now + RETRY_DELAY;
         if let MergeFailure::UnreadableBlob(hash) = failure
@@ -372,8 +475,10 @@ impl Core {
             let mut leaving =
                 publisher.changes.keys().filter_map(|id| publisher.merged.find_contribution(id));
             // A blocked publisher may be waiting for the disk space that this blob occupies.
-            let is_blocked =
-                publisher.running_job.is_none() && !publisher.required_blobs.is_empty();
+            let is_blocked = publisher.running_job.is_none()
+                && (publisher.published.is_some() && publisher.is_blocked()
+                    || publisher.missing_base.is_some()
+                    || publisher.get_persistent_failure().is_some());
             !is_blocked
                 && (publisher.retired_payloads.contains_key(hash)
                     || leaving.any(|entry| entry.payload_hash == *hash)

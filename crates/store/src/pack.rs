@@ -5,7 +5,7 @@
 //! slot is a whole disk block, so a torn or failed write cannot damage another blob.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap, HashSet},
     fs::File,
     io,
     os::unix::fs::FileExt,
@@ -39,6 +39,9 @@ pub(crate) struct Pack {
     state: Mutex<State>,
     /// Held during writes and fsyncs, so that an fsync's error reaches the blobs that it affects.
     write_lock: Mutex<()>,
+    /// Held from the lookup of slots until they are written, so that no write lands in a slot that
+    /// has been reused. Unlike `write_lock`, it is free during an fsync.
+    slot_lock: Mutex<()>,
 }
 
 #[derive(Debug, Default)]
@@ -47,11 +50,16 @@ struct State {
     slots: HashMap<u64, u32>,
     /// The slot contents that are not durable yet, by file id. A new blob's is empty.
     staged: HashMap<u64, Arc<[u8]>>,
+    /// The file ids in `staged` whose content is not in the page cache either.
+    unwritten_ids: HashSet<u64>,
     free_slots: BTreeSet<u32>,
     /// Slots of deleted blobs, which the next commit erases.
     deleted_slots: Vec<u32>,
     segments: BTreeSet<u32>,
 }
+
+/// The file id, the slot and its content.
+type StagedBlob = (u64, u32, Arc<[u8]>);
 
 fn get_offset(slot: u32) -> u64 {
     u64::from(slot) * SLOT_SIZE as u64
@@ -97,7 +105,8 @@ impl Pack {
             file.sync_data()?;
             cell.get_or_init(|| file);
         }
-        Ok((Self { path, file: cell, state: Mutex::new(state), write_lock: Mutex::new(()) }, blobs))
+        let (write_lock, slot_lock) = Default::default();
+        Ok((Self { path, file: cell, state: Mutex::new(state), write_lock, slot_lock }, blobs))
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -167,7 +176,30 @@ impl Pack {
         let mut state = self.lock_state();
         state.slots.get(&file_id).ok_or(io::ErrorKind::NotFound)?;
         state.staged.insert(file_id, content.into());
+        state.unwritten_ids.insert(file_id);
         Ok(())
+    }
+
+    /// Writes the staged blobs to the page cache. A commit writes them again, with an fsync.
+    pub fn write_staged_blobs(&self) -> io::Result<()> {
+        let _guard = self.slot_lock.lock().unwrap_or_else(PoisonError::into_inner);
+        let blobs = {
+            let mut state = self.lock_state();
+            let file_ids: Vec<_> = state.unwritten_ids.iter().copied().collect();
+            state.take_contents(&file_ids)
+        };
+        self.write_blobs(&blobs, &[])
+    }
+
+    /// Writes `blobs`, and zeros into `deleted_slots`. After an error, both are still due.
+    fn write_blobs(&self, blobs: &[StagedBlob], deleted_slots: &[u32]) -> io::Result<()> {
+        let erasures = deleted_slots.iter().map(|slot| (*slot, &[][..]));
+        let contents = blobs.iter().map(|(_, slot, content)| (*slot, &content[..]));
+        self.write_slots(erasures.chain(contents).collect()).inspect_err(|_| {
+            let mut state = self.lock_state();
+            state.deleted_slots.extend(deleted_slots);
+            state.unwritten_ids.extend(blobs.iter().map(|(file_id, ..)| *file_id));
+        })
     }
 
     /// Returns the verified bytes of a blob.
@@ -205,6 +237,7 @@ impl Pack {
         let mut state = self.lock_state();
         let Some(slot) = state.slots.remove(&file_id) else { return false };
         state.staged.remove(&file_id);
+        state.unwritten_ids.remove(&file_id);
         state.deleted_slots.push(slot);
         true
     }
@@ -213,18 +246,13 @@ impl Pack {
     /// error their slots have unknown content: delete them.
     pub fn commit_blobs(&self, file_ids: &[u64]) -> io::Result<()> {
         let _guard = self.write_lock.lock().unwrap_or_else(PoisonError::into_inner);
+        let slot_guard = self.slot_lock.lock().unwrap_or_else(PoisonError::into_inner);
         let (blobs, deleted_slots) = {
             let mut state = self.lock_state();
-            let get_blob = |id| Some((id, *state.slots.get(id)?, state.staged.get(id)?.clone()));
-            let blobs: Vec<_> = file_ids.iter().filter_map(get_blob).collect();
-            (blobs, std::mem::take(&mut state.deleted_slots))
+            (state.take_contents(file_ids), std::mem::take(&mut state.deleted_slots))
         };
-        let erasures = deleted_slots.iter().map(|slot| (*slot, &[][..]));
-        let contents = blobs.iter().map(|(_, slot, content)| (*slot, &content[..]));
-        if let Err(error) = self.write_slots(erasures.chain(contents).collect()) {
-            self.lock_state().deleted_slots.extend(deleted_slots);
-            return Err(error);
-        }
+        self.write_blobs(&blobs, &deleted_slots)?;
+        drop(slot_guard);
         let file = self.get_file()?;
         let empty_segments = self.lock_state().free_erased_slots(&deleted_slots);
         empty_segments.into_iter().for_each(|segment| release_segment(file, segment));
@@ -234,8 +262,8 @@ impl Pack {
         let mut state = self.lock_state();
         for (file_id, _, content) in blobs {
             // Other content that was staged meanwhile needs another commit.
-            if state.staged.get(file_id).is_some_and(|staged| *staged == content) {
-                state.staged.remove(file_id);
+            if state.staged.get(&file_id).is_some_and(|staged| *staged == content) {
+                state.staged.remove(&file_id);
             }
         }
         Ok(())
@@ -257,6 +285,15 @@ impl Pack {
 }
 
 impl State {
+    /// Returns those of `file_ids` that are staged, which the caller is about to write.
+    fn take_contents(&mut self, file_ids: &[u64]) -> Vec<StagedBlob> {
+        let get_blob = |id: &u64| {
+            self.unwritten_ids.remove(id);
+            Some((*id, *self.slots.get(id)?, self.staged.get(id)?.clone()))
+        };
+        file_ids.iter().filter_map(get_blob).collect()
+    }
+
     /// Returns the intact blobs of a segment, and zeroes its other slots in `bytes`.
     fn restore_segment(&mut self, segment: u32, bytes: &mut [u8]) -> Vec<BlobFile> {
         self.segments.insert(segment);
@@ -336,6 +373,17 @@ mod tests {
         let reusing_file = stage_blob(&pack, 3);
         pack.commit_blobs(&[3]).unwrap();
         assert_eq!(list_stored_blobs(&pack), [reusing_file.blob, files[1].blob]);
+    }
+
+    #[test]
+    fn written_blobs_survive_a_kill_without_a_commit() {
+        let directory = tempfile::tempdir().unwrap();
+        let (pack, _) = Pack::open(directory.path().join("packed")).unwrap();
+        let files = [0, 1].map(|file_id| stage_blob(&pack, file_id));
+        assert_eq!(list_stored_blobs(&pack), []);
+        assert!(pack.delete_blob(0));
+        pack.write_staged_blobs().unwrap();
+        assert_eq!(list_stored_blobs(&pack), [files[1].blob]);
     }
 
     #[test]

@@ -83,7 +83,9 @@ fn describe_problems(status: &FleetStatus, node: &FleetNode) -> Vec<String> {
     }
     for (pool, own) in status.pools.iter().zip(&node.pools).filter(|_| node.record_count.is_some())
     {
-        let name = &pool.pool;
+        let (name, own) = (&pool.pool, own.as_ref());
+        problems
+            .extend(own.iter().flat_map(|own| &own.problems).map(|text| format!("{name}: {text}")));
         match own.and_then(|own| own.version_index).and_then(|index| pool.versions.get(index)) {
             None if own.is_some_and(|own| own.withdrawn) => {
                 problems.push(format!("withdrew {name}"))

@@ -125,6 +125,7 @@ async fn show_pool(client: &Client, pool: &str, output: Output) -> Result<()> {
         "pending" => summary.pending_count,
         "retracted" => summary.retracted_count,
     ));
+    rows.extend(summary.problems.iter().flat_map(|problem| format_fields!("problem" => problem)));
     if let Some(version) = version {
         rows.extend(format_fields!(
             "set digest" => version.set_digest,

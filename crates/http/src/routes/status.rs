@@ -30,11 +30,8 @@ pub async fn get_health() -> &'static str {
     responses((status = 200, description = "The node has caught up", body = String)),
 )]
 pub async fn get_readiness(State(state): SharedState) -> HttpResult<&'static str> {
-    if state.node.get_status().ready {
-        return Ok("ok\n");
-    }
-    let message = "this node has not caught up with its peers, or has not fsynced what it fetched";
-    Err(HttpError::new(ErrorCode::CatchingUp, message))
+    let result = state.node.check_readiness();
+    result.map(|()| "ok\n").map_err(|reason| HttpError::new(ErrorCode::CatchingUp, reason))
 }
 
 /// Get Prometheus metrics

@@ -8,7 +8,7 @@ use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::{Question, decode_rows};
-use crate::Node;
+use crate::{Node, service::describe_pool_problems};
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -33,11 +33,12 @@ pub struct NodeReport {
 pub struct PoolReport {
     pub pool_id: Hash,
     pub served: Option<ServedReport>,
-    /// Live contributions whose payloads the node lacks.
+    /// The payloads, pinned files and other files of the pool that the node lacks.
     pub pending_count: u64,
     pub publish_lag_ms: u64,
-    /// Whether the node has stopped serving the pool because peers contradict its model.
+    /// Whether the node has stopped serving the pool.
     pub is_withdrawn: bool,
+    pub problems: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -63,9 +64,11 @@ impl Node {
                     sequence: version.sequence,
                     contribution_count: version.contributions.len() as u64,
                 }),
-                pending_count: core.count_missing_payloads(pool_id) as u64,
+                pending_count: (core.count_missing_payloads(pool_id)
+                    + core.count_missing_files(pool_id)) as u64,
                 publish_lag_ms: core.get_publish_lag(pool_id).as_millis() as u64,
                 is_withdrawn: versions.is_some_and(|versions| versions.is_withdrawn),
+                problems: describe_pool_problems(core, pool_id),
             }
         };
         NodeReport {

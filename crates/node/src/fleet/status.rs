@@ -50,6 +50,7 @@ fn convert_pool_report(report: &PoolReport, versions: &[FleetVersion]) -> NodePo
         pending_count: report.pending_count,
         lag_seconds: report.publish_lag_ms as f64 / 1000.0,
         withdrawn: report.is_withdrawn,
+        problems: report.problems.clone(),
     }
 }
 

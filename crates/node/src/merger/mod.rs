@@ -106,6 +106,12 @@ fn describe_failure(error: impl std::fmt::Display) -> MergeFailure {
     MergeFailure::Other
 }
 
+fn describe_disk_failure(error: io::Error) -> MergeFailure {
+    let is_full = matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+    let failure = describe_failure(error);
+    if is_full { MergeFailure::DiskFull } else { failure }
+}
+
 impl Driver {
     pub fn start_merge(self: &Arc<Self>, state: &mut State, job: MergeJob) {
         let definitions = state.core.get_pools().iter_existing();
@@ -230,7 +236,10 @@ impl Driver {
         merger: &PoolMerger,
         previous: Option<Arc<PublishedVersion>>,
     ) -> Result<Candidate, MergeFailure> {
-        let recipe = Recipe::from_bytes(&job.definition.recipe).map_err(describe_failure)?;
+        let recipe = Recipe::from_bytes(&job.definition.recipe).map_err(|error| {
+            describe_failure(error);
+            MergeFailure::UnsupportedRecipe
+        })?;
         let base_hash = job.definition.base.hash;
         let convert_error = |error: MergeError| {
             let failure = match &error {
@@ -254,7 +263,7 @@ impl Driver {
         let (writer, model_file) = (merger.spare_model)
             .create_model(path, engine.get_model_size(), &self.disk.reserve)
             .inspect_err(|_| self.delete_cached_files())
-            .map_err(describe_failure)?;
+            .map_err(describe_disk_failure)?;
         let has_missing_payload = AtomicBool::new(false);
         let open_payload = |hash: &Hash| {
             self.open_payload(hash)
@@ -274,6 +283,7 @@ impl Driver {
             counters.checkpoint_reads += u64::from(merged.is_restored);
         }
         let reader = writer.into_reader(merged.model.hash).map_err(describe_failure)?;
+        self.disk.blobs.write_staged_blobs().map_err(describe_disk_failure)?;
 
         let is_repair = previous
             .as_ref()

@@ -11,7 +11,7 @@ use mergemesh_merge::Recipe;
 use mergemesh_protocol::{Core, Counters, WriteError};
 use mergemesh_types::Hash;
 
-use super::{convert_write_error, describe_missing_pool, find_pool};
+use super::{convert_write_error, describe_missing_pool, describe_pool_problems, find_pool};
 use crate::Node;
 
 /// Internal state that the API's status leaves out.
@@ -68,8 +68,9 @@ fn create_summary(core: &Core, pool_id: &Hash, pool: &Pool) -> Option<PoolSummar
         recipe: serde_json::json!(Recipe::from_bytes(&definition.recipe).ok()),
         base_size: definition.base.size,
         live_count: (set.get_live_count() - pending_count) as u64,
-        pending_count: pending_count as u64,
+        pending_count: (pending_count + core.count_missing_files(pool_id)) as u64,
         retracted_count: (set.count_tags() - set.get_live_count()) as u64,
+        problems: describe_pool_problems(core, pool_id),
     })
 }
 

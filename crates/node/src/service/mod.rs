@@ -21,7 +21,7 @@ pub use listing::NodeMetrics;
 use mergemesh_api::{ApiError, ErrorCode, PoolAddress};
 use mergemesh_protocol::{Core, Event, PinError, WriteError};
 use mergemesh_types::Hash;
-pub(crate) use monitoring::list_pool_addresses;
+pub(crate) use monitoring::{describe_pool_problems, list_pool_addresses};
 pub use resolve::Access;
 pub use shared_memory::find_memory_file;
 use tokio::sync::oneshot;

@@ -2,7 +2,7 @@
 
 use std::{io, time::Duration};
 
-use mergemesh_protocol::Core;
+use mergemesh_protocol::{Core, NotReady, PoolProblem};
 use mergemesh_types::Hash;
 
 use crate::Node;
@@ -11,6 +11,15 @@ pub struct PoolMetrics {
     pub address: String,
     pub set_digest: Option<Hash>,
     pub publish_lag: Duration,
+    pub problems: Vec<PoolProblem>,
+}
+
+/// Keeps a node's row of a fleet query small after a large loss.
+const MAX_DESCRIBED_PROBLEM_COUNT: usize = 8;
+
+pub(crate) fn describe_pool_problems(core: &Core, pool_id: &Hash) -> Vec<String> {
+    let problems = core.list_pool_problems(pool_id);
+    problems.iter().take(MAX_DESCRIBED_PROBLEM_COUNT).map(ToString::to_string).collect()
 }
 
 /// Returns each pool's id and its shortest unambiguous address, ordered by address.
@@ -29,12 +38,22 @@ pub(crate) fn list_pool_addresses(core: &Core) -> Vec<(String, Hash)> {
 }
 
 impl Node {
+    pub fn check_readiness(&self) -> Result<(), NotReady> {
+        self.0.lock_state().core.check_readiness()
+    }
+
     pub fn get_pool_metrics(&self) -> Vec<PoolMetrics> {
         let state = self.0.lock_state();
         let create_metrics = |(address, pool_id)| {
             let served = state.pools.get(&pool_id).and_then(|versions| versions.get_served());
             let set_digest = served.map(|version| version.set_digest);
-            PoolMetrics { address, set_digest, publish_lag: state.core.get_publish_lag(&pool_id) }
+            let publish_lag = state.core.get_publish_lag(&pool_id);
+            PoolMetrics {
+                address,
+                set_digest,
+                publish_lag,
+                problems: state.core.list_pool_problems(&pool_id),
+            }
         };
         list_pool_addresses(&state.core).into_iter().map(create_metrics).collect()
     }

@@ -58,7 +58,7 @@ fn stage_blob(
         let chunk = source.read_chunk(index, &mut buffer)?;
         upload.write_chunk(index, chunk, &hash_chunk(blob.size, index, chunk))?;
     }
-    let (file, path) = upload.finish(blob);
+    let (file, path) = upload.finish(blob)?;
     Ok((file, driver.disk.blobs.sync_upload(file, path)?))
 }
 

@@ -12,7 +12,8 @@ use crate::{Node, PublishedVersion, Subscription, versions::PoolVersions};
 const VERSION_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Node {
-    /// Calls `read` with the served version and the live count, under the lock that publishing takes.
+    /// Calls `read` with the served version and the count of live contributions and missing files,
+    /// under the lock that publishing takes.
     async fn read_served<T>(
         &self,
         address: &PoolAddress,
@@ -33,21 +34,28 @@ impl Node {
                 let served =
                     versions.and_then(|versions| versions.get_served().zip(Some(versions)));
                 let is_withdrawn = versions.is_some_and(|versions| versions.is_withdrawn);
-                let reason = match served {
-                    Some((version, versions)) if !version.model.is_corrupt() => {
-                        return Ok(read(version, versions, live_count));
+                if let Some((version, versions)) =
+                    served.filter(|(version, _)| !version.model.is_corrupt())
+                {
+                    let missing_file_count = state.core.count_missing_files(&pool_id);
+                    return Ok(read(version, versions, live_count + missing_file_count));
+                }
+                let stop_cause = state.core.get_stop_cause(&pool_id);
+                let reason = match stop_cause {
+                    Some(cause) => cause.to_string(),
+                    None if served.is_some() => "its model file is corrupt and is being merged again".to_owned(),
+                    None if state.core.list_withdrawn_pools().contains(&pool_id) => {
+                        "its peers contradict its model, which is being rebuilt".to_owned()
                     }
-                    Some(_) => "its model file is corrupt and is being merged again",
-                    None if is_withdrawn => {
-                        "its peers contradict its model, which is being rebuilt"
-                    }
-                    None => "it is still fetching or merging its first version",
+                    None if is_withdrawn => "its version has a retracted contribution, and the next one needs a file that is being fetched".to_owned(),
+                    None => "it is still fetching or merging its first version".to_owned(),
                 };
                 if is_withdrawn
+                    || stop_cause.is_some()
                     || served.is_none() && !state.core.has_published_initial_pools()
                     || Instant::now() > deadline
                 {
-                    let message = format!("this node cannot serve pool {address} yet: {reason}");
+                    let message = format!("this node cannot serve pool {address}: {reason}");
                     return Err(ApiError::new(ErrorCode::CatchingUp, message));
                 }
             }
@@ -60,12 +68,12 @@ impl Node {
     }
 
     pub async fn get_version_info(&self, pool: &PoolAddress) -> Result<VersionInfo, ApiError> {
-        self.read_served(pool, |version, _, live_count| VersionInfo {
+        self.read_served(pool, |version, _, expected_count| VersionInfo {
             set_digest: version.set_digest,
             model_hash: version.get_model_hash(),
             sequence: version.sequence,
             contribution_count: version.contributions.len() as u64,
-            pending_count: live_count.saturating_sub(version.contributions.len()) as u64,
+            pending_count: expected_count.saturating_sub(version.contributions.len()) as u64,
         })
         .await
     }

@@ -109,7 +109,7 @@ impl BatchWriter {
 
     fn finish(self) -> Result<UploadedFile, IngestError> {
         let stored = self.writer.finish()?;
-        let (file, path) = stored.sink.finish(stored.blob);
+        let (file, path) = stored.sink.finish(stored.blob)?;
         Ok(UploadedFile { file, path, progress: self.progress })
     }
 }

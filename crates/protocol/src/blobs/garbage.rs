@@ -53,6 +53,11 @@ impl Core {
         }
     }
 
+    /// Deletes the unneeded blobs whose check is due.
+    pub(crate) fn evict_retained_blobs(&mut self, _size: u64) {
+        self.collect_garbage();
+    }
+
     pub(crate) fn sync_all_blobs(&mut self) {
         self.blobs.sync_queue.iter_mut().for_each(|(due, _)| *due = self.now);
         self.start_background_syncs();

@@ -22,6 +22,7 @@ use std::{
 
 use mergemesh_types::{BlobFile, Hash, count_chunks};
 
+pub use self::transfer::UNAVAILABLE_TIMEOUT;
 use self::{
     offer::Offers,
     recovery::Recovery,
@@ -94,6 +95,19 @@ impl Blobs {
         self.held.contains_key(hash)
     }
 
+    /// Returns whether the blob is needed, and no node has supplied it for [`UNAVAILABLE_TIMEOUT`].
+    pub fn is_unavailable(&self, hash: &Hash) -> bool {
+        match self.transfers.get(hash) {
+            Some(transfer) => transfer.is_unavailable,
+            // A record may name a blob above the size limit, which is never fetched.
+            None => !self.is_held(hash),
+        }
+    }
+
+    pub fn iter_unavailable(&self) -> impl Iterator<Item = Hash> {
+        self.transfers.iter().filter(|(_, transfer)| transfer.is_unavailable).map(|(hash, _)| *hash)
+    }
+
     fn is_being_repaired(&self, file: BlobFile) -> bool {
         self.repaired_files.get(&file.blob.hash) == Some(&file.file_id)
     }
@@ -150,6 +164,17 @@ impl Core {
                 .filter(|hash| pool.contributions.get_live(hash).is_some())
                 .count()
         })
+    }
+
+    /// Returns how many of the pool's other files are being fetched: its base, its config and
+    /// tokenizer files, and the models and manifests of its pins.
+    pub fn count_missing_files(&self, pool_id: &Hash) -> usize {
+        let Some(pool) = self.pools.get_pool(pool_id) else { return 0 };
+        let base = pool.get_definition().map(|definition| definition.base.hash);
+        let bundle = pool.get_files().map(|(_, files)| files.bundle.hash);
+        let is_pool_file =
+            |hash: &&Hash| [base, bundle].contains(&Some(**hash)) || pool.pins.is_referenced(hash);
+        self.blobs.transfers.keys().filter(is_pool_file).count()
     }
 
     pub(crate) fn restore_files(
@@ -377,9 +402,9 @@ impl Core {
         if self.now >= self.blobs.next_stall_check {
             self.blobs.next_stall_check = self.now + Duration::from_millis(400);
             self.renew_and_expire_offers();
+            self.report_unavailable_blobs();
+            self.drop_unavailable_recovery_blobs();
             self.retry_idle_transfers();
-            self.drop_stalled_awaited_blobs();
-            self.drop_stalled_recovery_blobs();
             self.collect_garbage();
             self.advance_scrub();
         }

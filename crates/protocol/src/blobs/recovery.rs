@@ -1,19 +1,18 @@
 //! The blobs that this node lacked, or had not fsynced, when it caught up.
 //!
 //! An operator replaces the next disk as soon as this node is ready, and that disk may hold the
-//! only durable copy of such a blob. So the node is not ready until each is durable or has stalled.
+//! only durable copy of such a blob. So the node is not ready until each is durable or unavailable.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use mergemesh_types::Hash;
 
-use super::transfer::STALL_TIMEOUT;
 use crate::Core;
 
 #[derive(Default)]
 pub(super) struct Recovery {
     pub pending_blobs: BTreeSet<Hash>,
-    start_time: Duration,
+    pub start_time: Duration,
 }
 
 impl Core {
@@ -31,15 +30,9 @@ impl Core {
         !self.blobs.recovery.pending_blobs.is_empty()
     }
 
-    /// The time before the catch-up does not count: a resumed transfer may have had no peer to ask.
-    pub(crate) fn has_stalled_since_catch_up(&self, hash: &Hash) -> bool {
-        self.now > self.blobs.recovery.start_time + STALL_TIMEOUT && self.is_transfer_stalled(hash)
-    }
-
-    pub(super) fn drop_stalled_recovery_blobs(&mut self) {
+    pub(super) fn drop_unavailable_recovery_blobs(&mut self) {
         let mut pending_blobs = std::mem::take(&mut self.blobs.recovery.pending_blobs);
-        pending_blobs
-            .retain(|hash| self.blobs.is_held(hash) || !self.has_stalled_since_catch_up(hash));
+        pending_blobs.retain(|hash| !self.blobs.is_unavailable(hash));
         self.blobs.recovery.pending_blobs = pending_blobs;
     }
 }

@@ -23,19 +23,23 @@ pub(super) struct Scrub {
 
 impl Core {
     pub(super) fn advance_scrub(&mut self) {
+        // Until then, the first merges need the disk.
+        if self.blobs.scrub.next_pass.is_none() && !self.has_published_initial_pools() {
+            return;
+        }
         let (now, interval) = (self.now, self.config.scrub_interval);
         let (scrub, held) = (&mut self.blobs.scrub, &mut self.blobs.held);
-        // Nodes that start together do not scrub together.
-        let next_pass = *scrub
-            .next_pass
-            .get_or_insert_with(|| now + interval.mul_f64(self.rng.random_range(0.1..1.0)));
         let start = match scrub.cursor {
             _ if now < scrub.next_file => return,
             Some(cursor) if held.get(&cursor).is_some_and(|held| held.is_scanning) => return,
             Some(cursor) => Bound::Excluded(cursor),
-            None if now < next_pass => return,
+            None if scrub.next_pass.is_some_and(|time| now < time) => return,
             None => {
-                scrub.next_pass = Some(now + interval);
+                // The first pass finds damage from the time in which the node was down. After it,
+                // nodes that started together do not scrub together.
+                let share =
+                    scrub.next_pass.map_or_else(|| self.rng.random_range(0.1..1.0), |_| 1.0);
+                scrub.next_pass = Some(now + interval.mul_f64(share));
                 Bound::Unbounded
             }
         };

@@ -14,8 +14,11 @@ const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
 /// How long a transfer pauses after the disk refused it.
 const SUSPENSION: Duration = Duration::from_secs(1);
-/// A transfer without progress for this long does not delay a node's first publication.
-pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// After this long without progress, a transfer looks for holders beyond the node's neighbors.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A blob that no node has supplied for this long is unavailable, and versions omit it. It outlasts
+/// the restart of a holder and the repair of the overlay, and leaves 40 s of the 60 s to converge.
+pub const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Converts a blob's size into a delay of its deadline, so that small blobs overtake large ones.
 const NOMINAL_BYTES_PER_SECOND: f64 = 100e6;
 /// A blob that a write waits for is this much more urgent than others.
@@ -52,6 +55,8 @@ pub(super) struct Transfer {
     /// Whether a request or the disk has failed since the last progress.
     pub has_failed: bool,
     pub suspended_until: Duration,
+    /// Whether the alarm was raised since the last progress.
+    pub is_unavailable: bool,
     retry_delay: Duration,
     next_retry: Duration,
 }
@@ -92,6 +97,7 @@ impl Transfer {
             last_progress: now,
             has_failed: false,
             suspended_until: now,
+            is_unavailable: false,
             retry_delay: MIN_RETRY_DELAY,
             next_retry: now + MIN_RETRY_DELAY,
         }
@@ -125,6 +131,7 @@ impl Transfer {
         self.was_resumed |= self.present.len() > 1 && now > self.last_progress + STALL_TIMEOUT;
         self.last_progress = now;
         self.has_failed = false;
+        self.is_unavailable = false;
         self.retry_delay = MIN_RETRY_DELAY;
         self.next_retry = now + MIN_RETRY_DELAY;
     }
@@ -344,14 +351,29 @@ impl Core {
         }
     }
 
-    pub(super) fn is_transfer_stalled(&self, hash: &Hash) -> bool {
-        self.blobs.transfers.get(hash).is_none_or(|transfer| {
-            let is_waiting_its_turn =
-                self.blobs.scheduler.is_queued(transfer) && !transfer.has_failed;
-            self.now > transfer.last_progress + STALL_TIMEOUT
-                && !is_waiting_its_turn
-                && transfer.phase != Phase::Verifying
-        })
+    /// Returns whether no peer has supplied a chunk of the blob for `timeout`, and none is about to.
+    /// The time before the catch-up does not count: a resumed transfer may have had no peer to ask.
+    pub(crate) fn is_transfer_idle(&self, hash: &Hash, timeout: Duration) -> bool {
+        let Some(transfer) = self.blobs.transfers.get(hash) else {
+            return !self.blobs.is_held(hash);
+        };
+        let has_usable_holder = self.blobs.scheduler.is_queued(transfer) && !transfer.has_failed;
+        self.now > transfer.last_progress.max(self.blobs.recovery.start_time) + timeout
+            && !has_usable_holder
+            && transfer.phase != Phase::Verifying
+    }
+
+    pub(super) fn report_unavailable_blobs(&mut self) {
+        let transfers = self.blobs.transfers.iter().filter(|(hash, transfer)| {
+            !transfer.is_unavailable
+                && self.is_caught_up()
+                && self.is_transfer_idle(hash, UNAVAILABLE_TIMEOUT)
+                && self.pools.is_referenced(hash)
+        });
+        for hash in transfers.map(|(hash, _)| *hash).collect::<Vec<_>>() {
+            tracing::error!(payload_hash = %hash, "no reachable node supplies a payload");
+            self.blobs.transfers.entry(hash).and_modify(|transfer| transfer.is_unavailable = true);
+        }
     }
 
     /// Returns how many chunks of `blob` this node has.

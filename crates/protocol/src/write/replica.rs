@@ -115,7 +115,9 @@ impl Core {
             if is_secured && unsynced.peek().is_none() {
                 ReplicaStatus::Committed
             } else if is_secured && unsynced.all(|id| self.gossip.is_storing(id)) {
-                ReplicaStatus::Prepared
+                let is_deferred =
+                    records.iter().any(|record| self.gossip.is_deferred(record.get_id()));
+                if is_deferred { ReplicaStatus::Deferred } else { ReplicaStatus::Prepared }
             } else {
                 ReplicaStatus::Failed
             }

@@ -15,7 +15,7 @@ use std::{
     fs::{self, File},
     io,
     os::fd::AsRawFd,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
@@ -41,6 +41,8 @@ pub struct BlobStore {
 #[derive(Debug, Default)]
 pub struct StoredFiles {
     pub durable: Vec<BlobFile>,
+    /// Those of `durable` whose size or chunk hashes are wrong.
+    pub damaged: Vec<BlobFile>,
     pub partial: Vec<BlobFile>,
 }
 
@@ -56,16 +58,30 @@ fn is_not_found<T>(result: &io::Result<T>) -> bool {
     result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
 }
 
+/// Finds a truncated, zeroed or misplaced file without reading its chunks, which the scrub does.
+fn check_final_file(path: &Path, blob: BlobRef) -> io::Result<()> {
+    let file = File::open(path)?;
+    if read_trailer(&file).ok() != Some(blob) {
+        // A repair renames the file, and only its trailer then names it at the next start.
+        let file = File::options().write(true).open(path)?;
+        BlobWriter { file, blob_size: blob.size }.write_trailer(&blob.hash)?;
+    }
+    BlobReader::new(file, blob).map(drop)
+}
+
 impl BlobStore {
     /// Lists the files, and removes those of interrupted uploads.
     pub fn open(directory: PathBuf, reserve: Arc<Reserve>) -> io::Result<(Self, StoredFiles)> {
         let (pack, durable) = Pack::open(directory.join("packed"))?;
-        let mut files = StoredFiles { durable, partial: Vec::new() };
+        let mut files = StoredFiles { durable, ..StoredFiles::default() };
         for entry in fs::read_dir(&directory)? {
             let entry = entry?;
             let name = entry.file_name().to_string_lossy().into_owned();
             if let Some(file) = parse_final_name(&name) {
                 files.durable.push(file);
+                if check_final_file(&entry.path(), file.blob).is_err() {
+                    files.damaged.push(file);
+                }
             } else if let Some(Ok(file_id)) =
                 name.strip_suffix(".partial").map(|id| u64::from_str_radix(id, 16))
             {
@@ -166,6 +182,22 @@ impl BlobStore {
         BlobReader::new(self.open_file(file, false)?, file.blob)
     }
 
+    /// Does the check of [`Self::open_reader`], and makes the next start find the blob.
+    pub fn check_file(&self, file: BlobFile) -> io::Result<()> {
+        self.open_reader(file)?;
+        if self.is_packed(file) { Ok(()) } else { self.label_file(file).map(drop) }
+    }
+
+    /// Writes the blob's hash into the trailer, which has an upload's key if the transfer began
+    /// under one. Returns the open file.
+    fn label_file(&self, file: BlobFile) -> io::Result<File> {
+        let writer = BlobWriter { file: self.open_file(file, true)?, blob_size: file.blob.size };
+        if read_trailer(&writer.file).ok() != Some(file.blob) {
+            writer.write_trailer(&file.blob.hash)?;
+        }
+        Ok(writer.file)
+    }
+
     /// Defers the check of [`Self::open_reader`], which grows with the blob, to the first chunk read.
     pub fn open_lazy_reader(&self, file: BlobFile) -> io::Result<BlobReader> {
         if self.is_packed(file) {
@@ -192,17 +224,15 @@ impl BlobStore {
             return self.commit_pack(&[file]);
         }
         let first_descriptor = self.unsynced.take_descriptor(file.file_id);
-        // A file that was created under an upload's key has that key in its trailer.
-        let writer = BlobWriter { file: self.open_file(file, true)?, blob_size: file.blob.size };
-        writer.write_trailer(&file.blob.hash)?;
-        let result = first_descriptor.as_ref().unwrap_or(&writer.file).sync_all();
-        result.inspect_err(|_| discard_cached_pages(&writer.file))?;
+        let handle = self.label_file(file)?;
+        let result = first_descriptor.as_ref().unwrap_or(&handle).sync_all();
+        result.inspect_err(|_| discard_cached_pages(&handle))?;
         let (partial_path, final_path) =
             (self.get_partial_path(file.file_id), self.get_final_path(file));
         // A newer descriptor may not have seen a writeback error, so the disk's bytes decide.
         if first_descriptor.is_none() && partial_path.try_exists()? {
-            discard_cached_pages(&writer.file);
-            BlobReader::new(writer.file, file.blob)?.verify()?;
+            discard_cached_pages(&handle);
+            BlobReader::new(handle, file.blob)?.verify()?;
         }
         let result = fs::rename(partial_path, &final_path);
         // A file that was synced before has its final name already.

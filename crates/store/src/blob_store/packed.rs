@@ -40,6 +40,11 @@ impl BlobStore {
         file.blob.size <= MAX_PACKED_SIZE && self.pack.delete_blob(file.file_id)
     }
 
+    /// Writes the packed blobs that are in memory only, so that they survive a kill of the process.
+    pub fn write_staged_blobs(&self) -> io::Result<()> {
+        self.pack.write_staged_blobs()
+    }
+
     /// Erases deleted blobs, and makes those of the packed `files` durable that still exist, with
     /// one fsync. After an error their content is unknown: delete them.
     pub fn commit_pack(&self, files: &[BlobFile]) -> io::Result<()> {

@@ -69,6 +69,8 @@ impl BlobStore {
             Some(hashes) if combine_chunk_hashes(&hashes) == hash => {
                 let is_usable =
                     hashes == stored_hashes || self.write_chunk_hashes(file, &hashes).is_ok();
+                // The bytes stay usable until the next start even if the file is read-only.
+                let _ = self.label_file(file);
                 Some((0..hashes.len() as u32).filter(|_| is_usable).collect())
             }
             // Consistent chunks of some other blob.

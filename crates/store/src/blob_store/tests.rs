@@ -29,7 +29,7 @@ fn resumes_a_transfer_and_drops_an_interrupted_upload() {
     let directory = tempfile::tempdir().unwrap();
     let (store, _) = open_store(directory.path());
     let file = write_blob(&store, &[2, 0]);
-    store.create_upload(MAX_PACKED_SIZE + 1).unwrap().finish(file.blob).1.keep_file();
+    std::mem::forget(store.create_upload(MAX_PACKED_SIZE + 1).unwrap());
     let (store, files) = open_store(directory.path());
     assert_eq!((files.durable, files.partial), (vec![], vec![file]));
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 2);
@@ -105,4 +105,33 @@ fn an_fsync_without_the_first_descriptor_fails_for_lost_bytes() {
     assert!(store.unsynced.take_descriptor(file.file_id).is_none());
     write_blob(&store, &[]);
     assert!(store.unsynced.take_descriptor(file.file_id).is_some());
+}
+
+#[test]
+fn a_checked_transfer_of_an_upload_is_found_under_its_hash_after_a_kill() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _) = open_store(directory.path());
+    let file = write_blob(&store, &[0, 1, 2]);
+    let upload_key = Hash([7; 32]);
+    store.label_file(BlobFile { blob: BlobRef { hash: upload_key, ..file.blob }, ..file }).unwrap();
+    store.check_file(file).unwrap();
+    assert_eq!(open_store(directory.path()).1.partial, [file]);
+}
+
+#[test]
+fn lists_a_truncated_file_as_damaged() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _) = open_store(directory.path());
+    let file = write_blob(&store, &[0, 1, 2]);
+    store.sync_file(file).unwrap();
+    assert_eq!(open_store(directory.path()).1.damaged, []);
+    for size in [file.blob.size, 0] {
+        File::options()
+            .write(true)
+            .open(store.get_final_path(file))
+            .unwrap()
+            .set_len(size)
+            .unwrap();
+        assert_eq!(open_store(directory.path()).1.damaged, [file]);
+    }
 }

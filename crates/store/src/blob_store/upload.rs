@@ -39,8 +39,11 @@ impl Upload {
     }
 
     /// Returns the file, and the guard that still removes it.
-    pub fn finish(self, blob: BlobRef) -> (BlobFile, TemporaryPath) {
-        (BlobFile { blob, file_id: self.file_id }, self.path)
+    pub fn finish(self, blob: BlobRef) -> io::Result<(BlobFile, TemporaryPath)> {
+        if let Destination::File(writer) = &self.destination {
+            writer.write_trailer(&blob.hash)?;
+        }
+        Ok((BlobFile { blob, file_id: self.file_id }, self.path))
     }
 }
 

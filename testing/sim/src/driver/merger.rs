@@ -15,6 +15,8 @@ pub(crate) struct PoolState {
     candidate: Option<Version>,
     /// The set of the last successful merge, which an incremental merge starts from.
     cached_set: Option<Arc<[Contribution]>>,
+    /// The number of the job that has neither finished nor been cancelled.
+    running_job: Option<u64>,
     pub latest: Option<Version>,
     pub is_withdrawn: bool,
     pub is_model_corrupt: bool,
@@ -45,7 +47,7 @@ impl World {
         let Some(process) = self.get_process(node) else { return };
         process.has_corrupt_cache &= !job.must_rebuild;
         let pool = process.pools.entry(job.pool_id).or_default();
-        pool.candidate = None;
+        (pool.candidate, pool.running_job) = (None, Some(job.number));
         pool.cached_set.take_if(|_| job.must_rebuild);
         let (pool_id, job_number) = (job.pool_id, job.number);
         let typical = self.scenario.merge_time + self.faults.get_condition(node).merge_delay;
@@ -53,6 +55,9 @@ impl World {
         let merge = move |world: &mut Self| world.compute_version(node, &job);
         self.run_disk_work(node, duration, merge, move |world, result| {
             let Some(pool) = world.get_pool(node, &pool_id) else { return };
+            if pool.running_job.take_if(|number| *number == job_number).is_none() {
+                return;
+            }
             let result = result.map(|version: Version| {
                 pool.cached_set = Some(version.contributions.clone());
                 pool.candidate.insert(version).output
@@ -62,6 +67,19 @@ impl World {
             world.schedule_work(node, delay, move |world| {
                 world.deliver_event(node, Event::MergeCheckpointed { pool_id, job_number });
             });
+        });
+    }
+
+    /// The job may finish before it notices the cancellation.
+    pub(super) fn cancel_merge(&mut self, node: usize, pool_id: Hash) {
+        let job_number = self.get_pool(node, &pool_id).and_then(|pool| pool.running_job);
+        let delay = self.scenario.merge_time.mul_f64(self.rng.random_range(0.0..0.2));
+        self.schedule_work(node, delay, move |world| {
+            let Some(pool) = world.get_pool(node, &pool_id) else { return };
+            if pool.running_job.take_if(|number| Some(*number) == job_number).is_some() {
+                let result = Err(MergeFailure::Cancelled);
+                world.deliver_event(node, Event::MergeFinished { pool_id, result });
+            }
         });
     }
 
@@ -112,6 +130,6 @@ impl World {
         if let Some(pool) = self.get_pool(node, &pool_id) {
             pool.is_withdrawn = true;
         }
-        self.check_withdrawal(node);
+        self.check_withdrawal(node, pool_id);
     }
 }

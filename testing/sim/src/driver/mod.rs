@@ -202,6 +202,7 @@ impl World {
             }),
             Effect::DeleteFile(file) => self.delete_file(node, file),
             Effect::Merge(job) => self.start_merge(node, job),
+            Effect::CancelMerge { pool_id } => self.cancel_merge(node, pool_id),
             Effect::Publish { pool_id } => self.publish_candidate(node, pool_id),
             Effect::Withdraw { pool_id } => self.withdraw_pool(node, pool_id),
             Effect::RemovePool { pool_id } => {

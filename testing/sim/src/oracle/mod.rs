@@ -91,6 +91,9 @@ pub(crate) struct Observation {
     contacts: Vec<Contact>,
     /// Since when each pool's served set differs from the ready set in a contribution id.
     differences: BTreeMap<(Hash, Hash), Duration>,
+    /// By pool id and payload hash, how long the fetch of each published payload that the node
+    /// lacked at the start of the pool's last merge had been idle.
+    omitted_payloads: BTreeMap<(Hash, Hash), Duration>,
     /// The refreshes and queries that have not been answered.
     requests: BTreeSet<RequestId>,
 }

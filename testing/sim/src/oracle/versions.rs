@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_protocol::{MergeJob, REPLICA_COUNT};
+use mergemesh_protocol::{MergeJob, REPLICA_COUNT, UNAVAILABLE_TIMEOUT};
 use mergemesh_types::{Contribution, Hash};
 
 use super::{Ledger, ledger::Tag};
@@ -123,6 +123,15 @@ impl World {
 
     pub fn observe_merge(&mut self, node: usize, job: &MergeJob) {
         self.observe_catch_up(node);
+        if let Some(process) = self.get_process(node) {
+            let latest = process.pools.get(&job.pool_id).and_then(|pool| pool.latest.as_ref());
+            let hashes = latest.into_iter().flat_map(|latest| latest.contributions.iter());
+            let omissions = &mut process.observation.omitted_payloads;
+            omissions.retain(|(pool_id, _), _| *pool_id != job.pool_id);
+            omissions.extend(hashes.map(|entry| entry.payload_hash).filter_map(|hash| {
+                Some(((job.pool_id, hash), process.core.get_transfer_idle_time(&hash)?))
+            }));
+        }
         if let Err((check, message)) = self.check_job(node, job) {
             self.report_violation(
                 check,
@@ -221,16 +230,41 @@ impl World {
             }
         }
         let mut removed = subtract_sets(previous_set, set);
-        match removed.find(|entry| !get_tag(entry).is_some_and(|tag| ledger.is_removed(&tag))) {
+        let is_retracted =
+            |entry: &Contribution| get_tag(entry).is_some_and(|tag| ledger.is_removed(&tag));
+        // A payload that the node has lost is omitted after the wait, or to serve a retraction.
+        let has_retraction = previous_set.iter().any(is_retracted);
+        let is_unavailable = |entry: &Contribution| {
+            let omissions = &process.observation.omitted_payloads;
+            omissions
+                .get(&(pool_id, entry.payload_hash))
+                .is_some_and(|idle_time| has_retraction || *idle_time >= UNAVAILABLE_TIMEOUT)
+        };
+        match removed.find(|entry| !is_retracted(entry) && !is_unavailable(entry)) {
             Some(entry) => Err((Check::RemovalNeedsRetraction, format!("without {entry:?}"))),
             None => Ok(()),
         }
     }
 
-    /// Only a wrong model is a reason to stop serving, and a single wrong peer is not.
-    pub fn check_withdrawal(&mut self, node: usize) {
+    /// A node stops serving a wrong model, which a single wrong peer does not prove, or a version
+    /// with a retracted contribution that a fault keeps it from replacing.
+    pub fn check_withdrawal(&mut self, node: usize, pool_id: Hash) {
         self.report.withdrawal_count += 1;
-        if self.faults.wrong_node != Some(node) {
+        let host = &self.hosts[node];
+        let is_stuck = host.process.as_ref().is_some_and(|process| {
+            let (observation, ledger) = (&process.observation, &process.observation.ledger);
+            let latest = process.pools.get(&pool_id).and_then(|pool| pool.latest.as_ref());
+            let set = latest.map_or(&[][..], |latest| &latest.contributions);
+            let get_tag =
+                |entry: &Contribution| self.oracle.get_tag(pool_id, &entry.contribution_id);
+            let base = ledger.get_base(&pool_id).map(|base| base.hash);
+            let mut inputs = set.iter().map(|entry| entry.payload_hash).chain(base);
+            set.iter().filter_map(get_tag).any(|tag| ledger.is_removed(&tag))
+                && (!self.is_node_healthy(node)
+                    || self.now < observation.last_impairment + RECOVERY_TIME
+                    || inputs.any(|hash| process.core.get_file(&hash).is_none()))
+        });
+        if self.faults.wrong_node != Some(node) && !is_stuck {
             let message = format!("node{node} withdrew a pool, although its models are correct");
             self.report_violation(Check::Availability, message);
         }

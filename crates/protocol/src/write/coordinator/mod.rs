@@ -18,6 +18,8 @@ const NOMINAL_DISK_BYTES_PER_SECOND: f64 = 100e6;
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_millis(750);
 /// The write fails after this long, plus disk time, in which no replica made progress.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
+/// A replica that defers a retraction makes progress, unless its merge takes this long and is hung.
+const MAX_DEFERRAL_TIME: Duration = Duration::from_secs(600);
 
 pub(crate) struct Write {
     pub(super) request: WriteRequest,
@@ -220,6 +222,11 @@ impl Core {
         replica.answered_poll = replica.answered_poll.max(Some(poll_time));
         if is_progress {
             replica.last_progress = self.now;
+        }
+        if is_progress
+            || status == ReplicaStatus::Deferred
+                && self.now < replica.selected_at + MAX_DEFERRAL_TIME
+        {
             write.last_progress = self.now;
         }
         self.advance_write(write_id);
@@ -316,8 +323,8 @@ impl Core {
 
     fn poll_replicas(&mut self, write_id: RequestId, write: &mut Write) {
         for replica in &mut write.replicas {
-            let is_commit_due =
-                write.phase == Phase::Committing && replica.status == ReplicaStatus::Prepared;
+            let is_commit_due = write.phase == Phase::Committing
+                && matches!(replica.status, ReplicaStatus::Prepared | ReplicaStatus::Deferred);
             let is_first_commit = is_commit_due && !replica.has_commit;
             let has_ended =
                 matches!(replica.status, ReplicaStatus::Committed | ReplicaStatus::Failed);

@@ -1,0 +1,62 @@
+//! Why a node is not ready, and why it does not publish a pool.
+
+use mergemesh_types::Hash;
+
+use crate::Core;
+
+/// The reason for a failed readiness check.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NotReady {
+    #[error("this node has not caught up with 2 other nodes since it started")]
+    CatchingUp,
+    #[error("this node is fetching or merging the first version of a pool")]
+    PublishingFirstVersions,
+    #[error("this node is fetching or fsyncing the payloads that it lacked at its start")]
+    Recovering,
+}
+
+/// A fault that affects one pool on one node. The node stays ready for its other pools.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PoolProblem {
+    #[error("the pool has a recipe or a record from a newer release; upgrade this node")]
+    UpgradeRequired,
+    #[error("merges keep failing because the disk is full")]
+    DiskFull,
+    #[error("merges keep failing; the node's log has the error")]
+    MergeFailing,
+    #[error("no reachable node supplies the base {0}; repeat `pool create` to upload it again")]
+    BaseUnavailable(Hash),
+    #[error(
+        "no reachable node supplies payload {0}, so versions omit it; push it again or retract it"
+    )]
+    PayloadUnavailable(Hash),
+}
+
+impl Core {
+    pub fn check_readiness(&self) -> Result<(), NotReady> {
+        if !self.is_caught_up() {
+            Err(NotReady::CatchingUp)
+        } else if !self.has_published_initial_pools() {
+            Err(NotReady::PublishingFirstVersions)
+        } else if self.is_recovering() {
+            Err(NotReady::Recovering)
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.check_readiness().is_ok()
+    }
+
+    /// Lists what stops the pool's publication, and then the payloads that its versions omit.
+    pub fn list_pool_problems(&self, pool_id: &Hash) -> Vec<PoolProblem> {
+        let Some(pool) = self.pools.get_pool(pool_id) else { return Vec::new() };
+        let is_in_pool = |hash: &Hash| {
+            pool.contributions.get_live(hash).is_some() || pool.pins.is_referenced(hash)
+        };
+        let payloads = self.blobs.iter_unavailable().filter(is_in_pool);
+        let stop_cause = self.get_stop_cause(pool_id);
+        stop_cause.into_iter().chain(payloads.map(PoolProblem::PayloadUnavailable)).collect()
+    }
+}
