@@ -3,6 +3,8 @@
 mod client;
 mod cluster;
 mod credentials;
+#[cfg(feature = "defects")]
+mod defects;
 mod demo;
 mod merge;
 mod node;

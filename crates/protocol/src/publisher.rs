@@ -18,7 +18,9 @@ use std::{
 };
 
 use mergemesh_crdt::{Change, LiveContribution, Record};
-use mergemesh_types::{Contribution, ContributionSet, Hash, derive_contribution_id};
+use mergemesh_types::{
+    Contribution, ContributionSet, Hash, defects::Defect, derive_contribution_id,
+};
 
 use crate::{
     Core, Effect, MergeFailure, MergeJob, MergeOutput, PoolProblem, divergence::Divergence,
@@ -236,7 +238,10 @@ impl Core {
         if let Some(live) = after {
             let Contribution { contribution_id, payload_hash, .. } = live.contribution;
             publisher.record_write(contribution_id, true, self.now);
-            if self.blobs.is_held(&payload_hash) || publisher.is_ready(&contribution_id) {
+            if self.blobs.is_held(&payload_hash)
+                || publisher.is_ready(&contribution_id)
+                || Defect::PublishUnverified.is_active()
+            {
                 publisher.set_ready(contribution_id, Some(live.contribution));
             }
             self.end_offer_protection(&payload_hash);

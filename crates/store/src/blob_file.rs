@@ -1,6 +1,8 @@
 //! The file of one blob: its bytes, then the hash of each chunk, then a trailer with the blob's hash
 //! and size. A chunk can thus be verified alone, also in a file that is incomplete.
 
+mod defects;
+
 use std::{
     fs::{self, File},
     io,
@@ -10,7 +12,9 @@ use std::{
 };
 
 use mergemesh_tensor::chunk::{ChunkSink, ChunkSource, combine_chunk_hashes, hash_chunk};
-use mergemesh_types::{BlobRef, Hash, MAX_BLOB_SIZE, count_chunks, get_chunk_range};
+use mergemesh_types::{
+    BlobRef, Hash, MAX_BLOB_SIZE, count_chunks, defects::Defect, get_chunk_range,
+};
 
 use crate::{blob_store::UnsyncedFiles, pack::Pack, reserve::allocate_file};
 
@@ -252,7 +256,9 @@ impl ChunkSource for BlobReader {
                 return Ok(buffer);
             }
         }
-        if hash_chunk(self.blob.size, index, buffer) != *expected_hash {
+        if hash_chunk(self.blob.size, index, buffer) != *expected_hash
+            && !Defect::SkipReadVerification.is_active()
+        {
             return Err(describe_corruption(format!(
                 "chunk {index} of blob {} is corrupt",
                 self.blob.hash

@@ -3,6 +3,7 @@
 mod blob;
 mod contribution;
 mod contribution_set;
+pub mod defects;
 mod hash;
 
 pub use blob::{BlobFile, BlobRef, CHUNK_SIZE, MAX_BLOB_SIZE, count_chunks, get_chunk_range};

@@ -14,7 +14,7 @@ use mergemesh_harness::{
 
 use crate::{
     context::Context,
-    defects::{Defect, find_defect},
+    defects::{DefectTest, find_defect_test},
     scenarios::{Load, Scenario, Setup, find_scenario},
 };
 
@@ -27,8 +27,8 @@ pub struct Case {
     pub seed: u64,
     #[arg(long = "quick")]
     pub is_quick: bool,
-    #[arg(long, value_parser = find_defect)]
-    pub defect: Option<&'static Defect>,
+    #[arg(long = "defect", value_parser = find_defect_test)]
+    pub defect_test: Option<&'static DefectTest>,
 }
 
 fn get_name(value: impl ValueEnum) -> String {
@@ -37,21 +37,22 @@ fn get_name(value: impl ValueEnum) -> String {
 
 impl fmt::Display for Case {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let name = self.defect.map_or(self.scenario.name, |defect| defect.name);
+        let name = self.defect_test.map_or(self.scenario.name, |test| test.defect.get_name());
         formatter.pad(&format!("{name}.{}.{}", get_name(self.load), self.seed))
     }
 }
 
 impl Case {
     pub fn needs_defective_build(&self) -> bool {
-        self.defect.is_some() || self.scenario.needs_defective_build
+        self.defect_test.is_some() || self.scenario.needs_defective_build
     }
 
     pub fn format_arguments(&self) -> Vec<String> {
         let mut arguments =
             vec![self.scenario.name.into(), get_name(self.load), self.seed.to_string()];
         arguments.extend(self.is_quick.then(|| "--quick".into()));
-        arguments.extend(self.defect.map(|defect| format!("--defect={}", defect.name)));
+        arguments
+            .extend(self.defect_test.map(|test| format!("--defect={}", test.defect.get_name())));
         arguments
     }
 
@@ -69,9 +70,9 @@ impl Case {
         let run = Run::create_local(binary, cluster, options, output_directory)?;
         let mut context = Context::new(run, setup)?;
         context.run.set_up().await.context("cannot set up the cluster")?;
-        if let Some(defect) = self.defect {
+        if let Some(test) = self.defect_test {
             for node in context.list_nodes() {
-                context.enable_defect(node, defect.name)?;
+                context.enable_defect(node, test.defect)?;
             }
         }
         context
@@ -98,9 +99,9 @@ impl Case {
         let failed_checks = verdict.list_failed_checks();
         let failed_names = failed_checks.iter().map(|&check| get_name(check));
         let failed_names = failed_names.collect::<Vec<_>>().join(", ");
-        if let Some(defect) = self.defect {
-            println!("expected {}; failed checks: {failed_names}", get_name(defect.check));
-            return Ok(failed_checks.contains(&defect.check));
+        if let Some(test) = self.defect_test {
+            println!("expected {}; failed checks: {failed_names}", get_name(test.check));
+            return Ok(failed_checks.contains(&test.check));
         }
         failures.extend((!failed_checks.is_empty()).then(|| format!("violated {failed_names}")));
         let acknowledged_count = history.writes.iter().filter(|w| w.is_acknowledged()).count();

@@ -21,7 +21,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
     case::Case,
-    defects::{DEFECTS, Defect, find_defect},
+    defects::{DEFECT_TESTS, DefectTest, find_defect_test},
     scenarios::{Load, SCENARIOS, Scenario, find_scenario},
     suite::{SuiteOptions, run_cases},
 };
@@ -53,8 +53,8 @@ enum Command {
     /// Run a build with deliberate defects. The checker must catch each.
     Defects {
         /// Defect names [default: all].
-        #[arg(value_parser = find_defect)]
-        defects: Vec<&'static Defect>,
+        #[arg(value_parser = find_defect_test)]
+        defects: Vec<&'static DefectTest>,
         #[arg(long, default_value_t = 1)]
         seed: u64,
         #[command(flatten)]
@@ -86,22 +86,23 @@ async fn run_command(command: Command) -> Result<bool> {
             for scenario in select_items(scenarios, SCENARIOS) {
                 let loads = if is_quick { scenario.quick_load.as_slice() } else { scenario.loads };
                 for &load in loads.iter().filter(|&&other| load.is_none_or(|load| load == other)) {
-                    let create_case = |seed| Case { scenario, load, seed, is_quick, defect: None };
+                    let create_case =
+                        |seed| Case { scenario, load, seed, is_quick, defect_test: None };
                     cases.extend((seed..seed.saturating_add(seed_count)).map(create_case));
                 }
             }
             run_cases(&cases, &options).await
         }
         Command::Defects { defects, seed, options } => {
-            let create_case = |defect: &'static Defect| Case {
-                scenario: find_scenario(defect.scenario).expect("a test checks the names"),
-                load: defect.load,
+            let create_case = |test: &'static DefectTest| Case {
+                scenario: find_scenario(test.scenario).expect("a test checks the names"),
+                load: test.load,
                 seed,
                 is_quick: true,
-                defect: Some(defect),
+                defect_test: Some(test),
             };
             let cases: Vec<_> =
-                select_items(defects, DEFECTS).into_iter().map(create_case).collect();
+                select_items(defects, DEFECT_TESTS).into_iter().map(create_case).collect();
             run_cases(&cases, &options).await
         }
         Command::List => {

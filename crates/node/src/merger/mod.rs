@@ -1,6 +1,7 @@
 //! Executes merge jobs on threads of their own. Long ones yield to gossip, writes and transfers.
 
 mod checkpoints;
+mod defects;
 mod model_files;
 
 use std::{
@@ -209,6 +210,7 @@ impl Driver {
     }
 
     pub fn open_blob(&self, hash: &Hash) -> io::Result<BlobReader> {
+        let hash = &defects::replace_missing_payload(self, *hash);
         self.open_held_file(hash, BlobStore::open_lazy_reader).ok_or(io::ErrorKind::NotFound)?.1
     }
 
@@ -282,7 +284,10 @@ impl Driver {
             counters.merged_deltas += merged.delta_count as u64;
             counters.checkpoint_reads += u64::from(merged.is_restored);
         }
-        let reader = writer.into_reader(merged.model.hash).map_err(describe_failure)?;
+        let wrong_hash = defects::corrupt_model(&writer, job, &|hash| self.open_payload(hash));
+        let reader = writer
+            .into_reader(wrong_hash.unwrap_or(merged.model.hash))
+            .map_err(describe_failure)?;
         self.disk.blobs.write_staged_blobs().map_err(describe_disk_failure)?;
 
         let is_repair = previous

@@ -15,6 +15,7 @@ use mergemesh_harness::{
     client::PreparedWrite, cluster::spawn_child, deltas::DeltaKey, load::wait_until,
     product::generate_cluster_key,
 };
+use mergemesh_types::defects::Defect;
 use reqwest::{Body, Method};
 
 use super::Setup;
@@ -215,7 +216,7 @@ pub async fn reject_wrong_key(context: &Context) -> Result<()> {
 
 pub async fn reject_wrong_version(context: &Context) -> Result<()> {
     context.wipe_disks(&[7])?;
-    let trigger_path = context.enable_defect(7, "other-protocol-version")?;
+    let trigger_path = context.enable_defect(7, Defect::OtherProtocolVersion)?;
     require_rejection(context, context.get_cluster().build_node_command(7), "protocol version")
         .await?;
     std::fs::remove_file(trigger_path)?;

@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use mergemesh_harness::load::wait_until;
+use mergemesh_types::defects::Defect;
 
 use super::Setup;
 use crate::{
@@ -49,7 +50,7 @@ pub async fn compute_one_wrong_model(context: &Context) -> Result<()> {
     sleep_seconds(5.0).await;
     context.stop_load().await?;
     context.run.wait_until_converged(PROGRESS_TIMEOUT).await?;
-    context.enable_defect(WRONG_NODE, "wrong-model-once")?;
+    context.enable_defect(WRONG_NODE, Defect::WrongModelOnce)?;
     context.publish_push(&context.list_other_nodes(&[WRONG_NODE])).await?;
     wait_for_metric(context, "divergence_alarms_total", |count| count > 0.0).await?;
     wait_for_metric(context, "rebuilds_total", |count| count > 0.0).await?;
@@ -59,7 +60,7 @@ pub async fn compute_one_wrong_model(context: &Context) -> Result<()> {
 
 pub async fn compute_wrong_models(context: &Context) -> Result<()> {
     let healthy_nodes = context.list_other_nodes(&[WRONG_NODE]);
-    let trigger_path = context.enable_defect(WRONG_NODE, "wrong-model")?;
+    let trigger_path = context.enable_defect(WRONG_NODE, Defect::WrongModel)?;
     context.publish_push(&healthy_nodes).await?;
     wait_for_metric(context, "withdrawn_pools", |count| count == 1.0).await?;
     context.log_step("the wrong node stopped serving");

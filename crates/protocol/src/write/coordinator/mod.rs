@@ -1,6 +1,7 @@
 //! Drives one write through its two phases.
 
 mod deadline;
+mod defects;
 mod selection;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -261,7 +262,10 @@ impl Core {
     /// Moves the write to its next phase if it can, and returns its result if it has one.
     fn check_write(&mut self, write: &mut Write) -> Option<Result<WriteAck, WriteError>> {
         write.deadline.record_check(self.now);
-        let (node_ids, spans_regions) = write.list_finished_nodes();
+        let (mut node_ids, spans_regions) = write.list_finished_nodes();
+        defects::add_unconfirmed_replica(&mut node_ids, || {
+            self.iter_members().map(|member| member.0.node_id)
+        });
         if let Some(&replicas) = node_ids.first_chunk::<REPLICA_COUNT>() {
             let quorum_time = *write.quorum_time.get_or_insert(self.now);
             if !spans_regions && self.is_second_region_likely(write, quorum_time) {
