@@ -43,9 +43,15 @@ impl World {
         if lacks_base {
             return self.retry_attempt(attempt);
         }
-        self.schedule_work(node, Duration::ZERO, move |world| match attempt.get_upload() {
-            Some(blob) => world.start_upload(attempt, blob),
-            None => world.start_write(attempt),
+        self.schedule_work(node, Duration::ZERO, move |world| {
+            match (attempt.get_upload(), &attempt.request) {
+                (Some(blob), _) => world.start_upload(attempt, blob),
+                (None, WriteRequest::Pin { pin, .. }) => {
+                    let blobs = pin.get_blobs().to_vec();
+                    world.stage_pinned_blobs(attempt, blobs, Vec::new())
+                }
+                (None, _) => world.start_write(attempt),
+            }
         });
     }
 
@@ -81,6 +87,7 @@ impl World {
                 WriteError::Retracted { .. }
                 | WriteError::WeightConflict { .. }
                 | WriteError::RecipeConflict { .. }
+                | WriteError::FilesConflict
                 | WriteError::Forbidden { .. },
             ) => {}
             Err(_) => self.retry_attempt(attempt),

@@ -99,11 +99,12 @@ impl File {
         is_valid
     }
 
+    pub fn has_flipped_bits(&self) -> bool {
+        !self.corrupt_chunks.is_empty() || !self.corrupt_hashes.is_empty()
+    }
+
     pub fn is_intact(&self) -> bool {
-        self.is_identified
-            && self.is_complete(&self.cached)
-            && self.corrupt_hashes.is_empty()
-            && self.corrupt_chunks.is_empty()
+        self.is_identified && self.is_complete(&self.cached) && !self.has_flipped_bits()
     }
 
     /// Returns whether every chunk and the final name were fsynced, whatever flipped since.

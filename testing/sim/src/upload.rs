@@ -55,6 +55,39 @@ impl World {
         });
     }
 
+    /// Copies each of `blobs` into a durable file, and then starts the pin's write.
+    pub fn stage_pinned_blobs(
+        &mut self,
+        mut attempt: Attempt,
+        mut blobs: Vec<BlobRef>,
+        mut files: Vec<BlobFile>,
+    ) {
+        let node = attempt.node;
+        let Some(blob) = blobs.pop() else {
+            for file in files {
+                self.hand_over_file(node, file, true, None);
+            }
+            // A pin has no body, so its time starts with the write.
+            attempt.first_byte_time = self.now;
+            return self.start_write(attempt);
+        };
+        let file = BlobFile { blob, file_id: self.rng.random() };
+        let disk = &mut self.hosts[node].disk;
+        if disk.create_file(file.file_id, blob.size, Name::Upload) {
+            for index in 0..count_chunks(blob.size) {
+                disk.write_chunk(file.file_id, blob.hash, index);
+            }
+        }
+        files.push(file);
+        self.sync_file(node, file, move |world, is_durable| {
+            if is_durable {
+                return world.stage_pinned_blobs(attempt, blobs, files);
+            }
+            files.iter().for_each(|file| world.hosts[node].disk.delete_file(file.file_id));
+            world.retry_attempt(attempt);
+        });
+    }
+
     fn receive_batch(&mut self, mut upload: Upload) {
         let remaining_count = upload.remaining_indexes.len().saturating_sub(CHUNKS_PER_BATCH);
         let indexes = upload.remaining_indexes.split_off(remaining_count);
@@ -125,11 +158,20 @@ impl World {
     }
 
     fn submit_upload(&mut self, upload: Upload, is_durable: bool) {
-        let Upload { attempt, file, key: upload_key, .. } = upload;
-        if let Some(state) = self.hosts[attempt.node].disk.files.get_mut(&file.file_id) {
+        self.hand_over_file(upload.attempt.node, upload.file, is_durable, upload.key);
+        self.start_write(upload.attempt);
+    }
+
+    fn hand_over_file(
+        &mut self,
+        node: usize,
+        file: BlobFile,
+        is_durable: bool,
+        upload_key: Option<Hash>,
+    ) {
+        if let Some(state) = self.hosts[node].disk.files.get_mut(&file.file_id) {
             state.is_identified = true;
         }
-        self.deliver_event(attempt.node, Event::FileUploaded { file, is_durable, upload_key });
-        self.start_write(attempt);
+        self.deliver_event(node, Event::FileUploaded { file, is_durable, upload_key });
     }
 }

@@ -5,7 +5,10 @@ use std::{collections::BTreeSet, time::Duration};
 use mergemesh_protocol::{REPLICA_COUNT, WriteAck};
 use mergemesh_types::Hash;
 
-use super::{Ledger, ledger::Tag};
+use super::{
+    Ledger,
+    ledger::{PinTag, Tag},
+};
 use crate::{Check, disk::Disk, world::World};
 
 /// A replica cannot notice bits that flip during a write, or this long before it, when its
@@ -19,6 +22,10 @@ pub(super) enum Subject {
     Deletion(Hash),
     Push(Tag),
     Retraction(Tag),
+    Files { pool_id: Hash, bundle_hash: Hash },
+    Pin(PinTag),
+    Unpin(PinTag),
+    Revocation(Hash),
 }
 
 #[derive(Default)]
@@ -43,30 +50,42 @@ pub(super) struct SavedWrite {
 }
 
 impl Subject {
-    /// Returns the base and the payload that the subject needs beside the records of `ledger`, or
-    /// the name of the record that is missing.
-    pub fn list_blobs(&self, ledger: &Ledger) -> Result<[Option<Hash>; 2], &'static str> {
-        let (Self::Pool(pool_id)
-        | Self::Deletion(pool_id)
-        | Self::Push(Tag { pool_id, .. })
-        | Self::Retraction(Tag { pool_id, .. })) = self;
-        if ledger.is_pool_deleted(pool_id) {
-            return Ok([None, None]);
+    /// Returns the base and the uploaded blobs that the subject needs beside the records of `ledger`,
+    /// or the name of the record that is missing.
+    pub fn list_blobs(&self, ledger: &Ledger) -> Result<[Option<Hash>; 3], &'static str> {
+        let pool_id = match *self {
+            Self::Revocation(hash) => {
+                return ledger.revocations.contains(&hash).then_some([None; 3]).ok_or("the record");
+            }
+            Self::Pool(pool_id) | Self::Deletion(pool_id) | Self::Files { pool_id, .. } => pool_id,
+            Self::Push(tag) | Self::Retraction(tag) => tag.pool_id,
+            Self::Pin(tag) | Self::Unpin(tag) => tag.pool_id,
+        };
+        if ledger.is_pool_deleted(&pool_id) {
+            return Ok([None; 3]);
         }
-        let base_hash = Some(ledger.get_base(pool_id).ok_or("the pool's record")?.hash);
-        match self {
-            Self::Pool(_) => Ok([base_hash, None]),
-            Self::Push(tag) if ledger.is_removed(tag) => Ok([base_hash, None]),
-            Self::Push(tag) if ledger.is_live(tag) => Ok([base_hash, Some(tag.payload_hash)]),
-            Self::Retraction(tag) if ledger.is_retracted(tag) => Ok([base_hash, None]),
-            _ => Err("the record"),
-        }
+        let base_hash = Some(ledger.get_base(&pool_id).ok_or("the pool's record")?.hash);
+        let [first, second] = match *self {
+            Self::Pool(_) => [None; 2],
+            Self::Push(tag) if ledger.is_removed(&tag) => [None; 2],
+            Self::Push(tag) if ledger.is_live(&tag) => [Some(tag.payload_hash), None],
+            Self::Retraction(tag) if ledger.is_retracted(&tag) => [None; 2],
+            Self::Files { bundle_hash, .. }
+                if ledger.iter_bundles(&pool_id).any(|hash| hash == bundle_hash) =>
+            {
+                [ledger.get_bundle(&pool_id).filter(|hash| *hash == bundle_hash), None]
+            }
+            Self::Pin(tag) | Self::Unpin(tag) if ledger.pins.is_removed(tag) => [None; 2],
+            Self::Pin(tag) => ledger.pins.get_blobs(tag).ok_or("the record")?.map(Some),
+            _ => return Err("the record"),
+        };
+        Ok([base_hash, first, second])
     }
 
     /// Fails with the name of the part that a power loss would leave `disk` without. Unless
     /// `may_be_corrupt`, flipped bits are allowed only in the parts that the write did not upload.
     fn check_disk(&self, disk: &Disk, may_be_corrupt: bool) -> Result<(), &'static str> {
-        let [base_hash, payload_hash] = self.list_blobs(&disk.log.ledger)?;
+        let [base_hash, upload_hashes @ ..] = self.list_blobs(&disk.log.ledger)?;
         let is_durable = |hash: Hash, is_upload: bool| {
             let mut copies = disk.iter_copies(hash);
             copies
@@ -75,13 +94,17 @@ impl Subject {
         if !base_hash.is_none_or(|hash| is_durable(hash, matches!(self, Self::Pool(_)))) {
             return Err("the base");
         }
-        payload_hash.is_none_or(|hash| is_durable(hash, true)).then_some(()).ok_or("the payload")
+        let has_uploads = upload_hashes.into_iter().flatten().all(|hash| is_durable(hash, true));
+        has_uploads.then_some(()).ok_or("the payload")
     }
 
     /// Returns whether `disk` alone could restore the subject.
     fn is_intact_on(&self, disk: &Disk) -> bool {
-        let is_intact = |hash| // A duplicate upload with flipped bits is about to replace the intact file.
-disk.iter_copies(hash).any(|file| file.is_durable() && file.is_intact()) && disk.iter_copies(hash).all(|file| file.corrupt_chunks.is_empty() && file.corrupt_hashes.is_empty());
+        // A duplicate upload with flipped bits is about to replace the intact file.
+        let is_intact = |hash| {
+            disk.iter_copies(hash).any(|file| file.is_durable() && file.is_intact())
+                && disk.iter_copies(hash).all(|file| !file.has_flipped_bits())
+        };
         let blobs = self.list_blobs(&disk.log.ledger);
         !disk.log.has_corrupt_frame
             && blobs.is_ok_and(|blobs| blobs.into_iter().flatten().all(is_intact))
@@ -200,6 +223,9 @@ impl World {
         for (pool_id, _) in ledger.iter_pools() {
             subjects.push(Subject::Pool(pool_id));
             subjects.extend(ledger.iter_live(pool_id).map(|(tag, _)| Subject::Push(tag)));
+            subjects.extend(ledger.pins.iter_live(pool_id).map(|(tag, _)| Subject::Pin(tag)));
+            let bundle_hash = ledger.get_bundle(&pool_id);
+            subjects.extend(bundle_hash.map(|bundle_hash| Subject::Files { pool_id, bundle_hash }));
         }
         subjects.iter().all(|subject| {
             let mut others = self.list_nodes().filter(|other| *other != node);

@@ -6,6 +6,7 @@
 mod durability;
 mod ledger;
 mod settlement;
+mod state;
 mod versions;
 mod writes;
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use mergemesh_types::{Contribution, Hash};
 
-use super::Ledger;
+use super::{Ledger, state::check_reported_state};
 use crate::{Check, disk::Name, driver::Process, world::World};
 
 const MAX_LINKS_PER_NODE: usize = 128;
@@ -42,6 +42,9 @@ impl World {
             let live = ledger.iter_live(pool_id).map(|(_, entry)| entry);
             let mut set: Vec<_> = live.filter(|entry| is_available(entry.payload_hash)).collect();
             set.sort_unstable_by_key(|entry| entry.contribution_id);
+            for hash in ledger.iter_attached_blobs(pool_id) {
+                is_available(hash);
+            }
             if is_available(base.hash) {
                 sets.insert(pool_id, set);
             }
@@ -80,6 +83,7 @@ impl World {
         }
         for (node, process) in self.iter_processes() {
             self.check_served_sets(node, process, &state)
+                .and_then(|()| check_reported_state(process))
                 .map_err(|reason| format!("node{node} {reason}"))?;
         }
         Ok(())

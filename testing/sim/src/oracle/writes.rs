@@ -9,7 +9,10 @@ use mergemesh_crdt::{Operation, Record};
 use mergemesh_protocol::{REPLICA_COUNT, RequestId, WriteAck, WriteError, WriteRequest};
 use mergemesh_types::{Hash, derive_contribution_id};
 
-use super::{durability::Subject, ledger::Tag};
+use super::{
+    durability::Subject,
+    ledger::{PinTag, Tag, hash_tokens},
+};
 use crate::{Check, clients::Attempt, world::World};
 
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -55,6 +58,14 @@ impl Writes {
     }
 }
 
+/// Returns whether `request` is an unpin that may remove `tag`.
+fn is_selected(request: &WriteRequest, tag: PinTag) -> bool {
+    let WriteRequest::Unpin { pool_id, name, set_digest, revision } = request else { return false };
+    let (set_digest, revision) =
+        (set_digest.unwrap_or(tag.set_digest), revision.unwrap_or(tag.revision));
+    tag == PinTag::new(*pool_id, name, set_digest, revision)
+}
+
 fn is_origin(request: &WriteRequest, operation: &Operation) -> bool {
     match (request, operation) {
         (WriteRequest::CreatePool { name, recipe, base }, Operation::CreatePool(definition)) => {
@@ -77,6 +88,12 @@ fn is_origin(request: &WriteRequest, operation: &Operation) -> bool {
         ) => {
             (pool_id, &requester.team) == (record_pool_id, team)
                 && *contribution_id == derive_contribution_id(payload_hash, *revision)
+        }
+        (WriteRequest::SetFiles(files), Operation::SetFiles(stored)) => files == stored,
+        (WriteRequest::Revoke(revocation), Operation::Revoke(stored)) => revocation == stored,
+        (WriteRequest::Pin { pin, .. }, Operation::Pin(stored)) => pin == stored,
+        (_, Operation::Unpin { pool_id, name, set_digest, revision }) => {
+            is_selected(request, PinTag::new(*pool_id, name, *set_digest, *revision))
         }
         _ => false,
     }
@@ -151,6 +168,25 @@ impl World {
         Some(write.attempt)
     }
 
+    /// Returns a pin that an acknowledged unpin has removed. For a request without a version, it is
+    /// the pin of that name whose removal the most replicas have stored.
+    fn find_unpinned_tag(&self, write: &PendingWrite, ack: &WriteAck) -> Option<PinTag> {
+        let WriteRequest::Unpin { pool_id, ref name, set_digest, revision } = write.attempt.request
+        else {
+            return None;
+        };
+        if let Some((set_digest, revision)) = set_digest.zip(revision) {
+            return Some(PinTag::new(pool_id, name, set_digest, revision));
+        }
+        let pins = &self.oracle.ledger.pins;
+        let selected =
+            pins.iter_tags(pool_id).filter(|tag| is_selected(&write.attempt.request, *tag));
+        let disks = || self.hosts.iter().filter(|host| ack.replicas.contains(&host.disk.node_id));
+        selected.max_by_key(|tag| {
+            disks().filter(|host| host.disk.log.ledger.pins.is_removed(*tag)).count()
+        })
+    }
+
     fn check_success(&mut self, write: &PendingWrite, ack: &WriteAck) {
         self.report.ack_count += 1;
         let subject = match write.attempt.request {
@@ -160,9 +196,13 @@ impl World {
                     || ledger.is_pool_deleted(&ack.subject_id);
                 is_known.then_some(Subject::Pool(ack.subject_id))
             }
-            WriteRequest::SetFiles(_) => unreachable!("the simulated clients store no files"),
+            WriteRequest::SetFiles(ref files) => {
+                Some(Subject::Files { pool_id: files.pool_id, bundle_hash: files.bundle.hash })
+            }
             WriteRequest::DeletePool { pool_id } => Some(Subject::Deletion(pool_id)),
-            WriteRequest::Revoke(_) => unreachable!("the workload revokes no tokens"),
+            WriteRequest::Revoke(ref revocation) => {
+                Some(Subject::Revocation(hash_tokens(&revocation.tokens)))
+            }
             WriteRequest::Push { pool_id, payload, revision, .. } => {
                 let revision = revision.unwrap_or(ack.revision);
                 let is_expected = ack.subject_id == derive_contribution_id(&payload.hash, revision);
@@ -175,7 +215,11 @@ impl World {
             WriteRequest::Retract { pool_id, contribution_id, .. } => {
                 self.oracle.get_tag(pool_id, &contribution_id).map(Subject::Retraction)
             }
-            WriteRequest::Pin { .. } | WriteRequest::Unpin { .. } => None,
+            WriteRequest::Pin { ref pin, .. } => {
+                let tag = PinTag { revision: ack.revision, ..PinTag::from_pin(pin) };
+                (ack.revision >= pin.revision).then_some(Subject::Pin(tag))
+            }
+            WriteRequest::Unpin { .. } => self.find_unpinned_tag(write, ack).map(Subject::Unpin),
         };
         let Some(subject) = subject else {
             let message = format!("{:?} got {ack:?}", write.attempt.request);

@@ -1,14 +1,22 @@
 //! What a set of records means, implemented independently of `mergemesh-crdt`'s fold.
 
-use std::collections::{BTreeMap, HashSet};
+mod pins;
 
-use mergemesh_crdt::{Operation, Record};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use mergemesh_crdt::{Operation, Record, RevokedTokens};
 use mergemesh_types::{BlobRef, Contribution, Hash, Weight, derive_contribution_id};
+
+use self::pins::PinLedger;
+pub(crate) use self::pins::PinTag;
 
 #[derive(Clone, Default)]
 pub(crate) struct Ledger {
     record_ids: HashSet<u64>,
     pools: BTreeMap<Hash, PoolEntry>,
+    pub pins: PinLedger,
+    /// The results of [`hash_tokens`].
+    pub revocations: BTreeSet<Hash>,
 }
 
 #[derive(Clone, Default)]
@@ -16,6 +24,8 @@ struct PoolEntry {
     base: Option<BlobRef>,
     is_deleted: bool,
     elements: BTreeMap<Hash, Element>,
+    /// The hashes of the bundles of config files, by their records' sort keys.
+    bundles: BTreeMap<(u64, Hash), Hash>,
 }
 
 #[derive(Clone, Default)]
@@ -39,6 +49,10 @@ pub(crate) struct Tag {
     pub pool_id: Hash,
     pub payload_hash: Hash,
     pub revision: u32,
+}
+
+pub(super) fn hash_tokens(tokens: &RevokedTokens) -> Hash {
+    Hash::hash_bytes(format!("{tokens:?}").as_bytes())
 }
 
 impl Ledger {
@@ -72,6 +86,17 @@ impl Ledger {
                 let element = self.get_element_mut(pool_id, payload_hash);
                 element.retracted_revision = element.retracted_revision.max(Some(revision));
             }
+            Some(Operation::SetFiles(files)) => {
+                let bundles = &mut self.pools.entry(files.pool_id).or_default().bundles;
+                bundles.insert(record.get_sort_key(), files.bundle.hash);
+            }
+            Some(Operation::Revoke(revocation)) => {
+                self.revocations.insert(hash_tokens(&revocation.tokens));
+            }
+            Some(Operation::Pin(pin)) => self.pins.apply_pin(&pin),
+            Some(Operation::Unpin { pool_id, name, set_digest, revision }) => {
+                self.pins.apply_unpin(PinTag::new(pool_id, &name, set_digest, revision));
+            }
             _ => {}
         }
         true
@@ -101,6 +126,20 @@ impl Ledger {
     /// Iterates over the id and the base of each pool that exists.
     pub fn iter_pools(&self) -> impl Iterator<Item = (Hash, BlobRef)> {
         self.pools.keys().filter_map(|pool_id| Some((*pool_id, self.get_base(pool_id)?)))
+    }
+
+    /// Iterates over the hashes of the pool's bundles of files, the prevailing one first.
+    pub fn iter_bundles(&self, pool_id: &Hash) -> impl Iterator<Item = Hash> + use<'_> {
+        self.pools.get(pool_id).into_iter().flat_map(|pool| pool.bundles.values().copied())
+    }
+
+    pub fn get_bundle(&self, pool_id: &Hash) -> Option<Hash> {
+        self.iter_bundles(pool_id).next()
+    }
+
+    /// Iterates over the hashes of the pool's bundle, and of its pins' manifests and models.
+    pub fn iter_attached_blobs(&self, pool_id: Hash) -> impl Iterator<Item = Hash> {
+        self.pins.iter_live(pool_id).flat_map(|(_, blobs)| blobs).chain(self.get_bundle(&pool_id))
     }
 
     pub fn is_retracted(&self, tag: &Tag) -> bool {

@@ -1,8 +1,10 @@
 //! What the clients ask for.
 
+mod admin;
+
 use std::time::Duration;
 
-use mergemesh_crdt::PoolDefinition;
+use mergemesh_crdt::{Pin, PoolDefinition};
 use mergemesh_protocol::{Requester, WriteAck, WriteRequest};
 use mergemesh_types::{BlobRef, Hash, Weight, derive_contribution_id};
 use rand::{RngExt, seq::IndexedRandom};
@@ -23,7 +25,9 @@ pub(crate) struct Workload {
     pub pool_ids: Vec<Hash>,
     pub acks: Vec<Acknowledgement>,
     bases: Vec<BlobRef>,
+    bundles: Vec<BlobRef>,
     pushes: Vec<Push>,
+    pins: Vec<Pin>,
     total_size: u64,
 }
 
@@ -95,6 +99,8 @@ impl World {
     /// Starts the random requests, which continue until [`Self::end_workload`].
     pub fn start_workload(&mut self) {
         self.workload.bases = vec![self.draw_blob(), self.draw_blob()];
+        let small_bundle = BlobRef { hash: Hash(self.rng.random()), size: SMALL_PAYLOAD_SIZE };
+        self.workload.bundles = vec![small_bundle, self.draw_blob()];
         self.schedule_request();
     }
 
@@ -163,6 +169,7 @@ impl World {
                 }
             }
             (52, _) if !self.scenario.is_scale_test => self.start_retraction_stream(pool_id),
+            (53..65, _) => self.draw_admin_request(pool_id),
             _ => drop(self.push_new_payload(pool_id)),
         }
     }

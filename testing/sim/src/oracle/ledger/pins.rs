@@ -1,0 +1,70 @@
+//! The ledger's pins.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
+
+use mergemesh_crdt::Pin;
+use mergemesh_types::Hash;
+
+/// One revision of a pin's name and version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct PinTag {
+    pub pool_id: Hash,
+    pub name_hash: Hash,
+    pub set_digest: Hash,
+    pub revision: u32,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct PinLedger {
+    /// The manifest's and the model's hash. They are a function of the tag, since no wrong model is pinned.
+    pinned: BTreeMap<PinTag, [Hash; 2]>,
+    unpinned: BTreeSet<PinTag>,
+}
+
+impl PinTag {
+    pub fn new(pool_id: Hash, name: &str, set_digest: Hash, revision: u32) -> Self {
+        Self { pool_id, name_hash: Hash::hash_bytes(name.as_bytes()), set_digest, revision }
+    }
+
+    pub fn from_pin(pin: &Pin) -> Self {
+        Self::new(pin.pool_id, &pin.name, pin.set_digest, pin.revision)
+    }
+
+    /// Returns the range of this revision and all later ones.
+    fn get_revision_range(self) -> RangeInclusive<Self> {
+        self..=Self { revision: u32::MAX, ..self }
+    }
+}
+
+impl PinLedger {
+    pub(super) fn apply_pin(&mut self, pin: &Pin) {
+        self.pinned.insert(PinTag::from_pin(pin), pin.get_blobs().map(|blob| blob.hash));
+    }
+
+    pub(super) fn apply_unpin(&mut self, tag: PinTag) {
+        self.unpinned.insert(tag);
+    }
+
+    /// Returns whether the tag is unpinned, or superseded by a later revision.
+    pub fn is_removed(&self, tag: PinTag) -> bool {
+        self.unpinned.range(tag.get_revision_range()).next().is_some()
+            || self.pinned.range(tag.get_revision_range()).any(|(other, _)| *other != tag)
+    }
+
+    /// Returns `None` unless the pin is live.
+    pub fn get_blobs(&self, tag: PinTag) -> Option<[Hash; 2]> {
+        self.pinned.get(&tag).copied().filter(|_| !self.is_removed(tag))
+    }
+
+    /// Iterates over the pool's pins, live or not.
+    pub fn iter_tags(&self, pool_id: Hash) -> impl Iterator<Item = PinTag> {
+        self.pinned.keys().copied().filter(move |tag| tag.pool_id == pool_id)
+    }
+
+    pub fn iter_live(&self, pool_id: Hash) -> impl Iterator<Item = (PinTag, [Hash; 2])> {
+        self.iter_tags(pool_id).filter_map(|tag| Some((tag, self.get_blobs(tag)?)))
+    }
+}
