@@ -15,6 +15,8 @@ pub enum MergeError {
     /// node gets this error for this set.
     #[error("payload {payload_hash} cannot be merged: {cause}")]
     InvalidPayload { payload_hash: Hash, cause: PayloadError },
+    #[error("the merge was cancelled")]
+    Cancelled,
     #[error("cannot write the model: {0}")]
     Sink(io::Error),
     #[error("contribution {0} is listed more than once")]

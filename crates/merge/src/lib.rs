@@ -16,8 +16,8 @@ mod recipe;
 pub mod reference;
 
 pub use engine::{
-    Engine, EngineOptions, MemoryBudget, MergedModel, OpenPayload, TEMPORARY_CHECKPOINT_SUFFIX,
-    Tuning, list_simd_levels,
+    CancellationFlag, Engine, EngineOptions, MemoryBudget, MergedModel, OpenPayload,
+    TEMPORARY_CHECKPOINT_SUFFIX, Tuning, list_simd_levels,
 };
 pub use error::MergeError;
 pub use manifest::{Manifest, compute_set_digest, hash_set};

@@ -276,7 +276,10 @@ impl Driver {
                 self.run_blocking(move |driver| storage::delete_file(driver, file))
             }
             Effect::Merge(job) => self.start_merge(state, job),
-            Effect::CancelMerge { .. } => {}
+            Effect::CancelMerge { pool_id } => {
+                let merger = state.pools.get(&pool_id).and_then(|pool| pool.merger.as_ref());
+                merger.inspect(|merger| merger.cancel_merge());
+            }
             Effect::Publish { pool_id } => {
                 if let Some(replaced) =
                     state.pools.get_mut(&pool_id).and_then(PoolVersions::publish)

@@ -6,6 +6,7 @@
 //! a direct merge are one code path.
 
 mod cache;
+mod cancellation;
 mod checkpoint;
 mod derive;
 mod index;
@@ -40,6 +41,7 @@ use self::{
     update::{PassError, Updater},
 };
 pub use self::{
+    cancellation::CancellationFlag,
     checkpoint::TEMPORARY_CHECKPOINT_SUFFIX,
     options::{EngineOptions, MemoryBudget, Tuning, list_simd_levels},
 };
@@ -223,7 +225,12 @@ impl Engine {
         open_payload: &OpenPayload<'_>,
         sink: &dyn ChunkSink,
     ) -> Result<MergedModel, MergeError> {
-        self.advance_to_set(&create_set(contributions)?, open_payload, sink)
+        self.advance_to_set(
+            &create_set(contributions)?,
+            open_payload,
+            sink,
+            &CancellationFlag::new(),
+        )
     }
 
     /// Brings the accumulators to `contributions`, and writes the model file to `sink`, which may
@@ -232,11 +239,14 @@ impl Engine {
     /// the previous one, only its digest takes time in proportion to its size.
     ///
     /// An error or a panic leaves the engine usable, and every accumulator right for its own set.
+    /// After `cancellation`, each thread only finishes its tile, and the next merge continues from
+    /// the updated tiles and the finished scans. It may have to subtract members of either set.
     pub fn advance_to_set(
         &self,
         contributions: &ContributionSet,
         open_payload: &OpenPayload<'_>,
         sink: &dyn ChunkSink,
+        cancellation: &CancellationFlag,
     ) -> Result<MergedModel, MergeError> {
         let _merge_guard = self.merge_lock.lock();
         let plan = SetPlan::new(&self.recipe, contributions)?;
@@ -249,7 +259,8 @@ impl Engine {
         let mut lost_payloads = BTreeSet::new();
         loop {
             let run_pass = || {
-                let updater = Updater::new(self, &target, open_payload, &lost_payloads);
+                let updater = Updater::new(self, &target, open_payload, &lost_payloads)
+                    .with_cancellation(cancellation);
                 let pass = Pass::prepare(self, &plan, updater, is_accumulating)?;
                 let model = pass.write_model(&*base, sink)?;
                 let (delta_count, is_restored) = (pass.updater.count_deltas(), pass.is_restored());
@@ -261,6 +272,8 @@ impl Engine {
                     self.state.lock().latest = Some(target);
                     return Ok(merged);
                 }
+                // A cancelled scan fails like an unreadable payload.
+                Err(_) if cancellation.is_cancelled() => return Err(MergeError::Cancelled),
                 Err(PassError::Merge(error)) => return Err(error),
                 Err(PassError::Checkpoint(error)) => self.discard_damaged_checkpoint(&error),
                 Err(PassError::LostPayload(payload_hash, error)) => {

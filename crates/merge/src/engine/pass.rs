@@ -172,6 +172,7 @@ impl<'a> Pass<'a> {
         bytes: &mut [u8],
         scratch: &mut Scratch,
     ) -> Result<(), PassError> {
+        self.updater.cancellation.ensure_not_cancelled()?;
         let tile = self.engine.create_tile(tile_index);
         let mask = self.derive_mask(&tile);
         // The lock makes a checkpoint wait, so it sees the tile before or after its update.

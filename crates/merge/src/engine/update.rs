@@ -11,6 +11,7 @@ use mergemesh_types::Hash;
 
 use super::{
     Engine, OpenPayload,
+    cancellation::{CancellableSource, CancellationFlag},
     index::PayloadIndex,
     parallel::map_in_parallel,
     scan::ScanOptions,
@@ -62,6 +63,7 @@ pub(super) struct Updater<'a> {
     engine: &'a Engine,
     pub target: &'a Arc<Snapshot>,
     open_payload: &'a OpenPayload<'a>,
+    pub cancellation: &'a CancellationFlag,
     /// Payloads that cannot be subtracted.
     lost_payloads: &'a BTreeSet<Hash>,
     /// The changes from each snapshot that was asked about, or `None` if it is of no use.
@@ -78,7 +80,21 @@ impl<'a> Updater<'a> {
         lost_payloads: &'a BTreeSet<Hash>,
     ) -> Self {
         let (differences, additions, deltas) = Default::default();
-        Self { engine, target, open_payload, lost_payloads, differences, additions, deltas }
+        static UNSET_FLAG: CancellationFlag = CancellationFlag::new();
+        Self {
+            engine,
+            target,
+            open_payload,
+            cancellation: &UNSET_FLAG,
+            lost_payloads,
+            differences,
+            additions,
+            deltas,
+        }
+    }
+
+    pub fn with_cancellation(self, cancellation: &'a CancellationFlag) -> Self {
+        Self { cancellation, ..self }
     }
 
     pub fn count_deltas(&self) -> usize {
@@ -136,14 +152,15 @@ impl<'a> Updater<'a> {
         let open_delta = |position: usize| -> Result<OpenDelta, IngestError> {
             let contribution = &changes[position].contribution;
             let source = (self.open_payload)(&contribution.payload_hash)?;
+            let scanned = &CancellableSource { source: &*source, cancellation: self.cancellation };
             let index = match cached[position].clone() {
                 Some(index) => {
-                    indexer.validate_terms(&index, &*source, contribution.weight)?;
+                    indexer.validate_terms(&index, scanned, contribution.weight)?;
                     index
                 }
                 None => {
                     let index =
-                        Arc::new(indexer.scan_delta(&*source, contribution.weight, options)?);
+                        Arc::new(indexer.scan_delta(scanned, contribution.weight, options)?);
                     index_cache.lock().insert_index(contribution.payload_hash, index.clone());
                     index
                 }
@@ -156,6 +173,7 @@ impl<'a> Updater<'a> {
             changes.len(),
             || (),
             |(), position| {
+                self.cancellation.ensure_not_cancelled()?;
                 open_delta(position).map_err(|error| changes[position].describe_failure(error))
             },
         )?;

@@ -11,7 +11,8 @@ use std::{
 };
 
 use mergemesh_merge::{
-    Engine, EngineOptions, MemoryBudget, MergeError, MergedModel, Tuning, list_simd_levels,
+    CancellationFlag, Engine, EngineOptions, MemoryBudget, MergeError, MergedModel, Tuning,
+    list_simd_levels,
 };
 use mergemesh_tensor::{ChunkSource, MemorySink};
 use mergemesh_types::{Contribution, Hash};
@@ -122,6 +123,54 @@ impl Subject {
         };
         let _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(merge));
     }
+
+    /// Merges with sources that call `on_read` before each read.
+    fn merge_observed(
+        &self,
+        cancellation: &CancellationFlag,
+        on_read: impl Fn(&Hash) -> io::Result<()> + Send + Sync + 'static,
+    ) -> Result<MergedModel, MergeError> {
+        let on_read = Arc::new(on_read);
+        let open_payload = |&hash: &Hash| -> io::Result<Arc<dyn ChunkSource>> {
+            let (source, on_read) = (self.set.open_payload(&hash)?, on_read.clone());
+            Ok(Arc::new(ObservedSource { source, on_read: move || on_read(&hash) }))
+        };
+        let (set, sink) = (self.set.contributions.iter().copied().collect(), MemorySink::default());
+        let merged = self.engine.advance_to_set(&set, &open_payload, &sink, cancellation)?;
+        assert!(sink.into_bytes() == self.set.run_reference().unwrap(), "{:?}", self.options);
+        Ok(merged)
+    }
+
+    /// Cancels a merge at its read `read_index`. Returns the count of reads, unless it finished.
+    fn cancel_merge(&self, read_index: usize) -> Option<usize> {
+        let (cancellation, read_count) = <(Arc<CancellationFlag>, Arc<AtomicUsize>)>::default();
+        let (flag, counter) = (cancellation.clone(), read_count.clone());
+        let result = self.merge_observed(&cancellation, move |_| {
+            if counter.fetch_add(1, Ordering::Relaxed) == read_index {
+                flag.cancel_merge();
+            }
+            Ok(())
+        });
+        let error = result.err()?;
+        assert!(matches!(error, MergeError::Cancelled), "{error}");
+        Some(read_count.load(Ordering::Relaxed))
+    }
+}
+
+struct ObservedSource<F> {
+    source: Arc<dyn ChunkSource>,
+    on_read: F,
+}
+
+impl<F: Fn() -> io::Result<()> + Send + Sync> ChunkSource for ObservedSource<F> {
+    fn get_size(&self) -> u64 {
+        self.source.get_size()
+    }
+
+    fn read_chunk<'a>(&'a self, index: u32, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
+        (self.on_read)()?;
+        self.source.read_chunk(index, buffer)
+    }
 }
 
 struct FailingSource {
@@ -174,7 +223,9 @@ fn run_random_history(subject: &mut Subject, rng: &mut StdRng, step_count: usize
         for Contribution { payload_hash, .. } in &subject.set.contributions {
             subject.set.payloads.insert(*payload_hash, payloads[payload_hash].clone());
         }
-        if rng.random() {
+        if rng.random_ratio(1, 4) {
+            subject.cancel_merge(rng.random_range(0..100));
+        } else if rng.random() {
             subject.merge_checked();
         } else {
             subject.derive_checked();
@@ -222,8 +273,82 @@ proptest! {
             min_build_size: if seed % 2 == 0 { 0 } else { usize::MAX },
         };
         let mut subject = Subject::new(set, thread_count, memory_limit, tuning);
-        run_random_history(&mut subject, &mut StdRng::seed_from_u64(seed), 30);
+        run_random_history(&mut subject, &mut StdRng::seed_from_u64(seed), 40);
         prop_assert!(subject.options.memory_budget.get_used_size() <= memory_limit);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: 24,
+        rng_seed: RngSeed::Fixed(3),
+        failure_persistence: None,
+        ..ProptestConfig::default()
+    })]
+
+    #[test]
+    fn a_merge_after_cancelled_ones_reads_only_the_changed_deltas(
+        options in prop::sample::select(&["average", "ties density=0.2", "dare_ties density=0.5 mask=rotate"][..]),
+        steps in prop::collection::vec((any::<bool>(), any::<prop::sample::Index>(), 0..12usize), 1..6),
+    ) {
+        let mut subject = Subject::with_vectors(options, 20, usize::MAX);
+        for (is_addition, index, read_index) in &steps {
+            match is_addition {
+                true => subject.add_contribution(),
+                false => _ = subject.retract_contribution(index.index(subject.set.contributions.len())),
+            }
+            subject.cancel_merge(*read_index);
+        }
+        prop_assert!(subject.merge_checked().delta_count <= steps.len());
+    }
+}
+
+#[test]
+fn a_cancelled_merge_stops_within_a_tile_and_its_work_is_not_repeated() {
+    let mut subject = Subject::with_vectors("average", 10, usize::MAX);
+    subject.options.thread_count = 1;
+    subject.options.tuning.tile_size = Some(4096);
+    subject.restart_engine();
+    subject.merge_checked();
+    subject.add_contribution();
+    assert_eq!(subject.cancel_merge(0), Some(1), "the scan stops at its next chunk");
+    // The first reads are the scan's 2 chunks. Then each of the 69 tiles has about one.
+    assert!(subject.cancel_merge(50).is_some_and(|read_count| read_count <= 52));
+    assert_eq!(subject.cancel_merge(30), None, "at most 30 reads remain");
+}
+
+#[test]
+fn a_set_leaves_out_a_payload_that_is_lost_before_or_during_the_merge() {
+    for options in ["average", "ties density=0.2", "dare_ties density=0.5 mask=rotate"] {
+        // The sums are in memory, partly in their file, or in it after a restart.
+        for (memory_limit, is_restarted) in
+            [(usize::MAX, false), (1 << 19, false), (usize::MAX, true)]
+        {
+            let mut subject = Subject::with_vectors(options, 40, memory_limit);
+            for readable_count in [None, Some(0), Some(1), Some(2)] {
+                subject.engine.delete_checkpoint();
+                assert!(subject.update_checkpoint().unwrap());
+                if is_restarted {
+                    subject.restart_engine();
+                }
+                let lost_hash = subject.retract_contribution(0).payload_hash;
+                if readable_count.is_none() {
+                    subject.set.payloads.remove(&lost_hash);
+                }
+                let read_count = AtomicUsize::new(0);
+                let fail_read = move |hash: &Hash| {
+                    let is_lost = *hash == lost_hash
+                        && Some(read_count.fetch_add(1, Ordering::Relaxed)) >= readable_count;
+                    if is_lost { Err(io::ErrorKind::NotFound.into()) } else { Ok(()) }
+                };
+                let merged = subject.merge_observed(&CancellationFlag::default(), fail_read);
+                assert_eq!(
+                    merged.unwrap().delta_count,
+                    subject.set.contributions.len(),
+                    "{options}"
+                );
+            }
+        }
     }
 }
 

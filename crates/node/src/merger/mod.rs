@@ -14,7 +14,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use mergemesh_merge::{Engine, EngineOptions, MemoryBudget, MergeError, Recipe};
+use mergemesh_merge::{CancellationFlag, Engine, EngineOptions, MemoryBudget, MergeError, Recipe};
 use mergemesh_protocol::{Event, MergeFailure, MergeJob, MergeOutput};
 use mergemesh_store::{BlobReader, BlobStore};
 use mergemesh_tensor::ChunkSource;
@@ -84,6 +84,9 @@ pub(crate) struct PoolMerger {
 #[derive(Default)]
 struct Progress {
     engine: Option<Arc<Engine>>,
+    /// Of the running job.
+    cancellation: Arc<CancellationFlag>,
+    /// The last job that was not cancelled.
     finished_job_number: u64,
     has_timer: bool,
     is_checkpoint_due: bool,
@@ -95,6 +98,10 @@ struct Progress {
 impl PoolMerger {
     fn lock_progress(&self) -> MutexGuard<'_, Progress> {
         self.progress.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn cancel_merge(&self) {
+        self.lock_progress().cancellation.cancel_merge();
     }
 
     pub fn get_engine(&self) -> Option<Arc<Engine>> {
@@ -126,6 +133,7 @@ impl Driver {
             Arc::new(PoolMerger { pool_id: job.pool_id, spare_model, progress, checkpoint_lock })
         });
         let (driver, merger, start) = (self.clone(), merger.clone(), Instant::now());
+        merger.lock_progress().cancellation = Arc::default();
         let is_urgent = previous.is_some()
             && !job.must_rebuild
             && (job.has_removal || job.definition.base.size <= MAX_SHORT_MERGE_SIZE);
@@ -168,7 +176,8 @@ impl Driver {
             }
             return;
         };
-        let needs_retired_payloads = {
+        // The tiles that a cancelled job did not reach still hold the payloads that left the set.
+        let needs_retired_payloads = matches!(result, Err(MergeFailure::Cancelled)) || {
             let mut progress = merger.lock_progress();
             progress.finished_job_number = job_number;
             progress.is_writing_checkpoint
@@ -245,6 +254,7 @@ impl Driver {
         let base_hash = job.definition.base.hash;
         let convert_error = |error: MergeError| {
             let failure = match &error {
+                MergeError::Cancelled => return MergeFailure::Cancelled,
                 MergeError::UnreadablePayload { payload_hash, .. } => {
                     MergeFailure::UnreadableBlob(*payload_hash)
                 }
@@ -271,8 +281,9 @@ impl Driver {
             self.open_payload(hash)
                 .inspect_err(|_| has_missing_payload.store(true, Ordering::Relaxed))
         };
+        let cancellation = merger.lock_progress().cancellation.clone();
         let merged = engine
-            .advance_to_set(&job.contributions, &open_payload, &writer)
+            .advance_to_set(&job.contributions, &open_payload, &writer, &cancellation)
             .map_err(convert_error)?;
         // The merge has succeeded, so the missing payload was one to subtract.
         if has_missing_payload.into_inner() && engine.has_checkpoint() {
