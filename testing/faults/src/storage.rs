@@ -158,7 +158,7 @@ impl Context {
         nodes.iter().try_for_each(|&node| self.disks[node].restore_power(survival_probability))
     }
 
-    fn pause_running_nodes(&self, nodes: &[usize]) -> Result<()> {
+    pub fn pause_running_nodes(&self, nodes: &[usize]) -> Result<()> {
         let cluster = self.get_cluster();
         let mut running_nodes = nodes.iter().filter(|&&node| cluster.is_up(node));
         running_nodes.try_for_each(|&node| cluster.pause_node(node))

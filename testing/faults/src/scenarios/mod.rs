@@ -10,6 +10,7 @@ mod conflicts;
 mod corruption;
 mod disks;
 mod divergence;
+mod lost_payloads;
 mod mix;
 mod partitions;
 mod pins;
@@ -18,6 +19,7 @@ mod publishing;
 mod replicas;
 mod retractions;
 mod scrub;
+mod unmergeable_pools;
 mod waiting;
 
 use std::time::Duration;
@@ -152,6 +154,10 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("bit-flips-packed", scrub::flip_packed_bits, quick_load: HEAVY, configure: scrub::configure_packed_payloads),
     define_scenario!("checkpoint-payloads", checkpoint_payloads::retract_checkpointed_pushes, loads: &[Load::Normal], configure: checkpoint_payloads::configure_setup),
     define_scenario!("checkpoints", checkpoints::damage_checkpoints, configure: checkpoints::configure_setup),
+    define_scenario!("unavailable-payload", lost_payloads::publish_without_unavailable_payload, quick_load: NORMAL, configure: lost_payloads::configure_frequent_scrubs),
+    define_scenario!("kill-after-publication", lost_payloads::restart_without_replicas, loads: &[Load::Normal], quick_load: NORMAL),
+    define_scenario!("truncated-payloads", lost_payloads::truncate_files_of_stopped_node, loads: &[Load::Normal], quick_load: NORMAL),
+    define_scenario!("newer-pool", unmergeable_pools::stop_pools_of_newer_release, loads: &[Load::Normal], quick_load: NORMAL),
     define_scenario!("replicas-destroyed", replicas::destroy_two_replicas, quick_load: NORMAL),
     define_scenario!("sole-survivor", replicas::restore_from_one_survivor, quick_load: HEAVY, configure: Setup::use_three_nodes),
     define_scenario!("rotating-survivor", replicas::rotate_survivor, quick_load: NORMAL, configure: Setup::use_three_nodes),

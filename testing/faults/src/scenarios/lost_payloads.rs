@@ -1,0 +1,143 @@
+//! Payloads that a node had published and then lacks. Each scenario writes to a pool of its own,
+//! whose model is the sum of constant deltas.
+
+use std::{fs::File, path::PathBuf};
+
+use anyhow::{Context as _, Result, ensure};
+use bytes::Bytes;
+use mergemesh_harness::load::wait_until;
+use reqwest::Method;
+
+use super::Setup;
+use crate::{
+    api::{Reply, encode_constant_tensor, get_reply},
+    context::{Context, sleep_seconds},
+    requests::PROGRESS_TIMEOUT,
+    storage::{flip_bit, list_files},
+};
+
+const POOL_PATH: &str = "/v1/pools/sum";
+
+async fn push_value(context: &Context, value: f32) -> Result<Reply> {
+    let path = format!("{POOL_PATH}/contributions");
+    context.save_request(0, Method::POST, &path, encode_constant_tensor(value)).await
+}
+
+/// Waits until the file of the blob has its final name on `node`.
+async fn find_durable_file(context: &Context, node: usize, hash: &str) -> Result<PathBuf> {
+    let directory = context.get_cluster().get_data_directory(node).join("payloads");
+    wait_until(PROGRESS_TIMEOUT, || async {
+        let mut paths = list_files(&directory).into_iter().map(|(path, _)| path);
+        let path = paths.find(|path| path.to_string_lossy().contains(hash));
+        path.with_context(|| format!("precondition: node {node} has no file of {hash}"))
+    })
+    .await
+}
+
+/// Damages the same chunk of every copy, and waits until each node has noticed.
+async fn destroy_payload(context: &Context, push: &Reply) -> Result<String> {
+    let (nodes, hash) = (context.list_nodes(), push.get_string("payload_hash")?);
+    let mut paths = Vec::new();
+    for &node in &nodes {
+        paths.push(find_durable_file(context, node, &hash).await?);
+    }
+    context.pause_running_nodes(&nodes)?;
+    paths.iter().try_for_each(|path| flip_bit(path, 1000, 0).map(drop))?;
+    nodes.iter().try_for_each(|&node| context.get_cluster().resume_node(node))?;
+    context.wait_for_replies(&nodes, POOL_PATH, |reply| reply.body["pending_count"] == 1).await?;
+    Ok(hash)
+}
+
+pub fn configure_frequent_scrubs(setup: &mut Setup) {
+    (setup.cluster.node_count, setup.cluster.region_count) = (4, 2);
+    setup.scrub_often();
+}
+
+pub async fn publish_without_unavailable_payload(context: &Context) -> Result<()> {
+    let nodes = context.list_nodes();
+    context.create_sum_pool(0, "sum", 0.0).await?;
+    let (retracted, damaged) = (push_value(context, 1.0).await?, push_value(context, 2.0).await?);
+    push_value(context, 4.0).await?;
+    context.wait_for_model(&nodes, "sum", 7.0).await?;
+
+    let hash = destroy_payload(context, &damaged).await?;
+    let id = retracted.get_string("contribution_id")?;
+    context.delete_resource(0, &format!("{POOL_PATH}/contributions/{id}")).await?;
+    context.wait_for_model(&nodes, "sum", 4.0).await?;
+    let names_payload = |reply: &Reply| reply.body["problems"].to_string().contains(&hash);
+    let summary = get_reply(&context.get_client().fleet, 0, POOL_PATH).await?;
+    context.require(!names_payload(&summary), || "the retraction waited for the alarm".into());
+    context.wait_for_replies(&nodes, POOL_PATH, names_payload).await?;
+
+    push_value(context, 2.0).await?;
+    context.wait_for_model(&nodes, "sum", 6.0).await?;
+    context.wait_for_replies(&nodes, POOL_PATH, |reply| !names_payload(reply)).await?;
+
+    if !context.setup.is_quick {
+        destroy_payload(context, &damaged).await?;
+        push_value(context, 8.0).await?;
+        context.wait_for_model(&nodes, "sum", 12.0).await?;
+    }
+    context.wait_until_recovered().await
+}
+
+/// The nodes that are not replicas publish a payload before they fsync it.
+pub async fn restart_without_replicas(context: &Context) -> Result<()> {
+    context.stop_load().await?;
+    context.create_sum_pool(0, "sum", 0.0).await?;
+    let push = push_value(context, 1.0).await?;
+    let mut others = Vec::new();
+    for node in context.list_nodes() {
+        let node_id = context.get_client().fleet.get_status(node).await?.node_id.to_string();
+        others.extend((!push.body["replicas"].to_string().contains(&node_id)).then_some(node));
+    }
+    context.wait_for_model(&others, "sum", 1.0).await?;
+    context.kill_nodes(&context.list_nodes())?;
+    context.start_nodes(&others)?;
+    let path = format!("{POOL_PATH}/model");
+    for reply in context.wait_for_replies(&others, &path, Reply::is_success).await? {
+        context.require(reply.model_value == Some(1.0), || format!("a restart gave {reply:?}"));
+    }
+    context.start_nodes(&context.list_other_nodes(&others))?;
+    context.wait_until_recovered().await
+}
+
+/// The node has a snapshot, so its first merge reads none of the truncated files.
+pub async fn truncate_files_of_stopped_node(context: &Context) -> Result<()> {
+    const PUSH_COUNT: u8 = 20;
+    let (nodes, fleet) = (context.list_nodes(), &context.get_client().fleet);
+    context.stop_load().await?;
+    context.create_sum_pool(0, "sum", 0.0).await?;
+    let mut hashes = Vec::new();
+    for value in 1..=PUSH_COUNT {
+        hashes.push(push_value(context, value.into()).await?.get_string("payload_hash")?);
+    }
+    let sum = (1..=PUSH_COUNT).map(f32::from).sum();
+    context.wait_for_model(&nodes, "sum", sum).await?;
+    let path = format!("{POOL_PATH}/pins/release");
+    let pin = context.save_request(0, Method::PUT, &path, Bytes::new()).await?;
+    hashes.push(pin.get_string("model_hash")?);
+    let mut paths = Vec::new();
+    for hash in &hashes {
+        paths.push(find_durable_file(context, 0, hash).await?);
+    }
+    // Longer than the interval of snapshots.
+    sleep_seconds(5.0).await;
+
+    // Its peers have lost the pin's model too, so that one stays pending.
+    let mut pinned_paths = Vec::new();
+    for &node in &nodes[1..] {
+        pinned_paths.push(find_durable_file(context, node, &pin.get_string("model_hash")?).await?);
+    }
+    context.kill_nodes(&nodes)?;
+    paths.iter().chain(&pinned_paths).try_for_each(|path| File::create(path).map(drop))?;
+    context.start_nodes(&nodes)?;
+    context.wait_for_model(&[0], "sum", sum).await?;
+    for hash in &hashes[..usize::from(PUSH_COUNT)] {
+        let reply = get_reply(fleet, 0, &format!("/v1/payloads/{hash}")).await?;
+        ensure!(reply.is_success(), "node 0 published {hash} and answers {reply:?}");
+    }
+    let summary = get_reply(fleet, 0, POOL_PATH).await?;
+    context.require(summary.body["pending_count"] == 1, || format!("a lost pin gave {summary:?}"));
+    context.wait_until_recovered().await
+}
