@@ -5,17 +5,21 @@
 //! minimum, a maximum or a union, so neither order nor repetition affects the result.
 
 mod files;
+mod lifecycle;
 mod or_set;
 mod pins;
 mod pools;
 mod record;
 mod record_set;
+mod retention;
 mod revocations;
 
 pub use files::{BundledFile, PoolFiles};
+pub use lifecycle::{Deletion, Lifecycle};
 pub use or_set::{LiveContribution, OrSet, Tag};
 pub use pins::{Pin, PinElement, PinSet};
 pub use pools::{Change, Pool, Pools};
 pub use record::{Add, MAX_RECORD_SIZE, Operation, PoolDefinition, Record};
 pub use record_set::{RecordRoot, RecordSet};
+pub use retention::BlobUse;
 pub use revocations::{Revocation, Revocations, RevokedTokens};

@@ -12,6 +12,8 @@ use crate::{Add, Operation, Record};
 pub struct OrSet {
     tags: BTreeMap<Hash, Tag>,
     elements: HashMap<Hash, Element>,
+    /// For each payload, the restriction of resubmission with the highest revision.
+    restrictions: HashMap<Hash, Option<(u32, Record)>>,
     live_count: usize,
 }
 
@@ -81,13 +83,12 @@ impl OrSet {
     pub(crate) fn apply_retraction(&mut self, record: &Record, payload_hash: Hash, revision: u32) {
         self.insert_tag(payload_hash, revision);
         self.update_element(payload_hash, |element| {
-            let prevails = element.retraction.as_ref().is_none_or(|(current_revision, current)| {
-                (revision, current.get_sort_key()) > (*current_revision, record.get_sort_key())
-            });
-            if prevails {
-                element.retraction = Some((revision, record.clone()));
-            }
+            record.replace_if_prevailing(revision, &mut element.retraction);
         });
+    }
+
+    pub(crate) fn apply_restriction(&mut self, record: &Record, payload_hash: Hash, revision: u32) {
+        record.replace_if_prevailing(revision, self.restrictions.entry(payload_hash).or_default());
     }
 
     fn insert_tag(&mut self, payload_hash: Hash, revision: u32) -> &mut Tag {
@@ -122,6 +123,12 @@ impl OrSet {
         (*retracted_revision >= revision).then_some(record)
     }
 
+    /// Returns a record which shows that an admin retracted `revision` of the payload.
+    pub fn get_restriction(&self, payload_hash: &Hash, revision: u32) -> Option<&Record> {
+        let (restricted_revision, record) = self.restrictions.get(payload_hash)?.as_ref()?;
+        (*restricted_revision >= revision).then_some(record)
+    }
+
     /// Returns the lowest revision of the payload that has not been removed.
     pub fn get_open_revision(&self, payload_hash: &Hash) -> u32 {
         self.elements.get(payload_hash).map_or(0, |element| {
@@ -145,6 +152,20 @@ impl OrSet {
         let tags = self.tags.values();
         tags.filter(|tag| !self.is_removed(&tag.payload_hash, tag.revision))
             .filter_map(|tag| self.get_live(&tag.payload_hash))
+    }
+
+    /// Returns the records that added the payload's live revision.
+    pub(crate) fn get_live_records(&self, payload_hash: &Hash) -> &[Record] {
+        let revision = self.elements.get(payload_hash).and_then(Element::get_live_revision);
+        let tag =
+            revision.and_then(|live| self.get_tag(&derive_contribution_id(payload_hash, live)));
+        tag.map_or(&[], |tag| &tag.add_records)
+    }
+
+    pub(crate) fn iter_live_records(&self) -> impl Iterator<Item = &Record> {
+        let tags =
+            self.tags.values().filter(|tag| !self.is_removed(&tag.payload_hash, tag.revision));
+        tags.flat_map(|tag| &tag.add_records)
     }
 
     pub fn count_tags(&self) -> usize {

@@ -62,15 +62,6 @@ impl PinElement {
             self.pin = Some((record.clone(), pin));
         }
     }
-
-    pub(crate) fn apply_unpin(&mut self, record: &Record, revision: u32) {
-        let prevails = self.unpin.as_ref().is_none_or(|(current_revision, current)| {
-            (revision, current.get_sort_key()) > (*current_revision, record.get_sort_key())
-        });
-        if prevails {
-            self.unpin = Some((revision, record.clone()));
-        }
-    }
 }
 
 impl PinSet {
@@ -113,6 +104,11 @@ impl PinSet {
 
     pub fn iter_live(&self) -> impl Iterator<Item = &Pin> {
         self.iter_elements().filter_map(PinElement::get_live)
+    }
+
+    pub(crate) fn iter_live_records(&self) -> impl Iterator<Item = (&Record, &Pin)> {
+        self.iter_elements()
+            .filter_map(|element| Some((&element.pin.as_ref()?.0, element.get_live()?)))
     }
 
     pub fn is_referenced(&self, blob_hash: &Hash) -> bool {

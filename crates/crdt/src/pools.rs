@@ -3,38 +3,64 @@ use std::collections::BTreeMap;
 use mergemesh_types::{BlobRef, Hash};
 
 use crate::{
-    LiveContribution, Operation, OrSet, PinElement, PinSet, PoolDefinition, PoolFiles, Record,
+    Lifecycle, LiveContribution, Operation, OrSet, PinElement, PinSet, PoolDefinition, PoolFiles,
+    Record,
 };
 
 /// The state that a set of records describes.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Pools(BTreeMap<Hash, Pool>);
+pub struct Pools {
+    pools: BTreeMap<Hash, Pool>,
+    /// The highest generation of each name and recipe hash, and its pool id.
+    newest_generations: BTreeMap<(String, Hash), (u32, Hash)>,
+}
 
 /// The records of one pool id, which may arrive before the pool's definition.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Pool {
     creation: Option<(Record, PoolDefinition)>,
-    files: Option<(Record, PoolFiles)>,
-    is_deleted: bool,
+    /// The earliest record of each distinct bundle, in ascending sort key order.
+    files: Vec<(Record, PoolFiles)>,
+    has_unknown_record: bool,
+    pub lifecycle: Lifecycle,
     pub contributions: OrSet,
     pub pins: PinSet,
 }
 
-/// What a record changed in a pool that exists.
+/// What a record changed. `Files`, `Element` and `Pin` concern only pools that exist.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
+    /// The pool was created or restored.
     PoolCreated(Hash),
+    /// An existing pool was deleted or purged. The use of any of its blobs may have changed.
     PoolDeleted(Hash),
-    Files { pool_id: Hash, replaced_bundle: Option<Hash> },
-    Element { pool_id: Hash, before: Option<LiveContribution>, after: Option<LiveContribution> },
-    Pin { before: Option<[BlobRef; 2]>, after: Option<[BlobRef; 2]> },
+    /// A deleted pool was purged. This follows `PoolDeleted` if the pool existed.
+    PoolPurged(Hash),
+    /// A deleted pool that is not purged got a record, which may change the use of its blobs.
+    BlobUse(Hash),
+    /// The pool got its first record of an unknown kind.
+    UpgradeRequired(Hash),
+    Files(Hash),
+    Element {
+        pool_id: Hash,
+        before: Option<LiveContribution>,
+        after: Option<LiveContribution>,
+    },
+    Pin {
+        before: Option<[BlobRef; 2]>,
+        after: Option<[BlobRef; 2]>,
+    },
 }
 
 impl Pool {
+    /// Returns the creation record and its content, also if the pool is deleted.
+    pub fn get_any_creation(&self) -> Option<(&Record, &PoolDefinition)> {
+        self.creation.as_ref().map(|(record, definition)| (record, definition))
+    }
+
     /// Returns the creation record and its content, unless the pool is unknown or deleted.
     pub fn get_creation(&self) -> Option<(&Record, &PoolDefinition)> {
-        let (record, definition) = self.creation.as_ref().filter(|_| !self.is_deleted)?;
-        Some((record, definition))
+        self.get_any_creation().filter(|_| !self.is_deleted())
     }
 
     pub fn get_definition(&self) -> Option<&PoolDefinition> {
@@ -43,61 +69,42 @@ impl Pool {
 
     /// Returns the prevailing record of the config and tokenizer files, and its content.
     pub fn get_files(&self) -> Option<(&Record, &PoolFiles)> {
-        self.files.as_ref().map(|(record, files)| (record, files))
+        self.iter_files().next()
     }
 
+    /// Iterates over the prevailing files, and then over those that were stored concurrently.
+    pub fn iter_files(&self) -> impl Iterator<Item = (&Record, &PoolFiles)> {
+        self.files.iter().map(|(record, files)| (record, files))
+    }
+
+    /// Returns whether the pool is deleted, reversibly or not.
     pub fn is_deleted(&self) -> bool {
-        self.is_deleted
+        self.lifecycle.is_deleted()
     }
-}
 
-impl Pools {
-    pub fn apply(&mut self, record: &Record) -> Option<Change> {
-        match record.decode_operation()? {
-            Operation::CreatePool(definition) => {
-                let pool_id = definition.compute_pool_id();
-                let pool = self.0.entry(pool_id).or_default();
-                let current_key = pool.creation.as_ref().map(|(current, _)| current.get_sort_key());
-                if current_key.is_none_or(|key| record.get_sort_key() < key) {
-                    pool.creation = Some((record.clone(), definition));
-                }
-                (current_key.is_none() && !pool.is_deleted).then_some(Change::PoolCreated(pool_id))
-            }
-            Operation::SetFiles(files) => {
-                let pool_id = files.pool_id;
-                let pool = self.0.entry(pool_id).or_default();
-                let current_key = pool.files.as_ref().map(|(current, _)| current.get_sort_key());
-                if current_key.is_some_and(|key| key <= record.get_sort_key()) {
-                    return None;
-                }
-                let replaced = pool.files.replace((record.clone(), files));
-                let replaced_bundle = replaced.map(|(_, files)| files.bundle.hash);
-                pool.get_definition().map(|_| Change::Files { pool_id, replaced_bundle })
-            }
-            Operation::Revoke(_) => None,
-            Operation::DeletePool { pool_id } => {
-                let pool = self.0.entry(pool_id).or_default();
-                let existed = pool.get_definition().is_some();
-                pool.is_deleted = true;
-                existed.then_some(Change::PoolDeleted(pool_id))
-            }
-            Operation::Pin(pin) => {
-                let key = (pin.name.clone(), pin.set_digest);
-                self.update_pin(pin.pool_id, key, |element| element.apply_pin(record, pin))
-            }
-            Operation::Unpin { pool_id, name, set_digest, revision } => {
-                self.update_pin(pool_id, (name, set_digest), |element| {
-                    element.apply_unpin(record, revision)
-                })
-            }
-            Operation::Add(add) => self
-                .update_element(add.pool_id, &add.payload.hash, |set| set.apply_add(record, &add)),
-            Operation::Retract { pool_id, payload_hash, revision, .. } => {
-                self.update_element(pool_id, &payload_hash, |set| {
-                    set.apply_retraction(record, payload_hash, revision);
-                })
-            }
+    /// Returns whether the pool has a record that only a newer release can apply.
+    pub fn requires_upgrade(&self) -> bool {
+        self.has_unknown_record
+    }
+
+    fn apply_creation(&mut self, record: &Record, definition: PoolDefinition) {
+        let current = self.get_any_creation();
+        if current.is_none_or(|(current, _)| record.get_sort_key() < current.get_sort_key()) {
+            self.creation = Some((record.clone(), definition));
         }
+    }
+
+    fn apply_files(&mut self, record: &Record, files: PoolFiles) -> Option<Change> {
+        let (pool_id, bundle) = (files.pool_id, files.bundle);
+        let is_same_bundle = |(_, other): &(Record, PoolFiles)| other.bundle == bundle;
+        let current = self.files.iter().find(|entry| is_same_bundle(entry));
+        if current.is_some_and(|(current, _)| current.get_sort_key() <= record.get_sort_key()) {
+            return None;
+        }
+        self.files.retain(|entry| !is_same_bundle(entry));
+        self.files.push((record.clone(), files));
+        self.files.sort_by_key(|(record, _)| record.get_sort_key());
+        Some(Change::Files(pool_id))
     }
 
     fn update_element(
@@ -106,43 +113,135 @@ impl Pools {
         payload_hash: &Hash,
         update: impl FnOnce(&mut OrSet),
     ) -> Option<Change> {
-        let pool = self.0.entry(pool_id).or_default();
-        let before = pool.contributions.get_live(payload_hash);
-        update(&mut pool.contributions);
-        let after = pool.contributions.get_live(payload_hash);
-        let is_visible = before != after && pool.get_definition().is_some();
-        is_visible.then_some(Change::Element { pool_id, before, after })
+        let before = self.contributions.get_live(payload_hash);
+        update(&mut self.contributions);
+        let after = self.contributions.get_live(payload_hash);
+        (before != after).then_some(Change::Element { pool_id, before, after })
     }
 
     fn update_pin(
         &mut self,
-        pool_id: Hash,
         key: (String, Hash),
         update: impl FnOnce(&mut PinElement),
     ) -> Option<Change> {
-        let pool = self.0.entry(pool_id).or_default();
-        let [before, after] = pool.pins.update_element(key, update);
-        let is_visible = before != after && pool.get_definition().is_some();
-        is_visible.then_some(Change::Pin { before, after })
+        let [before, after] = self.pins.update_element(key, update);
+        (before != after).then_some(Change::Pin { before, after })
+    }
+
+    /// Returns the change of the pool's content, if there is one.
+    fn apply_operation(&mut self, record: &Record, operation: Operation) -> Option<Change> {
+        match operation {
+            Operation::CreatePool(definition) => self.apply_creation(record, definition),
+            Operation::DeletePool { .. } => self.lifecycle.apply_purge(record),
+            Operation::SoftDeletePool(deletion) => self.lifecycle.apply_deletion(record, deletion),
+            Operation::RestorePool { revision, .. } => {
+                self.lifecycle.apply_restore(record, revision)
+            }
+            Operation::RestrictResubmission { payload_hash, revision, .. } => {
+                self.contributions.apply_restriction(record, payload_hash, revision)
+            }
+            Operation::Revoke(_) => {}
+            Operation::SetFiles(files) => return self.apply_files(record, files),
+            Operation::Pin(pin) => {
+                let key = (pin.name.clone(), pin.set_digest);
+                return self.update_pin(key, |element| element.apply_pin(record, pin));
+            }
+            Operation::Unpin { name, set_digest, revision, .. } => {
+                return self.update_pin((name, set_digest), |element| {
+                    record.replace_if_prevailing(revision, &mut element.unpin)
+                });
+            }
+            Operation::Add(add) => {
+                let update = |set: &mut OrSet| set.apply_add(record, &add);
+                return self.update_element(add.pool_id, &add.payload.hash, update);
+            }
+            Operation::Retract { pool_id, payload_hash, revision, .. } => {
+                return self.update_element(pool_id, &payload_hash, |set| {
+                    set.apply_retraction(record, payload_hash, revision);
+                });
+            }
+        }
+        None
+    }
+}
+
+impl Pools {
+    pub fn apply(&mut self, record: &Record) -> Vec<Change> {
+        let Some(operation) = record.decode_operation() else {
+            return record.decode_envelope().map_or_else(Vec::new, |id| self.require_upgrade(id));
+        };
+        let Some(pool_id) = operation.get_pool_id() else { return Vec::new() };
+        let superseded_id = match &operation {
+            Operation::CreatePool(definition) => self.insert_generation(pool_id, definition),
+            _ => None,
+        };
+        let mut changes = superseded_id.map_or_else(Vec::new, |superseded_id| {
+            self.update_pool(superseded_id, |pool| {
+                pool.lifecycle.is_superseded = true;
+                None
+            })
+        });
+        changes.extend(self.update_pool(pool_id, |pool| pool.apply_operation(record, operation)));
+        changes
+    }
+
+    fn require_upgrade(&mut self, pool_id: Hash) -> Vec<Change> {
+        let mut is_first = false;
+        let mut changes = self.update_pool(pool_id, |pool| {
+            is_first = !std::mem::replace(&mut pool.has_unknown_record, true);
+            None
+        });
+        changes.extend(is_first.then_some(Change::UpgradeRequired(pool_id)));
+        changes
+    }
+
+    /// Returns the id of the older pool, if this one or the newest so far is now superseded.
+    fn insert_generation(&mut self, pool_id: Hash, definition: &PoolDefinition) -> Option<Hash> {
+        let key = (definition.name.clone(), definition.compute_recipe_hash());
+        let inserted = (definition.generation, pool_id);
+        let newest = self.newest_generations.entry(key).or_insert(inserted);
+        let (_, older_id) = inserted.min(*newest);
+        *newest = inserted.max(*newest);
+        (older_id != newest.1).then_some(older_id)
+    }
+
+    fn update_pool(
+        &mut self,
+        pool_id: Hash,
+        update: impl FnOnce(&mut Pool) -> Option<Change>,
+    ) -> Vec<Change> {
+        let pool = self.pools.entry(pool_id).or_default();
+        let (existed, was_purged) = (pool.get_definition().is_some(), pool.lifecycle.is_purged());
+        let was_deleted = pool.is_deleted();
+        let content_change = update(pool);
+        let change = match (existed, pool.get_definition().is_some()) {
+            (true, true) => content_change,
+            (false, true) => Some(Change::PoolCreated(pool_id)),
+            (true, false) => Some(Change::PoolDeleted(pool_id)),
+            (false, false) => ((was_deleted || pool.is_deleted()) && !pool.lifecycle.is_purged())
+                .then_some(Change::BlobUse(pool_id)),
+        };
+        let is_newly_purged = pool.lifecycle.is_purged() && !was_purged;
+        change.into_iter().chain(is_newly_purged.then_some(Change::PoolPurged(pool_id))).collect()
     }
 
     /// Returns the records of `pool_id`, whether or not the pool exists.
     pub fn get_pool(&self, pool_id: &Hash) -> Option<&Pool> {
-        self.0.get(pool_id)
+        self.pools.get(pool_id)
     }
 
-    /// Iterates over the pools that were created and not deleted.
+    /// Iterates over every pool id that a record names.
+    pub fn iter_all(&self) -> impl Iterator<Item = (&Hash, &Pool)> {
+        self.pools.iter()
+    }
+
+    /// Iterates over the pools that were created, deleted or not.
+    pub fn iter_created(&self) -> impl Iterator<Item = (&Hash, &PoolDefinition, &Pool)> {
+        self.iter_all().filter_map(|(id, pool)| Some((id, pool.get_any_creation()?.1, pool)))
+    }
+
+    /// Iterates over the pools that were created and are not deleted.
     pub fn iter_existing(&self) -> impl Iterator<Item = (&Hash, &PoolDefinition, &Pool)> {
-        self.0.iter().filter_map(|(pool_id, pool)| Some((pool_id, pool.get_definition()?, pool)))
-    }
-
-    /// Returns whether `blob_hash` is a base, a bundle of files, a live payload or part of a pin.
-    pub fn is_referenced(&self, blob_hash: &Hash) -> bool {
-        self.iter_existing().any(|(_, definition, pool)| {
-            definition.base.hash == *blob_hash
-                || pool.get_files().is_some_and(|(_, files)| files.bundle.hash == *blob_hash)
-                || pool.contributions.get_live(blob_hash).is_some()
-                || pool.pins.is_referenced(blob_hash)
-        })
+        self.iter_created().filter(|(.., pool)| !pool.is_deleted())
     }
 }

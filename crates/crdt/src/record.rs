@@ -3,15 +3,21 @@ use std::{borrow::Borrow, fmt, hash, sync::Arc};
 use mergemesh_types::{BlobRef, Hash, Weight};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::Pin;
+use crate::{Deletion, Pin, PoolFiles};
 
 /// The largest encoded record that the wire and disk formats carry.
 pub const MAX_RECORD_SIZE: usize = 64 * 1024;
 
-/// The encoding is positional: append variants, and never change an existing one.
+/// The index of the first [`Operation`] variant whose first field must be the pool id.
+const FIRST_ENVELOPED_KIND: u32 = 8;
+
+/// The encoding is positional: append variants, and never change an existing one. The first field
+/// of every appended variant is the pool id, so that an older node knows which pool to stop. A kind
+/// that concerns no pool has 32 zero bytes there.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation {
     CreatePool(PoolDefinition),
+    /// The purge, which no restore undoes.
     DeletePool {
         pool_id: Hash,
     },
@@ -23,7 +29,7 @@ pub enum Operation {
         revision: u32,
         team: String,
     },
-    SetFiles(crate::PoolFiles),
+    SetFiles(PoolFiles),
     Revoke(crate::Revocation),
     Pin(Pin),
     /// Removes the pin of this name, digest and `revision`, and its earlier revisions.
@@ -33,6 +39,36 @@ pub enum Operation {
         set_digest: Hash,
         revision: u32,
     },
+    SoftDeletePool(Deletion),
+    /// Undoes the deletions up to `revision`.
+    RestorePool {
+        pool_id: Hash,
+        revision: u32,
+    },
+    /// Accompanies an admin's retraction of `revision`: only an admin may add the next revision.
+    RestrictResubmission {
+        pool_id: Hash,
+        payload_hash: Hash,
+        revision: u32,
+    },
+}
+
+impl Operation {
+    pub fn get_pool_id(&self) -> Option<Hash> {
+        match self {
+            Self::CreatePool(definition) => Some(definition.compute_pool_id()),
+            Self::Revoke(_) => None,
+            Self::DeletePool { pool_id }
+            | Self::Add(Add { pool_id, .. })
+            | Self::Retract { pool_id, .. }
+            | Self::SetFiles(PoolFiles { pool_id, .. })
+            | Self::Pin(Pin { pool_id, .. })
+            | Self::Unpin { pool_id, .. }
+            | Self::SoftDeletePool(Deletion { pool_id, .. })
+            | Self::RestorePool { pool_id, .. }
+            | Self::RestrictResubmission { pool_id, .. } => Some(*pool_id),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,7 +78,7 @@ pub struct PoolDefinition {
     #[serde(with = "serde_bytes")]
     pub recipe: Vec<u8>,
     pub base: BlobRef,
-    /// How often this name and recipe were deleted before, since a deletion is permanent.
+    /// How often this name and recipe were deleted and created again before.
     pub generation: u32,
 }
 
@@ -73,8 +109,8 @@ pub struct Add {
 
 /// An immutable, hash-addressed operation: a timestamp followed by an [`Operation`], in postcard.
 ///
-/// Any bytes are a record. One that does not decode is stored and replicated but has no effect, so
-/// neither a newer release nor a defective record can stall replication.
+/// Any bytes are a record. One that does not decode is stored and replicated, and stops at most the
+/// pool that it names, so neither a newer release nor a defective record can stall replication.
 #[derive(Clone)]
 pub struct Record(Arc<Encoded>);
 
@@ -113,6 +149,22 @@ impl Record {
 
     pub fn decode_operation(&self) -> Option<Operation> {
         postcard::from_bytes::<(u64, Operation)>(self.as_bytes()).ok().map(|decoded| decoded.1)
+    }
+
+    /// Returns the pool id of a record of an appended kind, whether or not this release knows it.
+    pub fn decode_envelope(&self) -> Option<Hash> {
+        let (_, kind, pool_id) = postcard::from_bytes::<(u64, u32, Hash)>(self.as_bytes()).ok()?;
+        (kind >= FIRST_ENVELOPED_KIND && pool_id != Hash::default()).then_some(pool_id)
+    }
+
+    /// Keeps in `current` the earliest record of the highest revision.
+    pub(crate) fn replace_if_prevailing(&self, revision: u32, current: &mut Option<(u32, Self)>) {
+        let prevails = current.as_ref().is_none_or(|(current_revision, current)| {
+            (revision, current.get_sort_key()) > (*current_revision, self.get_sort_key())
+        });
+        if prevails {
+            *current = Some((revision, self.clone()));
+        }
     }
 }
 

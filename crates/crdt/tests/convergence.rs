@@ -1,6 +1,8 @@
 //! The replicated state is a join semilattice, and the live set follows the observed-remove rules.
 
-use mergemesh_crdt::{Add, Operation, Pin, PoolDefinition, PoolFiles, Pools, Record, RecordSet};
+use mergemesh_crdt::{
+    Add, Deletion, Operation, Pin, PoolDefinition, PoolFiles, Pools, Record, RecordSet,
+};
 use mergemesh_merge::compute_set_digest;
 use mergemesh_types::{BlobRef, Contribution, Hash, Weight, derive_contribution_id};
 use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
@@ -93,9 +95,12 @@ fn generate_records() -> impl Strategy<Value = Vec<Record>> {
         4 => (0..4u8, 0..3u32).prop_map(|(payload, revision)| create_retraction(payload, revision)),
         4 => (0..2u8, 0..2u8, 0..2u32).prop_map(|(name, digest, revision)| create_pin(name, digest, revision)),
         2 => (0..2u8, 0..2u8, 0..2u32).prop_map(|(name, digest, revision)| create_unpin(name, digest, revision)),
-        2 => (0..2u32).prop_map(|generation| Operation::CreatePool(create_definition(generation))),
+        2 => (0..3u32).prop_map(|generation| Operation::CreatePool(create_definition(generation))),
         2 => (0..3u8).prop_map(|byte| Operation::SetFiles(PoolFiles { pool_id: create_definition(0).compute_pool_id(), bundle: BlobRef { hash: Hash([byte; 32]), size: 8 }, files: Vec::new() })),
         1 => Just(Operation::DeletePool { pool_id: create_definition(1).compute_pool_id() }),
+        2 => (0..2u32, 0..3u32, 0..3u8).prop_map(|(generation, revision, byte)| Operation::SoftDeletePool(Deletion { pool_id: create_definition(generation).compute_pool_id(), revision, observed_prefixes: vec![[byte; 8]] })),
+        2 => (0..2u32, 0..3u32).prop_map(|(generation, revision)| Operation::RestorePool { pool_id: create_definition(generation).compute_pool_id(), revision }),
+        1 => (0..4u8, 0..3u32).prop_map(|(payload, revision)| Operation::RestrictResubmission { pool_id: create_definition(0).compute_pool_id(), payload_hash: Hash([payload; 32]), revision }),
     ];
     let record = prop_oneof![
         10 => (0..4u64, operation).prop_map(|(timestamp, operation)| Record::new(timestamp, &operation)),

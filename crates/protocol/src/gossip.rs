@@ -144,7 +144,7 @@ impl Core {
             if self.records.insert(record) {
                 self.anti_entropy.record_own_root(self.records.get_root());
                 self.revocations.apply(record);
-                if let Some(change) = self.pools.apply(record) {
+                for change in self.pools.apply(record) {
                     self.apply_change(change);
                 }
             }

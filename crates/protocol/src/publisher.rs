@@ -203,9 +203,10 @@ impl Core {
             // The publishers start from the state at the catch-up.
             _ if !self.is_caught_up() => {}
             Change::PoolCreated(pool_id) => self.start_publisher(pool_id, false),
-            Change::Files { pool_id, replaced_bundle } => {
-                self.fetch_pool_files(&pool_id);
-                replaced_bundle.into_iter().for_each(|hash| self.release_blob(hash));
+            Change::Files(pool_id) => self.fetch_pool_files(&pool_id),
+            Change::PoolPurged(_) | Change::BlobUse(_) => self.release_all_blobs(),
+            Change::UpgradeRequired(pool_id) => {
+                tracing::error!(%pool_id, "the pool has a record of an unknown kind; upgrade this node");
             }
             Change::PoolDeleted(pool_id) => {
                 self.publishers.remove(&pool_id);

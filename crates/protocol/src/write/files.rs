@@ -20,8 +20,9 @@ impl Core {
     }
 
     pub(crate) fn fetch_pool_files(&mut self, pool_id: &Hash) {
-        if let Some((_, files)) = self.pools.get_pool(pool_id).and_then(|pool| pool.get_files()) {
-            self.fetch_blob(files.bundle, false);
+        let files = self.pools.get_pool(pool_id).into_iter().flat_map(|pool| pool.iter_files());
+        for bundle in files.map(|(_, files)| files.bundle).collect::<Vec<_>>() {
+            self.fetch_blob(bundle, false);
         }
     }
 }

@@ -1,0 +1,129 @@
+//! Whether a pool is deleted: reversible deletions, restores and the purge.
+
+use std::collections::{BTreeSet, HashSet};
+
+use mergemesh_types::Hash;
+use serde::{Deserialize, Serialize};
+
+use crate::Record;
+
+/// A reversible deletion. One that observed more than [`Self::MAX_OBSERVED_COUNT`] writes is several
+/// records, each of which deletes the pool.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deletion {
+    pub pool_id: Hash,
+    /// How often the pool was restored before.
+    pub revision: u32,
+    /// The id prefixes of the records whose blobs may be evicted. A Bloom filter would be smaller,
+    /// but its false positives would evict writes that the deletion never observed.
+    pub observed_prefixes: Vec<[u8; 8]>,
+}
+
+impl Deletion {
+    /// This many prefixes fit in [`MAX_RECORD_SIZE`](crate::MAX_RECORD_SIZE).
+    pub const MAX_OBSERVED_COUNT: usize = 8000;
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Lifecycle {
+    /// The earliest purge.
+    purge: Option<Record>,
+    /// The deletions with the highest revision.
+    deletions: Option<Deletions>,
+    /// The earliest restore of the highest revision, which undoes the deletions up to it.
+    restore: Option<(u32, Record)>,
+    /// Whether a later generation exists, whose creator must have observed a deletion of this one.
+    pub(crate) is_superseded: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Deletions {
+    revision: u32,
+    /// In ascending sort key order.
+    records: Vec<Record>,
+    observed_prefixes: HashSet<[u8; 8]>,
+}
+
+fn get_id_prefix(record: &Record) -> [u8; 8] {
+    record.get_id().get_prefix().to_le_bytes()
+}
+
+impl Lifecycle {
+    pub(crate) fn apply_purge(&mut self, record: &Record) {
+        if self.purge.as_ref().is_none_or(|purge| record.get_sort_key() < purge.get_sort_key()) {
+            self.purge = Some(record.clone());
+        }
+    }
+
+    pub(crate) fn apply_deletion(&mut self, record: &Record, deletion: Deletion) {
+        let Deletion { revision, observed_prefixes, .. } = deletion;
+        self.deletions.take_if(|deletions| deletions.revision < revision);
+        let deletions =
+            self.deletions.get_or_insert_with(|| Deletions { revision, ..Deletions::default() });
+        if deletions.revision == revision && !deletions.records.contains(record) {
+            deletions.records.push(record.clone());
+            deletions.records.sort_by_key(Record::get_sort_key);
+            deletions.observed_prefixes.extend(observed_prefixes);
+        }
+    }
+
+    pub(crate) fn apply_restore(&mut self, record: &Record, revision: u32) {
+        record.replace_if_prevailing(revision, &mut self.restore);
+    }
+
+    pub fn is_purged(&self) -> bool {
+        self.purge.is_some()
+    }
+
+    /// Returns whether the pool is deleted, reversibly or not.
+    pub fn is_deleted(&self) -> bool {
+        let deleted_revision = self.deletions.as_ref().map(|deletions| deletions.revision);
+        let restored_revision = self.restore.as_ref().map(|(revision, _)| *revision);
+        self.is_purged()
+            || deleted_revision.max(self.is_superseded.then_some(0)) > restored_revision
+    }
+
+    /// Returns how often the pool was restored. The next deletion or restore has this revision.
+    pub fn get_revision(&self) -> u32 {
+        let after_restore = self.restore.as_ref().map(|(revision, _)| revision.saturating_add(1));
+        self.deletions.as_ref().map(|deletions| deletions.revision).max(after_restore).unwrap_or(0)
+    }
+
+    /// Returns the records of the reversible deletion that is in effect, the earliest first.
+    pub fn get_deletions(&self) -> &[Record] {
+        let deletions = self.deletions.as_ref().filter(|_| self.is_deleted());
+        deletions.map_or(&[], |deletions| &deletions.records)
+    }
+
+    /// Returns the time of the latest reversible deletion that is in effect.
+    pub fn get_deletion_time_ms(&self) -> Option<u64> {
+        self.get_deletions().last().map(Record::get_timestamp_ms)
+    }
+
+    /// Returns the one record from which another node can derive whether the pool is deleted.
+    pub fn get_deciding_record(&self) -> Option<&Record> {
+        let restore = self.restore.as_ref().map(|(_, record)| record);
+        self.purge.as_ref().or(self.get_deletions().first()).or(restore)
+    }
+
+    /// Returns whether a deletion of the highest revision had observed `record`.
+    pub(crate) fn has_observed(&self, record: &Record) -> bool {
+        let prefix = get_id_prefix(record);
+        self.deletions.as_ref().is_some_and(|all| all.observed_prefixes.contains(&prefix))
+    }
+
+    /// Returns the deletions that together observe `records`. There is at least one.
+    pub(crate) fn create_deletions<'a>(
+        &self,
+        pool_id: Hash,
+        records: impl Iterator<Item = &'a Record>,
+    ) -> Vec<Deletion> {
+        let prefixes = Vec::from_iter(records.map(get_id_prefix).collect::<BTreeSet<_>>());
+        let mut chunks = prefixes.chunks(Deletion::MAX_OBSERVED_COUNT);
+        let first_chunk = chunks.next().unwrap_or_default();
+        let revision = self.get_revision();
+        let create_deletion =
+            |chunk: &[_]| Deletion { pool_id, revision, observed_prefixes: chunk.to_vec() };
+        [first_chunk].into_iter().chain(chunks).map(create_deletion).collect()
+    }
+}

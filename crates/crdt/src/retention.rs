@@ -1,0 +1,99 @@
+//! Why a node holds a blob, and so whether it may delete it.
+
+use mergemesh_types::{BlobRef, Hash};
+
+use crate::{Deletion, Pool, Pools, Record};
+
+/// The variants are in ascending order of need, and a blob with several uses has the highest.
+/// `Retained` values are in eviction order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum BlobUse {
+    Unused,
+    /// Belongs to a deleted pool, whose deletion had observed it. It may be evicted.
+    Retained {
+        /// Whether it is a pin's model or manifest.
+        is_pinned: bool,
+        /// Whether it is the base or the config files, without which no payload is of use.
+        is_base: bool,
+        /// The wall clock of the node that coordinated the deletion.
+        removed_at_ms: u64,
+    },
+    /// Belongs to a deleted pool, and to a write that the deletion had not observed, or is the base
+    /// or the config files of such a write. It stays until the pool is purged.
+    Kept,
+    /// Belongs to an existing pool. Every node fetches it.
+    Required,
+}
+
+impl Pool {
+    /// Iterates over the records of the writes that have a blob and are still in effect.
+    fn iter_blob_records(&self) -> impl Iterator<Item = &Record> {
+        let pins = self.pins.iter_live_records().map(|(record, _)| record);
+        let files = self.iter_files().map(|(record, _)| record);
+        self.contributions.iter_live_records().chain(pins).chain(files)
+    }
+
+    /// Returns the deletions that observe every write that this pool has now.
+    pub fn create_deletions(&self, pool_id: Hash) -> Vec<Deletion> {
+        self.lifecycle.create_deletions(pool_id, self.iter_blob_records())
+    }
+
+    /// Iterates over the blobs that the pool needs while it exists, the base first.
+    pub fn iter_blobs(&self) -> impl Iterator<Item = BlobRef> {
+        let base = self.get_any_creation().map(|(_, definition)| definition.base);
+        base.into_iter()
+            .chain(self.iter_files().map(|(_, files)| files.bundle))
+            .chain(self.pins.iter_live().flat_map(|pin| pin.get_blobs()))
+            .chain(self.contributions.iter_live().map(|live| live.get_payload()))
+    }
+
+    fn is_base_or_bundle(&self, blob_hash: &Hash) -> bool {
+        self.get_any_creation().is_some_and(|(_, definition)| definition.base.hash == *blob_hash)
+            || self.iter_files().any(|(_, files)| files.bundle.hash == *blob_hash)
+    }
+
+    pub(crate) fn has_blob(&self, blob_hash: &Hash) -> bool {
+        self.is_base_or_bundle(blob_hash)
+            || self.contributions.get_live(blob_hash).is_some()
+            || self.pins.is_referenced(blob_hash)
+    }
+
+    fn get_blob_use(&self, blob_hash: &Hash) -> BlobUse {
+        if self.lifecycle.is_purged() || !self.has_blob(blob_hash) {
+            return BlobUse::Unused;
+        } else if !self.is_deleted() {
+            return self.get_definition().map_or(BlobUse::Unused, |_| BlobUse::Required);
+        }
+        let is_observed = |record| self.lifecycle.has_observed(record);
+        let (is_base, is_pinned) =
+            (self.is_base_or_bundle(blob_hash), self.pins.is_referenced(blob_hash));
+        let is_evictable = if is_base {
+            self.iter_blob_records().all(is_observed)
+        } else {
+            let mut pins = (self.pins.iter_live_records())
+                .filter(|(_, pin)| pin.get_blobs().iter().any(|blob| blob.hash == *blob_hash));
+            self.contributions.get_live_records(blob_hash).iter().all(is_observed)
+                && (!is_pinned || pins.all(|(record, _)| is_observed(record)))
+        };
+        match self.lifecycle.get_deletion_time_ms() {
+            // A record of an unknown kind may have restored the pool.
+            Some(removed_at_ms) if is_evictable && !self.requires_upgrade() => {
+                BlobUse::Retained { is_pinned, is_base, removed_at_ms }
+            }
+            _ => BlobUse::Kept,
+        }
+    }
+}
+
+impl Pools {
+    /// Takes time in proportion to the pool count, and for a deleted pool's base to its writes.
+    pub fn get_blob_use(&self, blob_hash: &Hash) -> BlobUse {
+        let uses = self.iter_all().map(|(_, pool)| pool.get_blob_use(blob_hash));
+        uses.max().unwrap_or(BlobUse::Unused)
+    }
+
+    /// Returns whether the blob is [`BlobUse::Required`].
+    pub fn is_referenced(&self, blob_hash: &Hash) -> bool {
+        self.iter_existing().any(|(.., pool)| pool.has_blob(blob_hash))
+    }
+}
