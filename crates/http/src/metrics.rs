@@ -180,8 +180,8 @@ impl Metrics {
             ("rebuilds", "Models merged again from verified payloads", counters.rebuilds),
             ("merges", "Finished merges", merge_counters.merges),
             ("merged_deltas", "Deltas that merges read", merge_counters.merged_deltas),
-            ("checkpoints", "Checkpoints written", merge_counters.checkpoints),
-            ("checkpoint_reads", "Merges that read a checkpoint", merge_counters.checkpoint_reads),
+            ("checkpoints", "Snapshots written", merge_counters.snapshots),
+            ("checkpoint_reads", "Merges that read a snapshot", merge_counters.snapshot_reads),
         ] {
             registry.register(name, help, ConstCounter::new(value));
         }

@@ -17,7 +17,7 @@ pub mod reference;
 
 pub use engine::{
     CancellationFlag, Engine, EngineOptions, MemoryBudget, MergedModel, OpenPayload,
-    TEMPORARY_CHECKPOINT_SUFFIX, Tuning, list_simd_levels,
+    TEMPORARY_SNAPSHOT_SUFFIX, Tuning, list_simd_levels,
 };
 pub use error::MergeError;
 pub use manifest::{Manifest, compute_set_digest, hash_set};

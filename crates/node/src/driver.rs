@@ -181,7 +181,7 @@ impl Driver {
         driver.spawn(driver.clone().run_timer());
         driver.spawn(storage::scrub_models(driver.clone(), scrub_interval));
         driver.spawn(archive::remove_deleted_histories(driver.clone()));
-        driver.spawn(merger::maintain_checkpoints(driver.clone(), scrub_interval));
+        driver.spawn(merger::maintain_snapshots(driver.clone(), scrub_interval));
         Ok(driver)
     }
 

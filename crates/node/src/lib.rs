@@ -31,7 +31,7 @@ use crate::driver::Driver;
 
 pub const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
 pub const DEFAULT_MERGE_MEMORY: usize = 512 << 20;
-pub const DEFAULT_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(45);
+pub const DEFAULT_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(45);
 
 pub struct NodeConfig {
     pub data_directory: PathBuf,
@@ -46,8 +46,8 @@ pub struct NodeConfig {
     pub io_threads: usize,
     /// The most bytes of accumulators that stay in memory, over all pools.
     pub merge_memory: usize,
-    /// The longest delay from a merge to the start of its checkpoint.
-    pub checkpoint_interval: Duration,
+    /// The longest delay from a merge to the start of its snapshot.
+    pub snapshot_interval: Duration,
     /// The shortest time between two verifications of each stored file.
     pub scrub_interval: Duration,
     /// The most bytes of model files to keep for versions that clients asked for recently.
@@ -98,7 +98,7 @@ pub(crate) struct Disk {
 
 fn open_disk(config: &NodeConfig) -> Result<(Disk, RecordLog, RestoredState)> {
     let directory = DataDirectory::open(&config.data_directory)?;
-    merger::delete_incomplete_checkpoints(&directory)?;
+    merger::delete_incomplete_snapshots(&directory)?;
     let reserve = Arc::new(Reserve::open(&directory.get_path("reserve"))?);
     let (blobs, files) = BlobStore::open(directory.get_path("payloads"), reserve.clone())?;
     let (record_log, records) = RecordLog::open(&directory.get_path("records.log"))?;

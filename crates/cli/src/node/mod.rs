@@ -17,7 +17,7 @@ use mergemesh_api::{quote_text, validate_region_name};
 use mergemesh_auth::{ClusterKey, TokenAuthority};
 use mergemesh_http::{HttpConfig, Limits, load_tls_config, serve_http};
 use mergemesh_node::{
-    DEFAULT_CHECKPOINT_INTERVAL, DEFAULT_MERGE_MEMORY, DEFAULT_SCRUB_INTERVAL,
+    DEFAULT_MERGE_MEMORY, DEFAULT_SCRUB_INTERVAL, DEFAULT_SNAPSHOT_INTERVAL,
     DEFAULT_VERSION_CACHE_SIZE, Node, NodeConfig, bind_listener, limit_allocator_arenas,
 };
 use settings::{LogFormat, NodeSettings};
@@ -144,11 +144,9 @@ fn create_node_config(settings: &NodeSettings) -> Result<NodeConfig> {
         merge_memory: settings
             .merge_memory
             .map_or(DEFAULT_MERGE_MEMORY, |mebibytes| (mebibytes as usize) << 20),
-        checkpoint_interval: settings
+        snapshot_interval: settings
             .checkpoint_interval
-            .map_or(DEFAULT_CHECKPOINT_INTERVAL, |seconds| {
-                Duration::from_secs(seconds.get().into())
-            }),
+            .map_or(DEFAULT_SNAPSHOT_INTERVAL, |seconds| Duration::from_secs(seconds.get().into())),
         scrub_interval: settings
             .scrub_interval
             .map_or(DEFAULT_SCRUB_INTERVAL, |seconds| Duration::from_secs(seconds.get().into())),

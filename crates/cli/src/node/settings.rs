@@ -50,7 +50,7 @@ pub struct NodeSettings {
     /// The limit on the merge's accumulators in memory, over all pools [default: 512]
     #[arg(long, env = "MERGEMESH_MERGE_MEMORY", value_name = "MIB")]
     pub merge_memory: Option<u32>,
-    /// The longest delay from a merge to its checkpoint [default: 45]
+    /// The longest delay from a merge to the snapshot of its sums [default: 45]
     #[arg(long, env = "MERGEMESH_CHECKPOINT_INTERVAL", value_name = "SECONDS")]
     pub checkpoint_interval: Option<NonZeroU32>,
     /// Threads for downloads; up to 4 more move chunks, and N / 4 handle requests and messages

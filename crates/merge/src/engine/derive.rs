@@ -17,10 +17,10 @@ use mergemesh_types::{BlobRef, ContributionSet, Hash, count_chunks};
 
 use super::{
     Engine, MergedModel, OpenPayload,
-    checkpoint::Checkpoint,
     parallel::map_in_parallel,
     pass::Pass,
     snapshot::Snapshot,
+    summed_set::SummedSet,
     sums::TileSums,
     tile::Tile,
     update::{Changes, PassError, Updater},
@@ -34,10 +34,10 @@ const MAX_THREAD_COUNT: usize = 4;
 struct Derivation<'a> {
     engine: &'a Engine,
     plan: &'a SetPlan,
-    target: &'a Arc<Snapshot>,
+    target: &'a Arc<SummedSet>,
     open_payload: &'a OpenPayload<'a>,
     lost_payloads: &'a BTreeSet<Hash>,
-    checkpoint: Option<Arc<Checkpoint>>,
+    snapshot: Option<Arc<Snapshot>>,
     is_restored: AtomicBool,
 }
 /// How long each chunk waits for a running merge. Back-to-back merges cannot starve a derivation.
@@ -51,7 +51,7 @@ impl Engine {
         steps.for_each(|_| std::thread::sleep(WAIT_STEP));
     }
 
-    /// Like [`Engine::advance_to_set`], but leaves the accumulators and the checkpoint unchanged, and may
+    /// Like [`Engine::advance_to_set`], but leaves the accumulators and the snapshot unchanged, and may
     /// run during a merge. It reads only the deltas by which the set differs from theirs, unless a
     /// direct merge reads fewer or the set's masks are redrawn.
     pub fn derive_set(
@@ -62,11 +62,11 @@ impl Engine {
     ) -> Result<MergedModel, MergeError> {
         let plan = SetPlan::new(&self.recipe, contributions)?;
         let capacity = self.state.lock().capacity.max(contributions.len().next_power_of_two());
-        let target = Arc::new(Snapshot { contributions: contributions.clone(), capacity });
+        let target = Arc::new(SummedSet { contributions: contributions.clone(), capacity });
         let base_hash = self.recipe.get_base_payload_hash();
         let base =
             open_payload(&base_hash).map_err(|error| MergeError::for_payload(base_hash, error))?;
-        let (mut lost_payloads, mut is_checkpoint_usable) = (BTreeSet::new(), true);
+        let (mut lost_payloads, mut is_snapshot_usable) = (BTreeSet::new(), true);
         loop {
             let derivation = Derivation {
                 engine: self,
@@ -74,7 +74,7 @@ impl Engine {
                 target: &target,
                 open_payload,
                 lost_payloads: &lost_payloads,
-                checkpoint: self.get_checkpoint().filter(|_| is_checkpoint_usable),
+                snapshot: self.get_snapshot().filter(|_| is_snapshot_usable),
                 is_restored: AtomicBool::new(false),
             };
             match derivation.write_model(&*base, sink) {
@@ -83,7 +83,7 @@ impl Engine {
                     return Ok(merged);
                 }
                 Err(PassError::Merge(error)) => return Err(error),
-                Err(PassError::Checkpoint(_)) => is_checkpoint_usable = false,
+                Err(PassError::Snapshot(_)) => is_snapshot_usable = false,
                 Err(PassError::LostPayload(payload_hash, _)) => {
                     _ = lost_payloads.insert(payload_hash)
                 }
@@ -152,22 +152,22 @@ impl<'a> Derivation<'a> {
             let shape = self.engine.get_shape(tile);
             // The pages are touched before the lock is taken.
             let mut sums = TileSums::new(shape, scratch.spare_sums.pop().unwrap_or_default());
-            let snapshot = self.engine.tiles[tile_index].lock().as_ref().map(|resident| {
+            let summed_set = self.engine.tiles[tile_index].lock().as_ref().map(|resident| {
                 sums.copy_from(&resident.sums);
-                resident.snapshot.clone()
+                resident.summed_set.clone()
             });
-            if let Some(snapshot) = snapshot
-                && let Some(changes) = pass.updater.prepare_changes(&snapshot, is_parallel)?
+            if let Some(summed_set) = summed_set
+                && let Some(changes) = pass.updater.prepare_changes(&summed_set, is_parallel)?
             {
                 return Ok(Some((sums, changes)));
             }
-            if let Some(checkpoint) = &self.checkpoint
+            if let Some(snapshot) = &self.snapshot
                 && let Some(changes) = pass
                     .updater
-                    .prepare_changes(checkpoint.get_snapshot(tile_index), is_parallel)?
+                    .prepare_changes(snapshot.get_summed_set(tile_index), is_parallel)?
             {
                 let mut sums = TileSums::new(shape, sums.narrow);
-                checkpoint.read_tile(tile_index, &mut sums).map_err(PassError::Checkpoint)?;
+                snapshot.read_tile(tile_index, &mut sums).map_err(PassError::Snapshot)?;
                 self.is_restored.store(true, Ordering::Relaxed);
                 return Ok(Some((sums, changes)));
             }

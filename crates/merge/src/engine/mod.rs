@@ -1,13 +1,12 @@
 //! The incremental merge. `docs/merge-engine.md` explains the design.
 //!
 //! The model file is divided into tiles. A tile's accumulators carry the set that they describe, and
-//! are in memory, in the checkpoint, or absent, which is the empty set. A merge takes each tile from
+//! are in memory, in the snapshot, or absent, which is the empty set. A merge takes each tile from
 //! the best of these and applies the difference, so an incremental update, a restart, a rebuild and
 //! a direct merge are one code path.
 
 mod cache;
 mod cancellation;
-mod checkpoint;
 mod derive;
 mod index;
 mod kernels;
@@ -17,6 +16,7 @@ mod pass;
 mod persist;
 mod scan;
 mod snapshot;
+mod summed_set;
 mod sums;
 mod tile;
 mod trim;
@@ -32,18 +32,18 @@ use parking_lot::Mutex;
 
 use self::{
     cache::IndexCache,
-    checkpoint::{Checkpoint, identify_format},
     options::Reservation,
     pass::Pass,
-    snapshot::Snapshot,
+    snapshot::{Snapshot, identify_format},
+    summed_set::SummedSet,
     sums::{Planes, Shape, TileSums},
     tile::{Tile, TileMask},
     update::{PassError, Updater},
 };
 pub use self::{
     cancellation::CancellationFlag,
-    checkpoint::TEMPORARY_CHECKPOINT_SUFFIX,
     options::{EngineOptions, MemoryBudget, Tuning, list_simd_levels},
+    snapshot::TEMPORARY_SNAPSHOT_SUFFIX,
 };
 pub(crate) use self::{
     index::PayloadIndex,
@@ -73,12 +73,12 @@ pub struct MergedModel {
     pub model: BlobRef,
     /// The count of deltas that were read.
     pub delta_count: usize,
-    /// Whether accumulators were read from the checkpoint.
+    /// Whether accumulators were read from the snapshot.
     pub is_restored: bool,
 }
 
 struct ResidentTile {
-    snapshot: Arc<Snapshot>,
+    summed_set: Arc<SummedSet>,
     sums: TileSums,
     reservation: Reservation,
 }
@@ -86,12 +86,12 @@ struct ResidentTile {
 #[derive(Default)]
 struct State {
     /// The set of the last successful merge.
-    latest: Option<Arc<Snapshot>>,
+    latest: Option<Arc<SummedSet>>,
     is_accumulating: bool,
     capacity: usize,
-    checkpoint: Option<Arc<Checkpoint>>,
-    checkpoint_path: Option<PathBuf>,
-    damaged_checkpoint_count: u64,
+    snapshot: Option<Arc<Snapshot>>,
+    snapshot_path: Option<PathBuf>,
+    damaged_snapshot_count: u64,
 }
 
 /// Merges successive sets of one recipe, and reuses the sums of earlier ones.
@@ -112,11 +112,11 @@ pub struct Engine {
     index_cache: Mutex<IndexCache>,
     state: Mutex<State>,
     merge_lock: Mutex<()>,
-    checkpoint_file_lock: Mutex<()>,
+    snapshot_file_lock: Mutex<()>,
 }
 
 impl Engine {
-    /// Scans the base, and opens the checkpoint if there is a valid one.
+    /// Scans the base, and opens the snapshot if there is a valid one.
     pub fn open(
         recipe: &Recipe,
         open_payload: &OpenPayload<'_>,
@@ -167,16 +167,16 @@ impl Engine {
         let tile_size = tile_size.next_power_of_two().clamp(64, CHUNK_SIZE) as u64;
         let format = identify_format(&recipe.compute_hash(), tile_size);
 
-        let mut state = State { checkpoint_path: options.checkpoint_path, ..State::default() };
-        let checkpoint = state.checkpoint_path.as_ref().map(|path| Checkpoint::open(path, &format));
+        let mut state = State { snapshot_path: options.snapshot_path, ..State::default() };
+        let snapshot = state.snapshot_path.as_ref().map(|path| Snapshot::open(path, &format));
         let mut damage = None;
-        match checkpoint {
-            Some(Ok(checkpoint)) => {
+        match snapshot {
+            Some(Ok(snapshot)) => {
                 let capacities =
-                    checkpoint.get_snapshots().iter().map(|snapshot| snapshot.capacity);
+                    snapshot.get_summed_sets().iter().map(|summed_set| summed_set.capacity);
                 state.capacity = capacities.max().unwrap_or(0);
                 state.is_accumulating = true;
-                state.checkpoint = Some(Arc::new(checkpoint));
+                state.snapshot = Some(Arc::new(snapshot));
             }
             Some(Err(error)) if error.kind() != io::ErrorKind::NotFound => damage = Some(error),
             _ => {}
@@ -198,9 +198,9 @@ impl Engine {
             index_cache: Mutex::default(),
             state: Mutex::new(state),
             merge_lock: Mutex::default(),
-            checkpoint_file_lock: Mutex::default(),
+            snapshot_file_lock: Mutex::default(),
         };
-        damage.inspect(|error| engine.discard_damaged_checkpoint(error));
+        damage.inspect(|error| engine.discard_damaged_snapshot(error));
         Ok(engine)
     }
 
@@ -209,9 +209,9 @@ impl Engine {
         self.model_layout.get_size()
     }
 
-    /// Returns how many checkpoints failed verification since the last call.
-    pub fn take_damaged_checkpoint_count(&self) -> u64 {
-        std::mem::take(&mut self.state.lock().damaged_checkpoint_count)
+    /// Returns how many snapshots failed verification since the last call.
+    pub fn take_damaged_snapshot_count(&self) -> u64 {
+        std::mem::take(&mut self.state.lock().damaged_snapshot_count)
     }
 
     pub(crate) fn insert_index(&self, payload_hash: Hash, index: PayloadIndex) {
@@ -251,7 +251,7 @@ impl Engine {
         let _merge_guard = self.merge_lock.lock();
         let plan = SetPlan::new(&self.recipe, contributions)?;
         let (capacity, is_accumulating) = self.choose_accumulators(contributions.len());
-        let target = Arc::new(Snapshot { contributions: contributions.clone(), capacity });
+        let target = Arc::new(SummedSet { contributions: contributions.clone(), capacity });
         let base_hash = self.recipe.get_base_payload_hash();
         let base =
             open_payload(&base_hash).map_err(|error| MergeError::for_payload(base_hash, error))?;
@@ -275,7 +275,7 @@ impl Engine {
                 // A cancelled scan fails like an unreadable payload.
                 Err(_) if cancellation.is_cancelled() => return Err(MergeError::Cancelled),
                 Err(PassError::Merge(error)) => return Err(error),
-                Err(PassError::Checkpoint(error)) => self.discard_damaged_checkpoint(&error),
+                Err(PassError::Snapshot(error)) => self.discard_damaged_snapshot(&error),
                 Err(PassError::LostPayload(payload_hash, error)) => {
                     tracing::warn!(%error, "cannot subtract a contribution; rebuilding accumulators");
                     lost_payloads.insert(payload_hash);
@@ -294,7 +294,7 @@ impl Engine {
         let Some(direct_limit) = self.get_direct_limit() else { return (state.capacity, false) };
         // With hysteresis, a set that crosses the limit back and forth is not rebuilt each time.
         let limit = if state.is_accumulating { direct_limit / 2 } else { direct_limit };
-        let has_storage = self.memory_budget.get_limit() > 0 || state.checkpoint_path.is_some();
+        let has_storage = self.memory_budget.get_limit() > 0 || state.snapshot_path.is_some();
         state.is_accumulating = has_storage && (must_accumulate || set_size > limit);
         (state.capacity, state.is_accumulating)
     }
@@ -339,10 +339,10 @@ impl Engine {
         self.index_cache.lock().evict_unused(size_limit);
     }
 
-    fn discard_damaged_checkpoint(&self, error: &io::Error) {
-        tracing::warn!(%error, "the checkpoint is damaged; rebuilding accumulators");
-        self.state.lock().damaged_checkpoint_count += 1;
-        self.delete_checkpoint();
+    fn discard_damaged_snapshot(&self, error: &io::Error) {
+        tracing::warn!(%error, "the snapshot is damaged; rebuilding accumulators");
+        self.state.lock().damaged_snapshot_count += 1;
+        self.delete_snapshot();
     }
 
     fn create_header(&self, set_digest: &Hash) -> Vec<u8> {

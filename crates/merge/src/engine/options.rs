@@ -16,8 +16,8 @@ pub struct EngineOptions {
     pub thread_count: usize,
     /// The memory for accumulators. The default has none, which suits a single merge.
     pub memory_budget: Arc<MemoryBudget>,
-    /// The checkpoint file. Without one, accumulators exist only in memory.
-    pub checkpoint_path: Option<PathBuf>,
+    /// The snapshot file. Without one, accumulators exist only in memory.
+    pub snapshot_path: Option<PathBuf>,
     pub tuning: Tuning,
 }
 
@@ -32,7 +32,7 @@ pub struct Tuning {
     pub bytes_per_thread: u64,
     /// A tensor of more bytes is read again for each step of its trim instead of being buffered.
     pub max_buffered_tensor_size: u64,
-    /// Keeps accumulators and checkpoints even where a direct merge is cheaper.
+    /// Keeps accumulators and snapshots even where a direct merge is cheaper.
     pub must_accumulate: bool,
     /// The contribution count for which new i64 sums leave room, at least.
     pub min_capacity: usize,

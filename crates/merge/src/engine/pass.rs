@@ -10,8 +10,8 @@ use mergemesh_types::{BlobRef, Hash, count_chunks, get_chunk_range};
 
 use super::{
     Engine, ResidentTile,
-    checkpoint::Checkpoint,
     options::Reservation,
+    snapshot::Snapshot,
     sums::{Shape, TileSums},
     tile::{Tile, TileMask},
     update::{Changes, PassError, Updater},
@@ -22,7 +22,7 @@ use crate::{MergeError, plan::SetPlan};
 /// Where a tile's accumulators come from, with the changes that they need.
 enum Origin {
     Memory(Changes),
-    Checkpoint(Changes),
+    Snapshot(Changes),
     Empty,
     /// A later merge builds them, and this one merges the tile directly.
     Deferred,
@@ -32,7 +32,7 @@ pub(super) struct Pass<'a> {
     engine: &'a Engine,
     plan: &'a SetPlan,
     pub updater: Updater<'a>,
-    checkpoint: Option<Arc<Checkpoint>>,
+    snapshot: Option<Arc<Snapshot>>,
     /// One for each tile, or empty if the set is merged directly.
     origins: Vec<Origin>,
     /// The whole set, or empty if no tile needs it.
@@ -45,8 +45,8 @@ impl<'a> Pass<'a> {
     /// Returns a pass that reads no accumulators itself.
     pub fn without_origins(engine: &'a Engine, plan: &'a SetPlan, updater: Updater<'a>) -> Self {
         let is_redrawn = plan.masks.as_ref().is_some_and(|masks| !masks.is_rotating());
-        let (checkpoint, origins, additions) = Default::default();
-        Self { engine, plan, updater, checkpoint, origins, additions, is_redrawn }
+        let (snapshot, origins, additions) = Default::default();
+        Self { engine, plan, updater, snapshot, origins, additions, is_redrawn }
     }
 
     pub fn prepare(
@@ -55,23 +55,23 @@ impl<'a> Pass<'a> {
         mut updater: Updater<'a>,
         is_accumulating: bool,
     ) -> Result<Self, PassError> {
-        let checkpoint = engine.get_checkpoint();
+        let snapshot = engine.get_snapshot();
         let mut origins = Vec::new();
         let mut build_quota = 0..engine.count_built_tiles(updater.target.contributions.len());
         for (tile_index, slot) in engine.tiles.iter().enumerate() {
-            let resident_snapshot = slot.lock().as_ref().map(|tile| tile.snapshot.clone());
+            let resident_summed_set = slot.lock().as_ref().map(|tile| tile.summed_set.clone());
             let mut origin = None;
-            if let Some(snapshot) = resident_snapshot.filter(|_| is_accumulating) {
-                origin = updater.prepare_changes(&snapshot, true)?.map(Origin::Memory);
+            if let Some(summed_set) = resident_summed_set.filter(|_| is_accumulating) {
+                origin = updater.prepare_changes(&summed_set, true)?.map(Origin::Memory);
             }
             if origin.is_none() {
                 *slot.lock() = None;
             }
-            if let Some(checkpoint) =
-                checkpoint.as_ref().filter(|_| is_accumulating && origin.is_none())
+            if let Some(snapshot) =
+                snapshot.as_ref().filter(|_| is_accumulating && origin.is_none())
             {
-                let snapshot = checkpoint.get_snapshot(tile_index);
-                origin = updater.prepare_changes(snapshot, true)?.map(Origin::Checkpoint);
+                let summed_set = snapshot.get_summed_set(tile_index);
+                origin = updater.prepare_changes(summed_set, true)?.map(Origin::Snapshot);
             }
             let choose_build = || build_quota.next().map_or(Origin::Deferred, |_| Origin::Empty);
             origins.extend(is_accumulating.then(|| origin.unwrap_or_else(choose_build)));
@@ -83,7 +83,7 @@ impl<'a> Pass<'a> {
         if needs_set {
             pass.additions = pass.updater.prepare_additions(true)?;
         }
-        Ok(Self { checkpoint, origins, ..pass })
+        Ok(Self { snapshot, origins, ..pass })
     }
 
     /// Estimates the bytes of memory traffic of a pass that reads `delta_count` deltas.
@@ -175,7 +175,7 @@ impl<'a> Pass<'a> {
         self.updater.cancellation.ensure_not_cancelled()?;
         let tile = self.engine.create_tile(tile_index);
         let mask = self.derive_mask(&tile);
-        // The lock makes a checkpoint wait, so it sees the tile before or after its update.
+        // The lock makes a snapshot wait, so it sees the tile before or after its update.
         let mut slot = self.engine.tiles[tile_index].lock();
         let transient =
             self.update_accumulators(tile_index, &tile, mask.as_ref(), &mut slot, scratch)?;
@@ -248,7 +248,7 @@ impl<'a> Pass<'a> {
                     engine.memory_budget.reserve_memory(shape.count_sums() * size_of::<i64>());
                 let buffer = match (&reservation, origin) {
                     (Some(_), _) => AlignedBuffer::default(),
-                    (None, Origin::Checkpoint(_)) if !self.is_redrawn => {
+                    (None, Origin::Snapshot(_)) if !self.is_redrawn => {
                         scratch.spare_sums.pop().unwrap_or_default()
                     }
                     (None, _) => return Ok(None),
@@ -256,10 +256,10 @@ impl<'a> Pass<'a> {
                 (TileSums::new(shape, buffer), reservation)
             }
         };
-        let changes = match (origin, &self.checkpoint) {
+        let changes = match (origin, &self.snapshot) {
             (Origin::Memory(changes), _) => changes,
-            (Origin::Checkpoint(changes), Some(checkpoint)) => {
-                checkpoint.read_tile(tile_index, &mut sums).map_err(PassError::Checkpoint)?;
+            (Origin::Snapshot(changes), Some(snapshot)) => {
+                snapshot.read_tile(tile_index, &mut sums).map_err(PassError::Snapshot)?;
                 changes
             }
             _ => &self.additions,
@@ -276,12 +276,12 @@ impl<'a> Pass<'a> {
             reservation.try_resize(sums.compute_size()).then_some(reservation)
         };
         let Some(reservation) = reservation.and_then(resize) else { return Ok(Some(sums)) };
-        *slot = Some(ResidentTile { snapshot: self.updater.target.clone(), sums, reservation });
+        *slot = Some(ResidentTile { summed_set: self.updater.target.clone(), sums, reservation });
         Ok(None)
     }
 
     pub fn is_restored(&self) -> bool {
-        self.origins.iter().any(|origin| matches!(origin, Origin::Checkpoint(_)))
+        self.origins.iter().any(|origin| matches!(origin, Origin::Snapshot(_)))
     }
 
     /// Returns whether the next pass will read the same deltas again. Call it after this one.

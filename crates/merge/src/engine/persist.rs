@@ -1,27 +1,27 @@
-//! When a checkpoint is written, and how that runs beside merges.
+//! When a snapshot is written, and how that runs beside merges.
 
 use std::{collections::BTreeSet, fs, io, path::Path, sync::Arc};
 
 use super::{
     Engine, OpenPayload,
-    checkpoint::{Checkpoint, CheckpointWriter},
-    snapshot::Snapshot,
+    snapshot::{Snapshot, SnapshotWriter},
+    summed_set::SummedSet,
     sums::TileSums,
     update::{PassError, Updater},
 };
 
-/// A checkpoint is kept only if the set's payloads are this many times its size. Otherwise a
+/// A snapshot is kept only if the set's payloads are this many times its size. Otherwise a
 /// rebuild is hardly slower than reading it.
-const MIN_SET_TO_CHECKPOINT_RATIO: u64 = 4;
+const MIN_SET_TO_SNAPSHOT_RATIO: u64 = 4;
 
 impl Engine {
-    pub(super) fn get_checkpoint(&self) -> Option<Arc<Checkpoint>> {
-        self.state.lock().checkpoint.clone()
+    pub(super) fn get_snapshot(&self) -> Option<Arc<Snapshot>> {
+        self.state.lock().snapshot.clone()
     }
 
-    /// Returns whether there is a checkpoint, which may need payloads that have left the set.
-    pub fn has_checkpoint(&self) -> bool {
-        self.get_checkpoint().is_some()
+    /// Returns whether there is a snapshot, which may need payloads that have left the set.
+    pub fn has_snapshot(&self) -> bool {
+        self.get_snapshot().is_some()
     }
 
     /// Returns the size in bytes of all accumulators, without i128 parts, unpacked weights and padding.
@@ -32,14 +32,14 @@ impl Engine {
         element_count * (self.count_planes() * size_of::<i64>()) as u64
     }
 
-    /// Makes the checkpoint independent of every payload that left the set before the last merge:
+    /// Makes the snapshot independent of every payload that left the set before the last merge:
     /// writes a new one, keeps the old one if it lacks only a few additions, or deletes it if the
     /// set is too small to need one. Returns whether it wrote one. After an error there is none.
     ///
     /// `admit_size` may refuse the disk space. `before_commit` runs when every tile is copied, and
     /// before the new file replaces the old. Merges can run meanwhile, and wait only while one
     /// tile is copied. Only one call may run at a time.
-    pub fn update_checkpoint(
+    pub fn update_snapshot(
         &self,
         open_payload: &OpenPayload<'_>,
         admit_size: impl FnOnce(u64) -> io::Result<()>,
@@ -47,59 +47,59 @@ impl Engine {
     ) -> io::Result<bool> {
         let (path, target, is_accumulating) = {
             let state = self.state.lock();
-            (state.checkpoint_path.clone(), state.latest.clone(), state.is_accumulating)
+            (state.snapshot_path.clone(), state.latest.clone(), state.is_accumulating)
         };
         let (Some(path), Some(target)) = (path, target) else { return Ok(false) };
         let size = self.estimate_accumulator_size();
         let set_size = self.get_model_size().saturating_mul(target.contributions.len() as u64);
         let must_accumulate = self.indexer.tuning.must_accumulate;
-        if !is_accumulating || !must_accumulate && set_size < MIN_SET_TO_CHECKPOINT_RATIO * size {
-            self.delete_checkpoint();
+        if !is_accumulating || !must_accumulate && set_size < MIN_SET_TO_SNAPSHOT_RATIO * size {
+            self.delete_snapshot();
             return Ok(false);
         }
         let max_addition_count = if must_accumulate { 0 } else { 2 * self.count_planes() };
-        let is_recent = |snapshot: &Arc<Snapshot>| {
-            let changes = snapshot.list_changes(&target);
-            snapshot.capacity == target.capacity
+        let is_recent = |summed_set: &Arc<SummedSet>| {
+            let changes = summed_set.list_changes(&target);
+            summed_set.capacity == target.capacity
                 && changes.len() <= max_addition_count
                 && !changes.iter().any(|change| change.is_removal)
         };
-        if self.get_checkpoint().is_some_and(|old| old.get_snapshots().iter().all(is_recent)) {
+        if self.get_snapshot().is_some_and(|old| old.get_summed_sets().iter().all(is_recent)) {
             return Ok(false);
         }
         let result = admit_size(size).and_then(|()| {
-            self.write_checkpoint(&path, &target, open_payload, before_commit).map_err(|error| {
+            self.write_snapshot(&path, &target, open_payload, before_commit).map_err(|error| {
                 match error {
-                    PassError::Checkpoint(error) => error,
+                    PassError::Snapshot(error) => error,
                     PassError::LostPayload(_, error) => io::Error::other(error),
                     PassError::Merge(error) => io::Error::other(error),
                 }
             })
         });
-        result.inspect_err(|_| self.delete_checkpoint()).map(|()| true)
+        result.inspect_err(|_| self.delete_snapshot()).map(|()| true)
     }
 
-    fn write_checkpoint(
+    fn write_snapshot(
         &self,
         path: &Path,
-        target: &Arc<Snapshot>,
+        target: &Arc<SummedSet>,
         open_payload: &OpenPayload<'_>,
         before_commit: impl FnOnce() -> io::Result<()>,
     ) -> Result<(), PassError> {
-        let describe = PassError::Checkpoint;
-        let mut writer = CheckpointWriter::create(path, self.format).map_err(describe)?;
-        let (previous, lost_payloads) = (self.get_checkpoint(), BTreeSet::new());
+        let describe = PassError::Snapshot;
+        let mut writer = SnapshotWriter::create(path, self.format).map_err(describe)?;
+        let (previous, lost_payloads) = (self.get_snapshot(), BTreeSet::new());
         let mut updater = Updater::new(self, target, open_payload, &lost_payloads);
         let mut guard = self.indexer.workers.take_scratch();
         let scratch = &mut guard.0;
         for (tile_index, slot) in self.tiles.iter().enumerate() {
-            if self.state.lock().checkpoint_path.is_none() {
+            if self.state.lock().snapshot_path.is_none() {
                 return Err(describe(io::ErrorKind::Interrupted.into()));
             }
             let is_resident = slot
                 .lock()
                 .as_ref()
-                .map(|tile| writer.add_tile(&tile.snapshot, &tile.sums))
+                .map(|tile| writer.add_tile(&tile.summed_set, &tile.sums))
                 .is_some();
             if !is_resident {
                 let tile = self.create_tile(tile_index);
@@ -107,7 +107,8 @@ impl Engine {
                 let mut sums = TileSums::new(self.get_shape(&tile), buffer);
                 let mut changes = None;
                 if let Some(previous) = &previous {
-                    changes = updater.prepare_changes(previous.get_snapshot(tile_index), false)?;
+                    changes =
+                        updater.prepare_changes(previous.get_summed_set(tile_index), false)?;
                     if changes.is_some() {
                         previous.read_tile(tile_index, &mut sums).map_err(describe)?;
                     }
@@ -123,41 +124,41 @@ impl Engine {
         writer.write_manifest().map_err(describe)?;
         before_commit().map_err(describe)?;
         // This lock keeps a closed engine from replacing its successor's file.
-        let _file_guard = self.checkpoint_file_lock.lock();
-        if self.state.lock().checkpoint_path.is_some() {
-            let checkpoint = writer.persist_checkpoint(path).map_err(describe)?;
-            self.state.lock().checkpoint = Some(Arc::new(checkpoint));
+        let _file_guard = self.snapshot_file_lock.lock();
+        if self.state.lock().snapshot_path.is_some() {
+            let snapshot = writer.persist_snapshot(path).map_err(describe)?;
+            self.state.lock().snapshot = Some(Arc::new(snapshot));
         }
         Ok(())
     }
 
-    /// Reads the whole checkpoint, if there is one. Deletes it and returns false if it is damaged.
-    pub fn verify_checkpoint(&self) -> bool {
-        let result = self.get_checkpoint().map_or(Ok(()), |checkpoint| checkpoint.verify_file());
-        result.inspect_err(|error| self.discard_damaged_checkpoint(error)).is_ok()
+    /// Reads the whole snapshot, if there is one. Deletes it and returns false if it is damaged.
+    pub fn verify_snapshot(&self) -> bool {
+        let result = self.get_snapshot().map_or(Ok(()), |snapshot| snapshot.verify_file());
+        result.inspect_err(|error| self.discard_damaged_snapshot(error)).is_ok()
     }
 
-    pub fn delete_checkpoint(&self) {
-        self.remove_checkpoint(false);
+    pub fn delete_snapshot(&self) {
+        self.remove_snapshot(false);
     }
 
-    /// Deletes the checkpoint, and prevents this engine from writing another.
-    pub fn close_checkpoint(&self) {
-        self.remove_checkpoint(true);
+    /// Deletes the snapshot, and prevents this engine from writing another.
+    pub fn close_snapshot(&self) {
+        self.remove_snapshot(true);
     }
 
-    fn remove_checkpoint(&self, is_closing: bool) {
-        let _file_guard = self.checkpoint_file_lock.lock();
-        let (_checkpoint, path) = {
+    fn remove_snapshot(&self, is_closing: bool) {
+        let _file_guard = self.snapshot_file_lock.lock();
+        let (_snapshot, path) = {
             let mut state = self.state.lock();
-            let path = state.checkpoint_path.clone();
-            state.checkpoint_path.take_if(|_| is_closing);
-            (state.checkpoint.take(), path)
+            let path = state.snapshot_path.clone();
+            state.snapshot_path.take_if(|_| is_closing);
+            (state.snapshot.take(), path)
         };
         if let Some(Err(error)) = path.map(fs::remove_file)
             && error.kind() != io::ErrorKind::NotFound
         {
-            tracing::warn!(%error, "cannot delete a checkpoint");
+            tracing::warn!(%error, "cannot delete a snapshot");
         }
     }
 }

@@ -1,49 +1,209 @@
-//! The set that a tile's sums describe, and the changes from one such set to another.
+//! The snapshot file: each tile's sums, then a manifest, its size and its hash.
+//! `docs/disk-format.md` describes the bytes. Nothing in it is used before it is verified, so a torn
+//! or damaged file costs only a rebuild.
 
-use std::sync::Arc;
+use std::{
+    fs::File,
+    io::{self, Write},
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::Arc,
+};
 
-use mergemesh_types::{Contribution, ContributionSet, SetDifference};
+use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+use super::{
+    index::compute_checksum,
+    summed_set::{SummedSet, intern_summed_set},
+    sums::TileSums,
+};
+
+/// Changes whenever the meaning of a tile's bytes does.
+const LAYOUT_VERSION: u32 = 3;
+const TRAILER_SIZE: u64 = 8 + 32;
+/// Writes are synced in pieces, so that a write's fsync never waits behind more than this.
+const SYNC_INTERVAL: u64 = 4 << 20;
+
+/// Names the files of snapshots that are not complete.
+pub const TEMPORARY_SNAPSHOT_SUFFIX: &str = ".partial";
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Snapshot {
-    pub contributions: ContributionSet,
-    /// The contribution count for which the i64 sums leave room.
-    pub capacity: usize,
+struct TileEntry {
+    offset: u64,
+    narrow_size: usize,
+    summed_set_index: usize,
+    narrow_checksum: u64,
+    wide_checksum: Option<u64>,
 }
 
-#[derive(Clone, Copy)]
-pub(super) struct Change {
-    pub contribution: Contribution,
-    pub is_removal: bool,
+#[derive(Serialize, Deserialize)]
+struct SnapshotManifest {
+    format: Hash,
+    /// Merges continue while a snapshot is written, so its tiles may describe different sets.
+    summed_sets: Vec<Arc<SummedSet>>,
+    tiles: Vec<TileEntry>,
+}
+
+/// Identifies everything that determines the position and meaning of a sum.
+pub(super) fn identify_format(recipe_hash: &Hash, tile_size: u64) -> Hash {
+    Hash::hash_parts(&[&LAYOUT_VERSION.to_le_bytes(), &recipe_hash.0, &tile_size.to_le_bytes()])
+}
+
+fn describe_damage(message: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message.to_string())
+}
+
+pub(super) struct Snapshot {
+    file: File,
+    manifest: SnapshotManifest,
 }
 
 impl Snapshot {
-    pub fn list_additions(&self) -> Vec<Change> {
-        let contributions = self.contributions.iter();
-        contributions.map(|&contribution| Change { contribution, is_removal: false }).collect()
+    pub fn open(path: &Path, format: &Hash) -> io::Result<Self> {
+        let file = File::open(path)?;
+        let manifest = Self::read_manifest(&file)?;
+        if manifest.format != *format {
+            return Err(describe_damage("the file has another recipe or layout"));
+        }
+        Ok(Self { file, manifest })
     }
 
-    /// Returns what turns this snapshot's sums into those of `target`.
-    pub fn list_changes(&self, target: &Self) -> Vec<Change> {
-        let SetDifference { added, removed } =
-            self.contributions.compute_difference(&target.contributions);
-        let removals =
-            removed.into_iter().map(|contribution| Change { contribution, is_removal: true });
-        let additions =
-            added.into_iter().map(|contribution| Change { contribution, is_removal: false });
-        // Subtracting first keeps the count of addends within the capacity.
-        removals.chain(additions).collect()
+    fn read_manifest(file: &File) -> io::Result<SnapshotManifest> {
+        let trailer_offset = file.metadata()?.len().saturating_sub(TRAILER_SIZE);
+        let mut trailer = [[0; 8]; TRAILER_SIZE as usize / 8];
+        file.read_exact_at(trailer.as_flattened_mut(), trailer_offset)?;
+        // A damaged size must not cause a large allocation, so it is stored with its complement.
+        let [size, complement] =
+            [0, 1].map(|index| u32::from_le_bytes(trailer[0].as_chunks().0[index]));
+        let offset = (trailer_offset.checked_sub(size.into()).filter(|_| size == !complement))
+            .ok_or_else(|| describe_damage("the size of the manifest is corrupt"))?;
+        let mut bytes = vec![0; size as usize];
+        file.read_exact_at(&mut bytes, offset)?;
+        if Hash::hash_bytes(&bytes).0 != trailer[1..].as_flattened() {
+            return Err(describe_damage("the manifest does not match its hash"));
+        }
+        postcard::from_bytes(&bytes).map_err(describe_damage)
+    }
+
+    pub fn verify_file(&self) -> io::Result<()> {
+        Self::read_manifest(&self.file)?;
+        let (mut narrow, mut wide) = (Vec::new(), Vec::new());
+        self.manifest.tiles.iter().try_for_each(|entry| {
+            narrow.resize(entry.narrow_size, 0);
+            self.read_entry(entry, &mut narrow, &mut wide)
+        })
+    }
+
+    pub fn get_summed_sets(&self) -> &[Arc<SummedSet>] {
+        &self.manifest.summed_sets
+    }
+
+    pub fn get_summed_set(&self, tile_index: usize) -> &Arc<SummedSet> {
+        &self.manifest.summed_sets[self.manifest.tiles[tile_index].summed_set_index]
+    }
+
+    /// Overwrites `sums`, which has the tile's shape. After an error its content is undefined.
+    pub fn read_tile(&self, tile_index: usize, sums: &mut TileSums) -> io::Result<()> {
+        let entry = &self.manifest.tiles[tile_index];
+        if entry.narrow_size > size_of_val(sums.get_narrow()) {
+            sums.unpack_weights();
+        }
+        let narrow = sums.narrow.grow_to(size_of_val(sums.get_narrow()));
+        self.read_entry(entry, narrow, &mut sums.wide)
+    }
+
+    fn read_entry(
+        &self,
+        entry: &TileEntry,
+        narrow: &mut [u8],
+        wide: &mut Vec<i128>,
+    ) -> io::Result<()> {
+        let read_part = |bytes: &mut [u8], offset, checksum| {
+            self.file.read_exact_at(bytes, offset)?;
+            if compute_checksum(bytes) == checksum {
+                return Ok(());
+            }
+            Err(describe_damage(format!("the sums at offset {offset} don't match their checksum")))
+        };
+        read_part(narrow, entry.offset, entry.narrow_checksum)?;
+        let Some(checksum) = entry.wide_checksum else { return Ok(()) };
+        wide.resize(narrow.len() / size_of::<i64>(), 0);
+        read_part(bytemuck::cast_slice_mut(wide), entry.offset + narrow.len() as u64, checksum)
     }
 }
 
-/// Returns the index of `snapshot` in `snapshots`, where it is appended if it is absent.
-pub(super) fn intern_snapshot(
-    snapshots: &mut Vec<Arc<Snapshot>>,
-    snapshot: &Arc<Snapshot>,
-) -> usize {
-    snapshots.iter().position(|other| Arc::ptr_eq(other, snapshot)).unwrap_or_else(|| {
-        snapshots.push(snapshot.clone());
-        snapshots.len() - 1
-    })
+/// Dropping it removes the incomplete file.
+pub(super) struct SnapshotWriter {
+    file: NamedTempFile,
+    manifest: SnapshotManifest,
+    /// The bytes of tiles that are added but not yet written.
+    pending: Vec<u8>,
+    written_size: u64,
+    synced_size: u64,
+}
+
+impl SnapshotWriter {
+    pub fn create(path: &Path, format: Hash) -> io::Result<Self> {
+        let directory = path.parent().unwrap_or(Path::new("."));
+        let file =
+            tempfile::Builder::new().suffix(TEMPORARY_SNAPSHOT_SUFFIX).tempfile_in(directory)?;
+        let manifest = SnapshotManifest { format, summed_sets: Vec::new(), tiles: Vec::new() };
+        Ok(Self { file, manifest, pending: Vec::new(), written_size: 0, synced_size: 0 })
+    }
+
+    /// Copies the next tile. It does no I/O, since the caller may hold the tile's lock.
+    pub fn add_tile(&mut self, summed_set: &Arc<SummedSet>, sums: &TileSums) {
+        let offset = self.written_size + self.pending.len() as u64;
+        let mut add_part = |bytes: &[u8]| {
+            self.pending.extend_from_slice(bytes);
+            compute_checksum(bytes)
+        };
+        let narrow_checksum = add_part(bytemuck::cast_slice(sums.get_narrow()));
+        let wide_checksum =
+            (!sums.wide.is_empty()).then(|| add_part(bytemuck::cast_slice(&sums.wide)));
+        let narrow_size = size_of_val(sums.get_narrow());
+        let summed_set_index = intern_summed_set(&mut self.manifest.summed_sets, summed_set);
+        self.manifest.tiles.push(TileEntry {
+            offset,
+            narrow_size,
+            summed_set_index,
+            narrow_checksum,
+            wide_checksum,
+        });
+    }
+
+    /// Unless `is_cached`, evicts what it syncs from the page cache, where payloads are more useful.
+    pub fn write_pending(&mut self, is_cached: bool) -> io::Result<()> {
+        self.file.write_all(&self.pending)?;
+        self.written_size += self.pending.len() as u64;
+        self.pending.clear();
+        if self.written_size - self.synced_size >= SYNC_INTERVAL {
+            self.file.as_file().sync_data()?;
+            #[cfg(target_os = "linux")]
+            if !is_cached {
+                let advice = rustix::fs::Advice::DontNeed;
+                let _ = rustix::fs::fadvise(self.file.as_file(), self.synced_size, None, advice);
+            }
+            self.synced_size = self.written_size;
+        }
+        Ok(())
+    }
+
+    /// Appends the manifest and syncs the file.
+    pub fn write_manifest(&mut self) -> io::Result<()> {
+        let bytes = postcard::to_stdvec(&self.manifest).map_err(io::Error::other)?;
+        let size = u32::try_from(bytes.len()).map_err(io::Error::other)?;
+        let hash = Hash::hash_bytes(&bytes);
+        self.file.write_all(
+            &[&bytes, &size.to_le_bytes()[..], &(!size).to_le_bytes(), &hash.0].concat(),
+        )?;
+        self.file.as_file().sync_data()
+    }
+
+    /// Replaces the file at `path`. If a crash undoes that, the earlier snapshot is still right.
+    pub fn persist_snapshot(self, path: &Path) -> io::Result<Snapshot> {
+        Ok(Snapshot { file: self.file.persist(path)?, manifest: self.manifest })
+    }
 }

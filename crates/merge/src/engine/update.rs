@@ -15,7 +15,7 @@ use super::{
     index::PayloadIndex,
     parallel::map_in_parallel,
     scan::ScanOptions,
-    snapshot::{Change, Snapshot},
+    summed_set::{Change, SummedSet},
     sums::{Addend, TileSums},
     tile::{DeltaInput, Tile, TileMask},
     workers::Scratch,
@@ -28,7 +28,7 @@ const MAX_RETAINED_SOURCE_COUNT: usize = 128;
 
 /// Why a pass failed. After the first two, it can be repeated without the cause.
 pub(super) enum PassError {
-    Checkpoint(io::Error),
+    Snapshot(io::Error),
     /// A payload that is only needed for a subtraction is missing or corrupt.
     LostPayload(Hash, Box<MergeError>),
     Merge(MergeError),
@@ -61,13 +61,13 @@ struct OpenDelta {
 
 pub(super) struct Updater<'a> {
     engine: &'a Engine,
-    pub target: &'a Arc<Snapshot>,
+    pub target: &'a Arc<SummedSet>,
     open_payload: &'a OpenPayload<'a>,
     pub cancellation: &'a CancellationFlag,
     /// Payloads that cannot be subtracted.
     lost_payloads: &'a BTreeSet<Hash>,
-    /// The changes from each snapshot that was asked about, or `None` if it is of no use.
-    differences: Vec<(Arc<Snapshot>, Option<Changes>)>,
+    /// The changes from each set that was asked about, or `None` if it is of no use.
+    differences: Vec<(Arc<SummedSet>, Option<Changes>)>,
     additions: Option<Changes>,
     deltas: BTreeMap<Hash, OpenDelta>,
 }
@@ -75,7 +75,7 @@ pub(super) struct Updater<'a> {
 impl<'a> Updater<'a> {
     pub fn new(
         engine: &'a Engine,
-        target: &'a Arc<Snapshot>,
+        target: &'a Arc<SummedSet>,
         open_payload: &'a OpenPayload<'a>,
         lost_payloads: &'a BTreeSet<Hash>,
     ) -> Self {
@@ -111,27 +111,27 @@ impl<'a> Updater<'a> {
         Ok(self.additions.insert(additions).clone())
     }
 
-    /// Prepares the changes from `snapshot`, unless they are impossible or cost more than a rebuild.
+    /// Prepares the changes from `summed_set`, unless they are impossible or cost more than a rebuild.
     pub fn prepare_changes(
         &mut self,
-        snapshot: &Arc<Snapshot>,
+        summed_set: &Arc<SummedSet>,
         is_parallel: bool,
     ) -> Result<Option<Changes>, PassError> {
-        let known = self.differences.iter().find(|(other, _)| Arc::ptr_eq(other, snapshot));
+        let known = self.differences.iter().find(|(other, _)| Arc::ptr_eq(other, summed_set));
         if let Some((_, changes)) = known {
             return Ok(changes.clone());
         }
-        let changes = snapshot.list_changes(self.target);
+        let changes = summed_set.list_changes(self.target);
         let is_lost = |change: &Change| {
             change.is_removal && self.lost_payloads.contains(&change.contribution.payload_hash)
         };
-        let is_useful = snapshot.capacity == self.target.capacity
+        let is_useful = summed_set.capacity == self.target.capacity
             && (changes.len() < self.target.contributions.len()
                 || self.engine.indexer.tuning.must_accumulate)
             && !changes.iter().any(is_lost);
         let changes = is_useful.then(|| Changes::from(changes));
         self.open_deltas(changes.as_deref().unwrap_or_default(), is_parallel)?;
-        self.differences.push((snapshot.clone(), changes.clone()));
+        self.differences.push((summed_set.clone(), changes.clone()));
         Ok(changes)
     }
 

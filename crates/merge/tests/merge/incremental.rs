@@ -25,7 +25,7 @@ use crate::{
     oracle::{STRATEGIES, choose_item, generate_set},
 };
 
-/// An engine with a checkpoint, and the contributions that are not in its set.
+/// An engine with a snapshot, and the contributions that are not in its set.
 struct Subject {
     set: TestSet,
     absent: Vec<Contribution>,
@@ -37,9 +37,9 @@ struct Subject {
 impl Subject {
     fn new(mut set: TestSet, thread_count: usize, memory_limit: usize, tuning: Tuning) -> Self {
         let directory = TempDir::new().unwrap();
-        let checkpoint_path = Some(directory.path().join("checkpoint"));
+        let snapshot_path = Some(directory.path().join("snapshot"));
         let memory_budget = MemoryBudget::new(memory_limit);
-        let options = EngineOptions { thread_count, memory_budget, checkpoint_path, tuning };
+        let options = EngineOptions { thread_count, memory_budget, snapshot_path, tuning };
         let (absent, engine) =
             (std::mem::take(&mut set.contributions), set.open_engine(options.clone()));
         Self { set, absent, options, engine: engine.unwrap(), _directory: directory }
@@ -68,8 +68,8 @@ impl Subject {
         contribution
     }
 
-    fn get_checkpoint_path(&self) -> PathBuf {
-        self.options.checkpoint_path.clone().unwrap()
+    fn get_snapshot_path(&self) -> PathBuf {
+        self.options.snapshot_path.clone().unwrap()
     }
 
     fn restart_engine(&mut self) {
@@ -77,13 +77,13 @@ impl Subject {
         assert_eq!(self.options.memory_budget.get_used_size(), 0);
     }
 
-    fn update_checkpoint(&self) -> io::Result<bool> {
-        self.engine.update_checkpoint(&|hash| self.set.open_payload(hash), |_| Ok(()), || Ok(()))
+    fn update_snapshot(&self) -> io::Result<bool> {
+        self.engine.update_snapshot(&|hash| self.set.open_payload(hash), |_| Ok(()), || Ok(()))
     }
 
-    fn flip_checkpoint_bit(&self, fraction: f64) {
+    fn flip_snapshot_bit(&self, fraction: f64) {
         let mut options = fs::File::options();
-        let Ok(file) = options.read(true).write(true).open(self.get_checkpoint_path()) else {
+        let Ok(file) = options.read(true).write(true).open(self.get_snapshot_path()) else {
             return;
         };
         let (offset, mut byte) = ((file.metadata().unwrap().len() as f64 * fraction) as u64, [0]);
@@ -214,9 +214,9 @@ fn run_random_history(subject: &mut Subject, rng: &mut StdRng, step_count: usize
                 let weight = choose_item(rng, &[0.3, 2.0, 1e6]).try_into().unwrap();
                 subject.set.contributions[rng.random_range(0..live_count)].weight = weight;
             }
-            7 | 8 => drop(subject.update_checkpoint()),
+            7 | 8 => drop(subject.update_snapshot()),
             9 => subject.restart_engine(),
-            10 => subject.flip_checkpoint_bit(rng.random()),
+            10 => subject.flip_snapshot_bit(rng.random()),
             11 => subject.interrupt_merge(rng.random_range(0..100), rng.random()),
             _ => {}
         }
@@ -326,8 +326,8 @@ fn a_set_leaves_out_a_payload_that_is_lost_before_or_during_the_merge() {
         {
             let mut subject = Subject::with_vectors(options, 40, memory_limit);
             for readable_count in [None, Some(0), Some(1), Some(2)] {
-                subject.engine.delete_checkpoint();
-                assert!(subject.update_checkpoint().unwrap());
+                subject.engine.delete_snapshot();
+                assert!(subject.update_snapshot().unwrap());
                 if is_restarted {
                     subject.restart_engine();
                 }
@@ -368,7 +368,7 @@ fn every_simd_level_updates_a_model_of_many_chunks_in_parallel() {
             let mut subject = Subject::new(set, 1 + seed as usize * 7 % 32, 8 << 20, tuning);
             (0..2).for_each(|_| subject.add_contribution());
             subject.set.run_engine(&subject.engine).unwrap();
-            subject.update_checkpoint().unwrap();
+            subject.update_snapshot().unwrap();
             subject.add_contribution();
             subject.retract_contribution(0);
             subject.merge_checked();
@@ -383,15 +383,15 @@ fn a_write_or_a_restart_reads_only_the_changed_deltas() {
     {
         for memory_limit in [usize::MAX, 1 << 20, 0] {
             let mut subject = Subject::with_vectors(options, 90, memory_limit);
-            assert!(subject.update_checkpoint().unwrap());
+            assert!(subject.update_snapshot().unwrap());
             subject.add_contribution();
             assert_eq!(subject.merge_checked().delta_count, 1, "{options}, {memory_limit}");
-            assert!(!subject.update_checkpoint().unwrap(), "one addition is cheap to replay");
+            assert!(!subject.update_snapshot().unwrap(), "one addition is cheap to replay");
 
-            // Once the checkpoint is updated, the retracted payload is not needed.
+            // Once the snapshot is updated, the retracted payload is not needed.
             let retracted = subject.retract_contribution(0);
             assert!(subject.merge_checked().delta_count <= 2);
-            assert!(subject.update_checkpoint().unwrap());
+            assert!(subject.update_snapshot().unwrap());
             subject.set.payloads.remove(&retracted.payload_hash);
             subject.restart_engine();
             subject.add_contribution();
@@ -436,7 +436,7 @@ fn weights_outgrow_32_bits_without_a_rebuild() {
             if is_restarted {
                 (0..6).for_each(|_| subject.add_contribution());
                 subject.merge_checked();
-                assert!(subject.update_checkpoint().unwrap());
+                assert!(subject.update_snapshot().unwrap());
                 subject.restart_engine();
             }
             for index in [20, 19] {
@@ -480,22 +480,22 @@ fn a_set_that_grows_past_the_direct_limit_builds_its_accumulators_in_steps() {
 }
 
 #[test]
-fn every_flipped_bit_of_a_checkpoint_is_detected() {
+fn every_flipped_bit_of_a_snapshot_is_detected() {
     let mut subject = Subject::with_vectors("average", 10, usize::MAX);
     // The last four are in the manifest, its size and its hash.
     for fraction in [0.0, 0.3, 0.99, 0.9995, 0.99993, 0.99994, 0.999_999] {
         for is_scrubbed in [false, true] {
-            assert!(subject.update_checkpoint().unwrap());
-            assert!(subject.engine.verify_checkpoint());
-            subject.flip_checkpoint_bit(fraction);
+            assert!(subject.update_snapshot().unwrap());
+            assert!(subject.engine.verify_snapshot());
+            subject.flip_snapshot_bit(fraction);
             if is_scrubbed {
-                assert!(!subject.engine.verify_checkpoint());
+                assert!(!subject.engine.verify_snapshot());
             } else {
                 subject.restart_engine();
                 assert!(!subject.merge_checked().is_restored);
             }
-            assert_eq!(subject.engine.take_damaged_checkpoint_count(), 1);
-            assert!(!subject.get_checkpoint_path().exists());
+            assert_eq!(subject.engine.take_damaged_snapshot_count(), 1);
+            assert!(!subject.get_snapshot_path().exists());
         }
     }
 }
@@ -516,25 +516,25 @@ fn a_payload_that_changes_after_its_scan_is_never_merged() {
 }
 
 #[test]
-fn a_refused_checkpoint_leaves_no_file_and_a_working_engine() {
+fn a_refused_snapshot_leaves_no_file_and_a_working_engine() {
     let mut subject = Subject::with_vectors("average", 20, 0);
-    assert!(subject.update_checkpoint().unwrap());
+    assert!(subject.update_snapshot().unwrap());
     subject.retract_contribution(0);
     subject.merge_checked();
     let refuse_size = |_| Err(io::ErrorKind::StorageFull.into());
     assert!(
         subject
             .engine
-            .update_checkpoint(&|hash| subject.set.open_payload(hash), refuse_size, || Ok(()))
+            .update_snapshot(&|hash| subject.set.open_payload(hash), refuse_size, || Ok(()))
             .is_err()
     );
-    assert_eq!(fs::read_dir(subject.get_checkpoint_path().parent().unwrap()).unwrap().count(), 0);
+    assert_eq!(fs::read_dir(subject.get_snapshot_path().parent().unwrap()).unwrap().count(), 0);
     subject.retract_contribution(0);
     assert_eq!(subject.merge_checked().delta_count, 18);
 }
 
 #[test]
-fn a_checkpoint_that_is_written_during_merges_restores_right_sums() {
+fn a_snapshot_that_is_written_during_merges_restores_right_sums() {
     let set = generate_set("ties density=0.3", 5, 5000..6000, 12);
     let tuning = Tuning { tile_size: Some(256), must_accumulate: true, ..Tuning::default() };
     let mut subject = Subject::new(set, 2, 300_000, tuning);
@@ -550,8 +550,8 @@ fn a_checkpoint_that_is_written_during_merges_restores_right_sums() {
                     engine.merge_set(contributions, &|hash| set.open_payload(hash), &sink).unwrap();
                 }
             });
-            engine.delete_checkpoint();
-            let result = subject.update_checkpoint();
+            engine.delete_snapshot();
+            let result = subject.update_snapshot();
             is_finished.store(true, Ordering::Relaxed);
             assert!(result.unwrap());
         });
@@ -566,7 +566,7 @@ fn derives_another_set_from_its_difference_and_keeps_the_accumulators() {
         [("ties density=0.2", usize::MAX), ("dare_ties density=0.5", usize::MAX), ("average", 0)]
     {
         let mut subject = Subject::with_vectors(options, 60, memory_limit);
-        subject.update_checkpoint().unwrap();
+        subject.update_snapshot().unwrap();
         let served = subject.set.contributions.clone();
         subject.add_contribution();
         (0..2).for_each(|index| _ = subject.retract_contribution(index));

@@ -1,8 +1,8 @@
 //! Executes merge jobs on threads of their own. Long ones yield to gossip, writes and transfers.
 
-mod checkpoints;
 mod defects;
 mod model_files;
+mod snapshots;
 
 use std::{
     io,
@@ -20,11 +20,11 @@ use mergemesh_store::{BlobReader, BlobStore};
 use mergemesh_tensor::ChunkSource;
 use mergemesh_types::Hash;
 
-use self::{checkpoints::get_checkpoint_path, model_files::SpareModel};
 pub(crate) use self::{
-    checkpoints::{delete_incomplete_checkpoints, maintain_checkpoints},
     model_files::ModelFile,
+    snapshots::{delete_incomplete_snapshots, maintain_snapshots},
 };
+use self::{model_files::SpareModel, snapshots::get_snapshot_path};
 use crate::{
     NodeConfig, OpenBlob, PublishedVersion,
     driver::{Driver, State},
@@ -44,16 +44,16 @@ pub struct MergeCounters {
     pub merge_time: Duration,
     /// Deltas that merges added, subtracted or read again.
     pub merged_deltas: u64,
-    pub checkpoints: u64,
-    /// Merges that read accumulators from a checkpoint.
-    pub checkpoint_reads: u64,
-    pub damaged_checkpoints: u64,
+    pub snapshots: u64,
+    /// Merges that read accumulators from a snapshot.
+    pub snapshot_reads: u64,
+    pub damaged_snapshots: u64,
 }
 
 pub(crate) struct Merger {
     thread_count: usize,
     pub memory_budget: Arc<MemoryBudget>,
-    checkpoint_interval: Duration,
+    snapshot_interval: Duration,
     counters: Mutex<MergeCounters>,
 }
 
@@ -62,7 +62,7 @@ impl Merger {
         Self {
             thread_count: config.merge_threads,
             memory_budget: MemoryBudget::new(config.merge_memory),
-            checkpoint_interval: config.checkpoint_interval,
+            snapshot_interval: config.snapshot_interval,
             counters: Mutex::default(),
         }
     }
@@ -77,8 +77,8 @@ pub(crate) struct PoolMerger {
     pool_id: Hash,
     spare_model: Arc<SpareModel>,
     progress: Mutex<Progress>,
-    /// Held while a checkpoint is written.
-    checkpoint_lock: Mutex<()>,
+    /// Held while a snapshot is written.
+    snapshot_lock: Mutex<()>,
 }
 
 #[derive(Default)]
@@ -89,10 +89,10 @@ struct Progress {
     /// The last job that was not cancelled.
     finished_job_number: u64,
     has_timer: bool,
-    is_checkpoint_due: bool,
-    is_writing_checkpoint: bool,
-    /// Whether the checkpoint needed a payload that is missing.
-    is_checkpoint_unusable: bool,
+    is_snapshot_due: bool,
+    is_writing_snapshot: bool,
+    /// Whether the snapshot needed a payload that is missing.
+    is_snapshot_unusable: bool,
 }
 
 impl PoolMerger {
@@ -129,8 +129,8 @@ impl Driver {
         let pool = state.pools.entry(job.pool_id).or_default();
         let (discarded, previous) = (pool.candidate.take(), pool.latest.clone());
         let merger = pool.merger.get_or_insert_with(|| {
-            let (spare_model, progress, checkpoint_lock) = Default::default();
-            Arc::new(PoolMerger { pool_id: job.pool_id, spare_model, progress, checkpoint_lock })
+            let (spare_model, progress, snapshot_lock) = Default::default();
+            Arc::new(PoolMerger { pool_id: job.pool_id, spare_model, progress, snapshot_lock })
         });
         let (driver, merger, start) = (self.clone(), merger.clone(), Instant::now());
         merger.lock_progress().cancellation = Arc::default();
@@ -145,7 +145,7 @@ impl Driver {
                 drop(discarded);
                 let result =
                     catch_unwind(AssertUnwindSafe(|| driver.run_merge(&job, &merger, previous)));
-                driver.count_damaged_checkpoints(&merger);
+                driver.count_damaged_snapshots(&merger);
                 {
                     let mut counters = driver.merger.lock_counters();
                     counters.merges += 1;
@@ -180,8 +180,8 @@ impl Driver {
         let needs_retired_payloads = matches!(result, Err(MergeFailure::Cancelled)) || {
             let mut progress = merger.lock_progress();
             progress.finished_job_number = job_number;
-            progress.is_writing_checkpoint
-                || progress.engine.as_ref().is_some_and(|engine| engine.has_checkpoint())
+            progress.is_writing_snapshot
+                || progress.engine.as_ref().is_some_and(|engine| engine.has_snapshot())
         };
         let result = result.map(|candidate| {
             let version = &pool.candidate.insert(candidate).version;
@@ -191,21 +191,21 @@ impl Driver {
         if !needs_retired_payloads {
             self.handle_locked_event(&mut state, Event::MergeCheckpointed { pool_id, job_number });
         }
-        self.schedule_checkpoint(merger);
+        self.schedule_snapshot(merger);
     }
 
     /// Drops the pool's accumulators, in memory and on disk.
     pub fn drop_engine(&self, merger: &PoolMerger) {
         let engine = merger.lock_progress().engine.take();
-        engine.inspect(|engine| engine.close_checkpoint());
-        let _ = std::fs::remove_file(get_checkpoint_path(&self.disk.directory, &merger.pool_id));
+        engine.inspect(|engine| engine.close_snapshot());
+        let _ = std::fs::remove_file(get_snapshot_path(&self.disk.directory, &merger.pool_id));
     }
 
     /// Gives the disk space of every cache to the reserve and to payloads.
     pub fn delete_cached_files(&self) {
         for merger in self.list_pool_mergers() {
             merger.spare_model.delete_file();
-            merger.get_engine().inspect(|engine| engine.delete_checkpoint());
+            merger.get_engine().inspect(|engine| engine.delete_snapshot());
         }
     }
 
@@ -213,9 +213,9 @@ impl Driver {
         self.lock_state().pools.values().filter_map(|pool| pool.merger.clone()).collect()
     }
 
-    fn count_damaged_checkpoints(&self, merger: &PoolMerger) {
-        let count = merger.get_engine().map_or(0, |engine| engine.take_damaged_checkpoint_count());
-        self.merger.lock_counters().damaged_checkpoints += count;
+    fn count_damaged_snapshots(&self, merger: &PoolMerger) {
+        let count = merger.get_engine().map_or(0, |engine| engine.take_damaged_snapshot_count());
+        self.merger.lock_counters().damaged_snapshots += count;
     }
 
     pub fn open_blob(&self, hash: &Hash) -> io::Result<BlobReader> {
@@ -234,7 +234,7 @@ impl Driver {
         let options = EngineOptions {
             thread_count: self.merger.thread_count,
             memory_budget: self.merger.memory_budget.clone(),
-            checkpoint_path: Some(get_checkpoint_path(&self.disk.directory, &merger.pool_id)),
+            snapshot_path: Some(get_snapshot_path(&self.disk.directory, &merger.pool_id)),
             ..EngineOptions::default()
         };
         let engine = Arc::new(Engine::open(recipe, &|hash| self.open_payload(hash), options)?);
@@ -269,7 +269,7 @@ impl Driver {
         if job.must_rebuild {
             self.drop_engine(merger);
         }
-        self.replace_unusable_checkpoint(merger);
+        self.replace_unusable_snapshot(merger);
         let engine = self.open_engine(merger, &recipe).map_err(convert_error)?;
         let path = self.disk.directory.get_path(&format!("models/{}.{}", job.pool_id, job.number));
         let (writer, model_file) = (merger.spare_model)
@@ -286,14 +286,14 @@ impl Driver {
             .advance_to_set(&job.contributions, &open_payload, &writer, &cancellation)
             .map_err(convert_error)?;
         // The merge has succeeded, so the missing payload was one to subtract.
-        if has_missing_payload.into_inner() && engine.has_checkpoint() {
-            engine.delete_checkpoint();
-            merger.lock_progress().is_checkpoint_unusable = true;
+        if has_missing_payload.into_inner() && engine.has_snapshot() {
+            engine.delete_snapshot();
+            merger.lock_progress().is_snapshot_unusable = true;
         }
         {
             let mut counters = self.merger.lock_counters();
             counters.merged_deltas += merged.delta_count as u64;
-            counters.checkpoint_reads += u64::from(merged.is_restored);
+            counters.snapshot_reads += u64::from(merged.is_restored);
         }
         let wrong_hash = defects::corrupt_model(&writer, job, &|hash| self.open_payload(hash));
         let reader = writer

@@ -115,7 +115,7 @@ impl Node {
         let core = &self.0.lock_state().core;
         let (held_blob_count, transfer_count) = core.count_blobs();
         let (mut counters, merge_counters) = (core.get_counters(), *self.0.merger.lock_counters());
-        counters.corrupt_files += merge_counters.damaged_checkpoints;
+        counters.corrupt_files += merge_counters.damaged_snapshots;
         NodeMetrics {
             counters,
             merge_counters,

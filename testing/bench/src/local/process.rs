@@ -35,7 +35,7 @@ pub fn list_threads(pid: u32) -> Result<Vec<Task>> {
 }
 
 pub fn is_merge_thread(thread: &Task) -> bool {
-    thread.stat().is_ok_and(|stat| stat.comm.starts_with("merge") || stat.comm == "checkpoint")
+    thread.stat().is_ok_and(|stat| stat.comm.starts_with("merge") || stat.comm == "snapshot")
 }
 
 /// The cores of the system under test, and all other cores.

@@ -23,8 +23,8 @@ use super::{
 use crate::local::{ProductArguments, Samples, parse_size};
 
 const WRITE_INTERVAL: Duration = Duration::from_millis(1200);
-/// Shorter than the default, so that a short run has checkpoints beside its writes.
-const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(8);
+/// Shorter than the default, so that a short run has snapshots beside its writes.
+const SNAPSHOT_INTERVAL: Duration = Duration::from_secs(8);
 
 #[derive(Args)]
 pub struct StormArguments {
@@ -111,7 +111,7 @@ pub async fn run_benchmark(arguments: &StormArguments) -> Result<()> {
     let (rates, size) =
         (MergeRates::measure(&product.scratch_directory)?, dataset.get_base().len());
     let write_floor = WriteFloor::measure(&product.scratch_directory, dataset.get_base())?;
-    let interval = CHECKPOINT_INTERVAL.as_secs().to_string();
+    let interval = SNAPSHOT_INTERVAL.as_secs().to_string();
     let environment = [
         ("MERGEMESH_MERGE_THREADS", &**merge_threads),
         ("MERGEMESH_CHECKPOINT_INTERVAL", &interval),
@@ -164,7 +164,7 @@ pub async fn run_benchmark(arguments: &StormArguments) -> Result<()> {
         }
     }
 
-    tokio::time::sleep(CHECKPOINT_INTERVAL).await;
+    tokio::time::sleep(SNAPSHOT_INTERVAL).await;
     nodes.cluster.kill_node(0)?;
     let start = Instant::now();
     nodes.cluster.start_node(0)?;

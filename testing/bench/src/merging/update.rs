@@ -66,7 +66,7 @@ pub fn run_benchmark(arguments: &UpdateArguments) -> Result<()> {
             let engine_options = EngineOptions {
                 thread_count: arguments.threads,
                 memory_budget: MemoryBudget::new(usize::MAX),
-                checkpoint_path: None,
+                snapshot_path: None,
                 tuning,
             };
             let engine = Engine::open(&recipe, &open_payload, engine_options)?;

@@ -1,4 +1,4 @@
-//! Writes, verifies and deletes the checkpoints in `pools/`, and tells the state machine when they
+//! Writes, verifies and deletes the snapshots in `pools/`, and tells the state machine when they
 //! no longer need retracted payloads.
 
 use std::{
@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_merge::TEMPORARY_CHECKPOINT_SUFFIX;
+use mergemesh_merge::TEMPORARY_SNAPSHOT_SUFFIX;
 use mergemesh_protocol::Event;
 use mergemesh_store::{DataDirectory, evict_stale_pages};
 use mergemesh_types::Hash;
@@ -19,14 +19,14 @@ use super::PoolMerger;
 use crate::driver::{Driver, run_and_wait};
 use crate::threads::spawn_thread;
 
-/// The delay from a merge to its checkpoint, as a share of the interval. It varies so that the
+/// The delay from a merge to its snapshot, as a share of the interval. It varies so that the
 /// nodes of a machine or a fleet don't all write at once.
 const DELAY_SHARES: Range<f64> = 0.5..1.0;
-const CHECKPOINT_THREAD_NICENESS: i32 = 10;
+const SNAPSHOT_THREAD_NICENESS: i32 = 10;
 const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-pub(super) fn get_checkpoint_path(directory: &DataDirectory, pool_id: &Hash) -> PathBuf {
+pub(super) fn get_snapshot_path(directory: &DataDirectory, pool_id: &Hash) -> PathBuf {
     directory.get_path(&format!("pools/{pool_id}"))
 }
 
@@ -42,13 +42,13 @@ fn delete_files(directory: &DataDirectory, is_obsolete: impl Fn(&str) -> bool) -
 }
 
 /// Deletes what a killed process was writing.
-pub fn delete_incomplete_checkpoints(directory: &DataDirectory) -> io::Result<()> {
-    delete_files(directory, |name| name.ends_with(TEMPORARY_CHECKPOINT_SUFFIX))
+pub fn delete_incomplete_snapshots(directory: &DataDirectory) -> io::Result<()> {
+    delete_files(directory, |name| name.ends_with(TEMPORARY_SNAPSHOT_SUFFIX))
 }
 
-/// Deletes the checkpoints of pools that were deleted while this node was down, and then verifies
+/// Deletes the snapshots of pools that were deleted while this node was down, and then verifies
 /// the others every `scrub_interval`.
-pub async fn maintain_checkpoints(driver: Arc<Driver>, scrub_interval: Duration) {
+pub async fn maintain_snapshots(driver: Arc<Driver>, scrub_interval: Duration) {
     while !driver.lock_state().core.is_caught_up() {
         sleep(CATCH_UP_POLL_INTERVAL).await;
     }
@@ -60,24 +60,24 @@ pub async fn maintain_checkpoints(driver: Arc<Driver>, scrub_interval: Duration)
     };
     driver.run_blocking(move |driver| {
         if let Err(error) = delete_files(&driver.disk.directory, is_orphan) {
-            tracing::warn!(%error, "cannot delete the checkpoints of deleted pools");
+            tracing::warn!(%error, "cannot delete the snapshots of deleted pools");
         }
     });
     loop {
         sleep(scrub_interval).await;
         for pool in driver.list_pool_mergers() {
             let Some(engine) = pool.get_engine() else { continue };
-            let path = get_checkpoint_path(&driver.disk.directory, &pool.pool_id);
+            let path = get_snapshot_path(&driver.disk.directory, &pool.pool_id);
             let is_damaged = run_and_wait(move || {
                 if let Ok(file) = fs::File::open(path) {
                     evict_stale_pages(&file, 0..u64::MAX);
                 }
-                !engine.verify_checkpoint()
+                !engine.verify_snapshot()
             })
             .await;
-            driver.count_damaged_checkpoints(&pool);
+            driver.count_damaged_snapshots(&pool);
             if is_damaged {
-                driver.schedule_checkpoint(&pool);
+                driver.schedule_snapshot(&pool);
             }
         }
     }
@@ -85,33 +85,32 @@ pub async fn maintain_checkpoints(driver: Arc<Driver>, scrub_interval: Duration)
 
 impl Driver {
     /// Starts the pool's timer, unless it is running. An idle pool has none.
-    pub(super) fn schedule_checkpoint(self: &Arc<Self>, pool: &Arc<PoolMerger>) {
+    pub(super) fn schedule_snapshot(self: &Arc<Self>, pool: &Arc<PoolMerger>) {
         let mut progress = pool.lock_progress();
-        progress.is_checkpoint_due = true;
+        progress.is_snapshot_due = true;
         if !std::mem::replace(&mut progress.has_timer, true) {
-            self.spawn(self.clone().run_checkpoints(pool.clone()));
+            self.spawn(self.clone().run_snapshots(pool.clone()));
         }
     }
 
-    async fn run_checkpoints(self: Arc<Self>, pool: Arc<PoolMerger>) {
+    async fn run_snapshots(self: Arc<Self>, pool: Arc<PoolMerger>) {
         loop {
-            sleep(self.merger.checkpoint_interval.mul_f64(rand::random_range(DELAY_SHARES))).await;
+            sleep(self.merger.snapshot_interval.mul_f64(rand::random_range(DELAY_SHARES))).await;
             let job_number = {
                 let mut progress = pool.lock_progress();
-                (progress.is_checkpoint_due, progress.is_writing_checkpoint) = (false, true);
+                (progress.is_snapshot_due, progress.is_writing_snapshot) = (false, true);
                 progress.finished_job_number
             };
             let (driver, thread_pool, (sender, thread_end)) =
                 (self.clone(), pool.clone(), oneshot::channel::<()>());
-            spawn_thread(&self.runtime, "checkpoint", CHECKPOINT_THREAD_NICENESS, move || {
-                driver.write_checkpoint(&thread_pool);
+            spawn_thread(&self.runtime, "snapshot", SNAPSHOT_THREAD_NICENESS, move || {
+                driver.write_snapshot(&thread_pool);
                 drop(sender);
             });
             let _ = thread_end.await;
             self.handle_event(Event::MergeCheckpointed { pool_id: pool.pool_id, job_number });
             let mut progress = pool.lock_progress();
-            (progress.has_timer, progress.is_writing_checkpoint) =
-                (progress.is_checkpoint_due, false);
+            (progress.has_timer, progress.is_writing_snapshot) = (progress.is_snapshot_due, false);
             if !progress.has_timer {
                 return;
             }
@@ -134,27 +133,27 @@ impl Driver {
     }
 
     /// Call it before a merge. Sums that don't fit in memory would otherwise be rebuilt by every
-    /// merge until the timer writes a checkpoint.
-    pub(super) fn replace_unusable_checkpoint(self: &Arc<Self>, pool: &PoolMerger) {
-        if std::mem::take(&mut pool.lock_progress().is_checkpoint_unusable) {
-            self.write_checkpoint(pool);
+    /// merge until the timer writes a snapshot.
+    pub(super) fn replace_unusable_snapshot(self: &Arc<Self>, pool: &PoolMerger) {
+        if std::mem::take(&mut pool.lock_progress().is_snapshot_unusable) {
+            self.write_snapshot(pool);
         }
     }
 
-    fn write_checkpoint(self: &Arc<Self>, pool: &PoolMerger) {
-        let _guard = pool.checkpoint_lock.lock().unwrap_or_else(PoisonError::into_inner);
+    fn write_snapshot(self: &Arc<Self>, pool: &PoolMerger) {
+        let _guard = pool.snapshot_lock.lock().unwrap_or_else(PoisonError::into_inner);
         pool.spare_model.delete_file();
         let Some(engine) = pool.get_engine() else { return };
         // A cache must not take the last free space from payloads.
         let admit_size = |size: u64| self.disk.reserve.admit_payload(size.saturating_mul(2));
-        let had_checkpoint = engine.has_checkpoint();
+        let had_snapshot = engine.has_snapshot();
         let before_commit = || self.sync_held_blobs();
-        match engine.update_checkpoint(&|hash| self.open_payload(hash), admit_size, before_commit) {
-            Ok(is_written) => self.merger.lock_counters().checkpoints += u64::from(is_written),
+        match engine.update_snapshot(&|hash| self.open_payload(hash), admit_size, before_commit) {
+            Ok(is_written) => self.merger.lock_counters().snapshots += u64::from(is_written),
             Err(error) => {
-                tracing::warn!(%error, pool = %pool.pool_id, "cannot write a checkpoint");
+                tracing::warn!(%error, pool = %pool.pool_id, "cannot write a snapshot");
                 // The old one, which is deleted now, may have needed a missing or corrupt payload.
-                pool.lock_progress().is_checkpoint_unusable |= had_checkpoint;
+                pool.lock_progress().is_snapshot_unusable |= had_snapshot;
             }
         }
     }
