@@ -20,6 +20,8 @@ pub enum ErrorCode {
     Retracted,
     Conflict,
     VersionGone,
+    /// `If-Match` does not name the file's `ETag`.
+    PreconditionFailed,
     TooLarge,
     RangeNotSatisfiable,
     InvalidPayload,
@@ -45,6 +47,7 @@ impl ErrorCode {
             Self::RequestTimeout => 408,
             Self::Retracted | Self::Conflict => 409,
             Self::VersionGone => 410,
+            Self::PreconditionFailed => 412,
             Self::TooLarge => 413,
             Self::RangeNotSatisfiable => 416,
             Self::InvalidPayload | Self::InvalidParameter => 422,

@@ -6,8 +6,11 @@ use std::{
     time::Duration,
 };
 
-use axum::{Router, http::header::CONNECTION};
-use hyper::server::conn::http1;
+use axum::{Router, http::Request};
+use hyper::{
+    server::conn::http1,
+    service::{Service, service_fn},
+};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
@@ -15,24 +18,22 @@ use hyper_util::{
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpListener,
-    sync::Semaphore,
+    sync::{OwnedSemaphorePermit, Semaphore},
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
-    error::HttpError,
-    limits::{ConcurrencyLimit, Limits},
+    activity::{Activity, ConnectionTable},
+    limits::Limits,
     priority::run_connection,
     sendfile::SendfileStream,
     write_timeout::WriteTimeoutStream,
 };
 
-/// Connections past `max_connections` that are accepted only to answer `overloaded`. Further ones
-/// wait in the listen backlog, where they hold no file descriptor.
-const MAX_REJECTED_CONNECTIONS: usize = 64;
-
+/// How long a new connection waits for an evicted one to close, before another is evicted.
+const EVICTION_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_HEADER_SIZE: usize = 16 * 1024;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const LINGER_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -46,18 +47,31 @@ pub(crate) struct ConnectionContext {
     pub shutdown: CancellationToken,
 }
 
+async fn acquire_connection_permit(
+    permits: &Arc<Semaphore>,
+    connections: &ConnectionTable,
+) -> OwnedSemaphorePermit {
+    loop {
+        if permits.available_permits() == 0 {
+            connections.evict_idle_connection();
+        }
+        if let Ok(Ok(permit)) = timeout(EVICTION_TIMEOUT, permits.clone().acquire_owned()).await {
+            return permit;
+        }
+    }
+}
+
 /// Spawns a task on `tasks` for each connection, until the shutdown.
 pub(crate) async fn accept_connections(
     listener: TcpListener,
     context: ConnectionContext,
     tasks: &TaskTracker,
 ) {
-    let max_connections = context.limits.max_connections;
     let thread_count = context.limits.max_download_threads;
-    let connection_limit = ConcurrencyLimit::new(max_connections, "connections");
-    let sockets = Arc::new(Semaphore::new(max_connections + MAX_REJECTED_CONNECTIONS));
+    let permits = Arc::new(Semaphore::new(context.limits.max_connections));
+    let mut connections = ConnectionTable::default();
     let accept_loop = async {
-        while let Ok(socket_permit) = sockets.clone().acquire_owned().await {
+        loop {
             let socket = match listener.accept().await {
                 Ok((socket, _)) => socket,
                 Err(error) => {
@@ -66,18 +80,16 @@ pub(crate) async fn accept_connections(
                     continue;
                 }
             };
-            let mut context = context.clone();
-            let connection_permit = connection_limit.acquire_permit().map_err(|error| {
-                let response = async move || ([(CONNECTION, "close")], HttpError(error));
-                context.router = Router::new().fallback(response);
-            });
+            let permit = acquire_connection_permit(&permits, &connections).await;
+            let (context, activity) = (context.clone(), connections.add_connection());
             let is_downloading = Arc::new(AtomicBool::new(false));
             let socket = SendfileStream { socket, is_downloading: is_downloading.clone() };
             let connection = Box::pin(async move {
-                if let Err(error) = context.serve_socket(socket).await {
+                let serve = context.serve_socket(socket, &activity);
+                if let Some(Err(error)) = activity.eviction.run_until_cancelled(serve).await {
                     tracing::debug!("HTTP connection failed: {error:#}");
                 }
-                drop((connection_permit, socket_permit));
+                drop(permit);
             });
             tasks.spawn(run_connection(connection, is_downloading, thread_count));
         }
@@ -86,14 +98,18 @@ pub(crate) async fn accept_connections(
 }
 
 impl ConnectionContext {
-    async fn serve_socket(&self, stream: SendfileStream) -> anyhow::Result<()> {
+    async fn serve_socket(
+        &self,
+        stream: SendfileStream,
+        activity: &Arc<Activity>,
+    ) -> anyhow::Result<()> {
         stream.socket.set_nodelay(true)?;
         let stream = WriteTimeoutStream::new(stream, &self.limits);
         match &self.tls {
-            None => self.serve_stream(stream).await,
+            None => self.serve_stream(stream, activity).await,
             Some(acceptor) => {
                 let stream = timeout(self.limits.header_timeout, acceptor.accept(stream)).await??;
-                self.serve_stream(stream).await
+                self.serve_stream(stream, activity).await
             }
         }
     }
@@ -101,9 +117,14 @@ impl ConnectionContext {
     async fn serve_stream(
         &self,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        activity: &Arc<Activity>,
     ) -> anyhow::Result<()> {
         let result = {
-            let service = TowerToHyperService::new(self.router.clone());
+            let router = TowerToHyperService::new(self.router.clone());
+            let service = service_fn(|mut request: Request<_>| {
+                request.extensions_mut().insert(activity.clone());
+                router.call(request)
+            });
             let mut connection = pin!(
                 http1::Builder::new()
                     .timer(TokioTimer::new())
@@ -167,18 +188,19 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn answers_overloaded_past_the_connection_limit() {
+    async fn closes_the_oldest_idle_connection_at_the_connection_limit() {
         let address = start_server(Limits { max_connections: 2, ..Limits::default() }).await;
         let request = "GET / HTTP/1.1\r\nConnection: close\r\n\r\n";
-        let first_connection = TcpStream::connect(address).await.unwrap();
-        let _second_connection = TcpStream::connect(address).await.unwrap();
-        let response = exchange_text(address, request).await;
-        assert!(response.starts_with("HTTP/1.1 429") && response.contains("\"overloaded\""));
+        let mut first_connection = TcpStream::connect(address).await.unwrap();
+        let mut second_connection = TcpStream::connect(address).await.unwrap();
+        assert!(exchange_text(address, request).await.ends_with("ok"));
 
-        drop(first_connection);
-        let wait_for_success =
-            async { while !exchange_text(address, request).await.ends_with("ok") {} };
-        timeout(Duration::from_secs(20), wait_for_success).await.unwrap();
+        let mut buffer = [0; 12];
+        let read = timeout(Duration::from_secs(20), first_connection.read(&mut buffer));
+        assert_eq!(read.await.unwrap().unwrap(), 0);
+        second_connection.write_all(request.as_bytes()).await.unwrap();
+        second_connection.read_exact(&mut buffer).await.unwrap();
+        assert_eq!(&buffer, b"HTTP/1.1 200");
     }
 
     #[tokio::test]

@@ -16,19 +16,19 @@ use futures::TryStreamExt;
 use headers::{ContentLength, ContentRange, ETag, HeaderMapExt};
 use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_node::OpenBlob;
+use mergemesh_quota::Permit;
 use mergemesh_types::BlobRef;
 use serde::Serialize;
-use tokio::sync::OwnedSemaphorePermit;
 
 use crate::{
     error::{HttpError, HttpResult},
     range::{Selection, select_range},
-    state::ServerState,
+    state::RequestState,
 };
 
 /// Answers a GET or HEAD `request` for `file`.
 pub(crate) fn create_blob_response(
-    state: &ServerState,
+    state: &RequestState,
     request: &Parts,
     file: OpenBlob,
 ) -> HttpResult<Response> {
@@ -38,7 +38,7 @@ pub(crate) fn create_blob_response(
 
 /// Answers a GET or HEAD `request` for the bytes of `blob`, which start at `offset` in `file`.
 pub(crate) fn create_part_response(
-    state: &ServerState,
+    state: &RequestState,
     request: &Parts,
     file: OpenBlob,
     offset: u64,
@@ -49,7 +49,7 @@ pub(crate) fn create_part_response(
         let body = if request.method == Method::HEAD {
             Body::empty()
         } else {
-            let permit = state.download_limit.acquire_permit()?;
+            let permit = state.acquire_permit(&state.download_limit)?;
             let range = offset + range.start..offset + range.end;
             // An error aborts the connection, so the client sees a truncated body.
             Body::from_stream(state.node.read_blob(file, range).inspect_err(move |error| {
@@ -65,6 +65,10 @@ pub(crate) fn create_part_response(
 
     let etag: ETag = format!("\"{}\"", blob.hash).parse().expect("hex is a valid entity tag");
     let mut response = match select_range(&request.headers, &etag, blob.size) {
+        Selection::PreconditionFailed => {
+            let message = format!("the If-Match header does not name the ETag \"{}\"", blob.hash);
+            HttpError::new(ErrorCode::PreconditionFailed, message).into_response()
+        }
         Selection::NotModified => StatusCode::NOT_MODIFIED.into_response(),
         Selection::Complete => create_body_response(StatusCode::OK, 0..blob.size)?,
         Selection::Partial(range) => {
@@ -88,7 +92,7 @@ pub(crate) fn create_part_response(
 
 struct PermittedBuffer {
     buffer: Vec<u8>,
-    _permit: OwnedSemaphorePermit,
+    _permit: Permit,
 }
 
 impl AsRef<[u8]> for PermittedBuffer {
@@ -98,10 +102,7 @@ impl AsRef<[u8]> for PermittedBuffer {
 }
 
 /// Returns `value` as JSON, in a buffer that holds `permit` for as long as it exists.
-pub(crate) fn create_json_response(
-    value: &impl Serialize,
-    permit: OwnedSemaphorePermit,
-) -> Response {
+pub(crate) fn create_json_response(value: &impl Serialize, permit: Permit) -> Response {
     let buffer = serde_json::to_vec(value).expect("API types serialize to JSON");
     let body = Bytes::from_owner(PermittedBuffer { buffer, _permit: permit });
     ([(CONTENT_TYPE, "application/json")], body).into_response()

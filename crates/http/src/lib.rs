@@ -1,6 +1,8 @@
 //! The HTTP API of a node: authentication, parameters, caching headers and resource limits.
 //! `docs/http-api.md` describes the requests.
 
+mod activity;
+mod admission;
 mod authentication;
 mod connection;
 mod download;

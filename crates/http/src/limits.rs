@@ -1,22 +1,23 @@
 //! Bounds on what slow or excess clients can hold.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use mergemesh_api::{ApiError, ErrorCode};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-
+/// The limits on requests are one team's largest share. All teams together get 1.5 times that.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Further connections get `overloaded`.
+    /// Of all teams together. A further connection replaces an idle one.
     pub max_connections: usize,
-    /// Concurrent pushes, retractions and pool changes.
+    /// Concurrent pushes, pins and pool creations.
     pub max_writes: usize,
+    /// Concurrent retractions, revocations, unpins and pool deletions.
+    pub max_removals: usize,
     /// Concurrent responses with a model or a payload.
     pub max_downloads: usize,
     /// Concurrent JSON responses that can be large, such as manifests and listings.
     pub max_listings: usize,
     pub max_download_threads: usize,
     pub max_event_streams: usize,
+    pub max_waits: usize,
     /// For the TLS handshake, for a request's headers, and for an idle connection.
     pub header_timeout: Duration,
     /// The longest that a body, in either direction, may wait for the client.
@@ -30,10 +31,12 @@ impl Default for Limits {
         Self {
             max_connections: 2048,
             max_writes: 128,
+            max_removals: 128,
             max_downloads: 128,
             max_listings: 128,
             max_download_threads: 1,
             max_event_streams: 1024,
+            max_waits: 1024,
             header_timeout: Duration::from_secs(30),
             transfer_timeout: Duration::from_secs(60),
             min_transfer_rate: 16 * 1024,
@@ -41,24 +44,11 @@ impl Default for Limits {
     }
 }
 
-/// Refuses instead of queueing, so that a client can fail over at once.
-pub(crate) struct ConcurrencyLimit {
-    semaphore: Arc<Semaphore>,
-    max_count: usize,
-    resource_name: &'static str,
-}
-
-impl ConcurrencyLimit {
-    pub fn new(max_count: usize, resource_name: &'static str) -> Self {
-        Self { semaphore: Arc::new(Semaphore::new(max_count)), max_count, resource_name }
-    }
-
-    pub fn acquire_permit(&self) -> Result<OwnedSemaphorePermit, ApiError> {
-        self.semaphore.clone().try_acquire_owned().map_err(|_| {
-            let Self { max_count, resource_name, .. } = self;
-            let message = format!("this node is at its limit of {max_count} {resource_name}");
-            ApiError::new(ErrorCode::Overloaded, message)
-        })
+impl Limits {
+    /// Returns one team's largest share of the requests in progress. All teams together then occupy
+    /// at most 7/8 of the connections, which leaves the rest for those that have sent no request yet.
+    pub(crate) fn get_max_requests(&self) -> usize {
+        self.max_connections * 7 / 12
     }
 }
 

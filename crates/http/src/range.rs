@@ -4,13 +4,14 @@ use std::ops::Range;
 
 use axum::http::{
     HeaderMap,
-    header::{IF_RANGE, RANGE},
+    header::{IF_MATCH, IF_RANGE, RANGE},
 };
-use headers::{ETag, HeaderMapExt, IfNoneMatch, IfRange};
+use headers::{ETag, HeaderMapExt, IfMatch, IfNoneMatch, IfRange};
 use http_range_header::{RangeUnsatisfiableError, parse_range_header};
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Selection {
+    PreconditionFailed,
     NotModified,
     Complete,
     Partial(Range<u64>),
@@ -20,6 +21,10 @@ pub(crate) enum Selection {
 /// Selects the part of a representation of `size` bytes that the request's `headers` ask for. A
 /// malformed `Range`, or one with several ranges, is ignored, as the RFC allows.
 pub(crate) fn select_range(headers: &HeaderMap, etag: &ETag, size: u64) -> Selection {
+    let is_match = |tags: IfMatch| tags.precondition_passes(etag);
+    if headers.contains_key(IF_MATCH) && !headers.typed_get().is_some_and(is_match) {
+        return Selection::PreconditionFailed;
+    }
     if headers.typed_get::<IfNoneMatch>().is_some_and(|tags| !tags.precondition_passes(etag)) {
         return Selection::NotModified;
     }
@@ -44,7 +49,7 @@ mod tests {
 
     #[test]
     fn follows_the_range_and_its_preconditions() {
-        let cases: [(&[(&str, &str)], _); 15] = [
+        let cases: [(&[(&str, &str)], _); 22] = [
             (&[], Complete),
             (&[("range", "bytes=0-0")], Partial(0..1)),
             (&[("range", "bytes=90-")], Partial(90..100)),
@@ -58,6 +63,13 @@ mod tests {
             (&[("range", "bytes=1-2"), ("if-range", "\"old\"")], Complete),
             (&[("range", "bytes=1-2"), ("if-range", "old")], Complete),
             (&[("range", "bytes=1-2"), ("if-none-match", "\"old\", W/\"new\"")], NotModified),
+            (&[("if-match", "*")], Complete),
+            (&[("range", "bytes=1-2"), ("if-match", "\"old\", \"new\"")], Partial(1..3)),
+            (&[("range", "bytes=1-2"), ("if-match", "\"old\"")], PreconditionFailed),
+            (&[("if-match", "W/\"new\"")], PreconditionFailed),
+            (&[("if-match", "new")], PreconditionFailed),
+            (&[("if-match", "\"old\""), ("if-none-match", "\"new\"")], PreconditionFailed),
+            (&[("if-match", "\"new\""), ("if-none-match", "\"new\"")], NotModified),
             (&[("if-none-match", "*")], NotModified),
             (&[("if-none-match", "\"old\"")], Complete),
         ];

@@ -1,13 +1,18 @@
-use std::sync::Arc;
+use std::{ops::Deref, sync::Arc};
 
-use axum::extract::State;
+use axum::{
+    extract::{FromRequestParts, State},
+    http::request::Parts,
+};
 use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_auth::TokenAuthority;
 use mergemesh_node::Node;
+use mergemesh_quota::{Account, FairLimit, Permit};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
-    limits::{ConcurrencyLimit, Limits},
+    error::{HttpError, HttpResult},
+    limits::Limits,
     metrics::Metrics,
     routes::FleetCache,
 };
@@ -19,10 +24,14 @@ pub(crate) struct ServerState {
     pub token_authority: TokenAuthority,
     pub start_time_ms: u64,
     pub limits: Limits,
-    pub download_limit: ConcurrencyLimit,
-    pub listing_limit: ConcurrencyLimit,
-    pub event_stream_limit: ConcurrencyLimit,
-    write_limit: ConcurrencyLimit,
+    pub request_limit: FairLimit,
+    pub download_limit: FairLimit,
+    pub listing_limit: FairLimit,
+    pub event_stream_limit: FairLimit,
+    pub wait_limit: FairLimit,
+    write_limit: FairLimit,
+    /// Apart from `write_limit`, because a client decides how long an upload holds its permit.
+    removal_limit: FairLimit,
     pub metrics: Arc<Metrics>,
     pub fleet_cache: FleetCache,
     pub shutdown: CancellationToken,
@@ -44,16 +53,54 @@ impl ServerState {
             token_authority,
             start_time_ms: mergemesh_api::get_unix_time_ms(),
             limits,
-            download_limit: ConcurrencyLimit::new(limits.max_downloads, "concurrent downloads"),
-            listing_limit: ConcurrencyLimit::new(limits.max_listings, "concurrent listings"),
-            event_stream_limit: ConcurrencyLimit::new(limits.max_event_streams, "event streams"),
-            write_limit: ConcurrencyLimit::new(limits.max_writes, "concurrent writes"),
+            request_limit: FairLimit::new(limits.get_max_requests(), "concurrent requests"),
+            download_limit: FairLimit::new(limits.max_downloads, "concurrent downloads"),
+            listing_limit: FairLimit::new(limits.max_listings, "concurrent listings"),
+            event_stream_limit: FairLimit::new(limits.max_event_streams, "event streams"),
+            write_limit: FairLimit::new(limits.max_writes, "concurrent writes"),
+            removal_limit: FairLimit::new(limits.max_removals, "concurrent removals"),
+            wait_limit: FairLimit::new(limits.max_waits, "concurrent waits"),
             metrics: Arc::default(),
             fleet_cache: FleetCache::default(),
             shutdown,
             drain_deadline: CancellationToken::new(),
             tasks: TaskTracker::new(),
         }
+    }
+}
+
+/// The server's state for one authenticated request, whose use of every limit counts for `account`.
+#[derive(Clone)]
+pub(crate) struct RequestState {
+    server: Arc<ServerState>,
+    pub node: Node,
+    account: Account,
+}
+
+impl Deref for RequestState {
+    type Target = ServerState;
+
+    fn deref(&self) -> &ServerState {
+        &self.server
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for RequestState {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> HttpResult<Self> {
+        let describe_absence = || HttpError::new(ErrorCode::Internal, "the route is public");
+        parts.extensions.get().cloned().ok_or_else(describe_absence)
+    }
+}
+
+impl RequestState {
+    pub fn new(server: Arc<ServerState>, account: Account) -> Self {
+        Self { node: server.node.clone(), server, account }
+    }
+
+    pub fn acquire_permit(&self, limit: &FairLimit) -> Result<Permit, ApiError> {
+        limit.acquire_permit(&self.account)
     }
 
     /// Runs a write in its own task, so that a disconnect cannot cancel it between its phases.
@@ -62,7 +109,9 @@ impl ServerState {
         T: Send + 'static,
         F: Future<Output = Result<T, ApiError>> + Send + 'static,
     {
-        let permit = (self.write_limit.acquire_permit())
+        let limit = if self.account.is_removal { &self.removal_limit } else { &self.write_limit };
+        let permit = self
+            .acquire_permit(limit)
             .inspect_err(|error| self.metrics.record_write(Some(error.code)))?;
         let (write, metrics) = (write(self.node.clone()), self.metrics.clone());
         let task = self.tasks.spawn(async move {

@@ -1,4 +1,4 @@
-//! The limits on concurrent requests, at their documented values.
+//! The limits on concurrent requests, at their documented values, and how teams share them.
 
 use std::{fs, io::Write, net::TcpStream};
 
@@ -13,9 +13,19 @@ fn start_stalled_requests(
     content_length: usize,
     count: usize,
 ) -> Vec<TcpStream> {
+    let token = cluster.get_admin_token();
+    start_requests_with_token(cluster, token, request_line, content_length, count)
+}
+
+fn start_requests_with_token(
+    cluster: &TestCluster,
+    token: &str,
+    request_line: &str,
+    content_length: usize,
+    count: usize,
+) -> Vec<TcpStream> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
-    let token = cluster.get_admin_token();
     let request = format!(
         "{request_line} HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\
          Content-Length: {content_length}\r\n\r\n"
@@ -71,8 +81,7 @@ fn refuses_event_streams_past_the_limit_until_one_ends() {
     wait_until_equal(|| get_status_code(&cluster, subscribe), 200);
 }
 
-#[test]
-fn serves_manifests_and_listings_while_downloads_are_stalled() {
+fn start_with_large_model() -> TestCluster {
     let cluster = TestCluster::start();
     // Larger than a connection's socket buffers.
     let values = vec![1.0; 6 << 20];
@@ -80,6 +89,12 @@ fn serves_manifests_and_listings_while_downloads_are_stalled() {
     fs::write(cluster.get_path("base.safetensors"), base).unwrap();
     cluster.run_json("pool create chat --base base.safetensors --strategy average");
     cluster.wait_for_contribution_count(0);
+    cluster
+}
+
+#[test]
+fn serves_manifests_and_listings_while_downloads_are_stalled() {
+    let cluster = start_with_large_model();
     let download = "GET /v1/pools/chat/model";
     let downloads = start_stalled_requests(&cluster, download, 0, 128);
     assert_accepted(&downloads);
@@ -87,4 +102,89 @@ fn serves_manifests_and_listings_while_downloads_are_stalled() {
     for line in ["GET /v1/pools/chat/manifest", "GET /v1/pools/chat/contributions"] {
         assert_eq!(get_status_code(&cluster, line), 200);
     }
+}
+
+fn get_status_with_token(cluster: &TestCluster, token: &str, request_line: &str) -> u16 {
+    let request = cluster.build_anonymous_request(0, request_line).bearer_auth(token);
+    request.send().unwrap().status().as_u16()
+}
+
+/// Starts stalled requests with `token` until node 0 refuses them.
+fn exhaust_share(
+    cluster: &TestCluster,
+    token: &str,
+    request_line: &str,
+    content_length: usize,
+) -> Vec<TcpStream> {
+    let mut streams = Vec::new();
+    let probe_limit = || {
+        streams.extend(start_requests_with_token(cluster, token, request_line, content_length, 64));
+        get_status_with_token(cluster, token, request_line)
+    };
+    wait_until_equal(probe_limit, 429);
+    streams
+}
+
+/// Pushes and retracts a delta through node 0, and waits for the fleet each time, without a retry.
+#[track_caller]
+fn assert_writes_succeed(cluster: &TestCluster, token: &str) {
+    let build_request = |line: &str| cluster.build_anonymous_request(0, line).bearer_auth(token);
+    let push = build_request("POST /v1/pools/chat/contributions").body(create_checkpoint(2.0));
+    let (status, pushed) = send_request(push);
+    assert_eq!(status, 201, "{pushed}");
+    let id = get_text(&pushed["contribution_id"]);
+    for line in [
+        format!("GET /v1/pools/chat/wait?scope=fleet&includes={id}"),
+        format!("DELETE /v1/pools/chat/contributions/{id}"),
+        format!("GET /v1/pools/chat/wait?scope=fleet&excludes={id}"),
+    ] {
+        let (status, body) = send_request(build_request(&line));
+        assert!(status == 200 && body["complete"] != false, "{line}: {body}");
+    }
+}
+
+#[test]
+fn stalled_uploads_block_no_other_team_no_retraction_and_no_revocation() {
+    let cluster = TestCluster::start_with_pool();
+    let [heavy, other] = ["heavy", "other"].map(|team| cluster.create_token(team, "write"));
+    let push = "POST /v1/pools/chat/contributions";
+    let own_push = cluster.build_anonymous_request(0, push).bearer_auth(&heavy);
+    let own_id = send_request(own_push.body(create_checkpoint(3.0))).1["contribution_id"].clone();
+    let _uploads = exhaust_share(&cluster, &heavy, push, 1000);
+
+    assert_writes_succeed(&cluster, &other);
+    let retract = format!("DELETE /v1/pools/chat/contributions/{}", get_text(&own_id));
+    assert_eq!(get_status_with_token(&cluster, &heavy, &retract), 200);
+    let _admin_uploads = exhaust_share(&cluster, cluster.get_admin_token(), push, 1000);
+    let revoke = "POST /v1/revocations?team=heavy&issued_before=2020-01-01T00:00:00Z";
+    assert_eq!(get_status_code(&cluster, revoke), 201);
+}
+
+#[test]
+fn subscribers_block_no_wait_and_no_other_teams_subscriber() {
+    let cluster = TestCluster::start_with_pool();
+    let [heavy, other] = ["heavy", "other"].map(|team| cluster.create_token(team, "write"));
+    let subscribe = "GET /v1/pools/chat/events";
+    let _streams = exhaust_share(&cluster, &heavy, subscribe, 0);
+    assert_writes_succeed(&cluster, &heavy);
+    assert_eq!(get_status_with_token(&cluster, &other, subscribe), 200);
+}
+
+#[test]
+fn stalled_downloads_block_no_other_teams_download() {
+    let cluster = start_with_large_model();
+    let [heavy, other] = ["heavy", "other"].map(|team| cluster.create_token(team, "read"));
+    let download = "GET /v1/pools/chat/model";
+    let _downloads = exhaust_share(&cluster, &heavy, download, 0);
+    assert_eq!(get_status_with_token(&cluster, &other, download), 200);
+}
+
+#[test]
+fn more_connections_than_the_limit_block_no_other_team() {
+    let cluster = TestCluster::start_with_pool();
+    let [heavy, other] = ["heavy", "other"].map(|team| cluster.create_token(team, "write"));
+    // The refused ones stay open, as idle connections.
+    let subscribe = "GET /v1/pools/chat/events";
+    let _streams = start_requests_with_token(&cluster, &heavy, subscribe, 0, 2100);
+    assert_writes_succeed(&cluster, &other);
 }

@@ -1,7 +1,6 @@
 use axum::{
     Extension, Json,
     body::Body,
-    extract::State,
     http::{StatusCode, request::Parts},
     response::Response,
 };
@@ -15,7 +14,7 @@ use crate::{
     error::HttpResult,
     extract::{EmptyQuery, PathParameters, PoolPath},
     openapi::SafetensorsFile,
-    state::{ServerState, SharedState},
+    state::RequestState,
     upload::stream_upload,
 };
 
@@ -25,7 +24,7 @@ pub(super) struct BinaryFile(());
 
 /// Download a pool's base model
 ///
-/// Supports `HEAD`, `Range`, `If-Range` and `If-None-Match`.
+/// Supports `HEAD`, `Range`, `If-Range`, `If-Match` and `If-None-Match`.
 #[utoipa::path(
     get, path = "/v1/pools/{pool}/base", params(PoolPath),
     responses(
@@ -38,7 +37,7 @@ pub(super) struct BinaryFile(());
     ),
 )]
 pub async fn get_base(
-    State(state): SharedState,
+    state: RequestState,
     PoolPath { pool }: PoolPath,
     _: EmptyQuery,
     request: Parts,
@@ -52,7 +51,7 @@ pub async fn get_base(
     responses((status = 200, description = "The sample", body = BaseSample)),
 )]
 pub async fn get_base_sample(
-    State(state): SharedState,
+    state: RequestState,
     PoolPath { pool }: PoolPath,
     _: EmptyQuery,
 ) -> HttpResult<Json<BaseSample>> {
@@ -69,7 +68,7 @@ pub async fn get_base_sample(
     ),
 )]
 pub async fn store_files(
-    State(state): SharedState,
+    state: RequestState,
     Extension(principal): Extension<Principal>,
     PoolPath { pool }: PoolPath,
     _: EmptyQuery,
@@ -87,7 +86,7 @@ pub async fn store_files(
     responses((status = 200, description = "The files", body = FileList)),
 )]
 pub async fn list_files(
-    State(state): SharedState,
+    state: RequestState,
     PoolPath { pool }: PoolPath,
     _: EmptyQuery,
 ) -> HttpResult<Json<FileList>> {
@@ -96,7 +95,7 @@ pub async fn list_files(
 
 /// Download a config or tokenizer file
 ///
-/// Supports `HEAD`, `Range`, `If-Range` and `If-None-Match`.
+/// Supports `HEAD`, `Range`, `If-Range`, `If-Match` and `If-None-Match`.
 #[utoipa::path(
     get, path = "/v1/pools/{pool}/files/{name}", params(PoolPath, ("name" = String, Path)),
     responses(
@@ -109,7 +108,7 @@ pub async fn list_files(
     ),
 )]
 pub async fn get_file(
-    State(state): SharedState,
+    state: RequestState,
     PathParameters((pool, name)): PathParameters<(String, String)>,
     _: EmptyQuery,
     request: Parts,
@@ -118,7 +117,7 @@ pub async fn get_file(
 }
 
 pub(super) async fn create_file_response(
-    state: &ServerState,
+    state: &RequestState,
     request: &Parts,
     pool: &PoolAddress,
     name: &str,

@@ -1,4 +1,4 @@
-use axum::{Extension, Json, body::Body, extract::State, http::StatusCode, response::Response};
+use axum::{Extension, Json, body::Body, http::StatusCode, response::Response};
 use mergemesh_api::{
     ContributionEntry, ContributionPage, PageParameters, Principal, PushParameters, PushResponse,
     RetractResponse, Role, validate_label,
@@ -10,7 +10,7 @@ use crate::{
     error::HttpResult,
     extract::{ContributionPath, EmptyQuery, PoolPath, QueryParameters},
     openapi::SafetensorsFile,
-    state::SharedState,
+    state::RequestState,
     upload::stream_upload,
 };
 
@@ -24,7 +24,7 @@ use crate::{
     ),
 )]
 pub async fn push_contribution(
-    State(state): SharedState,
+    state: RequestState,
     Extension(principal): Extension<Principal>,
     PoolPath { pool }: PoolPath,
     QueryParameters(parameters): QueryParameters<PushParameters>,
@@ -45,12 +45,12 @@ pub async fn push_contribution(
     responses((status = 200, description = "One page", body = ContributionPage)),
 )]
 pub async fn list_contributions(
-    State(state): SharedState,
+    state: RequestState,
     PoolPath { pool }: PoolPath,
     QueryParameters(parameters): QueryParameters<PageParameters>,
 ) -> HttpResult<Response> {
     validate_page_limit(parameters.limit)?;
-    let permit = state.listing_limit.acquire_permit()?;
+    let permit = state.acquire_permit(&state.listing_limit)?;
     Ok(create_json_response(&state.node.list_contributions(&pool, parameters).await?, permit))
 }
 
@@ -60,7 +60,7 @@ pub async fn list_contributions(
     responses((status = 200, description = "The contribution", body = ContributionEntry)),
 )]
 pub async fn get_contribution(
-    State(state): SharedState,
+    state: RequestState,
     ContributionPath { pool, contribution_id }: ContributionPath,
     _: EmptyQuery,
 ) -> HttpResult<Json<ContributionEntry>> {
@@ -73,7 +73,7 @@ pub async fn get_contribution(
     responses((status = 200, description = "Durable on 3 nodes", body = RetractResponse)),
 )]
 pub async fn retract_contribution(
-    State(state): SharedState,
+    state: RequestState,
     Extension(principal): Extension<Principal>,
     ContributionPath { pool, contribution_id }: ContributionPath,
     _: EmptyQuery,

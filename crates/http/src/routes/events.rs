@@ -1,11 +1,8 @@
 use std::time::Duration;
 
-use axum::{
-    extract::State,
-    response::{
-        IntoResponse, Response, Sse,
-        sse::{Event, KeepAlive},
-    },
+use axum::response::{
+    IntoResponse, Response, Sse,
+    sse::{Event, KeepAlive},
 };
 use futures::{StreamExt, stream};
 use mergemesh_api::VersionEvent;
@@ -13,7 +10,7 @@ use mergemesh_api::VersionEvent;
 use crate::{
     error::HttpResult,
     extract::{EmptyQuery, PoolPath},
-    state::SharedState,
+    state::RequestState,
 };
 
 /// Below the idle timeouts of clients and proxies.
@@ -28,11 +25,11 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(10);
     )),
 )]
 pub async fn stream_events(
-    State(state): SharedState,
+    state: RequestState,
     PoolPath { pool }: PoolPath,
     _: EmptyQuery,
 ) -> HttpResult<Response> {
-    let permit = state.event_stream_limit.acquire_permit()?;
+    let permit = state.acquire_permit(&state.event_stream_limit)?;
     let subscription = state.node.subscribe(&pool).await?;
     let versions = stream::unfold(subscription, |mut subscription| async move {
         Some((subscription.receive_event().await?, subscription))

@@ -1,4 +1,4 @@
-use axum::{Json, extract::State, response::Response};
+use axum::{Json, response::Response};
 use mergemesh_api::{
     DiffParameters, LogParameters, VersionDiff, VersionPage, WaitParameters, WaitResult,
 };
@@ -8,7 +8,7 @@ use crate::{
     download::create_json_response,
     error::HttpResult,
     extract::{PoolPath, QueryParameters},
-    state::SharedState,
+    state::RequestState,
 };
 
 /// List the versions that this node has published, latest first
@@ -17,12 +17,12 @@ use crate::{
     responses((status = 200, description = "One page", body = VersionPage)),
 )]
 pub async fn list_versions(
-    State(state): SharedState,
+    state: RequestState,
     PoolPath { pool }: PoolPath,
     QueryParameters(parameters): QueryParameters<LogParameters>,
 ) -> HttpResult<Response> {
     validate_page_limit(parameters.limit)?;
-    let permit = state.listing_limit.acquire_permit()?;
+    let permit = state.acquire_permit(&state.listing_limit)?;
     Ok(create_json_response(&state.node.list_versions(&pool, parameters).await?, permit))
 }
 
@@ -32,11 +32,11 @@ pub async fn list_versions(
     responses((status = 200, description = "The difference", body = VersionDiff)),
 )]
 pub async fn diff_versions(
-    State(state): SharedState,
+    state: RequestState,
     PoolPath { pool }: PoolPath,
     QueryParameters(parameters): QueryParameters<DiffParameters>,
 ) -> HttpResult<Response> {
-    let permit = state.listing_limit.acquire_permit()?;
+    let permit = state.acquire_permit(&state.listing_limit)?;
     Ok(create_json_response(&state.node.diff_versions(&pool, parameters).await?, permit))
 }
 
@@ -46,10 +46,10 @@ pub async fn diff_versions(
     responses((status = 200, description = "Complete, or timed out", body = WaitResult)),
 )]
 pub async fn wait_for_write(
-    State(state): SharedState,
+    state: RequestState,
     PoolPath { pool }: PoolPath,
     QueryParameters(parameters): QueryParameters<WaitParameters>,
 ) -> HttpResult<Json<WaitResult>> {
-    let _permit = state.event_stream_limit.acquire_permit()?;
+    let _permit = state.acquire_permit(&state.wait_limit)?;
     Ok(Json(state.node.wait_for_write(&pool, parameters).await?))
 }

@@ -3,7 +3,7 @@
 
 use axum::{
     Json,
-    extract::{FromRequestParts, State},
+    extract::FromRequestParts,
     http::{HeaderValue, request::Parts},
     response::{IntoResponse, Redirect, Response},
 };
@@ -21,7 +21,7 @@ use super::{
     versions::create_version_headers,
 };
 use crate::{
-    download::create_blob_response, error::HttpError, extract::PathParameters, state::SharedState,
+    download::create_blob_response, error::HttpError, extract::PathParameters, state::RequestState,
 };
 
 /// An API error, with the headers from which Hub clients choose an exception and its message.
@@ -129,7 +129,7 @@ pub struct HubFile {
     responses((status = 200, description = "The repository", body = HubModel)),
 )]
 pub async fn get_hub_revision(
-    State(state): SharedState,
+    state: RequestState,
     path: HubPath,
 ) -> Result<Json<HubModel>, HubError> {
     let sha = path.resolve_commit(&state.node).await?.to_string();
@@ -144,7 +144,7 @@ pub async fn get_hub_revision(
     get, path = "/api/models/mergemesh/{pool}", params(("pool" = String, Path)),
     responses((status = 200, description = "The repository", body = HubModel)),
 )]
-pub async fn get_hub_model(state: SharedState, path: HubPath) -> Result<Json<HubModel>, HubError> {
+pub async fn get_hub_model(state: RequestState, path: HubPath) -> Result<Json<HubModel>, HubError> {
     get_hub_revision(state, path).await
 }
 
@@ -155,7 +155,7 @@ pub async fn get_hub_model(state: SharedState, path: HubPath) -> Result<Json<Hub
     responses((status = 200, description = "The files", body = Vec<HubFile>)),
 )]
 pub async fn list_hub_files(
-    State(state): SharedState,
+    state: RequestState,
     path: HubPath,
 ) -> Result<Json<Vec<HubFile>>, HubError> {
     let model = path.resolve_version(&state.node).await?.model.get_blob();
@@ -179,7 +179,7 @@ pub async fn reject_hub_directory(path: HubPath) -> HubError {
 
 /// Hub protocol: download a file of a version
 ///
-/// Supports `HEAD`, `Range`, `If-Range` and `If-None-Match`.
+/// Supports `HEAD`, `Range`, `If-Range`, `If-Match` and `If-None-Match`.
 #[utoipa::path(
     get, path = "/mergemesh/{pool}/resolve/{revision}/{path}",
     params(("pool" = String, Path), ("revision" = String, Path), ("path" = String, Path)),
@@ -193,7 +193,7 @@ pub async fn reject_hub_directory(path: HubPath) -> HubError {
     ),
 )]
 pub async fn get_hub_file(
-    State(state): SharedState,
+    state: RequestState,
     path: HubPath,
     request: Parts,
 ) -> Result<Response, HubError> {

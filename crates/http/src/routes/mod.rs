@@ -26,8 +26,8 @@ use mergemesh_api::{ErrorCode, MAX_PAGE_LIMIT, quote_text};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
-    authentication::authenticate_request, error::HttpError, middleware::observe_request,
-    openapi::complete_document, state::ServerState,
+    admission::admit_request, authentication::authenticate_request, error::HttpError,
+    middleware::observe_request, openapi::complete_document, state::ServerState,
 };
 
 fn define_routes() -> OpenApiRouter<Arc<ServerState>> {
@@ -86,6 +86,7 @@ pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
     Router::from(define_routes())
         .fallback(reject_path)
         .method_not_allowed_fallback(reject_method)
+        .layer(from_fn_with_state(state.clone(), admit_request))
         .layer(from_fn_with_state(state.clone(), authenticate_request))
         .layer(from_fn_with_state(state.clone(), observe_request))
         .with_state(state)

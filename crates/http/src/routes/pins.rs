@@ -1,4 +1,4 @@
-use axum::{Extension, Json, extract::State, http::StatusCode, response::Response};
+use axum::{Extension, Json, http::StatusCode, response::Response};
 use mergemesh_api::{
     PinCreated, PinDeleted, PinList, PinParameters, PoolAddress, Principal, Role, UnpinParameters,
 };
@@ -8,7 +8,7 @@ use crate::{
     download::create_json_response,
     error::HttpResult,
     extract::{EmptyQuery, PathParameters, PoolPath, QueryParameters},
-    state::SharedState,
+    state::RequestState,
 };
 
 /// Keep a version's bytes on every node, under a name (write)
@@ -21,7 +21,7 @@ use crate::{
     ),
 )]
 pub async fn create_pin(
-    State(state): SharedState,
+    state: RequestState,
     Extension(principal): Extension<Principal>,
     PathParameters((pool, name)): PathParameters<(String, String)>,
     QueryParameters(parameters): QueryParameters<PinParameters>,
@@ -41,7 +41,7 @@ pub async fn create_pin(
     responses((status = 200, description = "Durable on 3 nodes", body = PinDeleted)),
 )]
 pub async fn delete_pin(
-    State(state): SharedState,
+    state: RequestState,
     Extension(principal): Extension<Principal>,
     PathParameters((pool, name)): PathParameters<(String, String)>,
     QueryParameters(parameters): QueryParameters<UnpinParameters>,
@@ -59,10 +59,10 @@ pub async fn delete_pin(
     responses((status = 200, description = "The pins, unpinned ones included", body = PinList)),
 )]
 pub async fn list_pins(
-    State(state): SharedState,
+    state: RequestState,
     PoolPath { pool }: PoolPath,
     _: EmptyQuery,
 ) -> HttpResult<Response> {
-    let permit = state.listing_limit.acquire_permit()?;
+    let permit = state.acquire_permit(&state.listing_limit)?;
     Ok(create_json_response(&state.node.list_pins(&pool).await?, permit))
 }

@@ -1,4 +1,4 @@
-use axum::{Extension, Json, body::Body, extract::State, http::StatusCode};
+use axum::{Extension, Json, body::Body, http::StatusCode};
 use mergemesh_api::{
     PoolCreated, PoolDeleted, PoolList, PoolParameters, PoolSummary, Principal, Role,
     validate_pool_name,
@@ -9,7 +9,7 @@ use crate::{
     error::HttpResult,
     extract::{EmptyQuery, PathParameters, PoolPath, QueryParameters},
     openapi::SafetensorsFile,
-    state::SharedState,
+    state::RequestState,
     upload::stream_upload,
 };
 
@@ -23,7 +23,7 @@ use crate::{
     ),
 )]
 pub async fn create_pool(
-    State(state): SharedState,
+    state: RequestState,
     Extension(principal): Extension<Principal>,
     PathParameters(name): PathParameters<String>,
     QueryParameters(parameters): QueryParameters<PoolParameters>,
@@ -41,7 +41,7 @@ pub async fn create_pool(
 #[utoipa::path(
     get, path = "/v1/pools", responses((status = 200, description = "Every pool", body = PoolList)),
 )]
-pub async fn list_pools(State(state): SharedState, _: EmptyQuery) -> Json<PoolList> {
+pub async fn list_pools(state: RequestState, _: EmptyQuery) -> Json<PoolList> {
     Json(PoolList { pools: state.node.list_pools() })
 }
 
@@ -51,7 +51,7 @@ pub async fn list_pools(State(state): SharedState, _: EmptyQuery) -> Json<PoolLi
     responses((status = 200, description = "The pool", body = PoolSummary)),
 )]
 pub async fn get_pool(
-    State(state): SharedState,
+    state: RequestState,
     PoolPath { pool }: PoolPath,
     _: EmptyQuery,
 ) -> HttpResult<Json<PoolSummary>> {
@@ -64,7 +64,7 @@ pub async fn get_pool(
     responses((status = 200, description = "Durable on 3 nodes", body = PoolDeleted)),
 )]
 pub async fn delete_pool(
-    State(state): SharedState,
+    state: RequestState,
     Extension(principal): Extension<Principal>,
     PoolPath { pool }: PoolPath,
     _: EmptyQuery,

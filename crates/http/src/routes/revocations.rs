@@ -1,11 +1,11 @@
-use axum::{Extension, Json, extract::State, http::StatusCode};
+use axum::{Extension, Json, http::StatusCode};
 use mergemesh_api::{Principal, RevocationList, RevocationParameters, RevocationResponse, Role};
 
 use super::get_creation_status;
 use crate::{
     error::HttpResult,
     extract::{EmptyQuery, QueryParameters},
-    state::SharedState,
+    state::RequestState,
 };
 
 /// Revoke one token, or a team's tokens issued before a time (admin)
@@ -17,7 +17,7 @@ use crate::{
     ),
 )]
 pub async fn revoke_tokens(
-    State(state): SharedState,
+    state: RequestState,
     Extension(principal): Extension<Principal>,
     QueryParameters(parameters): QueryParameters<RevocationParameters>,
 ) -> HttpResult<(StatusCode, Json<RevocationResponse>)> {
@@ -33,7 +33,7 @@ pub async fn revoke_tokens(
     responses((status = 200, description = "Every revocation", body = RevocationList)),
 )]
 pub async fn list_revocations(
-    State(state): SharedState,
+    state: RequestState,
     Extension(principal): Extension<Principal>,
     _: EmptyQuery,
 ) -> HttpResult<Json<RevocationList>> {

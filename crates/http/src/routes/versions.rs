@@ -1,6 +1,5 @@
 use axum::{
     Extension, Json,
-    extract::State,
     http::{header::IF_RANGE, request::Parts},
     response::{AppendHeaders, IntoResponse, IntoResponseParts, Response},
 };
@@ -15,7 +14,7 @@ use crate::{
     error::HttpResult,
     extract::{EmptyQuery, PathParameters, PoolPath, QueryParameters},
     openapi::SafetensorsFile,
-    state::SharedState,
+    state::RequestState,
 };
 
 /// Keeps the headers within the 4 KiB that some proxies buffer. The manifest lists every id.
@@ -42,7 +41,7 @@ pub(crate) fn create_version_headers(
     responses((status = 200, description = "The served version", body = VersionInfo)),
 )]
 pub async fn get_version(
-    State(state): SharedState,
+    state: RequestState,
     PoolPath { pool }: PoolPath,
     _: EmptyQuery,
 ) -> HttpResult<Json<VersionInfo>> {
@@ -55,18 +54,18 @@ pub async fn get_version(
     responses((status = 200, description = "The manifest", body = Manifest)),
 )]
 pub async fn get_manifest(
-    State(state): SharedState,
+    state: RequestState,
     PoolPath { pool }: PoolPath,
     QueryParameters(parameters): QueryParameters<VersionParameters>,
 ) -> HttpResult<Response> {
     let version = state.node.describe_version(&pool, &parameters).await?;
-    let permit = state.listing_limit.acquire_permit()?;
+    let permit = state.acquire_permit(&state.listing_limit)?;
     Ok(create_json_response(&version.create_manifest(), permit))
 }
 
 /// Download a version's model
 ///
-/// Supports `HEAD`, `Range`, `If-Range` and `If-None-Match`.
+/// Supports `HEAD`, `Range`, `If-Range`, `If-Match` and `If-None-Match`.
 #[utoipa::path(
     get, path = "/v1/pools/{pool}/model", params(PoolPath, VersionParameters),
     responses(
@@ -84,7 +83,7 @@ pub async fn get_manifest(
     ),
 )]
 pub async fn get_model(
-    State(state): SharedState,
+    state: RequestState,
     PoolPath { pool }: PoolPath,
     QueryParameters(parameters): QueryParameters<VersionParameters>,
     request: Parts,
@@ -98,7 +97,7 @@ pub async fn get_model(
 
 /// Download a payload that this node holds verified (admin)
 ///
-/// Supports `HEAD`, `Range`, `If-Range` and `If-None-Match`.
+/// Supports `HEAD`, `Range`, `If-Range`, `If-Match` and `If-None-Match`.
 #[utoipa::path(
     get, path = "/v1/payloads/{payload_hash}", params(("payload_hash" = String, Path)),
     responses(
@@ -111,7 +110,7 @@ pub async fn get_model(
     ),
 )]
 pub async fn get_payload(
-    State(state): SharedState,
+    state: RequestState,
     Extension(principal): Extension<Principal>,
     PathParameters(payload_hash): PathParameters<String>,
     _: EmptyQuery,

@@ -1,0 +1,48 @@
+//! Charges each authenticated request to its team, for as long as it occupies a connection.
+
+use std::sync::Arc;
+
+use axum::{
+    Extension,
+    body::Body,
+    extract::{Request, State},
+    http::Method,
+    middleware::Next,
+    response::Response,
+};
+use http_body_util::BodyExt;
+use mergemesh_api::Principal;
+use mergemesh_quota::Account;
+
+use crate::{
+    activity::Activity,
+    error::HttpResult,
+    state::{RequestState, SharedState},
+};
+
+fn is_removal(request: &Request) -> bool {
+    request.method() == Method::DELETE
+        || request.method() == Method::POST && request.uri().path() == "/v1/revocations"
+}
+
+/// Adds the `RequestState` to the request's extensions, unless the path is public.
+pub(crate) async fn admit_request(
+    State(server): SharedState,
+    Extension(activity): Extension<Arc<Activity>>,
+    mut request: Request,
+    next: Next,
+) -> HttpResult<Response> {
+    let Some(principal) = request.extensions().get::<Principal>() else {
+        return Ok(next.run(request).await);
+    };
+    let account = Account::new(principal, is_removal(&request));
+    // Before the limit, so that a refused request's connection counts as its team's.
+    let active_request = activity.start_request(account.clone());
+    let guards = (active_request, server.request_limit.acquire_permit(&account)?);
+    request.extensions_mut().insert(RequestState::new(server, account));
+    let hold_guards = move |error| {
+        let _guards = &guards;
+        error
+    };
+    Ok(next.run(request).await.map(|body| Body::new(body.map_err(hold_guards))))
+}
