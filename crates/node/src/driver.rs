@@ -143,8 +143,12 @@ impl Driver {
             random_seed: rand::random(),
             scrub_interval: config.scrub_interval,
         };
+        let mut core = Core::new(core_config, restored, read_clocks(start));
+        if config.is_whole_fleet_start {
+            core.declare_whole_fleet_start();
+        }
         let state = State {
-            core: Core::new(core_config, restored, read_clocks(start)),
+            core,
             links: HashMap::new(),
             pools: HashMap::new(),
             write_waiters: HashMap::new(),

@@ -41,6 +41,8 @@ pub struct NodeConfig {
     pub advertise: Option<String>,
     pub region: String,
     pub seeds: Vec<String>,
+    /// Whether every node of the fleet is starting now, so none is waited for.
+    pub is_whole_fleet_start: bool,
     pub merge_threads: usize,
     /// The most threads that transfer chunks.
     pub io_threads: usize,

@@ -9,10 +9,12 @@ use crate::{Core, Effect, RequestId, links::HEARTBEAT_INTERVAL, write::REPLICA_C
 
 /// How long a catch-up waits for members that do not answer, once enough others have.
 const SILENT_PEER_TIMEOUT: Duration = Duration::from_secs(4);
-/// How long a node with an empty disk waits for a sign of nodes that have caught up, before it
-/// relies on peers that have not. With records on disk it waits for `SILENT_PEER_TIMEOUT`, unless it
-/// has synced with every known member.
-const COLD_START_DELAY: Duration = Duration::from_millis(500);
+/// How long a node waits for a running fleet to dial the seeds, before it relies on peers that have
+/// not caught up. No disk can show that there is no such fleet: it may be a backup from before the
+/// other nodes joined. See `SEED_PROBE_INTERVALS` for the time that the fleet needs.
+const COLD_START_DELAY: Duration = Duration::from_secs(6);
+/// In a start of the whole fleet, how long a node without records waits to learn of other members.
+const NEW_FLEET_DELAY: Duration = Duration::from_millis(500);
 /// Older news of a node that has caught up is ignored, since that node may be gone.
 const MAX_CAUGHT_UP_AGE: Duration = Duration::from_secs(10);
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -21,6 +23,7 @@ const MAX_REFRESH_TIMEOUT: Duration = Duration::from_millis(3500);
 #[derive(Default)]
 pub(crate) struct CatchUp {
     is_complete: bool,
+    is_whole_fleet_start: bool,
     /// The nodes whose records this node has stored since its start.
     synced_nodes: BTreeSet<Hash>,
     has_synced_with_caught_up_node: bool,
@@ -53,12 +56,20 @@ impl CatchUp {
         Some((MAX_CAUGHT_UP_AGE - validity).as_millis() as u32)
     }
 
-    pub fn record_caught_up_age(&mut self, age_ms: Option<u32>, now: Duration) {
+    /// Returns whether this is the first valid news of a node that has caught up.
+    pub fn record_caught_up_age(&mut self, age_ms: Option<u32>, now: Duration) -> bool {
+        let had_news = self.is_complete || !self.caught_up_news_end.is_zero();
         // Each hop adds to the age, so that news cannot circulate forever.
         let age = age_ms.map(|age| Duration::from_millis(age.into()) + HEARTBEAT_INTERVAL / 4);
         if let Some(validity) = age.and_then(|age| MAX_CAUGHT_UP_AGE.checked_sub(age)) {
             self.caught_up_news_end = self.caught_up_news_end.max(now + validity);
         }
+        !had_news && !self.caught_up_news_end.is_zero()
+    }
+
+    /// A process that was stalled for `duration` has not accepted the fleet's dials in that time.
+    pub fn discount_stall(&mut self, duration: Duration, now: Duration) {
+        self.quorum_time = self.quorum_time.map(|time| now.min(time + duration));
     }
 }
 
@@ -67,6 +78,11 @@ impl Core {
     /// replica, and publishes nothing.
     pub fn is_caught_up(&self) -> bool {
         self.catch_up.is_complete
+    }
+
+    /// Declares that every node of the fleet is starting now, so none can have caught up earlier.
+    pub fn declare_whole_fleet_start(&mut self) {
+        self.catch_up.is_whole_fleet_start = true;
     }
 
     pub(crate) fn tick_catch_up(&mut self) {
@@ -105,7 +121,12 @@ impl Core {
             }
             return false;
         }
-        let wait = self.now - *catch_up.quorum_time.get_or_insert(self.now);
+        if self.may_be_outnumbered() {
+            // The wait starts again, since the last nodes to be upgraded bring the latest records.
+            self.catch_up.quorum_time = None;
+            return false;
+        }
+        let wait = self.now - *self.catch_up.quorum_time.get_or_insert(self.now);
         let catch_up = &self.catch_up;
         let has_timed_out =
             wait >= SILENT_PEER_TIMEOUT && !self.anti_entropy.expects_records(self.now);
@@ -115,7 +136,10 @@ impl Core {
         }
         // No peer has caught up. If some node has, its state reaches this one through them.
         let is_cold_start = self.now >= catch_up.caught_up_news_end;
-        let is_new_cluster = self.records.get_count() == 0 && wait >= COLD_START_DELAY;
+        if !catch_up.is_whole_fleet_start {
+            return is_cold_start && has_timed_out && wait >= COLD_START_DELAY;
+        }
+        let is_new_cluster = self.records.get_count() == 0 && wait >= NEW_FLEET_DELAY;
         let has_synced_with_all = self.membership.iter_members().all(|(key, identity, _)| {
             key == self.membership.own_key || catch_up.synced_nodes.contains(&identity.node_id)
         });

@@ -8,7 +8,7 @@ use rand::{Rng, seq::index};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
-use crate::Identity;
+use crate::{Identity, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION};
 
 const BUCKET_COUNT: usize = 64;
 
@@ -21,9 +21,20 @@ pub struct Member {
     pub incarnation: u64,
     /// The Unix time at which this incarnation was marked down, or the mark was received.
     pub down_at_ms: Option<u64>,
+    /// The highest wire version that this incarnation speaks.
+    pub wire_version: u32,
 }
 
 impl Member {
+    /// Returns a member that is up and runs this release.
+    pub fn new(identity: Identity, incarnation: u64) -> Self {
+        Self { identity, incarnation, down_at_ms: None, wire_version: PROTOCOL_VERSION }
+    }
+
+    pub(crate) fn is_outdated(&self) -> bool {
+        self.wire_version < MIN_PROTOCOL_VERSION
+    }
+
     pub(crate) fn get_precedence(&self) -> (u64, bool, Hash) {
         (self.incarnation, self.down_at_ms.is_some(), self.identity.node_id)
     }
@@ -170,7 +181,7 @@ mod tests {
                 let region: Arc<str> = rng.random_range(0..4).to_string().into();
                 let (node_id, address, is_live) = (Hash::default(), "host".into(), rng.random());
                 let identity = Identity { node_id, address, region: region.clone() };
-                let member = Arc::new(Member { identity, incarnation, down_at_ms: None });
+                let member = Arc::new(Member::new(identity, incarnation));
                 expected.insert(key, (region, is_live, member.compute_checksum(key)));
                 directory.insert_member(key, member, is_live);
             }

@@ -20,6 +20,11 @@ pub enum Event {
     DialFailed {
         address: Arc<str>,
     },
+    /// The peer that advertises `address` speaks only versions below this node's. It follows the
+    /// `DialFailed`, if this node dialed.
+    PeerOutdated {
+        address: Arc<str>,
+    },
     LinkClosed {
         link: LinkId,
     },

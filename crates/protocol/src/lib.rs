@@ -10,6 +10,7 @@
 //! | `overlay`, `links` | Which nodes to connect to; heartbeats on those connections |
 //! | `gossip` | Eager broadcast and storage of records |
 //! | `sync`, `catch_up` | Anti-entropy; the wait for it after a start or before a negative answer |
+//! | `upgrade` | The wait for a majority that speaks this release's wire version |
 //! | `write` | Two-phase writes to three nodes |
 //! | `blobs` | Payload files: fetching, durability, scrubbing and deletion |
 //! | `publisher`, `divergence` | Which set to merge and serve; comparing results with peers |
@@ -35,6 +36,7 @@ mod publisher;
 mod query;
 mod readiness;
 mod sync;
+mod upgrade;
 mod write;
 
 pub use blobs::UNAVAILABLE_TIMEOUT;
@@ -44,7 +46,9 @@ pub use event::{Event, MergeFailure, MergeOutput};
 pub use lag::{LATENCY_BOUNDS, LatencyHistogram};
 pub use links::LinkId;
 pub use machine::{Config, Core, Counters, Now, RestoredState};
-pub use message::{Identity, MAX_MESSAGE_SIZE, Message, PROTOCOL_VERSION, Summary};
+pub use message::{
+    Identity, MAX_MESSAGE_SIZE, MIN_PROTOCOL_VERSION, Message, PROTOCOL_VERSION, Summary,
+};
 pub use query::{MAX_QUERY_TIMEOUT, QueryId, QueryRequest, QueryResult, QueryRow, QueryScope};
 pub use readiness::{NotReady, PoolProblem};
 pub use roaring::RoaringBitmap as ChunkSet;

@@ -125,6 +125,7 @@ impl Core {
         if let Some(address) = &dialed_address {
             self.handle_dial_succeeded(address, &peer.address);
         }
+        self.version_survey.forget_peer(&peer.address);
         if peer.address == self.config.identity.address {
             return self.emit(Effect::CloseLink { link });
         }
@@ -220,7 +221,10 @@ impl Core {
             state.round_trip = Some(state.round_trip.map_or(sample, |known| known.min(sample)));
         }
         let address = state.peer.address.clone();
-        self.catch_up.record_caught_up_age(summary.caught_up_age_ms, self.now);
+        if self.catch_up.record_caught_up_age(summary.caught_up_age_ms, self.now) {
+            // Waiting for a heartbeat at each hop could outlast the peers' cold start.
+            self.broadcast_summary();
+        }
         self.compare_member_roots(link, summary.member_root);
         self.compare_versions(&address, &summary.versions);
         self.compare_record_roots(link, &summary);
@@ -245,6 +249,7 @@ impl Core {
             self.broadcast_summary();
         }
         self.links.last_tick = self.now;
+        self.catch_up.discount_stall(tick_delay, self.now);
         self.links.quorum_contact += tick_delay;
         self.links.quorum_contact = self.get_quorum_contact().min(self.now);
         self.probe_silent_regions(tick_delay);

@@ -21,6 +21,7 @@ use crate::{
     publisher::Publisher,
     query::Queries,
     sync::AntiEntropy,
+    upgrade::VersionSurvey,
     write::{Lease, Write},
 };
 
@@ -96,6 +97,7 @@ pub struct Core {
     pub(crate) gossip: Gossip,
     pub(crate) anti_entropy: AntiEntropy,
     pub(crate) catch_up: CatchUp,
+    pub(crate) version_survey: VersionSurvey,
     pub(crate) queries: Queries,
     pub(crate) writes: BTreeMap<u64, Write>,
     pub(crate) leases: BTreeMap<(LinkId, u64), Lease>,
@@ -122,6 +124,7 @@ impl Core {
             gossip: Gossip::default(),
             anti_entropy: AntiEntropy::default(),
             catch_up: CatchUp::default(),
+            version_survey: VersionSurvey::default(),
             queries: Queries::default(),
             writes: BTreeMap::new(),
             leases: BTreeMap::new(),
@@ -183,6 +186,7 @@ impl Core {
                 self.handle_link_opened(link, peer, dialed_address);
             }
             Event::DialFailed { address } => self.handle_dial_failed(&address),
+            Event::PeerOutdated { address } => self.record_survey_result(&address, true),
             Event::LinkClosed { link } => self.remove_link(link),
             Event::Message { link, message } => {
                 if self.links.record_activity(link, self.now) {
@@ -287,6 +291,7 @@ impl Core {
         self.tick_links(tick_gap.saturating_sub(IDLE_TICK));
         self.tick_membership();
         self.tick_overlay();
+        self.tick_version_survey();
         self.tick_sync();
         self.tick_catch_up();
         self.tick_queries();

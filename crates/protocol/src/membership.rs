@@ -73,8 +73,11 @@ impl Membership {
             next_save: now.elapsed,
         };
         // The clock usually exceeds every earlier incarnation; otherwise refutation corrects it.
-        let own = Member { identity: identity.clone(), incarnation: now.unix_ms, down_at_ms: None };
-        for member in restored.into_iter().chain([Arc::new(own)]) {
+        let own = Member::new(identity.clone(), now.unix_ms);
+        for mut member in restored.into_iter().chain([Arc::new(own)]) {
+            if member.is_outdated() {
+                Arc::make_mut(&mut member).down_at_ms.get_or_insert(now.unix_ms);
+            }
             let (key, is_live) =
                 (hash_address(&member.identity.address), member.down_at_ms.is_none());
             membership.directory.insert_member(key, member, is_live);
@@ -140,8 +143,16 @@ impl Membership {
         self.directory.get_entry(hash_address(address)).map(|entry| entry.member.incarnation)
     }
 
-    pub fn is_address_live(&self, address: &str) -> bool {
-        self.directory.get_entry(hash_address(address)).is_some_and(|entry| entry.is_live)
+    pub fn is_address_outdated(&self, address: &str) -> bool {
+        let entry = self.directory.get_entry(hash_address(address));
+        entry.is_some_and(|entry| entry.member.is_outdated())
+    }
+
+    /// Iterates over the members that this release cannot link with, which are marked down.
+    pub fn iter_outdated_addresses(&self) -> impl Iterator<Item = &Arc<str>> {
+        let keys = self.directory.get_regions().values().flat_map(|region| &region.down_keys);
+        let members = keys.filter_map(|key| Some(&self.directory.get_entry(*key)?.member));
+        members.filter(|member| member.is_outdated()).map(|member| &member.identity.address)
     }
 
     pub fn has_live_member_outside(&self, region: &str) -> bool {

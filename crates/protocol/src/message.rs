@@ -9,7 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ChunkSet, Member, QueryId, QueryRequest, QueryResult, RequestId};
 
-pub const PROTOCOL_VERSION: u32 = 1;
+/// The highest wire version that this release speaks.
+pub const PROTOCOL_VERSION: u32 = 2;
+/// The lowest. A node of version 1 would ignore the record kinds that it does not know.
+pub const MIN_PROTOCOL_VERSION: u32 = 2;
 
 /// The largest encoded message that a node accepts.
 pub const MAX_MESSAGE_SIZE: usize = 4 << 20;

@@ -9,6 +9,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
     sync::Arc,
     time::Duration,
 };
@@ -17,7 +18,7 @@ use rand::{Rng, RngExt, seq::IteratorRandom};
 
 use crate::{
     Core, Effect, Identity, Now,
-    directory::{Region, mix_bits},
+    directory::{Region, hash_address, mix_bits},
     links::Link,
 };
 
@@ -29,6 +30,14 @@ const MAX_REMOTE_REGIONS: usize = 8;
 const MAX_OUTBOUND_LINKS: usize = 32;
 const UPDATE_INTERVAL: Duration = Duration::from_millis(200);
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// A seed that has lost its disk knows no member, so the fleet must reach it within the cold start's
+/// delay: this interval, a dial that was pending (3 s) and a handshake. The interval grows with the
+/// fleet, to limit the dials that a seed gets when it returns.
+const SEED_PROBE_INTERVALS: RangeInclusive<Duration> =
+    Duration::from_secs(1)..=Duration::from_secs(2);
+const SEED_PROBE_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(8);
+/// Two seeds for each of four regions. Silent ones must leave outbound links to the overlay.
+const MAX_SEED_PROBES: usize = 8;
 /// How many random members that are down the whole fleet probes in each interval.
 const MAX_FLEET_PROBES: u32 = 32;
 const MIN_BACKOFF: Duration = Duration::from_millis(100);
@@ -57,6 +66,8 @@ pub(crate) struct Overlay {
     view_number: u64,
     next_update: Duration,
     next_probe: Duration,
+    /// `None` until the first tick.
+    next_seed_probe: Option<Duration>,
 }
 
 struct Backoff {
@@ -105,6 +116,10 @@ impl Overlay {
         *earlier.last().or(self.local_keys.last()).unwrap_or(&own_key)
     }
 
+    pub fn count_dials(&self) -> usize {
+        self.dialing.len()
+    }
+
     fn is_backing_off(&self, address: &str) -> bool {
         self.backoffs.get(address).is_some_and(|backoff| backoff.is_active)
     }
@@ -131,6 +146,7 @@ impl Core {
     }
 
     pub(crate) fn handle_dial_failed(&mut self, address: &Arc<str>) {
+        self.record_survey_result(address, false);
         let dialed_incarnation = self.overlay.dialing.remove(address).flatten();
         // One failure may be a short stall or a delayed first packet. Marking the member down would
         // shift the ranks in its region, and the dials that follow could fail in the same way.
@@ -167,10 +183,15 @@ impl Core {
             && self.overlay.neighbors.iter().all(|address| self.is_linked(address))
     }
 
-    fn dial_address(&mut self, address: &Arc<str>) {
+    pub(crate) fn dial_address(&mut self, address: &Arc<str>) {
+        if !self.overlay.is_backing_off(address) {
+            self.dial_without_backoff(address);
+        }
+    }
+
+    fn dial_without_backoff(&mut self, address: &Arc<str>) {
         let outbound_count = self.links.open.values().filter(|link| link.is_dialer).count();
         let is_allowed = self.overlay.dialing.len() + outbound_count < MAX_OUTBOUND_LINKS
-            && !self.overlay.is_backing_off(address)
             && *address != self.config.identity.address
             && !self.is_linked(address);
         if is_allowed && !self.overlay.dialing.contains_key(address) {
@@ -214,11 +235,22 @@ impl Core {
             self.dial_address(&address);
         }
         self.close_unneeded_links();
-        let is_probe_due = now >= self.overlay.next_probe;
-        if is_probe_due || self.links.open.is_empty() {
-            self.dial_seeds();
+        if self.links.open.is_empty() {
+            self.dial_random_seed();
         }
-        if is_probe_due {
+        // The first probe waits, so that a joining node loads only one seed.
+        if self.overlay.next_seed_probe.is_some_and(|time| now >= time) {
+            self.overlay.next_seed_probe = None;
+            self.probe_seeds();
+        }
+        if self.overlay.next_seed_probe.is_none() {
+            let member_count = self.membership.directory.count_entries() as u32;
+            let interval = (SEED_PROBE_INTERVAL_PER_MEMBER * member_count)
+                .clamp(*SEED_PROBE_INTERVALS.start(), *SEED_PROBE_INTERVALS.end());
+            self.overlay.next_seed_probe =
+                Some(now + interval.mul_f64(self.rng.random_range(0.5..1.0)));
+        }
+        if now >= self.overlay.next_probe {
             self.overlay.next_probe = now + PROBE_INTERVAL.mul_f64(self.rng.random_range(0.5..1.5));
             self.probe_down_members();
         }
@@ -294,16 +326,45 @@ impl Core {
         }
     }
 
-    fn dial_seeds(&mut self) {
-        let is_isolated = self.links.open.is_empty();
-        let seeds = self.config.seeds.iter().filter(|seed| {
-            let member = self.overlay.seed_members.get(*seed);
-            let is_self = member == Some(&self.config.identity.address);
-            let is_live = self.membership.is_address_live(member.unwrap_or(seed));
-            !is_self && (is_isolated || !is_live) && !self.overlay.is_backing_off(seed)
-        });
-        if let Some(seed) = seeds.choose(&mut self.rng).cloned() {
+    /// Returns the address that `seed` advertises, as far as it is known.
+    fn get_seed_member<'a>(&'a self, seed: &'a Arc<str>) -> &'a Arc<str> {
+        self.overlay.seed_members.get(seed).unwrap_or(seed)
+    }
+
+    fn dial_random_seed(&mut self) {
+        let seeds = Vec::from_iter(self.config.seeds.iter().filter(|seed| {
+            *self.get_seed_member(seed) != self.config.identity.address
+                && !self.overlay.is_backing_off(seed)
+        }));
+        if let Some(seed) = seeds.into_iter().choose(&mut self.rng).cloned() {
             self.dial_address(&seed);
+        }
+    }
+
+    /// Returns whether `seed` may be running without any link to this node's part of the fleet.
+    fn may_seed_be_detached(&self, seed: &Arc<str>) -> bool {
+        let address = self.get_seed_member(seed);
+        if *address == self.config.identity.address || self.is_linked(address) {
+            return false;
+        }
+        let entry = self.membership.directory.get_entry(hash_address(address));
+        let Some(member) = entry.map(|entry| &entry.member) else { return true };
+        // If most of a region has failed, the seed's neighbors are not there to mark it down.
+        let is_region_lost = !self.overlay.failures.is_empty()
+            && !self.is_overlay_complete()
+            && !self.links.open.values().any(|link| link.peer.region == member.identity.region);
+        let failure = self.overlay.failures.get(address);
+        let has_failed = failure.is_some_and(|other| other.incarnation == Some(member.incarnation));
+        member.down_at_ms.is_some() || has_failed || is_region_lost
+    }
+
+    fn probe_seeds(&mut self) {
+        let seeds = self.config.seeds.iter().filter(|seed| {
+            !self.overlay.dialing.contains_key(*seed) && self.may_seed_be_detached(seed)
+        });
+        let seeds = Vec::from_iter(seeds.cloned());
+        for seed in seeds.into_iter().sample(&mut self.rng, MAX_SEED_PROBES) {
+            self.dial_without_backoff(&seed);
         }
     }
 

@@ -9,6 +9,11 @@ use crate::Core;
 pub enum NotReady {
     #[error("this node has not caught up with 2 other nodes since it started")]
     CatchingUp,
+    #[error(
+        "this node waits for its peers to be upgraded: {outdated_count} answer with an older wire \
+         version, and {current_count} speak this node's"
+    )]
+    PeersOutdated { outdated_count: usize, current_count: usize },
     #[error("this node is fetching or merging the first version of a pool")]
     PublishingFirstVersions,
     #[error("this node is fetching or fsyncing the payloads that it lacked at its start")]
@@ -34,6 +39,7 @@ pub enum PoolProblem {
 
 impl Core {
     pub fn check_readiness(&self) -> Result<(), NotReady> {
+        self.check_peer_versions()?;
         if !self.is_caught_up() {
             Err(NotReady::CatchingUp)
         } else if !self.has_published_initial_pools() {

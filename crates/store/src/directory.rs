@@ -1,3 +1,5 @@
+mod migration;
+
 use std::{
     fs::{self, File, TryLockError},
     io::{self, Write},
@@ -6,8 +8,7 @@ use std::{
 };
 
 use mergemesh_types::Hash;
-
-pub const FORMAT_VERSION: u32 = 1;
+pub use migration::FORMAT_VERSION;
 
 const SUBDIRECTORIES: [&str; 3] = ["payloads", "models", "pools"];
 
@@ -69,8 +70,17 @@ pub(crate) fn read_optional_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
     }
 }
 
+fn ignore_missing_file(result: io::Result<()>) -> io::Result<()> {
+    result
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+fn append_checksum(bytes: &[u8]) -> Vec<u8> {
+    [bytes, &Hash::hash_bytes(bytes).0].concat()
+}
+
 impl DataDirectory {
-    /// Opens the directory, or creates it with a new node id.
+    /// Opens the directory and migrates its format, or creates it with a new node id.
     pub fn open(path: &Path) -> io::Result<Self> {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         let path = path.canonicalize()?;
@@ -80,13 +90,13 @@ impl DataDirectory {
             TryLockError::Error(error) => error,
         })?;
         let mut directory = Self { path, node_id: Hash::default(), _lock: lock };
-        directory.check_format()?;
+        match directory.read_format()? {
+            Some(version) => directory.migrate_format(version)?,
+            None => directory.initialize_format()?,
+        }
         directory.node_id = directory.load_node_id()?;
         // Models are recomputed, since a node catches up before it serves one.
-        match fs::remove_dir_all(directory.get_path("models")) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-            _ => {}
-        }
+        ignore_missing_file(fs::remove_dir_all(directory.get_path("models")))?;
         for name in SUBDIRECTORIES {
             fs::create_dir_all(directory.get_path(name))?;
         }
@@ -94,28 +104,17 @@ impl DataDirectory {
         Ok(directory)
     }
 
-    fn check_format(&self) -> io::Result<()> {
-        let expected = format!("mergemesh data directory, format {FORMAT_VERSION}\n");
-        let path = self.get_path("format");
-        match read_optional_file(&path)? {
-            Some(found) if found == expected.as_bytes() => Ok(()),
-            Some(found) => Err(io::Error::other(format!(
-                "its file `format` holds {:?}, but this release reads {expected:?}",
-                String::from_utf8_lossy(&found[..found.len().min(100)])
-            ))),
-            None => {
-                let mut names = SUBDIRECTORIES.iter().chain(&["records.log", "reserve", "members"]);
-                if let Some(name) = names.find(|name| self.get_path(name).exists()) {
-                    return Err(io::Error::other(format!(
-                        "it contains `{name}` but no file `format`, so it is not a mergemesh data \
-                         directory; use an empty or new directory"
-                    )));
-                }
-                // This comes first, so that a start after a kill repeats it.
-                sync_ancestors(&self.path)?;
-                replace_file(&path, expected.as_bytes())
-            }
+    fn initialize_format(&self) -> io::Result<()> {
+        let mut names = SUBDIRECTORIES.iter().chain(&["records.log", "reserve", "members"]);
+        if let Some(name) = names.find(|name| self.get_path(name).exists()) {
+            return Err(io::Error::other(format!(
+                "it contains `{name}` but no file `format`, so it is not a mergemesh data \
+                 directory; use an empty or new directory"
+            )));
         }
+        // This comes first, so that a start after a kill repeats it.
+        sync_ancestors(&self.path)?;
+        self.write_format(FORMAT_VERSION)
     }
 
     fn load_node_id(&self) -> io::Result<Hash> {
@@ -138,7 +137,7 @@ impl DataDirectory {
 
     /// Replaces a small file durably, with a checksum after `bytes`.
     pub fn write_checked_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        replace_file(&self.get_path(name), &[bytes, &Hash::hash_bytes(bytes).0].concat())
+        replace_file(&self.get_path(name), &append_checksum(bytes))
     }
 
     /// Returns `None` if the file is missing or does not match its checksum.
@@ -177,8 +176,8 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         fs::create_dir(root.path().join("models")).unwrap();
         assert!(get_open_error(root.path()).contains("not a mergemesh data directory"));
-        fs::write(root.path().join("format"), "mergemesh data directory, format 2\n").unwrap();
-        assert!(get_open_error(root.path()).contains("format 2"));
+        fs::write(root.path().join("format"), "mergemesh data directory, format 99\n").unwrap();
+        assert!(get_open_error(root.path()).contains("format 99"));
         assert!(root.path().join("models").exists());
     }
 }

@@ -177,6 +177,10 @@ impl LocalCluster {
     pub fn start_node_with(&self, node: usize, mut command: Command) -> Result<()> {
         let mut process = self.processes[node].lock();
         ensure!(process.child.is_none(), "node {node} is already running");
+        if !self.get_log_path(node).exists() {
+            // Only the first start, so that every restart runs with the defaults.
+            command.env("MERGEMESH_WHOLE_FLEET_START", "true");
+        }
         let log = File::options().create(true).append(true).open(self.get_log_path(node))?;
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         process.child =

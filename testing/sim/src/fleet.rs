@@ -87,8 +87,7 @@ pub fn measure_fleet(
 impl World {
     /// Starts every node with the complete member list, which costs no quadratic flood of joins.
     pub fn start_joined_fleet(&mut self) -> Result<(), Violation> {
-        let create_member =
-            |identity| Arc::new(Member { identity, incarnation: START_UNIX_MS, down_at_ms: None });
+        let create_member = |identity| Arc::new(Member::new(identity, START_UNIX_MS));
         let members: Arc<[_]> =
             self.hosts.iter().map(|host| create_member(host.get_identity())).collect();
         for node in self.list_nodes() {

@@ -190,7 +190,7 @@ impl NodeSpawner<'_> {
         let thread_count = (get_core_count() / self.addresses.len()).max(1).to_string();
 
         let mut command = Command::new(std::env::current_exe()?);
-        command.args(["node", "--exit-with-stdin", "--region", &region]);
+        command.args(["node", "--exit-with-stdin", "--whole-fleet-start", "--region", &region]);
         command.arg("--data-dir").arg(&data_dir);
         command.arg("--cluster-key-file").arg(self.cluster_key_file);
         command.args(["--listen", &listen.to_string(), "--http-listen", &http_listen.to_string()]);

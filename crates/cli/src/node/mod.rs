@@ -45,17 +45,21 @@ pub struct NodeArguments {
     config: Option<PathBuf>,
     #[command(flatten)]
     settings: NodeSettings,
+    /// Every node of the fleet is starting now, so don't wait 6 s for a running one. It has no TOML
+    /// key, because a node that keeps it may serve a restored backup
+    #[arg(long, env = "MERGEMESH_WHOLE_FLEET_START")]
+    whole_fleet_start: bool,
     /// Shut down when the pipe on standard input is closed. For the children of `cluster up`
     #[arg(long, hide = true)]
     exit_with_stdin: bool,
 }
 
 pub fn run_node(arguments: NodeArguments) -> Result<()> {
-    let NodeArguments { config, mut settings, exit_with_stdin } = arguments;
+    let NodeArguments { config, mut settings, whole_fleet_start, exit_with_stdin } = arguments;
     if let Some(path) = config {
         settings = settings.apply_file(&path)?;
     }
-    let node_config = create_node_config(&settings)?;
+    let node_config = create_node_config(&settings, whole_fleet_start)?;
     let http_address = settings.http_listen.unwrap_or(DEFAULT_HTTP_LISTEN);
     let http_config = create_http_config(&settings, http_address, &node_config.cluster_key)?;
     initialize_logging(&settings)?;
@@ -121,7 +125,7 @@ fn get_io_thread_count(settings: &NodeSettings) -> usize {
     settings.io_threads.map_or(get_core_count().min(MAX_DEFAULT_IO_THREADS), NonZeroUsize::get)
 }
 
-fn create_node_config(settings: &NodeSettings) -> Result<NodeConfig> {
+fn create_node_config(settings: &NodeSettings, is_whole_fleet_start: bool) -> Result<NodeConfig> {
     let data_directory = settings.data_dir.clone().context("--data-dir is required")?;
     let key_path = settings.cluster_key_file.as_ref().context("--cluster-key-file is required")?;
     let listen = settings.listen.unwrap_or(DEFAULT_LISTEN);
@@ -136,6 +140,7 @@ fn create_node_config(settings: &NodeSettings) -> Result<NodeConfig> {
         advertise: advertise.map(|text| parse_host_and_port("--advertise", text)).transpose()?,
         region,
         seeds: seeds.map(|text| parse_host_and_port("--seed", text)).collect::<Result<_>>()?,
+        is_whole_fleet_start,
         io_threads: get_io_thread_count(settings),
         merge_threads: settings.merge_threads.map_or_else(get_core_count, NonZeroUsize::get),
         version_cache_size: settings

@@ -1,7 +1,4 @@
 //! Opens one connection: TCP, TLS, then a greeting in each direction.
-//!
-//! A greeting is `MMSH`, the protocol version and the length of the rest, each 4 bytes, and then a
-//! [`Greeting`] in postcard. The first 8 bytes keep their meaning in every version.
 
 use std::{
     io,
@@ -12,7 +9,7 @@ use std::{
 
 use futures::future::select_ok;
 use mergemesh_auth::is_cluster_key_mismatch;
-use mergemesh_protocol::{Identity, PROTOCOL_VERSION};
+use mergemesh_protocol::{Identity, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION};
 use rustls::{client::UnbufferedClientConnection, server::UnbufferedServerConnection};
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
@@ -21,12 +18,12 @@ use tokio::{
     sync::Semaphore,
 };
 
-use super::tls::{Session, TlsStream};
+use super::{
+    greeting::{Greeting, encode_greeting, take_greeting},
+    tls::{Session, TlsStream},
+};
 use crate::driver::{Driver, run_and_wait};
 
-const MAGIC: [u8; 4] = *b"MMSH";
-const GREETING_HEADER_SIZE: usize = 12;
-const MAX_GREETING_SIZE: usize = 1024;
 const LISTEN_BACKLOG: u32 = 4096;
 const MAX_CONCURRENT_LOOKUPS: usize = 32;
 const ADDRESS_FALLBACK_DELAY: Duration = Duration::from_millis(250);
@@ -39,13 +36,6 @@ const RECEIVE_BUFFER_SIZE: u32 = 4 << 20;
 pub(super) enum Lane {
     Control,
     Bulk,
-}
-
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
-struct Greeting {
-    identity: Identity,
-    /// The dialer's lane, and the nonce that pairs its two connections.
-    lane: Option<(Lane, u64)>,
 }
 
 pub(super) struct Connection {
@@ -181,44 +171,22 @@ fn describe_key_mismatch(error: io::Error) -> io::Error {
     error
 }
 
-fn encode_greeting(greeting: &Greeting, version: u32) -> io::Result<Vec<u8>> {
-    let body = postcard::to_stdvec(greeting).map_err(io::Error::other)?;
-    Ok([&MAGIC[..], &version.to_le_bytes(), &(body.len() as u32).to_le_bytes(), &body].concat())
-}
-
-/// Removes the greeting from the start of `received`, or returns `None` if it is incomplete.
-fn take_greeting(received: &mut Vec<u8>) -> io::Result<Option<Greeting>> {
-    let [magic, version, size, ..] = *received.as_chunks().0 else { return Ok(None) };
-    if magic != MAGIC {
-        return Err(describe_rejection("it is not a mergemesh node".to_owned()));
-    }
-    let version = u32::from_le_bytes(version);
-    if version != PROTOCOL_VERSION {
-        return Err(describe_rejection(format!(
-            "it speaks wire protocol version {version}, and this node version {PROTOCOL_VERSION}"
-        )));
-    }
-    let end = GREETING_HEADER_SIZE + MAX_GREETING_SIZE.min(u32::from_le_bytes(size) as usize);
-    let Some(body) = received.get(GREETING_HEADER_SIZE..end) else { return Ok(None) };
-    let greeting = postcard::from_bytes(body).map_err(io::Error::other)?;
-    received.drain(..end);
-    Ok(Some(greeting))
-}
-
 async fn exchange_greetings(
     driver: &Driver,
     mut stream: Box<TlsStream>,
     lane: Option<(Lane, u64)>,
 ) -> io::Result<Connection> {
     let greeting = Greeting { identity: driver.identity.clone(), lane };
-    stream.send(&encode_greeting(&greeting, PROTOCOL_VERSION)?)?;
-    let answer = loop {
-        match take_greeting(stream.get_received())? {
+    let own_versions = MIN_PROTOCOL_VERSION..=PROTOCOL_VERSION;
+    stream.send(&encode_greeting(&greeting, &own_versions)?)?;
+    let (answer, version) = loop {
+        match take_greeting(stream.get_received(), &own_versions)? {
             Some(answer) => break answer,
             None => stream.receive().await?,
         }
     };
     stream.flush().await?;
+    tracing::debug!(peer = %answer.identity.address, version, "agreed on a wire version");
     let (lane, nonce) =
         lane.or(answer.lane).ok_or_else(|| io::Error::other("the dialer named no lane"))?;
     if lane == Lane::Bulk {
@@ -235,24 +203,7 @@ async fn exchange_greetings(
 
 #[cfg(test)]
 mod tests {
-    use mergemesh_types::Hash;
-
     use super::*;
-
-    #[test]
-    fn names_both_versions_when_they_differ() {
-        let identity =
-            Identity { node_id: Hash([1; 32]), address: "a:1".into(), region: "r".into() };
-        let greeting = Greeting { identity, lane: Some((Lane::Bulk, 7)) };
-        let mut current = encode_greeting(&greeting, PROTOCOL_VERSION).unwrap();
-        assert_eq!(take_greeting(&mut current[..20].to_vec()).unwrap(), None);
-        let mut newer = encode_greeting(&greeting, 99).unwrap();
-        current.push(5);
-        assert_eq!(take_greeting(&mut current).unwrap(), Some(greeting));
-        assert_eq!(current, [5]);
-        let message = take_greeting(&mut newer).unwrap_err().to_string();
-        assert!(message.contains(&format!("version 99, and this node version {PROTOCOL_VERSION}")));
-    }
 
     #[tokio::test]
     async fn connects_to_a_later_address_if_the_first_fails() {

@@ -5,6 +5,7 @@ mod bulk;
 mod chunk_events;
 mod connection;
 mod control;
+mod greeting;
 mod outbox;
 mod tls;
 
@@ -151,6 +152,11 @@ impl Transport {
     }
 }
 
+fn create_outdated_peer_event(error: &io::Error) -> Option<Event> {
+    let peer = greeting::find_outdated_peer(error)?;
+    Some(Event::PeerOutdated { address: peer.address.clone() })
+}
+
 pub(crate) async fn dial_link(driver: Arc<Driver>, address: Arc<str>) {
     let nonce = rand::random();
     let dial_lane = |lane| connection::dial(&driver, &address, lane, nonce);
@@ -162,7 +168,8 @@ pub(crate) async fn dial_link(driver: Arc<Driver>, address: Arc<str>) {
         Ok((control, bulk)) => run_link(&driver, control, bulk, Some(address)).await,
         Err(error) => {
             driver.transport.log_handshake_error(&address, &error);
-            driver.handle_event(Event::DialFailed { address });
+            let events = [Some(Event::DialFailed { address }), create_outdated_peer_event(&error)];
+            driver.handle_locked_events(&mut driver.lock_state(), events.into_iter().flatten());
         }
     }
 }
@@ -191,13 +198,17 @@ pub(crate) async fn accept_links(driver: Arc<Driver>, listener: TcpListener) {
 
 /// Returns the control and bulk connections to whichever of the two was accepted first.
 async fn accept_lane(
-    driver: &Driver,
+    driver: &Arc<Driver>,
     stream: TcpStream,
     address: SocketAddr,
 ) -> Option<(Connection, Connection)> {
     let transport = &driver.transport;
     let first = timeout(HANDSHAKE_TIMEOUT, connection::accept(driver, stream)).await.ok()?;
-    let first = first.inspect_err(|error| transport.log_handshake_error(&address, error)).ok()?;
+    let report_error = |error: &io::Error| {
+        transport.log_handshake_error(&address, error);
+        create_outdated_peer_event(error).into_iter().for_each(|event| driver.handle_event(event));
+    };
+    let first = first.inspect_err(report_error).ok()?;
     let lock_half_links = || transport.half_links.lock().unwrap_or_else(PoisonError::into_inner);
     let (nonce, (sender, receiver)) = (first.nonce, oneshot::channel());
     {

@@ -93,8 +93,11 @@ impl World {
         self.observe_log_repair(node);
         let restored = self.hosts[node].disk.open_directory();
         let observation = self.observe_start(&restored.records);
-        let core = Core::new(config, restored, self.read_clocks(node, self.now));
+        let mut core = Core::new(config, restored, self.read_clocks(node, self.now));
         let host = &mut self.hosts[node];
+        if host.start_count == 0 {
+            core.declare_whole_fleet_start();
+        }
         host.start_count += 1;
         host.is_powered = true;
         host.process = Some(Box::new(Process {
