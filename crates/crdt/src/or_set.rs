@@ -1,3 +1,5 @@
+mod defects;
+
 use std::{
     collections::{BTreeMap, HashMap},
     ops::Bound,
@@ -70,6 +72,7 @@ impl Element {
 
 impl OrSet {
     pub(crate) fn apply_add(&mut self, record: &Record, add: &Add) {
+        defects::drop_earlier_retraction(self, record, add.payload.hash);
         let tag = self.insert_tag(add.payload.hash, add.revision);
         if !tag.add_records.contains(record) {
             tag.add_records = tag.add_records.iter().chain([record]).cloned().collect();
@@ -81,6 +84,9 @@ impl OrSet {
     }
 
     pub(crate) fn apply_retraction(&mut self, record: &Record, payload_hash: Hash, revision: u32) {
+        if defects::is_retraction_ignored(self, record, payload_hash, revision) {
+            return;
+        }
         self.insert_tag(payload_hash, revision);
         self.update_element(payload_hash, |element| {
             record.replace_if_prevailing(revision, &mut element.retraction);
