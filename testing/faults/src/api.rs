@@ -7,13 +7,14 @@ use anyhow::{Context as _, Result, ensure};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use mergemesh_harness::{
+    command::run_command,
     fleet::{Fleet, Tokens},
     load::wait_until,
 };
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use crate::{context::Context, isolation::run_command, requests::PROGRESS_TIMEOUT};
+use crate::{context::Context, requests::PROGRESS_TIMEOUT};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// Large enough for a payload of several chunks.

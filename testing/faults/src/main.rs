@@ -5,7 +5,6 @@ mod case;
 mod context;
 mod defects;
 mod disk;
-mod isolation;
 mod network;
 mod requests;
 mod scenarios;
@@ -17,6 +16,7 @@ use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Result, bail};
 use clap::Parser;
+use mergemesh_harness::isolation::enter_namespaces;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
@@ -120,7 +120,7 @@ async fn run_command(command: Command) -> Result<bool> {
 
 fn run_until_terminated(command: Command) -> Result<bool> {
     if matches!(command, Command::Case { .. }) {
-        isolation::enter_namespaces()?;
+        enter_namespaces()?;
     }
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(3).enable_all().build();

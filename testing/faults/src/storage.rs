@@ -9,7 +9,10 @@ use std::{
 };
 
 use anyhow::Result;
-use mergemesh_harness::faults::{Degradation, FaultKind};
+use mergemesh_harness::{
+    command::run_command,
+    faults::{Degradation, FaultKind},
+};
 use rand::RngExt;
 use tempfile::TempDir;
 use walkdir::WalkDir;
@@ -17,7 +20,6 @@ use walkdir::WalkDir;
 use crate::{
     context::{Context, RecordedFault},
     disk::SimulatedDisk,
-    isolation::run_command,
 };
 
 /// A full or failing disk. Dropping it repairs the disk.

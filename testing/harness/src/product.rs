@@ -6,10 +6,10 @@ use std::{
     process::Command,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rayon::prelude::*;
 
-use crate::fleet::Tokens;
+use crate::{command::run_command, fleet::Tokens};
 
 /// Returns `MERGEMESH_BINARY`, or builds the product in this workspace if that is unset. For tests.
 pub fn find_or_build_binary() -> Result<PathBuf> {
@@ -45,13 +45,6 @@ fn remove_variables(command: &mut Command, prefix: &str) {
             command.env_remove(name);
         }
     }
-}
-
-fn run_command(command: &mut Command) -> Result<String> {
-    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
-    let stderr = String::from_utf8_lossy(&output.stderr);
-    ensure!(output.status.success(), "{command:?} failed with {}: {stderr}", output.status);
-    Ok(String::from_utf8(output.stdout)?.trim().to_owned())
 }
 
 pub fn generate_cluster_key(binary: &Path, key_path: &Path) -> Result<()> {

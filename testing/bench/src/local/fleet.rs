@@ -1,22 +1,20 @@
 //! `fleet-local`: an idle period, a load, and a partition with writes on both sides.
 
-use std::{
-    process::Command,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::Args;
 use mergemesh_harness::{
-    deltas::DeltaKey, faults::FaultKind, record::WriteKind, report::Summary, run::RunOptions,
+    deltas::DeltaKey,
+    faults::FaultKind,
+    firewall::{DropRule, FirewallTable},
+    record::WriteKind,
+    report::Summary,
+    run::RunOptions,
 };
 use procfs::process::Process;
-use rustix::thread::{UnshareFlags, unshare_unsafe};
 
-use super::{
-    Cluster, ProductArguments, Samples, parse_size,
-    process::{read_cpu_seconds, run_command},
-};
+use super::{Cluster, ProductArguments, Samples, parse_size, process::read_cpu_seconds};
 
 const REGION_COUNT: usize = 4;
 /// Links that only the join needed are closed within this time, and nodes release their free memory.
@@ -41,14 +39,6 @@ pub struct FleetArguments {
     load_duration: Duration,
     #[arg(long, default_value = "20s", value_parser = humantime::parse_duration)]
     partition_duration: Duration,
-}
-
-/// Keeps the firewall rules away from everything else on the machine.
-pub fn enter_network_namespace() -> Result<()> {
-    // SAFETY: the flags do not contain `FILES`.
-    unsafe { unshare_unsafe(UnshareFlags::NEWNET) }
-        .context("cannot create a network namespace; run as root, or under `unshare -r`")?;
-    run_command(Command::new("ip").args(["link", "set", "lo", "up"])).map(drop)
 }
 
 /// Returns for each node the time of the reading, and its sent bytes.
@@ -103,22 +93,16 @@ async fn run_partition(cluster: &Cluster, duration: Duration) -> Result<()> {
     let client = &cluster.run.client;
     let node_count = client.fleet.nodes.len();
     let sides = [0, 1].map(|side| (side..node_count).step_by(2).collect::<Vec<_>>());
-    let get_ip = |node: &usize| cluster.run.get_cluster().get_peer_address(*node).ip().to_string();
-    let [even, odd] =
-        sides.each_ref().map(|side| side.iter().map(get_ip).collect::<Vec<_>>().join(","));
     let fault = client.recorder.start_fault(FaultKind::Partition(sides.to_vec()));
-    run_command(Command::new("nft").arg(format!(
-        "table ip partition {{\n chain input {{\n type filter hook input priority 0;\n\
-         ip saddr {{ {even} }} ip daddr {{ {odd} }} drop;\n\
-         ip saddr {{ {odd} }} ip daddr {{ {even} }} drop;\n }}\n }}"
-    )))?;
+    let table =
+        FirewallTable::create(&DropRule::match_partition(cluster.run.get_cluster(), &sides))?;
     let start = tokio::time::Instant::now();
     for index in 0..duration.div_duration_f64(PARTITION_WRITE_INTERVAL) as u32 {
         let push = client.prepare_push(DeltaKey::Full(u32::MAX - index)).await?;
         cluster.send_write(&push, index as usize * 37 % node_count).await?;
         tokio::time::sleep_until(start + PARTITION_WRITE_INTERVAL * (index + 1)).await;
     }
-    run_command(Command::new("nft").arg("delete table ip partition"))?;
+    drop(table);
     client.recorder.end_fault(fault);
     Ok(())
 }

@@ -20,6 +20,7 @@ use mergemesh_harness::{
     check::check_history,
     client::{Delivery, PreparedWrite},
     cluster::ClusterOptions,
+    isolation::enter_namespaces,
     record::Response,
     report::{Report, build_report},
     run::{Run, RunOptions},
@@ -38,14 +39,14 @@ pub enum LocalCommand {
     Pull(pull::PullArguments),
     /// Bytes, round trips and CPU of one anti-entropy session
     Sync(sync::SyncArguments),
-    /// Idle cost, time to fleet and heal time of many processes. Needs root and `nft`
+    /// Idle cost, time to fleet and heal time of many processes. Needs `ip` and `nft`
     FleetLocal(fleet::FleetArguments),
 }
 
 pub fn run_command(command: LocalCommand) -> Result<()> {
     if matches!(command, LocalCommand::FleetLocal(_)) {
         // Threads inherit the namespace, so this precedes the runtime.
-        fleet::enter_network_namespace()?;
+        enter_namespaces()?;
     }
     tokio::runtime::Runtime::new()?.block_on(async {
         match command {

@@ -1,19 +1,12 @@
 //! CPU time and CPU affinity of processes and their threads.
 
-use std::{io, process::Command};
+use std::io;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use procfs::process::{Process, Task};
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 
 /// Returns the standard output of a command that succeeds.
-pub fn run_command(command: &mut Command) -> Result<String> {
-    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
-    let stderr = String::from_utf8_lossy(&output.stderr);
-    ensure!(output.status.success(), "{command:?} failed with {}: {stderr}", output.status);
-    Ok(String::from_utf8(output.stdout)?)
-}
-
 /// Includes threads that have exited. `/proc/PID/stat` would round to 10 ms.
 pub fn read_cpu_seconds(pid: u32) -> Result<f64> {
     let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });

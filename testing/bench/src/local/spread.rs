@@ -13,14 +13,14 @@ use std::{
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use mergemesh_harness::deltas::DeltaKey;
+use mergemesh_harness::{command::run_command, deltas::DeltaKey};
 use mergemesh_types::{CHUNK_SIZE, Hash};
 use procfs::process::Schedstat;
 use serde::Deserialize;
 
 use super::{
     CONVERGENCE_TIMEOUT, Cluster, ProductArguments, Samples, create_run_options, parse_size,
-    process::{CoreSplit, is_merge_thread, list_threads, run_command},
+    process::{CoreSplit, is_merge_thread, list_threads},
     rates::ByteCosts,
 };
 

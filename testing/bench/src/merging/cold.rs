@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::Result;
 use clap::Args;
-use mergemesh_harness::config::RecipeOptions;
+use mergemesh_harness::{command::run_command, config::RecipeOptions};
 use mergemesh_merge::{Engine, EngineOptions, Recipe, Tuning};
 use mergemesh_tensor::{CheckpointReader, ChunkSource, FileSink};
 use mergemesh_types::{Hash, Weight};
@@ -20,7 +20,7 @@ use tempfile::TempDir;
 use super::{
     Dataset, RecipeArguments, TuningArguments, measure_seconds, rates::measure_memory_rate,
 };
-use crate::local::{ProductArguments, Samples, parse_size, process::run_command};
+use crate::local::{ProductArguments, Samples, parse_size};
 
 const PEER_SCRIPT: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../../python/benchmarks/time_mergekit.py");
@@ -163,7 +163,7 @@ pub fn run_benchmark(arguments: &MergeArguments) -> Result<()> {
                     &options.density,
                 ]);
                 command.args(["--threads", &thread_count.to_string()]).args(files.list_paths());
-                print!("{}", run_command(&mut command)?);
+                println!("{}", run_command(&mut command)?);
             }
         }
     }

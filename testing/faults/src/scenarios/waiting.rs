@@ -4,13 +4,12 @@ use std::{cell::Cell, fs};
 
 use anyhow::{Context as _, Result, ensure};
 use futures::future::try_join_all;
-use mergemesh_harness::{client::PreparedWrite, record::WriteKind};
+use mergemesh_harness::{client::PreparedWrite, command::run_command, record::WriteKind};
 use serde_json::Value;
 
 use crate::{
     api::{Reply, encode_constant_tensor},
     context::Context,
-    isolation::run_command,
 };
 
 fn format_condition(write: &PreparedWrite) -> String {

@@ -1,13 +1,15 @@
-//! Private namespaces, so that a scenario's firewall rules and mounts affect nothing else.
+//! Private namespaces, so that a run's firewall rules and mounts affect nothing else.
 
 use std::{fs, process::Command};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rustix::{
     mount::{MountPropagationFlags, mount_change},
     process::{getegid, geteuid},
     thread::{UnshareFlags, unshare_unsafe},
 };
+
+use crate::command::run_command;
 
 /// Moves this process into new network and mount namespaces. It must have only one thread.
 pub fn enter_namespaces() -> Result<()> {
@@ -15,9 +17,8 @@ pub fn enter_namespaces() -> Result<()> {
     let mut flags = UnshareFlags::NEWNET | UnshareFlags::NEWNS;
     flags.set(UnshareFlags::NEWUSER, !user.is_root());
     // SAFETY: `flags` does not contain `FILES`.
-    unsafe { unshare_unsafe(flags) }.context(
-        "cannot create namespaces; fault scenarios need root or unprivileged user namespaces",
-    )?;
+    unsafe { unshare_unsafe(flags) }
+        .context("cannot create namespaces; that needs root or unprivileged user namespaces")?;
     if !user.is_root() {
         fs::write("/proc/self/setgroups", "deny")?;
         fs::write("/proc/self/uid_map", format!("0 {} 1", user.as_raw()))?;
@@ -25,14 +26,6 @@ pub fn enter_namespaces() -> Result<()> {
     }
     mount_change("/", MountPropagationFlags::REC | MountPropagationFlags::PRIVATE)?;
     run_command(Command::new("ip").args(["link", "set", "lo", "up"]))
-        .context("fault scenarios need `ip`, from the package iproute2")
+        .context("a network namespace needs `ip`, from the package iproute2")
         .map(drop)
-}
-
-/// Returns the standard output of a command that succeeds.
-pub fn run_command(command: &mut Command) -> Result<String> {
-    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
-    let stderr = String::from_utf8_lossy(&output.stderr);
-    ensure!(output.status.success(), "{command:?} failed with {}: {stderr}", output.status);
-    Ok(String::from_utf8(output.stdout)?)
 }
