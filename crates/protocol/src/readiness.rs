@@ -59,7 +59,9 @@ impl Core {
     pub fn list_pool_problems(&self, pool_id: &Hash) -> Vec<PoolProblem> {
         let Some(pool) = self.pools.get_pool(pool_id) else { return Vec::new() };
         let is_in_pool = |hash: &Hash| {
-            pool.contributions.get_live(hash).is_some() || pool.pins.is_referenced(hash)
+            pool.contributions.get_live(hash).is_some()
+                || pool.pins.is_referenced(hash)
+                || pool.iter_files().any(|(_, files)| files.bundle.hash == *hash)
         };
         let payloads = self.blobs.iter_unavailable().filter(is_in_pool);
         let stop_cause = self.get_stop_cause(pool_id);

@@ -5,7 +5,9 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use mergemesh_types::BlobRef;
 use rand::RngExt;
 
-use super::{POLL_INTERVAL, Phase, QUORUM_TIMEOUT, REPLICA_COUNT, Replica, Write};
+use super::{
+    MAX_DEFERRAL_TIME, POLL_INTERVAL, Phase, QUORUM_TIMEOUT, REPLICA_COUNT, Replica, Write,
+};
 use crate::{Core, LinkId, RequestId, links::Link, message::ReplicaStatus};
 
 /// A replica without progress for this long, plus time for its round trips and disk, is hedged.
@@ -22,9 +24,13 @@ impl Core {
         let Some(region) = finished.map(|replica| &replica.region) else { return false };
         let others = || write.replicas.iter().filter(|replica| replica.region != *region);
         let is_working = others().any(|replica| {
+            let progress_timeout = match replica.status {
+                ReplicaStatus::Deferred => MAX_DEFERRAL_TIME,
+                _ => QUORUM_TIMEOUT + 4 * write.get_disk_time(),
+            };
             replica.status != ReplicaStatus::Failed
                 && replica.last_answer.is_some_and(|time| self.now < time + SECOND_REGION_TIMEOUT)
-                && self.now < replica.last_progress + QUORUM_TIMEOUT + 4 * write.get_disk_time()
+                && self.now < replica.last_progress + progress_timeout
         });
         // Phase two does not wait again for a region that phase one has given up on.
         let was_given_up =
