@@ -13,6 +13,7 @@ use rand::{RngExt, seq::IteratorRandom};
 
 use crate::{
     Check, Fault, Scenario, Trace, Violation,
+    scenario::LONG_MERGE_TIME,
     world::{START_UNIX_MS, World},
 };
 
@@ -97,6 +98,12 @@ impl World {
         self.violation.clone().map_or(Ok(()), Err)
     }
 
+    /// Convergence in 60 s is promised only if the merges fit into that time.
+    fn get_convergence_timeout(&self) -> Duration {
+        let has_long_merges = self.scenario.merge_time >= LONG_MERGE_TIME;
+        if has_long_merges { self.get_starvation_timeout() } else { CONVERGENCE_TIMEOUT }
+    }
+
     fn run_phases(&mut self) -> Result<(), Violation> {
         self.store_history();
         if self.scenario.is_scale_test {
@@ -121,13 +128,17 @@ impl World {
         self.report.convergence_time = CHECK_INTERVAL
             + self.wait_until(
                 Check::Convergence,
-                CONVERGENCE_TIMEOUT - CHECK_INTERVAL,
+                self.get_convergence_timeout() - CHECK_INTERVAL,
                 Self::check_convergence,
             )?;
         self.wait_until(Check::NoLeak, CLEANUP_TIMEOUT, Self::check_cleanup)?;
         self.check_idle_traffic()?;
         self.create_pool_everywhere("final")?;
-        self.wait_until(Check::Convergence, CONVERGENCE_TIMEOUT, Self::check_convergence)?;
+        self.wait_until(
+            Check::Convergence,
+            self.get_convergence_timeout(),
+            Self::check_convergence,
+        )?;
         self.wait_until(Check::NoLeak, CLEANUP_TIMEOUT, Self::check_cleanup).map(drop)
     }
 
@@ -178,7 +189,7 @@ impl World {
         let node = self.draw_node();
 
         self.send_request(node, WriteRequest::CreatePool { name, recipe, base }, u32::MAX);
-        self.wait_until(Check::NoStall, CONVERGENCE_TIMEOUT, |world| {
+        self.wait_until(Check::NoStall, self.get_convergence_timeout(), |world| {
             let is_acknowledged = world.workload.pool_ids.contains(&pool_id);
             is_acknowledged.then_some(()).ok_or("a new pool is not acknowledged")?;
             world.check_pool_served(pool_id, 0)

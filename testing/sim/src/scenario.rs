@@ -6,6 +6,9 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
 
 use crate::Fault;
 
+/// Longer than every timeout of a write.
+pub(crate) const LONG_MERGE_TIME: Duration = Duration::from_secs(40);
+
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub seed: u64,
@@ -62,6 +65,14 @@ pub enum Defect {
     StopPublishing,
     /// Makes the model hash depend on the node.
     NondeterministicMerge,
+    /// Leaves a published payload in the pack's memory only.
+    SkipPackWrite,
+    /// Leaves an upload's key in the trailer of a verified file.
+    SkipLabel,
+    /// Reports a truncated file as intact at a start.
+    SkipStartCheck,
+    IgnoreCancellation,
+    IgnoreWithdrawal,
 }
 
 impl Scenario {
@@ -78,6 +89,11 @@ impl Scenario {
         let fault_probability =
             choose_option(rng, &[0.0, 0.1, 0.1, 0.2, 0.2, 0.2, 0.4, 0.4, 0.7, 1.0]);
         let min_rate = choose_option(rng, &[10e6, 35e6, 125e6]);
+        let merge_time = if rng.random_bool(0.02) {
+            LONG_MERGE_TIME
+        } else {
+            Duration::from_millis(choose_option(rng, &[2, 30, 300, 1500]))
+        };
         Self {
             seed,
             node_count,
@@ -88,7 +104,7 @@ impl Scenario {
             is_decoding: true,
             sync_time: Duration::from_millis(choose_option(rng, &[1, 5, 20])),
             disk_stall_probability: choose_option(rng, &[0.0, 0.002, 0.02]),
-            merge_time: Duration::from_millis(choose_option(rng, &[2, 30, 300, 1500])),
+            merge_time,
             is_merge_incremental: rng.random(),
             checkpoint_delay: Duration::from_secs(choose_option(rng, &[0, 0, 1, 10])),
             scrub_interval: Duration::from_secs(choose_option(rng, &[10, 40, 3600])),

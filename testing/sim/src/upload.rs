@@ -172,6 +172,7 @@ impl World {
         if let Some(state) = self.hosts[node].disk.files.get_mut(&file.file_id) {
             state.is_identified = true;
         }
+        self.label_file(node, file);
         self.deliver_event(node, Event::FileUploaded { file, is_durable, upload_key });
     }
 }

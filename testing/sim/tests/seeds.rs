@@ -82,6 +82,10 @@ fn the_oracle_reports_each_deliberate_defect() {
         (Defect::DisguiseClone, Check::ThreeReplicas, vec![Fault::ClonedDirectory]),
         (Defect::StopPublishing, Check::NoStarvation, vec![]),
         (Defect::NondeterministicMerge, Check::OneModelPerDigest, vec![]),
+        (Defect::SkipPackWrite, Check::KillLosesNothing, vec![Fault::Kill]),
+        (Defect::SkipLabel, Check::KillLosesNothing, vec![Fault::Kill]),
+        (Defect::SkipStartCheck, Check::PublishedWithPayload, vec![Fault::TruncatedFiles]),
+        (Defect::IgnoreCancellation, Check::PromptRetraction, vec![]),
     ];
     for (defect, expected_check, faults) in cases {
         let is_reported = |seed| {

@@ -17,6 +17,8 @@ pub(crate) struct PoolState {
     cached_set: Option<Arc<[Contribution]>>,
     /// The number of the job that has neither finished nor been cancelled.
     running_job: Option<u64>,
+    /// The set of that job, until the state machine asks for its cancellation.
+    pub uncancelled_set: Option<Vec<Contribution>>,
     pub latest: Option<Version>,
     pub is_withdrawn: bool,
     pub is_model_corrupt: bool,
@@ -44,9 +46,12 @@ impl World {
 
     pub(super) fn start_merge(&mut self, node: usize, job: MergeJob) {
         self.observe_merge(node, &job);
+        let checkpoint = self.hosts[node].disk.checkpoints.get(&job.pool_id).cloned();
         let Some(process) = self.get_process(node) else { return };
         process.has_corrupt_cache &= !job.must_rebuild;
-        let pool = process.pools.entry(job.pool_id).or_default();
+        let restore_pool = || PoolState { cached_set: checkpoint, ..PoolState::default() };
+        let pool = process.pools.entry(job.pool_id).or_insert_with(restore_pool);
+        pool.uncancelled_set = Some(job.contributions.to_vec());
         (pool.candidate, pool.running_job) = (None, Some(job.number));
         pool.cached_set.take_if(|_| job.must_rebuild);
         let (pool_id, job_number) = (job.pool_id, job.number);
@@ -58,13 +63,16 @@ impl World {
             if pool.running_job.take_if(|number| *number == job_number).is_none() {
                 return;
             }
+            pool.uncancelled_set = None;
             let result = result.map(|version: Version| {
                 pool.cached_set = Some(version.contributions.clone());
                 pool.candidate.insert(version).output
             });
+            let checkpoint = pool.cached_set.clone().map(|set| (pool_id, set));
             world.deliver_event(node, Event::MergeFinished { pool_id, result });
             let delay: Duration = world.scenario.checkpoint_delay.mul_f64(world.rng.random());
             world.schedule_work(node, delay, move |world| {
+                world.hosts[node].disk.checkpoints.extend(checkpoint);
                 world.deliver_event(node, Event::MergeCheckpointed { pool_id, job_number });
             });
         });
@@ -72,7 +80,10 @@ impl World {
 
     /// The job may finish before it notices the cancellation.
     pub(super) fn cancel_merge(&mut self, node: usize, pool_id: Hash) {
-        let job_number = self.get_pool(node, &pool_id).and_then(|pool| pool.running_job);
+        let is_ignored = self.scenario.defect == Some(Defect::IgnoreCancellation);
+        let Some(pool) = self.get_pool(node, &pool_id).filter(|_| !is_ignored) else { return };
+        let job_number = pool.running_job;
+        pool.uncancelled_set = None;
         let delay = self.scenario.merge_time.mul_f64(self.rng.random_range(0.0..0.2));
         self.schedule_work(node, delay, move |world| {
             let Some(pool) = world.get_pool(node, &pool_id) else { return };
@@ -83,6 +94,13 @@ impl World {
         });
     }
 
+    fn is_blob_readable(&self, node: usize, hash: Hash) -> bool {
+        let host = &self.hosts[node];
+        let file = host.process.as_ref().and_then(|process| process.core.get_file(&hash));
+        let file = file.and_then(|file| host.disk.files.get(&file.file_id));
+        file.is_some_and(|file| file.content_hash == Some(hash) && file.is_intact())
+    }
+
     fn compute_version(&mut self, node: usize, job: &MergeJob) -> Result<Version, MergeFailure> {
         if self.draw_bool(self.faults.get_condition(node).merge_error_probability) {
             return Err(MergeFailure::Other);
@@ -90,18 +108,20 @@ impl World {
         let is_incremental = self.scenario.is_merge_incremental;
         let pool = self.get_pool(node, &job.pool_id).filter(|_| is_incremental);
         let cached_set = pool.and_then(|pool| pool.cached_set.clone()).unwrap_or_default();
-        let new_entries = job.contributions.iter().filter(|entry| !cached_set.contains(entry));
+        // Without a payload to subtract, the sums are rebuilt.
+        let is_reusable = cached_set.iter().all(|entry| {
+            job.contributions.contains_id(&entry.contribution_id)
+                || self.is_blob_readable(node, entry.payload_hash)
+        });
+        let new_entries =
+            job.contributions.iter().filter(|entry| !is_reusable || !cached_set.contains(entry));
         for hash in new_entries.map(|entry| entry.payload_hash).chain([job.definition.base.hash]) {
-            let file = self.get_process(node).and_then(|process| process.core.get_file(&hash));
-            let files = &self.hosts[node].disk.files;
-            let is_intact = file.is_some_and(|file| {
-                files
-                    .get(&file.file_id)
-                    .is_some_and(|file| file.content_hash == Some(hash) && file.is_intact())
-            });
-            if !is_intact || self.draw_io_error(node) {
+            if !self.is_blob_readable(node, hash) || self.draw_io_error(node) {
                 return Err(MergeFailure::UnreadableBlob(hash));
             }
+        }
+        if self.scenario.defect != Some(Defect::SkipPackWrite) {
+            self.hosts[node].disk.write_staged_blobs();
         }
         let recipe_hash = job.definition.compute_recipe_hash();
         let set_digest = hash_set(&recipe_hash, &job.contributions);
@@ -127,7 +147,8 @@ impl World {
     }
 
     pub(super) fn withdraw_pool(&mut self, node: usize, pool_id: Hash) {
-        if let Some(pool) = self.get_pool(node, &pool_id) {
+        let is_ignored = self.scenario.defect == Some(Defect::IgnoreWithdrawal);
+        if let Some(pool) = self.get_pool(node, &pool_id).filter(|_| !is_ignored) {
             pool.is_withdrawn = true;
         }
         self.check_withdrawal(node, pool_id);

@@ -91,7 +91,8 @@ impl World {
             config.identity.node_id = Hash(self.rng.random());
         }
         self.observe_log_repair(node);
-        let restored = self.hosts[node].disk.open_directory();
+        let mut restored = self.hosts[node].disk.open_directory();
+        restored.damaged_files.retain(|_| self.scenario.defect != Some(Defect::SkipStartCheck));
         let observation = self.observe_start(&restored.records);
         let mut core = Core::new(config, restored, self.read_clocks(node, self.now));
         let host = &mut self.hosts[node];
@@ -120,11 +121,14 @@ impl World {
 
     pub fn stop_process(&mut self, node: usize, is_power_loss: bool) {
         self.write_trace(Some(node), format_args!("stop, is_power_loss: {is_power_loss}"));
+        let published_payloads = self.list_published_payloads(node);
         let process = self.hosts[node].process.take();
         if is_power_loss {
             self.hosts[node].is_powered = false;
             self.hosts[node].disk.lose_power(&mut self.rng);
         } else {
+            self.hosts[node].disk.lose_staged_blobs();
+            self.check_kill(node, &published_payloads);
             for (link, end) in process.into_iter().flat_map(|process| process.links) {
                 self.send_close(node, link, &end);
             }

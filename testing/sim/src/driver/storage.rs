@@ -7,7 +7,11 @@ use mergemesh_protocol::{ChunkSet, Event, Member};
 use mergemesh_types::BlobFile;
 use rand::RngExt;
 
-use crate::{Defect, disk::Name, world::World};
+use crate::{
+    Defect,
+    disk::{File, Name},
+    world::World,
+};
 
 /// The time to hand work to a thread and make its system calls.
 const ACCESS_TIME: Duration = Duration::from_micros(100);
@@ -162,6 +166,7 @@ impl World {
             let state = world.hosts[node].disk.files.get_mut(&file.file_id).filter(|_| !has_failed);
             let is_valid = state.is_some_and(|state| state.check_hashes(file.blob.hash))
                 || world.scenario.defect == Some(Defect::SkipVerification);
+            world.label_file(node, file);
             Event::FileChecked { file, is_valid }
         });
     }
@@ -173,8 +178,39 @@ impl World {
             let valid_chunks = state.map(|state| {
                 if has_failed { ChunkSet::new() } else { state.scan_chunks(file.blob.hash) }
             });
+            world.label_file(node, file);
             Event::FileScanned { file, valid_chunks }
         });
+    }
+
+    /// Makes a start find a verified file under its hash, instead of an upload's key.
+    pub fn label_file(&mut self, node: usize, file: BlobFile) {
+        let state = self.hosts[node].disk.files.get_mut(&file.file_id);
+        if let Some(state) = state.filter(|_| self.scenario.defect != Some(Defect::SkipLabel))
+            && state.is_identified
+            && state.content_hash == Some(file.blob.hash)
+        {
+            state.write_label(file.blob.hash);
+        }
+    }
+
+    /// Writes the blob's slot, and fsyncs the pack. After a failure the blob is still staged.
+    fn commit_pack(
+        &mut self,
+        node: usize,
+        file: BlobFile,
+        report: impl FnOnce(&mut Self, bool) + 'static,
+    ) {
+        let commit = move |world: &mut Self| {
+            let is_synced = !world.draw_sync_error(node);
+            let disk = &mut world.hosts[node].disk;
+            let state = disk.files.get_mut(&file.file_id);
+            let exists = state.map(|state| state.write_slot()).is_some();
+            disk.sync_pack(is_synced && world.scenario.defect != Some(Defect::SkipFileSync));
+            is_synced && exists
+        };
+        let duration = self.draw_sync_time(node, 0);
+        self.run_disk_work(node, duration, commit, report);
     }
 
     /// Fsyncs the file, renames it, and fsyncs the directory.
@@ -184,6 +220,9 @@ impl World {
         file: BlobFile,
         report: impl FnOnce(&mut Self, bool) + 'static,
     ) {
+        if self.hosts[node].disk.files.get(&file.file_id).is_some_and(File::is_packed) {
+            return self.commit_pack(node, file, report);
+        }
         let sync_content = move |world: &mut Self| {
             let is_synced = !world.draw_sync_error(node);
             let is_written = is_synced && world.scenario.defect != Some(Defect::SkipFileSync);
@@ -193,8 +232,8 @@ impl World {
             state.sync_chunks(is_written);
             if is_synced {
                 state.name = Name::Final(file.blob.hash);
-            } else if !matches!(state.name, Name::Final(_)) {
-                state.name = Name::Partial(file.blob.hash);
+            } else {
+                state.write_label(file.blob.hash);
             }
             is_synced
         };

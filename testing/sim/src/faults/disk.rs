@@ -63,6 +63,8 @@ impl World {
                 );
             }
             Fault::CorruptChunk => self.damage_disk(node, |world| world.corrupt_chunk(node)),
+            Fault::LostBlob => self.destroy_blob(node),
+            Fault::TruncatedFiles => self.truncate_files(node, duration / 4),
             Fault::CorruptRecord => {
                 self.damage_disk(node, |world| {
                     world.hosts[node].disk.log.corrupt_frame(&mut world.rng)
@@ -82,12 +84,14 @@ impl World {
     }
 
     fn corrupt_chunk(&mut self, node: usize) {
-        let Some((file, state)) = self.hosts[node].disk.files.iter_mut().choose(&mut self.rng)
+        let Some((file, state)) = (self.hosts[node].disk.files.iter_mut())
+            .filter(|(_, file)| !file.is_packed() || file.is_durable())
+            .choose(&mut self.rng)
         else {
             return;
         };
         let index = self.rng.random_range(0..count_chunks(state.size));
-        let is_in_hash = self.rng.random_bool(0.2);
+        let is_in_hash = !state.is_packed() && self.rng.random_bool(0.2);
         if is_in_hash { &mut state.corrupt_hashes } else { &mut state.corrupt_chunks }
             .insert(index);
         state.was_damaged = true;
@@ -96,6 +100,37 @@ impl World {
             Some(node),
             format_args!("flip in file {file}, chunk {index}, is_in_hash: {is_in_hash}"),
         );
+    }
+
+    /// Corrupts one chunk in every copy of a blob that `node` has.
+    fn destroy_blob(&mut self, node: usize) {
+        let files = self.hosts[node].disk.files.values();
+        let blobs = files.filter_map(|file| Some((file.content_hash?, file.size)));
+        let Some((hash, size)) = blobs.choose(&mut self.rng) else { return };
+        let index = self.rng.random_range(0..count_chunks(size));
+        self.write_trace(None, format_args!("flip in chunk {index} of every copy of {hash:?}"));
+        for node in self.list_nodes() {
+            self.damage_disk(node, |world| {
+                let files = world.hosts[node].disk.files.values_mut();
+                for file in files.filter(|file| file.content_hash == Some(hash)) {
+                    file.corrupt_chunks.insert(index);
+                    file.was_damaged = true;
+                }
+            });
+        }
+        self.observe_destruction(hash);
+    }
+
+    fn truncate_files(&mut self, node: usize, downtime: Duration) {
+        self.crash_process(node, Crash { is_power_loss: false, downtime });
+        let probability = self.draw_log_uniform(0.1..1.0);
+        self.damage_disk(node, |world| {
+            for file in world.hosts[node].disk.files.values_mut() {
+                if file.is_durable() && world.rng.random_bool(probability) {
+                    file.truncate_content();
+                }
+            }
+        });
     }
 
     /// Returns a crash-consistent snapshot.

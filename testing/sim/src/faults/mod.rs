@@ -1,7 +1,7 @@
 //! Fault injection.
 //!
 //! A fault that destroys data is skipped if it would take the last intact copy of a write, since
-//! nothing is promised after that.
+//! nothing is promised after that. Only [`Fault::LostBlob`] takes every copy, of one blob.
 
 mod disk;
 mod network;
@@ -51,6 +51,10 @@ pub enum Fault {
     SyncErrors,
     IoErrors,
     CorruptChunk,
+    /// One chunk flips in every copy of a blob.
+    LostBlob,
+    /// A node is killed, and some of its files are emptied before it starts again.
+    TruncatedFiles,
     CorruptRecord,
     CorruptModel,
     SlowMerges,
@@ -143,7 +147,11 @@ impl World {
     fn count_fault(&mut self, fault: Fault, node: usize, duration: Duration) {
         self.write_trace(None, format_args!("fault {fault:?}, node{node}, {duration:?}"));
         *self.report.fault_counts.entry(fault).or_default() += 1;
-        self.observe_disturbance();
+        if matches!(fault, Fault::CorruptChunk | Fault::LostBlob) {
+            self.observe_corruption();
+        } else {
+            self.observe_disturbance();
+        }
     }
 
     fn inject_fault(&mut self, fault: Fault) {
@@ -167,9 +175,10 @@ impl World {
             Fault::PermanentLoss | Fault::ClonedDirectory => {
                 count_other_ids() >= REPLICA_COUNT && self.is_disk_expendable(node)
             }
-            Fault::WipedDisk | Fault::CorruptChunk | Fault::CorruptRecord => {
-                self.is_disk_expendable(node)
-            }
+            Fault::WipedDisk
+            | Fault::CorruptChunk
+            | Fault::TruncatedFiles
+            | Fault::CorruptRecord => self.is_disk_expendable(node),
             // Two wrong nodes could outvote a correct one.
             Fault::CorruptMergeCache | Fault::MiscomputingNode => self.faults.wrong_node.is_none(),
             Fault::LongPartition => self.now < self.scenario.duration,
@@ -234,7 +243,9 @@ impl World {
     }
 
     fn impair_node(&mut self, node: usize, duration: Duration, condition: Condition) {
-        self.faults.conditions.insert(node, condition);
+        if self.faults.conditions.insert(node, condition).is_some() {
+            self.observe_impairment(node);
+        }
         self.schedule_step(duration, move |world| {
             world.faults.conditions.remove(&node);
             world.observe_impairment(node);

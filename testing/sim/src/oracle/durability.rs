@@ -31,6 +31,8 @@ pub(super) enum Subject {
 #[derive(Default)]
 pub(super) struct Durability {
     pub saved_writes: Vec<SavedWrite>,
+    /// The blobs of which a fault has damaged every copy, and that no write has saved again.
+    pub destroyed_blobs: BTreeSet<Hash>,
     snapshots: Vec<Snapshot>,
 }
 
@@ -100,10 +102,15 @@ impl Subject {
 
     /// Returns whether `disk` alone could restore the subject.
     fn is_intact_on(&self, disk: &Disk) -> bool {
+        self.is_intact_except(disk, &BTreeSet::new())
+    }
+
+    fn is_intact_except(&self, disk: &Disk, ignored_blobs: &BTreeSet<Hash>) -> bool {
         // A duplicate upload with flipped bits is about to replace the intact file.
         let is_intact = |hash| {
-            disk.iter_copies(hash).any(|file| file.is_durable() && file.is_intact())
-                && disk.iter_copies(hash).all(|file| !file.has_flipped_bits())
+            ignored_blobs.contains(&hash)
+                || disk.iter_copies(hash).any(|file| file.is_durable() && file.is_intact())
+                    && disk.iter_copies(hash).all(|file| !file.has_flipped_bits())
         };
         let blobs = self.list_blobs(&disk.log.ledger);
         !disk.log.has_corrupt_frame
@@ -154,6 +161,9 @@ impl World {
         let has_survivor = !replicas.is_empty();
         replicas.retain(|node| count_clones(*node) == 1);
         if has_survivor {
+            for hash in subject.list_blobs(&self.oracle.ledger).into_iter().flatten().flatten() {
+                self.oracle.durability.destroyed_blobs.remove(&hash);
+            }
             self.oracle.durability.saved_writes.push(SavedWrite {
                 subject,
                 time: self.now,
@@ -198,9 +208,16 @@ impl World {
         }
     }
 
-    /// A start drops the corrupt frames, which a replica may have counted when it answered.
+    pub fn observe_destruction(&mut self, hash: Hash) {
+        self.oracle.durability.destroyed_blobs.insert(hash);
+    }
+
+    /// A start drops the corrupt frames and slots, which a replica may have counted when it answered.
     pub fn observe_log_repair(&mut self, node: usize) {
-        if self.hosts[node].disk.log.has_corrupt_frame {
+        let disk = &self.hosts[node].disk;
+        let has_corrupt_slot =
+            disk.files.values().any(|file| file.is_packed() && file.has_flipped_bits());
+        if disk.log.has_corrupt_frame || has_corrupt_slot {
             self.take_snapshot(node, false);
         }
     }
@@ -229,7 +246,8 @@ impl World {
         }
         subjects.iter().all(|subject| {
             let mut others = self.list_nodes().filter(|other| *other != node);
-            others.any(|other| subject.is_intact_on(&self.hosts[other].disk))
+            let destroyed_blobs = &self.oracle.durability.destroyed_blobs;
+            others.any(|other| subject.is_intact_except(&self.hosts[other].disk, destroyed_blobs))
         })
     }
 }

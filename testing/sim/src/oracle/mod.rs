@@ -5,6 +5,9 @@
 
 mod durability;
 mod ledger;
+mod omissions;
+mod restarts;
+mod retractions;
 mod settlement;
 mod state;
 mod versions;
@@ -23,6 +26,7 @@ pub(crate) use self::ledger::Ledger;
 use self::{
     durability::Durability,
     ledger::Tag,
+    omissions::Loss,
     versions::{Contact, Versions},
     writes::Writes,
 };
@@ -44,6 +48,9 @@ pub enum Check {
     PublishedWithPayload,
     RetractionIsFinal,
     RemovalNeedsRetraction,
+    PromptRetraction,
+    KillLosesNothing,
+    PendingCount,
     CatchUpBeforeServing,
     NoStarvation,
     Convergence,
@@ -71,6 +78,8 @@ pub(crate) struct Oracle {
     revisions: HashMap<Hash, (Hash, u32)>,
     /// When a fault last began, changed or ended.
     last_disturbance: Option<Duration>,
+    /// The same without flipped bits, which affect no link and no process.
+    last_outage: Duration,
     durability: Durability,
     writes: Writes,
     pub versions: Versions,
@@ -92,9 +101,14 @@ pub(crate) struct Observation {
     contacts: Vec<Contact>,
     /// Since when each pool's served set differs from the ready set in a contribution id.
     differences: BTreeMap<(Hash, Hash), Duration>,
-    /// By pool id and payload hash, how long the fetch of each published payload that the node
-    /// lacked at the start of the pool's last merge had been idle.
-    omitted_payloads: BTreeMap<(Hash, Hash), Duration>,
+    /// Since when each pool has been served with a contribution id whose retraction is stored.
+    served_retractions: BTreeMap<(Hash, Hash), Duration>,
+    /// The latest loss of each blob that the process has lacked at its catch-up or lost since.
+    losses: BTreeMap<Hash, Loss>,
+    /// The blobs of which a read or an fsync has failed while the process held them.
+    unreadable_blobs: BTreeSet<Hash>,
+    /// By pool id, the payloads that its last merge was allowed to omit.
+    omitted_payloads: BTreeMap<Hash, Vec<Hash>>,
     /// The refreshes and queries that have not been answered.
     requests: BTreeSet<RequestId>,
 }
@@ -124,6 +138,11 @@ impl World {
     }
 
     pub fn observe_disturbance(&mut self) {
+        self.oracle.last_outage = self.now;
+        self.observe_corruption();
+    }
+
+    pub fn observe_corruption(&mut self) {
         self.oracle.last_disturbance = Some(self.now);
         self.observe_quorums();
     }
@@ -136,6 +155,7 @@ impl World {
     }
 
     pub fn observe_event(&mut self, node: usize, event: &Event) {
+        self.observe_loss(node, event);
         if let Event::RecordsStored(records) = event
             && let Some(process) = self.get_process(node)
         {
@@ -202,6 +222,9 @@ impl World {
         self.check_pending_writes();
         for node in self.list_nodes() {
             self.check_publisher(node);
+            self.check_retraction_delay(node);
+            self.check_useless_merges(node);
+            self.check_pending_count(node);
             self.check_link_count(node);
         }
     }

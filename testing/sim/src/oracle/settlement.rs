@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use mergemesh_protocol::PoolProblem;
 use mergemesh_types::{Contribution, Hash};
 
 use super::{Ledger, state::check_reported_state};
@@ -14,8 +15,33 @@ const MAX_MEAN_IDLE_LINKS: usize = 20;
 struct FinalState {
     sets: BTreeMap<Hash, Vec<Contribution>>,
     blobs: BTreeSet<Hash>,
-    /// Blobs of unacknowledged writes whose record has outlived every copy.
+    /// Blobs whose record has outlived every copy.
     lost_blobs: BTreeSet<Hash>,
+}
+
+/// Fails unless the node names exactly the lost blobs that its pools need and that it does not hold.
+fn check_alarms(process: &Process, state: &FinalState) -> Result<(), String> {
+    let (core, ledger) = (&process.core, &process.observation.ledger);
+    let is_missing = |hash: &Hash| state.lost_blobs.contains(hash) && core.get_file(hash).is_none();
+    for (pool_id, base) in ledger.iter_pools() {
+        let payloads = ledger.iter_live(pool_id).map(|(tag, _)| tag.payload_hash);
+        let needed = payloads.chain(ledger.iter_attached_blobs(pool_id)).chain([base.hash]);
+        let needed = needed.chain(ledger.iter_bundles(&pool_id));
+        let problems = core.list_pool_problems(&pool_id);
+        let named = problems.iter().map(|problem| match problem {
+            PoolProblem::PayloadUnavailable(hash) | PoolProblem::BaseUnavailable(hash) => {
+                Some(*hash)
+            }
+            _ => None,
+        });
+        let expected: BTreeSet<_> = needed.filter(is_missing).map(Some).collect();
+        if named.collect::<BTreeSet<_>>() != expected {
+            return Err(format!(
+                "reports {problems:?} for pool {pool_id:?}, but lacks {expected:?}"
+            ));
+        }
+    }
+    Ok(())
 }
 
 impl World {
@@ -35,14 +61,16 @@ impl World {
         let mut is_available = |hash: Hash| {
             let is_available = self.hosts.iter().any(|host| host.disk.has_intact_copy(hash));
             if is_available { &mut blobs } else { &mut lost_blobs }.insert(hash);
+            // Until some node reads the damage, all may serve the sums from before it.
             is_available
+                || self.iter_processes().all(|(_, process)| process.core.get_file(&hash).is_some())
         };
         let mut sets = BTreeMap::new();
         for (pool_id, base) in ledger.iter_pools() {
             let live = ledger.iter_live(pool_id).map(|(_, entry)| entry);
             let mut set: Vec<_> = live.filter(|entry| is_available(entry.payload_hash)).collect();
             set.sort_unstable_by_key(|entry| entry.contribution_id);
-            for hash in ledger.iter_attached_blobs(pool_id) {
+            for hash in ledger.iter_attached_blobs(pool_id).chain(ledger.iter_bundles(&pool_id)) {
                 is_available(hash);
             }
             if is_available(base.hash) {
@@ -76,8 +104,10 @@ impl World {
         for subject in self.oracle.durability.saved_writes.iter().map(|write| write.subject) {
             let blobs =
                 subject.list_blobs(ledger).map_err(|part| format!("{subject:?} lost {part}"))?;
-            if let Some(hash) = blobs.iter().flatten().find(|hash| state.lost_blobs.contains(hash))
-            {
+            let destroyed_blobs = &self.oracle.durability.destroyed_blobs;
+            let is_lost =
+                |hash: &&Hash| state.lost_blobs.contains(hash) && !destroyed_blobs.contains(hash);
+            if let Some(hash) = blobs.iter().flatten().find(is_lost) {
                 return Err(format!("{subject:?} lost blob {hash:?}"));
             }
         }
@@ -165,6 +195,7 @@ impl World {
         for (node, process) in self.iter_processes() {
             self.check_files(node, &state)
                 .and_then(|()| self.check_resources(process, &state))
+                .and_then(|()| check_alarms(process, &state))
                 .map_err(|reason| format!("node{node} {reason}"))?;
             total_link_count += process.links.len();
         }

@@ -5,21 +5,19 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_protocol::{MergeJob, REPLICA_COUNT, UNAVAILABLE_TIMEOUT};
+use mergemesh_protocol::{MergeJob, REPLICA_COUNT};
 use mergemesh_types::{Contribution, Hash};
 
-use super::{Ledger, ledger::Tag};
+use super::Ledger;
 use crate::{Check, driver::Version, world::World};
 
-/// A first version may leave out a payload only this long after the catch-up.
-const MIN_STALL_TIME: Duration = Duration::from_secs(2);
 /// After this long without a fault, every running node is expected to have every saved record.
 const SPREAD_TIME: Duration = Duration::from_secs(20);
 /// A healthy node publishes a change within this time plus [`STARVATION_MERGE_COUNT`] merges.
 const STARVATION_TIMEOUT: Duration = Duration::from_secs(5);
 const STARVATION_MERGE_COUNT: u32 = 6;
 /// A merge, disk operation or retry that started during a fault may outlast it by this much.
-const RECOVERY_TIME: Duration = Duration::from_secs(20);
+pub(super) const RECOVERY_TIME: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(crate) struct Versions {
@@ -72,6 +70,11 @@ impl World {
         let ledger = &observation.ledger;
         let live = ledger.iter_pools().flat_map(|(pool_id, _)| ledger.iter_live(pool_id));
         observation.initial_tags = live.map(|(tag, _)| tag).collect();
+        let hashes = observation.initial_tags.iter().map(|tag| tag.payload_hash);
+        for hash in hashes.filter(|hash| process.core.get_file(hash).is_none()).collect::<Vec<_>>()
+        {
+            self.record_loss(node, hash);
+        }
         if let Some(message) = self.find_missed_write(node) {
             self.report_violation(Check::CatchUpBeforeServing, message);
         }
@@ -115,54 +118,40 @@ impl World {
         })
     }
 
-    /// Returns whether the disk has all of the blob, or had until a fault damaged it.
-    fn is_blob_present(&self, node: usize, hash: Hash) -> bool {
+    /// Returns whether the disk has all of the blob, or had until a fault that a start cannot see.
+    pub(super) fn is_blob_present(&self, node: usize, hash: Hash) -> bool {
         let mut copies = self.hosts[node].disk.iter_copies(hash);
-        copies.any(|file| file.is_intact() || file.was_damaged)
+        copies.any(|file| file.is_intact() || file.was_damaged && !file.is_truncated)
     }
 
     pub fn observe_merge(&mut self, node: usize, job: &MergeJob) {
         self.observe_catch_up(node);
-        if let Some(process) = self.get_process(node) {
-            let latest = process.pools.get(&job.pool_id).and_then(|pool| pool.latest.as_ref());
-            let hashes = latest.into_iter().flat_map(|latest| latest.contributions.iter());
-            let omissions = &mut process.observation.omitted_payloads;
-            omissions.retain(|(pool_id, _), _| *pool_id != job.pool_id);
-            omissions.extend(hashes.map(|entry| entry.payload_hash).filter_map(|hash| {
-                Some(((job.pool_id, hash), process.core.get_transfer_idle_time(&hash)?))
-            }));
-        }
-        if let Err((check, message)) = self.check_job(node, job) {
-            self.report_violation(
-                check,
-                format!("node{node} merges pool {:?} {message}", job.pool_id),
-            );
+        match self.check_job(node, job).and_then(|()| self.check_omissions(node, job)) {
+            Ok(hashes) => {
+                let process = self.get_process(node);
+                process.map(|process| {
+                    process.observation.omitted_payloads.insert(job.pool_id, hashes)
+                });
+            }
+            Err((check, message)) => {
+                let message = format!("node{node} merges pool {:?} {message}", job.pool_id);
+                self.report_violation(check, message);
+            }
         }
     }
 
     fn check_job(&self, node: usize, job: &MergeJob) -> Result<(), (Check, String)> {
         let Some(process) = &self.hosts[node].process else { return Ok(()) };
-        let observation = &process.observation;
-        let Some(catch_up_time) = observation.catch_up_time else {
+        if process.observation.catch_up_time.is_none() {
             return Err((Check::CatchUpBeforeServing, "before its catch-up".to_owned()));
-        };
+        }
         let latest = process.pools.get(&job.pool_id).and_then(|pool| pool.latest.as_ref());
         let job_set = job.contributions.to_vec();
         let mut added = subtract_sets(&job_set, latest.map_or(&[], |latest| &latest.contributions));
         if let Some(entry) = added.find(|entry| !self.is_blob_present(node, entry.payload_hash)) {
             return Err((Check::PublishedWithPayload, format!("without the payload of {entry:?}")));
         }
-        let is_omitted = |tag: &&Tag| {
-            tag.pool_id == job.pool_id
-                && observation.ledger.is_live(tag)
-                && !job.contributions.iter().any(|entry| entry.payload_hash == tag.payload_hash)
-        };
-        match observation.initial_tags.iter().find(is_omitted) {
-            Some(tag) if latest.is_none() && self.now < catch_up_time + MIN_STALL_TIME => {
-                Err((Check::CatchUpBeforeServing, format!("without waiting for {tag:?}")))
-            }
-            _ => Ok(()),
-        }
+        Ok(())
     }
 
     pub fn check_version(
@@ -232,41 +221,13 @@ impl World {
         let mut removed = subtract_sets(previous_set, set);
         let is_retracted =
             |entry: &Contribution| get_tag(entry).is_some_and(|tag| ledger.is_removed(&tag));
-        // A payload that the node has lost is omitted after the wait, or to serve a retraction.
-        let has_retraction = previous_set.iter().any(is_retracted);
+        let omitted = process.observation.omitted_payloads.get(&pool_id);
         let is_unavailable = |entry: &Contribution| {
-            let omissions = &process.observation.omitted_payloads;
-            omissions
-                .get(&(pool_id, entry.payload_hash))
-                .is_some_and(|idle_time| has_retraction || *idle_time >= UNAVAILABLE_TIMEOUT)
+            omitted.is_some_and(|hashes| hashes.contains(&entry.payload_hash))
         };
         match removed.find(|entry| !is_retracted(entry) && !is_unavailable(entry)) {
             Some(entry) => Err((Check::RemovalNeedsRetraction, format!("without {entry:?}"))),
             None => Ok(()),
-        }
-    }
-
-    /// A node stops serving a wrong model, which a single wrong peer does not prove, or a version
-    /// with a retracted contribution that a fault keeps it from replacing.
-    pub fn check_withdrawal(&mut self, node: usize, pool_id: Hash) {
-        self.report.withdrawal_count += 1;
-        let host = &self.hosts[node];
-        let is_stuck = host.process.as_ref().is_some_and(|process| {
-            let (observation, ledger) = (&process.observation, &process.observation.ledger);
-            let latest = process.pools.get(&pool_id).and_then(|pool| pool.latest.as_ref());
-            let set = latest.map_or(&[][..], |latest| &latest.contributions);
-            let get_tag =
-                |entry: &Contribution| self.oracle.get_tag(pool_id, &entry.contribution_id);
-            let base = ledger.get_base(&pool_id).map(|base| base.hash);
-            let mut inputs = set.iter().map(|entry| entry.payload_hash).chain(base);
-            set.iter().filter_map(get_tag).any(|tag| ledger.is_removed(&tag))
-                && (!self.is_node_healthy(node)
-                    || self.now < observation.last_impairment + RECOVERY_TIME
-                    || inputs.any(|hash| process.core.get_file(&hash).is_none()))
-        });
-        if self.faults.wrong_node != Some(node) && !is_stuck {
-            let message = format!("node{node} withdrew a pool, although its models are correct");
-            self.report_violation(Check::Availability, message);
         }
     }
 
@@ -296,10 +257,14 @@ impl World {
         differences
     }
 
+    pub fn get_starvation_timeout(&self) -> Duration {
+        STARVATION_TIMEOUT + self.scenario.merge_time * STARVATION_MERGE_COUNT
+    }
+
     pub(super) fn check_publisher(&mut self, node: usize) {
         let differences =
             if self.is_node_healthy(node) { self.list_differences(node) } else { Vec::new() };
-        let timeout = STARVATION_TIMEOUT + self.scenario.merge_time * STARVATION_MERGE_COUNT;
+        let timeout = self.get_starvation_timeout();
         let now = self.now;
         let Some(process) = self.get_process(node) else { return };
         let observation = &mut process.observation;

@@ -4,6 +4,8 @@
 //! fsynced. A failed fsync marks its pages clean without writing them, as Linux does: they stay
 //! readable until they are evicted, and a second fsync succeeds.
 
+mod pack;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -11,7 +13,7 @@ use std::{
 
 use mergemesh_crdt::Record;
 use mergemesh_protocol::{ChunkSet, Member, RestoredState};
-use mergemesh_types::{BlobFile, BlobRef, Hash, count_chunks};
+use mergemesh_types::{BlobFile, BlobRef, Contribution, Hash, count_chunks};
 use rand::{Rng, RngExt};
 
 use crate::oracle::Ledger;
@@ -27,6 +29,8 @@ pub(crate) struct Disk {
     content_index: BTreeSet<(Hash, u64)>,
     /// Deleted files that a power loss may bring back, until the directory is fsynced.
     unlinked_files: Vec<(u64, File)>,
+    /// By pool id, the set whose sums a restarted merge starts from.
+    pub checkpoints: BTreeMap<Hash, Arc<[Contribution]>>,
     /// The payload bytes that fit.
     pub capacity: u64,
 }
@@ -47,6 +51,8 @@ pub(crate) struct File {
     pub corrupt_hashes: ChunkSet,
     /// Whether a fault has ever changed or removed written content.
     pub was_damaged: bool,
+    /// Whether it was emptied while no process ran, and has not been verified since.
+    pub is_truncated: bool,
     pub name: Name,
     /// The name at the last fsync of the directory.
     synced_name: Option<Name>,
@@ -96,7 +102,29 @@ impl File {
             && self.is_complete(&self.cached)
             && self.corrupt_hashes.is_empty();
         self.is_identified |= is_valid;
+        self.is_truncated &= !is_valid;
         is_valid
+    }
+
+    /// Writes `hash` into the trailer, by which a start names a partial file.
+    pub fn write_label(&mut self, hash: Hash) {
+        if !matches!(self.name, Name::Final(_)) {
+            self.name = Name::Partial(hash);
+        }
+    }
+
+    pub fn truncate_content(&mut self) {
+        let Self { size, content_hash, name, synced_name, .. } = *self;
+        let (was_damaged, is_truncated) = (true, true);
+        *self = Self {
+            size,
+            content_hash,
+            name,
+            synced_name,
+            was_damaged,
+            is_truncated,
+            ..Self::default()
+        };
     }
 
     pub fn has_flipped_bits(&self) -> bool {
@@ -109,14 +137,15 @@ impl File {
 
     /// Returns whether every chunk and the final name were fsynced, whatever flipped since.
     pub fn is_durable(&self) -> bool {
-        self.is_complete(&self.synced) && self.synced_name == self.content_hash.map(Name::Final)
+        self.is_complete(&self.synced)
+            && (self.is_packed() || self.synced_name == self.content_hash.map(Name::Final))
     }
 
     /// Returns the valid chunks. Intact bytes repair their hashes, as in the real store.
     pub fn scan_chunks(&mut self, hash: Hash) -> ChunkSet {
         if self.is_complete(&self.cached) && self.corrupt_chunks.is_empty() {
             if self.content_hash == Some(hash) {
-                self.is_identified = true;
+                (self.is_identified, self.is_truncated) = (true, false);
                 self.corrupt_hashes.clear();
             } else if self.corrupt_hashes.is_empty() {
                 return ChunkSet::new();
@@ -202,11 +231,13 @@ impl Disk {
             files: BTreeMap::new(),
             content_index: BTreeSet::new(),
             unlinked_files: Vec::new(),
+            checkpoints: BTreeMap::new(),
             capacity: u64::MAX,
         }
     }
 
     pub fn open_directory(&mut self) -> RestoredState {
+        self.open_pack();
         self.files.retain(|_, file| file.name != Name::Upload);
         // The store fsyncs the log and the partial files, and drops their pages from the cache.
         self.log.sync_frames(|| true);
@@ -224,7 +255,11 @@ impl Disk {
                 Name::Final(hash) => (&mut state.durable_files, hash),
             };
             file.is_identified = file.content_hash.map(Name::Final) == Some(file.name);
-            list.push(BlobFile { blob: BlobRef { hash, size: file.size }, file_id });
+            let blob_file = BlobFile { blob: BlobRef { hash, size: file.size }, file_id };
+            list.push(blob_file);
+            if file.name == Name::Final(hash) && !file.check_hashes(hash) {
+                state.damaged_files.push(blob_file);
+            }
         }
         state
     }
@@ -255,7 +290,9 @@ impl Disk {
         if let Name::Final(hash) = file.name {
             file.name = Name::Partial(hash);
         }
-        file.dirty.insert(index);
+        if !file.is_packed() {
+            file.dirty.insert(index);
+        }
         if *file.content_hash.get_or_insert(content_hash) == content_hash {
             self.content_index.insert((content_hash, file_id));
         } else {
@@ -271,7 +308,7 @@ impl Disk {
     }
 
     pub fn sync_directory(&mut self) {
-        self.unlinked_files.clear();
+        self.unlinked_files.retain(|(_, file)| file.is_packed());
         self.files.values_mut().for_each(|file| file.synced_name = Some(file.name));
     }
 
@@ -288,7 +325,7 @@ impl Disk {
     /// Drops what a failed fsync left in the cache.
     pub fn evict_clean_pages(&mut self) {
         self.log.evict_clean_pages();
-        self.files.values_mut().for_each(File::evict_clean_pages);
+        self.files.values_mut().filter(|file| !file.is_packed()).for_each(File::evict_clean_pages);
     }
 
     pub fn lose_power(&mut self, rng: &mut impl Rng) {
@@ -297,12 +334,16 @@ impl Disk {
         self.log.sync_frames(&mut is_written);
         self.files.extend(self.unlinked_files.drain(..).filter(|_| !is_written()));
         self.files.retain(|_, file| {
+            // A start removes a partial file whose trailer was not written.
+            let is_unlabeled =
+                matches!(file.name, Name::Partial(_)) && file.synced.is_empty() && !is_written();
             let dirty = std::mem::take(&mut file.dirty);
             file.synced.extend(dirty.iter().filter(|_| is_written()));
             let name = if is_written() { Some(file.name) } else { file.synced_name };
             file.name = name.unwrap_or_default();
-            name.is_some()
+            file.is_packed() || name.is_some() && !is_unlabeled
         });
+        self.lose_staged_blobs();
         self.evict_clean_pages();
         self.sync_directory();
     }

@@ -1,0 +1,155 @@
+//! When a version may omit a live contribution, and when a node may stop serving a pool.
+
+use std::time::Duration;
+
+use mergemesh_protocol::{ChunkSet, Event, MergeFailure, MergeJob};
+use mergemesh_types::{Hash, count_chunks};
+
+use super::versions::RECOVERY_TIME;
+use crate::{Check, driver::Process, world::World};
+
+/// The documented wait for a payload that no node supplies.
+const PAYLOAD_WAIT: Duration = Duration::from_secs(20);
+/// Before a retraction the wait is 1 s, and a scan and a few ticks.
+const NEIGHBOR_WAIT: Duration = Duration::from_secs(3);
+
+/// A blob that a process needs, and has found missing or unreadable.
+pub(super) struct Loss {
+    time: Duration,
+    /// The nodes that could supply it at that time.
+    suppliers: Vec<usize>,
+}
+
+impl World {
+    fn can_supply(&self, node: usize, hash: Hash) -> bool {
+        let host = &self.hosts[node];
+        let core = host.process.as_ref().map(|process| &process.core);
+        self.is_node_healthy(node)
+            && core.is_some_and(|core| core.is_caught_up() && core.get_file(&hash).is_some())
+            && host.disk.iter_copies(hash).all(|file| file.is_intact() && !file.was_damaged)
+    }
+
+    pub(super) fn record_loss(&mut self, node: usize, hash: Hash) {
+        let others = self.list_nodes().filter(|other| *other != node);
+        let suppliers = others.filter(|other| self.can_supply(*other, hash)).collect();
+        let loss = Loss { time: self.now, suppliers };
+        self.get_process(node).map(|process| process.observation.losses.insert(hash, loss));
+    }
+
+    /// Notes an event that tells a process that a blob which it holds is unusable.
+    pub(super) fn observe_loss(&mut self, node: usize, event: &Event) {
+        let Some(Process { core, .. }) = self.hosts[node].process.as_deref() else { return };
+        let hash = match event {
+            Event::FileScanned { file, valid_chunks }
+                if valid_chunks.as_ref().map(ChunkSet::len)
+                    == Some(count_chunks(file.blob.size).into()) =>
+            {
+                return;
+            }
+            Event::FileUnreadable(file)
+            | Event::FileScanned { file, .. }
+            | Event::FileSynced { file, is_durable: false } => core.resolve_file(*file).blob.hash,
+            Event::MergeFinished { result: Err(MergeFailure::UnreadableBlob(hash)), .. } => *hash,
+            _ => return,
+        };
+        if core.get_file(&hash).is_some() {
+            self.record_loss(node, hash);
+            self.get_process(node).map(|process| process.observation.unreadable_blobs.insert(hash));
+        }
+    }
+
+    /// Returns whether the pool's last version has a contribution whose retraction is stored.
+    fn has_pending_retraction(&self, process: &Process, pool_id: Hash) -> bool {
+        let latest = process.pools.get(&pool_id).and_then(|pool| pool.latest.as_ref());
+        latest.is_some_and(|latest| {
+            self.iter_removed(process, pool_id, &latest.contributions).next().is_some()
+        })
+    }
+
+    /// Checks each live payload that the job omits, although the node has published it, or found it
+    /// live at its catch-up and has published nothing since. Returns those payloads.
+    pub(super) fn check_omissions(
+        &self,
+        node: usize,
+        job: &MergeJob,
+    ) -> Result<Vec<Hash>, (Check, String)> {
+        let Some(process) = &self.hosts[node].process else { return Ok(Vec::new()) };
+        let (observation, pool_id) = (&process.observation, job.pool_id);
+        let (check, mut tags): (_, Vec<_>) =
+            match process.pools.get(&pool_id).and_then(|pool| pool.latest.as_ref()) {
+                Some(latest) => {
+                    let ids = latest.contributions.iter().map(|entry| &entry.contribution_id);
+                    let omitted = ids.filter(|id| !job.contributions.contains_id(id));
+                    let tags = omitted.filter_map(|id| self.oracle.get_tag(pool_id, id));
+                    (Check::RemovalNeedsRetraction, tags.collect())
+                }
+                None => (Check::CatchUpBeforeServing, observation.initial_tags.clone()),
+            };
+        tags.retain(|tag| {
+            tag.pool_id == pool_id
+                && observation.ledger.is_live(tag)
+                && !job.contributions.iter().any(|entry| entry.payload_hash == tag.payload_hash)
+        });
+        for tag in &tags {
+            self.check_omission(node, process, pool_id, tag.payload_hash)
+                .map_err(|reason| (check, format!("without {tag:?}, although {reason}")))?;
+        }
+        Ok(tags.iter().map(|tag| tag.payload_hash).collect())
+    }
+
+    fn check_omission(
+        &self,
+        node: usize,
+        process: &Process,
+        pool_id: Hash,
+        hash: Hash,
+    ) -> Result<(), String> {
+        let loss = process.observation.losses.get(&hash);
+        let loss = loss.filter(|_| process.core.get_file(&hash).is_none()).ok_or("it holds it")?;
+        let has_waited = self.now >= loss.time + PAYLOAD_WAIT;
+        if !has_waited && !self.has_pending_retraction(process, pool_id) {
+            return Err(format!("it has waited only since {:?}", loss.time));
+        }
+        // Before a retraction, there is time to ask only the neighbors, over links that have settled.
+        let settling_time = if has_waited { Duration::ZERO } else { RECOVERY_TIME };
+        let is_undisturbed = self.oracle.last_outage + settling_time <= loss.time
+            && self.is_network_healthy()
+            && self.is_node_healthy(node)
+            && self.faults.withheld_blob != Some(hash);
+        let supplier = loss.suppliers.iter().find(|supplier| {
+            self.can_supply(**supplier, hash)
+                && (has_waited || process.links.values().any(|end| end.peer == **supplier))
+        });
+        match supplier.filter(|_| is_undisturbed) {
+            Some(supplier) => Err(format!("node{supplier} can supply it")),
+            None => Ok(()),
+        }
+    }
+
+    /// A node stops serving a wrong model, which a single wrong peer does not prove, or a version
+    /// with a retracted contribution that a fault keeps it from replacing. A payload that no node
+    /// can supply is such a fault only while the node asks its neighbors for it.
+    pub fn check_withdrawal(&mut self, node: usize, pool_id: Hash) {
+        self.report.withdrawal_count += 1;
+        let Some(process) = &self.hosts[node].process else { return };
+        let is_missing = |hash: &Hash| process.core.get_file(hash).is_none();
+        let ledger = &process.observation.ledger;
+        let latest = process.pools.get(&pool_id).and_then(|pool| pool.latest.as_ref());
+        let entries = latest.into_iter().flat_map(|latest| latest.contributions.iter());
+        let is_repairing = entries.map(|entry| entry.payload_hash).filter(is_missing).any(|hash| {
+            let loss = process.observation.losses.get(&hash);
+            loss.is_some_and(|loss| self.now < loss.time + NEIGHBOR_WAIT)
+                || self.hosts.iter().any(|host| host.disk.has_intact_copy(hash))
+        });
+        let is_stuck = !self.is_node_healthy(node)
+            || self.now < process.observation.last_impairment + RECOVERY_TIME
+            || ledger.get_base(&pool_id).is_some_and(|base| is_missing(&base.hash))
+            || is_repairing;
+        let is_justified = self.faults.wrong_node == Some(node)
+            || is_stuck && self.has_pending_retraction(process, pool_id);
+        if !is_justified {
+            let message = format!("node{node} withdrew pool {pool_id:?}, which it can serve");
+            self.report_violation(Check::Availability, message);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! A stored retraction takes effect promptly, whatever the node lacks.
+
+use std::time::Duration;
+
+use mergemesh_types::{Contribution, Hash};
+
+use super::versions::RECOVERY_TIME;
+use crate::{Check, driver::Process, world::World};
+
+/// A blocked node withdraws its version at the first tick after 5 s, which is this much later at most.
+const TICK_INTERVAL: Duration = Duration::from_millis(500);
+
+impl World {
+    /// Iterates over the ids in `set` that the process's records remove.
+    pub(super) fn iter_removed(
+        &self,
+        process: &Process,
+        pool_id: Hash,
+        set: &[Contribution],
+    ) -> impl Iterator<Item = Hash> {
+        set.iter().map(|entry| entry.contribution_id).filter(move |id| {
+            let tag = self.oracle.get_tag(pool_id, id);
+            tag.is_some_and(|tag| process.observation.ledger.is_removed(&tag))
+        })
+    }
+
+    /// Only slowness excuses a delay. After errors, on a full disk or without a blob, a node must
+    /// publish a version without the contribution, or withdraw the one that has it.
+    pub(super) fn check_retraction_delay(&mut self, node: usize) {
+        let Some(process) = &self.hosts[node].process else { return };
+        let condition = self.faults.get_condition(node);
+        let is_slow = process.paused_tasks.is_some()
+            || !(condition.disk_delay + condition.merge_delay).is_zero();
+        let mut keys = Vec::new();
+        for (pool_id, pool) in process.pools.iter().filter(|_| !is_slow) {
+            let set = pool.get_served().map_or(&[][..], |version| &version.contributions);
+            keys.extend(self.iter_removed(process, *pool_id, set).map(|id| (*pool_id, id)));
+        }
+        let (now, timeout) = (self.now, self.get_starvation_timeout() + TICK_INTERVAL);
+        let Some(Process { observation, .. }) = self.get_process(node) else { return };
+        let get_start =
+            |key| (key, observation.served_retractions.get(&key).copied().unwrap_or(now));
+        observation.served_retractions = keys.into_iter().map(get_start).collect();
+        let recovery_end = observation.last_impairment + RECOVERY_TIME;
+        let mut served = observation.served_retractions.iter();
+        if let Some((key, start)) =
+            served.find(|(_, start)| now > recovery_end.max(**start) + timeout)
+        {
+            let message = format!("node{node} has served the retracted {key:?} since {start:?}");
+            self.report_violation(Check::PromptRetraction, message);
+        }
+    }
+
+    /// The result of a merge with a retracted contribution cannot be published.
+    pub(super) fn check_useless_merges(&mut self, node: usize) {
+        let Some(process) = &self.hosts[node].process else { return };
+        let removed = process.pools.iter().find_map(|(pool_id, pool)| {
+            self.iter_removed(process, *pool_id, pool.uncancelled_set.as_deref()?).next()
+        });
+        if let Some(id) = removed {
+            let message = format!("node{node} has not cancelled a merge with the retracted {id:?}");
+            self.report_violation(Check::PromptRetraction, message);
+        }
+    }
+}
