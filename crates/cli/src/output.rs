@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result};
 use mergemesh_api::ErrorCode;
 use mergemesh_checkpoint::CheckpointError;
-use mergemesh_client::{ClientError, create_temporary_file};
+use mergemesh_client::{ClientError, replace_file};
 use serde::Serialize;
 use serde_json::json;
 use tabwriter::TabWriter;
@@ -117,14 +117,8 @@ pub fn join_values(values: &[impl ToString], separator: &str) -> String {
 
 /// Replaces the file at `path` atomically with `value` as indented JSON.
 pub fn write_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
-    let write = || -> Result<()> {
-        let mut file = create_temporary_file(path)?;
-        writeln!(file, "{}", serde_json::to_string_pretty(value)?)?;
-        file.as_file().sync_data()?;
-        file.persist(path).map_err(|error| error.error)?;
-        Ok(())
-    };
-    write().with_context(|| format!("cannot write {path:?}"))
+    let text = serde_json::to_string_pretty(value)? + "\n";
+    replace_file(path, text.as_bytes(), 0o666).with_context(|| format!("cannot write {path:?}"))
 }
 
 #[cfg(test)]

@@ -1,6 +1,6 @@
 //! Downloads of models.
 
-use std::{fs::Permissions, io, os::unix::fs::PermissionsExt, path::Path, sync::Mutex};
+use std::{path::Path, sync::Mutex};
 
 use mergemesh_api::{
     ErrorCode, MODEL_HASH_HEADER, Manifest, PoolAddress, RETRACTED_COUNT_HEADER, SET_DIGEST_HEADER,
@@ -9,7 +9,6 @@ use mergemesh_api::{
 use mergemesh_types::Hash;
 use reqwest::Method;
 use serde::Serialize;
-use tempfile::NamedTempFile;
 
 use crate::{Client, ClientError, endpoint::Endpoint, transfer::Transfer};
 
@@ -25,15 +24,6 @@ pub struct DownloadedModel {
     pub size: u64,
     /// How many of the version's contributions have since been retracted.
     pub retracted_count: u64,
-}
-
-/// Creates a file that can be renamed to `output_path`, with the permissions of an ordinary file.
-pub fn create_temporary_file(output_path: &Path) -> io::Result<NamedTempFile> {
-    let output_path = std::path::absolute(output_path)?;
-    let directory = output_path.parent().unwrap_or(&output_path);
-    std::fs::create_dir_all(directory)?;
-    let permissions = Permissions::from_mode(0o666);
-    tempfile::Builder::new().prefix(".mergemesh-").permissions(permissions).tempfile_in(directory)
 }
 
 impl Client {

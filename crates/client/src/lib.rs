@@ -9,6 +9,7 @@ mod endpoint;
 mod error;
 mod failover;
 mod operations;
+mod output;
 mod partial;
 mod requests;
 mod transfer;
@@ -19,9 +20,10 @@ use std::{
     time::Duration,
 };
 
-pub use download::{DownloadedModel, create_temporary_file};
+pub use download::DownloadedModel;
 use endpoint::Endpoint;
 pub use error::ClientError;
+pub use output::replace_file;
 
 /// Receives the transferred and the total bytes of an upload or a download.
 pub type ProgressCallback = Arc<dyn Fn(u64, u64) + Send + Sync>;

@@ -17,6 +17,8 @@ use bytes::Bytes;
 use mergemesh_types::Hash;
 use tokio::sync::mpsc;
 
+use crate::output::{create_directory, get_output_directory, persist_file};
+
 const SUFFIX: &str = ".partial";
 const WRITEBACK_SIZE: u64 = 1 << 20;
 
@@ -32,7 +34,7 @@ pub(crate) struct PartialFile {
 fn get_location(output_path: &Path) -> io::Result<(PathBuf, String)> {
     let path = std::path::absolute(output_path)?;
     let name_hash = Hash::hash_bytes(path.file_name().unwrap_or_default().as_encoded_bytes());
-    Ok((path.parent().unwrap_or(&path).to_owned(), format!(".mergemesh-{name_hash:.12}-")))
+    Ok((get_output_directory(&path)?, format!(".mergemesh-{name_hash:.12}-")))
 }
 
 fn start_writeback(file: &File) {
@@ -43,7 +45,7 @@ fn start_writeback(file: &File) {
 impl PartialFile {
     pub fn create(output_path: &Path, expected_hash: Hash) -> io::Result<Self> {
         let (directory, prefix) = get_location(output_path)?;
-        fs::create_dir_all(&directory)?;
+        create_directory(&directory)?;
         let (file, path) = tempfile::Builder::new()
             .prefix(&format!("{prefix}{expected_hash}-"))
             .suffix(SUFFIX)
@@ -114,9 +116,7 @@ impl PartialFile {
     }
 
     pub fn persist(&self, output_path: &Path) -> io::Result<()> {
-        // Otherwise a power loss after the rename could leave a partial file under the final name.
-        self.file.sync_data()?;
-        fs::rename(&self.path, output_path)
+        persist_file(&self.file, &self.path, output_path)
     }
 
     pub fn remove(&self) {

@@ -3,15 +3,13 @@
 mod addresses;
 mod local;
 
-use std::{
-    io::Write,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use clap::Subcommand;
 pub use local::LocalCluster;
 use mergemesh_api::Role;
+use mergemesh_client::replace_file;
 use serde::Serialize;
 
 use crate::{
@@ -66,7 +64,7 @@ async fn supervise_cluster(
     let (url, token) = (&join_values(&urls, ","), &cluster.create_token("admin", Role::Admin)?);
     let exports = format!("export MERGEMESH_URL={url}\nexport MERGEMESH_TOKEN={token}\n");
     let environment_file = directory.join("cluster.env");
-    write_private_file(directory, &environment_file, &exports)
+    replace_file(&environment_file, exports.as_bytes(), 0o600)
         .with_context(|| format!("cannot write {environment_file:?}"))?;
 
     let LocalCluster { nodes, cluster_key_file, .. } = &*cluster;
@@ -81,12 +79,4 @@ async fn supervise_cluster(
     ))?;
     cluster.report_exits().await?;
     bail!("every node has exited")
-}
-
-/// Writes `path`, which is in `directory`, atomically and with mode 0600.
-fn write_private_file(directory: &Path, path: &Path, text: &str) -> Result<()> {
-    let mut file = tempfile::NamedTempFile::new_in(directory)?;
-    file.write_all(text.as_bytes())?;
-    file.persist(path)?;
-    Ok(())
 }

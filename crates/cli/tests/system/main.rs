@@ -4,6 +4,7 @@ mod bad_input;
 mod checkpoints;
 mod cluster;
 mod commands;
+mod downloads;
 mod http_api;
 mod limits;
 mod node;

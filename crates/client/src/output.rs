@@ -1,0 +1,54 @@
+//! Replaces output files atomically and durably.
+
+use std::{
+    fs::{self, File, Permissions},
+    io::{self, ErrorKind, Write},
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
+
+pub(crate) fn get_output_directory(output_path: &Path) -> io::Result<PathBuf> {
+    let path = std::path::absolute(output_path)?;
+    Ok(path.parent().unwrap_or(&path).to_owned())
+}
+
+fn sync_directory(directory: &Path) -> io::Result<()> {
+    match File::open(directory).and_then(|directory| directory.sync_all()) {
+        // A write-only directory cannot be opened, and some network file systems sync no directory.
+        Err(error)
+            if matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::InvalidInput) =>
+        {
+            Ok(())
+        }
+        result => result,
+    }
+}
+
+/// Creates `directory` and its missing ancestors, and makes their names durable.
+pub(crate) fn create_directory(directory: &Path) -> io::Result<()> {
+    let missing_count = directory.ancestors().take_while(|path| !path.exists()).count();
+    fs::create_dir_all(directory)?;
+    directory.ancestors().skip(1).take(missing_count).try_for_each(sync_directory)
+}
+
+/// Renames `file` from `path` to `output_path`. A power loss leaves either the old or the complete
+/// new file there, and the new one once this has returned.
+pub(crate) fn persist_file(file: &File, path: &Path, output_path: &Path) -> io::Result<()> {
+    file.sync_data()?;
+    fs::rename(path, output_path)?;
+    sync_directory(&get_output_directory(output_path)?)
+}
+
+/// Replaces the file at `output_path` with `content`. The umask applies to `mode`.
+pub fn replace_file(output_path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
+    let directory = get_output_directory(output_path)?;
+    create_directory(&directory)?;
+    let mut file = tempfile::Builder::new()
+        .prefix(".mergemesh-")
+        .permissions(Permissions::from_mode(mode))
+        .tempfile_in(directory)?;
+    file.write_all(content)?;
+    persist_file(file.as_file(), file.path(), output_path)?;
+    file.disable_cleanup(true);
+    Ok(())
+}
