@@ -103,6 +103,7 @@ impl World {
                 scope: QueryScope::EveryNode,
                 question: Vec::new(),
                 timeout: MAX_QUERY_TIMEOUT,
+                account_id: 0,
             };
             let event = if is_query {
                 Event::Query { request_id, request }

@@ -2,6 +2,7 @@
 
 mod manifest;
 mod report;
+mod settled;
 mod status;
 mod wait;
 
@@ -65,7 +66,8 @@ impl Node {
         question: &Question,
         timeout: Duration,
     ) -> QueryResult {
-        let request = QueryRequest { scope, question: encode_value(question), timeout };
+        let request =
+            QueryRequest { scope, question: encode_value(question), timeout, account_id: 0 };
         let (sender, receiver) = oneshot::channel();
         {
             let mut state = self.0.lock_state();

@@ -5,6 +5,8 @@
 //! child. Rows stream towards the origin in batches, so no timeout depends on the tree's depth, and
 //! a paused node holds back only the rows that it has already received.
 
+mod rate;
+
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
@@ -14,6 +16,7 @@ use mergemesh_types::Hash;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
+use self::rate::{Rate, RateLimiter};
 use crate::{Core, Effect, LinkId, Message, RequestId};
 
 pub const MAX_QUERY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -23,15 +26,16 @@ const MAX_ANSWER_SIZE: usize = 3 << 20;
 const ROW_OVERHEAD: usize = 40;
 /// Far above the overlay's diameter. It ends a flood that a resumed node restarts.
 const MAX_HOP_COUNT: u8 = 64;
+/// For one account. All accounts together may have 1.5 times as many.
 const MAX_ACTIVE_QUERIES: usize = 256;
 /// A node that is still collecting tells its parent so at this period.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(250);
 /// A link is given up after this long without a message for the query, plus two round trips.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 const SEEN_ID_RETENTION: Duration = Duration::from_secs(60);
-/// The floods that one node may start.
+/// The floods that one node may start for one account.
 const ORIGIN_RATE: Rate = Rate { interval: Duration::from_millis(100), burst_count: 30 };
-/// The queries that one node takes part in, whatever their origin.
+/// The queries that one node takes part in for one account, whatever their origin.
 const RELAY_RATE: Rate = Rate { interval: Duration::from_millis(20), burst_count: 200 };
 
 pub type QueryId = u64;
@@ -55,6 +59,8 @@ pub struct QueryRequest {
     pub question: Vec<u8>,
     /// At most [`MAX_QUERY_TIMEOUT`].
     pub timeout: Duration,
+    /// Identifies the team that asks, since every node limits the queries of each team separately.
+    pub account_id: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,30 +81,13 @@ pub struct QueryResult {
     pub is_partial: bool,
 }
 
-struct Rate {
-    interval: Duration,
-    burst_count: u32,
-}
-
-impl Rate {
-    /// A token bucket, whose state is the time at which it is full again.
-    fn take_token(&self, full_at: &mut Duration, now: Duration) -> bool {
-        let next = now.max(*full_at) + self.interval;
-        let is_allowed = next <= now + self.interval * self.burst_count;
-        if is_allowed {
-            *full_at = next;
-        }
-        is_allowed
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct Queries {
     active: BTreeMap<QueryId, Query>,
     seen_ids: BTreeSet<QueryId>,
     seen_expiries: VecDeque<(Duration, QueryId)>,
-    origin_bucket: Duration,
-    relay_bucket: Duration,
+    origin_limiter: RateLimiter,
+    relay_limiter: RateLimiter,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -109,6 +98,7 @@ enum Parent {
 
 struct Query {
     parent: Parent,
+    account_id: u64,
     needs_every_row: bool,
     deadline: Duration,
     awaits_own_row: bool,
@@ -127,6 +117,12 @@ struct AwaitedLink {
 impl Queries {
     pub fn is_busy(&self) -> bool {
         !self.active.is_empty()
+    }
+
+    fn has_capacity(&self, account_id: u64) -> bool {
+        let account_queries = self.active.values().filter(|query| query.account_id == account_id);
+        self.active.len() < MAX_ACTIVE_QUERIES * 3 / 2
+            && account_queries.count() < MAX_ACTIVE_QUERIES
     }
 }
 
@@ -154,7 +150,8 @@ impl Core {
     pub(crate) fn start_query(&mut self, request_id: RequestId, request: QueryRequest) {
         let is_flood = matches!(request.scope, QueryScope::EveryNode | QueryScope::AnyNode);
         let query_id = self.rng.random();
-        if is_flood && !ORIGIN_RATE.take_token(&mut self.queries.origin_bucket, self.now) {
+        let limiter = &mut self.queries.origin_limiter;
+        if is_flood && !limiter.take_token(&ORIGIN_RATE, request.account_id, self.now) {
             return self.refuse_query(Parent::Driver(request_id), query_id);
         }
         self.join_query(Parent::Driver(request_id), query_id, request, 0);
@@ -193,8 +190,8 @@ impl Core {
         let (now, queries) = (self.now, &mut self.queries);
         let is_admitted = request.question.len() <= MAX_QUESTION_SIZE
             && hop_count < MAX_HOP_COUNT
-            && queries.active.len() < MAX_ACTIVE_QUERIES
-            && RELAY_RATE.take_token(&mut queries.relay_bucket, now);
+            && queries.has_capacity(request.account_id)
+            && queries.relay_limiter.take_token(&RELAY_RATE, request.account_id, now);
         if !is_admitted {
             return self.refuse_query(parent, query_id);
         }
@@ -221,6 +218,7 @@ impl Core {
             |link: &LinkId| (*link, AwaitedLink { last_message: now, is_child: false });
         let query = Query {
             parent,
+            account_id: request.account_id,
             needs_every_row: request.scope == QueryScope::EveryNode,
             deadline: now + request.timeout.min(MAX_QUERY_TIMEOUT),
             awaits_own_row,

@@ -21,6 +21,8 @@ struct Network {
     message_count: usize,
     byte_count: usize,
     results: Vec<QueryResult>,
+    /// The last result of each account.
+    results_by_account: BTreeMap<u64, QueryResult>,
 }
 
 fn create_identity(index: usize) -> Identity {
@@ -71,6 +73,7 @@ impl Network {
             message_count: 0,
             byte_count: 0,
             results: Vec::new(),
+            results_by_account: BTreeMap::new(),
         }
     }
 
@@ -101,7 +104,10 @@ impl Network {
                     let value = (self.get_answer_size)(index).map(|size| vec![0; size]);
                     core.handle_own_answer(query_id, value);
                 }
-                Effect::QueryFinished { result, .. } => self.results.push(result),
+                Effect::QueryFinished { request_id: account_id, result } => {
+                    self.results_by_account.insert(account_id, result.clone());
+                    self.results.push(result);
+                }
                 _ => {}
             }
         }
@@ -128,8 +134,13 @@ impl Network {
     }
 
     fn start_query(&mut self, scope: QueryScope) {
-        let request = QueryRequest { scope, question: vec![0; 70], timeout: MAX_QUERY_TIMEOUT };
-        self.run_node(0, |core| core.start_query(1, request));
+        self.start_account_query(0, 0, scope);
+    }
+
+    fn start_account_query(&mut self, index: usize, account_id: u64, scope: QueryScope) {
+        let (question, timeout) = (vec![0; 70], MAX_QUERY_TIMEOUT);
+        let request = QueryRequest { scope, question, timeout, account_id };
+        self.run_node(index, |core| core.start_query(account_id, request));
     }
 
     /// Returns the result and the simulated milliseconds until it.
@@ -223,4 +234,17 @@ fn bounds_the_answer_size_and_the_rate_of_floods() {
     (0..1000).for_each(|_| network.advance_one_millisecond());
     let complete = network.results.iter().filter(|result| result.rows.len() == 40);
     assert_eq!(complete.count(), ORIGIN_RATE.burst_count as usize);
+}
+
+#[test]
+fn answers_an_account_while_another_floods_from_many_nodes() {
+    let mut network = Network::new(12, |_| Some(1));
+    for index in (0..12).cycle().take(1200) {
+        network.start_account_query(index, 1, QueryScope::EveryNode);
+    }
+    assert!(network.results.iter().any(|result| result.is_partial));
+    network.start_account_query(0, 2, QueryScope::EveryNode);
+    (0..1000).for_each(|_| network.advance_one_millisecond());
+    let result = &network.results_by_account[&2];
+    assert_eq!((result.rows.len(), result.is_partial), (12, false));
 }
