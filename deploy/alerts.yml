@@ -25,12 +25,32 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A stored write has not been served for over 60 seconds.
+      # Busy nodes may serve different digests at every scrape, so that alone is no fault. The first
+      # clause finds a node whose version stands still; the second finds a partition whose sides both
+      # take writes. `for` exceeds the 3 minutes after which the settled records' cutoff advances.
       - alert: MergemeshFleetDisagrees
-        expr: max by (pool) (mergemesh_served_digest) != min by (pool) (mergemesh_served_digest) and on () max(changes(mergemesh_records[2m])) == 0
+        expr: |
+          (
+            max by (pool) (mergemesh_served_digest) != min by (pool) (mergemesh_served_digest)
+            and min by (pool) (changes(mergemesh_served_digest[3m]) and mergemesh_served_digest) == 0
+          )
+          or max(mergemesh_settled_root) != min(mergemesh_settled_root)
+        for: 4m
+        labels: {severity: critical}
+        annotations:
+          summary: Nodes disagree on writes that are several minutes old.
+      - alert: MergemeshPayloadUnavailable
+        expr: count by (pool, payload_hash) (mergemesh_unavailable_payload) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: Nodes serve different versions although no write has arrived for 2 minutes.
+          summary: No reachable node supplies this payload, so nodes publish without it.
+      - alert: MergemeshPoolStopped
+        expr: mergemesh_pool_stopped > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: This node cannot publish the pool. `status --fleet` gives the cause.
       - alert: MergemeshMembersDown
         expr: mergemesh_members < 0.9 * max_over_time(mergemesh_members[1d])
         for: 5m

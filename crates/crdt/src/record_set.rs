@@ -47,6 +47,12 @@ impl RecordSet {
         self.root
     }
 
+    /// Returns the root of the records whose timestamp is below `timestamp_ms`.
+    pub fn compute_root_before(&self, timestamp_ms: u64) -> RecordRoot {
+        let later_keys = self.sort_keys.iter().filter(|(time, _)| *time >= timestamp_ms);
+        later_keys.fold(self.root, |root, (_, id)| toggle_id(root, id))
+    }
+
     /// Returns (timestamp, id) of every record, in ascending order.
     pub fn get_sort_keys(&mut self) -> &[(u64, Hash)] {
         if std::mem::take(&mut self.is_unsorted) {
@@ -76,5 +82,26 @@ impl RecordSet {
     /// Iterates in an order that does not depend on the process's hash seed.
     pub fn iter(&self) -> impl Iterator<Item = &Record> {
         self.sort_keys.iter().filter_map(|(_, id)| self.records.get(id))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Operation;
+
+    fn create_set(timestamps_ms: &[u64]) -> RecordSet {
+        let (pool_id, payload_hash) = Default::default();
+        let operation = Operation::Retract { pool_id, payload_hash, revision: 0, team: "a".into() };
+        let mut set = RecordSet::default();
+        timestamps_ms.iter().for_each(|time| assert!(set.insert(&Record::new(*time, &operation))));
+        set
+    }
+
+    #[test]
+    fn computes_the_root_of_the_earlier_records_in_any_order() {
+        let expected = create_set(&[1, 2]).get_root();
+        assert_eq!(create_set(&[9, 2, 3, 1]).compute_root_before(3), expected);
+        assert_ne!(create_set(&[9, 2, 3]).compute_root_before(3), expected);
     }
 }

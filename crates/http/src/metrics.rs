@@ -5,6 +5,7 @@ use std::{fmt, sync::atomic::AtomicU64, time::Duration};
 use axum::http::{Method, StatusCode};
 use mergemesh_api::ErrorCode;
 use mergemesh_node::{LATENCY_BOUNDS, LatencyHistogram, Node, PoolProblem};
+use mergemesh_types::Hash;
 use prometheus_client::{
     encoding::{EncodeLabelSet, EncodeMetric, MetricEncoder, NoLabelSet, text::encode},
     metrics::{
@@ -62,6 +63,11 @@ impl EncodeMetric for ConstHistogram {
 /// Bounds the series of one pool after a large loss.
 const MAX_PROBLEM_SERIES_COUNT: usize = 32;
 
+/// As a label, each hash would add a series on every node. 48 bits are exact in an f64.
+fn convert_hash_to_gauge(hash: Hash) -> f64 {
+    (u64::from_be_bytes(hash.0.as_chunks().0[0]) >> 16) as f64
+}
+
 fn register_pool_metrics(registry: &mut Registry, node: &Node) {
     let [lags, digests, stops] = [(); 3].map(|()| Family::<_, Gauge<f64, AtomicU64>>::default());
     let unavailable = Family::<_, Gauge>::default();
@@ -79,10 +85,8 @@ fn register_pool_metrics(registry: &mut Registry, node: &Node) {
         }
         stops.get_or_create(&labels).set(f64::from(is_stopped));
         lags.get_or_create(&labels).set(pool.publish_lag.as_secs_f64());
-        // As a label, each digest would add a series on every node. 48 bits are exact in an f64.
         if let Some(digest) = pool.set_digest {
-            let prefix = u64::from_be_bytes(digest.0.as_chunks().0[0]) >> 16;
-            digests.get_or_create(&labels).set(prefix as f64);
+            digests.get_or_create(&labels).set(convert_hash_to_gauge(digest));
         }
     }
     let help = "Age of the oldest stored write that the served version does not reflect";
@@ -194,6 +198,11 @@ impl Metrics {
             ConstHistogram(counters.publish_latency),
         );
         register_pool_metrics(&mut registry, node);
+        if let Some(root) = node.compute_settled_root() {
+            let help =
+                "The first 12 hex digits of the root of the records older than 2 to 5 minutes";
+            registry.register("settled_root", help, ConstGauge::new(convert_hash_to_gauge(root)));
+        }
         if let Ok((available_size, size)) = node.get_disk_space() {
             for (name, help, value) in [
                 ("disk_available", "Free space for the data directory", available_size),

@@ -202,6 +202,8 @@ fn describes_itself_in_metrics_and_openapi() {
     let metrics = cluster.build_request(0, "GET /metrics").send().unwrap().text().unwrap();
     for expected in [
         "mergemesh_ready 1",
+        // No record is old enough yet.
+        "mergemesh_settled_root 0.0",
         r#"mergemesh_contributions{pool="chat",state="live"} 1"#,
         r#"mergemesh_http_request_duration_seconds_count{method="POST",route="/v1/pools/{pool}/contributions",status="201"} 1"#,
     ] {

@@ -1,0 +1,213 @@
+# Run with `promtool test rules`. Each rule has series that must raise it, and series that must not.
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+tests:
+  - name: one divergence alarm fires for 15 minutes
+    interval: 1m
+    input_series:
+      - {series: 'mergemesh_divergence_alarms_total{instance="a"}', values: 0x4 1x30}
+      - {series: 'mergemesh_divergence_alarms_total{instance="b"}', values: 3x35}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: MergemeshDivergence, exp_alerts: []}
+      - eval_time: 5m
+        alertname: MergemeshDivergence
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations:
+              summary: A peer reported another model hash for the same set digest.
+      - {eval_time: 25m, alertname: MergemeshDivergence, exp_alerts: []}
+  - name: a pool that stays withdrawn fires, and a quick rebuild does not
+    interval: 1m
+    input_series:
+      - {series: 'mergemesh_withdrawn_pools{instance="a"}', values: 0 1x5}
+      - {series: 'mergemesh_withdrawn_pools{instance="b"}', values: 0 1 0x4}
+    alert_rule_test:
+      - {eval_time: 1m30s, alertname: MergemeshPoolWithdrawn, exp_alerts: []}
+      - eval_time: 2m
+        alertname: MergemeshPoolWithdrawn
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations:
+              summary: This node stopped serving a pool, because two peers contradict its model.
+  - name: writes that keep failing fire, and one failure or invalid requests do not
+    interval: 1m
+    input_series:
+      - {series: 'mergemesh_writes_total{instance="a", outcome="disk_full"}', values: 0+1x20}
+      - {series: 'mergemesh_writes_total{instance="b", outcome="rejected"}', values: 0+1x20}
+      - {series: 'mergemesh_writes_total{instance="c", outcome="refused"}', values: 0 1x20}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: MergemeshWritesFailing, exp_alerts: []}
+      - eval_time: 6m
+        alertname: MergemeshWritesFailing
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a, outcome: disk_full}
+            exp_annotations:
+              summary: This node cannot make writes durable on 3 nodes.
+  - name: a lasting publish lag fires, and one below 60 seconds does not
+    interval: 1m
+    input_series:
+      - {series: 'mergemesh_publish_lag_seconds{instance="a", pool="chat"}', values: 0+61x10}
+      - {series: 'mergemesh_publish_lag_seconds{instance="b", pool="chat"}', values: 59x10}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: MergemeshPublishLag, exp_alerts: []}
+      - eval_time: 3m
+        alertname: MergemeshPublishLag
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, pool: chat}
+            exp_annotations:
+              summary: A stored write has not been served for over 60 seconds.
+  - name: idle nodes with different versions fire
+    interval: 1m
+    input_series:
+      - {series: 'mergemesh_served_digest{instance="a", pool="chat"}', values: 1x20}
+      - {series: 'mergemesh_served_digest{instance="b", pool="chat"}', values: 2x20}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: MergemeshFleetDisagrees, exp_alerts: []}
+      - eval_time: 4m
+        alertname: MergemeshFleetDisagrees
+        exp_alerts:
+          - exp_labels: {severity: critical, pool: chat}
+            exp_annotations:
+              summary: Nodes disagree on writes that are several minutes old.
+  - name: a node that keeps its version while writes flow fires
+    interval: 1m
+    input_series:
+      - {series: 'mergemesh_served_digest{instance="a", pool="chat"}', values: 1+1x20}
+      - {series: 'mergemesh_served_digest{instance="b", pool="chat"}', values: 1x20}
+      - {series: 'mergemesh_records{instance="a"}', values: 0+50x20}
+      - {series: 'mergemesh_records{instance="b"}', values: 0+50x20}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: MergemeshFleetDisagrees, exp_alerts: []}
+      - eval_time: 5m
+        alertname: MergemeshFleetDisagrees
+        exp_alerts:
+          - exp_labels: {severity: critical, pool: chat}
+            exp_annotations:
+              summary: Nodes disagree on writes that are several minutes old.
+  - name: a partition whose sides take writes at equal rates fires until it heals
+    interval: 1m
+    input_series:
+      - {series: 'mergemesh_served_digest{instance="a", pool="chat"}', values: 100+1x20}
+      - {series: 'mergemesh_served_digest{instance="b", pool="chat"}', values: 200+1x20}
+      - {series: 'mergemesh_records{instance="a"}', values: 0+50x20}
+      - {series: 'mergemesh_records{instance="b"}', values: 0+50x20}
+      - {series: 'mergemesh_settled_root{instance="a"}', values: 1 1 1 2 2 2 3 3 3 4 4 4 5 5 5}
+      - {series: 'mergemesh_settled_root{instance="b"}', values: 1 1 1 7 7 7 8 8 8 9 9 9 5 5 5}
+    alert_rule_test:
+      - {eval_time: 6m, alertname: MergemeshFleetDisagrees, exp_alerts: []}
+      - eval_time: 7m
+        alertname: MergemeshFleetDisagrees
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: Nodes disagree on writes that are several minutes old.
+      - {eval_time: 12m, alertname: MergemeshFleetDisagrees, exp_alerts: []}
+  - name: a busy fleet whose digests differ at every scrape does not fire
+    interval: 1m
+    input_series:
+      # Node b is scraped later, so it reaches each cutoff one sample earlier.
+      - {series: 'mergemesh_served_digest{instance="a", pool="chat"}', values: 100+1x20}
+      - {series: 'mergemesh_served_digest{instance="b", pool="chat"}', values: 200+1x20}
+      - {series: 'mergemesh_settled_root{instance="a"}', values: 1 1 1 2 2 2 3 3 3 4 4 4 5 5 5}
+      - {series: 'mergemesh_settled_root{instance="b"}', values: 1 1 2 2 2 3 3 3 4 4 4 5 5 5 6}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: MergemeshFleetDisagrees, exp_alerts: []}
+      - {eval_time: 8m, alertname: MergemeshFleetDisagrees, exp_alerts: []}
+      - {eval_time: 11m, alertname: MergemeshFleetDisagrees, exp_alerts: []}
+      - {eval_time: 14m, alertname: MergemeshFleetDisagrees, exp_alerts: []}
+  - name: a node that serves each write a minute later does not fire
+    interval: 1m
+    input_series:
+      - {series: 'mergemesh_served_digest{instance="a", pool="chat"}', values: 1x4 2x3 3x3 4x3}
+      - {series: 'mergemesh_served_digest{instance="b", pool="chat"}', values: 1x5 2x3 3x3 4x3}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: MergemeshFleetDisagrees, exp_alerts: []}
+      - {eval_time: 9m, alertname: MergemeshFleetDisagrees, exp_alerts: []}
+      - {eval_time: 13m, alertname: MergemeshFleetDisagrees, exp_alerts: []}
+  - name: an unavailable payload fires once for the fleet, until it returns
+    interval: 1m
+    input_series:
+      - {series: 'mergemesh_unavailable_payload{instance="a", pool="chat", payload_hash="ab"}', values: 1x4 stale}
+      - {series: 'mergemesh_unavailable_payload{instance="b", pool="chat", payload_hash="ab"}', values: 1x4 stale}
+    alert_rule_test:
+      - {eval_time: 30s, alertname: MergemeshPayloadUnavailable, exp_alerts: []}
+      - eval_time: 1m
+        alertname: MergemeshPayloadUnavailable
+        exp_alerts:
+          - exp_labels: {severity: critical, pool: chat, payload_hash: ab}
+            exp_annotations:
+              summary: No reachable node supplies this payload, so nodes publish without it.
+      - {eval_time: 5m, alertname: MergemeshPayloadUnavailable, exp_alerts: []}
+  - name: a stopped pool fires
+    interval: 1m
+    input_series:
+      - {series: 'mergemesh_pool_stopped{instance="a", pool="chat"}', values: 0 1x5}
+      - {series: 'mergemesh_pool_stopped{instance="b", pool="chat"}', values: 0x6}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: MergemeshPoolStopped, exp_alerts: []}
+      - eval_time: 2m
+        alertname: MergemeshPoolStopped
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a, pool: chat}
+            exp_annotations:
+              summary: This node cannot publish the pool. `status --fleet` gives the cause.
+  - name: the loss of over a tenth of the members fires
+    interval: 1m
+    input_series:
+      - {series: 'mergemesh_members{instance="a"}', values: 100 89x10}
+      - {series: 'mergemesh_members{instance="b"}', values: 100 91x10}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: MergemeshMembersDown, exp_alerts: []}
+      - eval_time: 6m
+        alertname: MergemeshMembersDown
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: This node considers over 10% of the fleet down, as in a partition.
+  - name: an unready or unreachable node fires, and a restart does not
+    interval: 1m
+    input_series:
+      - {series: 'mergemesh_ready{instance="a"}', values: 0x15}
+      - {series: 'mergemesh_ready{instance="b"}', values: 0x3 1x12}
+      - {series: 'up{instance="c", job="mergemesh"}', values: 0x15}
+      - {series: 'up{instance="d", job="other"}', values: 0x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: MergemeshNotReady, exp_alerts: []}
+      - eval_time: 10m
+        alertname: MergemeshNotReady
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: This node is down or has not caught up.
+          - exp_labels: {severity: warning, instance: c, job: mergemesh}
+            exp_annotations:
+              summary: This node is down or has not caught up.
+  - name: under 15% of free space fires
+    interval: 1m
+    input_series:
+      - {series: 'mergemesh_disk_available_bytes{instance="a"}', values: 14x10}
+      - {series: 'mergemesh_disk_size_bytes{instance="a"}', values: 100x10}
+      - {series: 'mergemesh_disk_available_bytes{instance="b"}', values: 16x10}
+      - {series: 'mergemesh_disk_size_bytes{instance="b"}', values: 100x10}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: MergemeshDiskLow, exp_alerts: []}
+      - eval_time: 5m
+        alertname: MergemeshDiskLow
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: Under 15% of the data directory's disk is free.
+  - name: one corrupt file fires for an hour
+    interval: 1m
+    input_series:
+      - {series: 'mergemesh_corrupt_files_total{instance="a"}', values: 0x4 1x70}
+      - {series: 'mergemesh_corrupt_files_total{instance="b"}', values: 2x75}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: MergemeshCorruptFiles, exp_alerts: []}
+      - eval_time: 5m
+        alertname: MergemeshCorruptFiles
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: A stored file failed verification.
+      - {eval_time: 70m, alertname: MergemeshCorruptFiles, exp_alerts: []}
