@@ -3,7 +3,7 @@
 use std::{io, num::NonZeroUsize};
 
 use anyhow::{Result, bail};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+pub use mergemesh_launcher::raise_open_file_limit;
 use tokio::signal::unix::{SignalKind, signal};
 
 pub fn get_core_count() -> usize {
@@ -34,12 +34,4 @@ pub async fn run_until_terminated<T>(task: impl Future<Output = Result<T>>) -> R
         result = task => result,
         () = termination => bail!("interrupted by a signal"),
     }
-}
-
-/// Raises the soft limit on open files to the hard limit where the system allows that, and returns
-/// the limit in effect.
-pub fn raise_open_file_limit() -> u64 {
-    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
-    let result = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    if result.is_ok() { maximum } else { current }.unwrap_or(u64::MAX)
 }

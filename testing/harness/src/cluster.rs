@@ -1,23 +1,22 @@
 //! Runs node processes on this machine, and records the faults that it applies to them.
 
 use std::{
-    fs::{self, File},
+    fs,
     future::ready,
-    net::{Ipv4Addr, SocketAddrV4, TcpListener},
-    os::{
-        linux::net::SocketAddrExt,
-        unix::{self, net::UnixListener, process::CommandExt},
-    },
+    net::SocketAddr,
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, ExitStatus, Stdio},
     sync::{LazyLock, mpsc},
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
+use mergemesh_launcher::ClusterLayout;
+pub use mergemesh_launcher::raise_open_file_limit;
 use parking_lot::Mutex;
-use rustix::process::{self, Pid, Resource, Rlimit, Signal};
+use rustix::process::{self, Pid, Signal};
 use tempfile::TempDir;
 
 use crate::{
@@ -31,7 +30,6 @@ use crate::{
 };
 
 const MAX_NODE_COUNT: usize = 1000;
-const HOSTS_PER_SUBNET: usize = 250;
 
 #[derive(Args, Clone, Debug)]
 pub struct ClusterOptions {
@@ -76,7 +74,7 @@ pub struct LocalCluster {
     options: ClusterOptions,
     recorder: Recorder,
     processes: Vec<Mutex<NodeProcess>>,
-    addresses: AddressBlock,
+    layout: ClusterLayout,
     directory: TempDir,
 }
 
@@ -97,9 +95,10 @@ impl LocalCluster {
             Mutex::new(NodeProcess { child: None, open_faults: vec![fault] })
         });
         let processes = processes.collect();
-        let addresses = AddressBlock::reserve()?;
+        let layout =
+            ClusterLayout::new(directory.path().to_owned(), node_count, region_count, &[])?;
         let cluster =
-            Self { binary: binary.to_owned(), options, recorder, processes, addresses, directory };
+            Self { binary: binary.to_owned(), options, recorder, processes, layout, directory };
         product::generate_cluster_key(binary, &cluster.get_key_path())?;
         Ok(cluster)
     }
@@ -109,35 +108,31 @@ impl LocalCluster {
     }
 
     pub fn get_key_path(&self) -> PathBuf {
-        self.get_directory().join("cluster.key")
+        self.layout.get_key_path()
     }
 
     pub fn get_data_directory(&self, node: usize) -> PathBuf {
-        self.get_directory().join(format!("node-{node}"))
+        self.layout.get_data_directory(node)
     }
 
     pub fn get_log_path(&self, node: usize) -> PathBuf {
-        self.get_directory().join(format!("node-{node}.log"))
+        self.layout.get_log_path(node)
     }
 
     /// Returns the address for traffic between nodes. Each node has its own IP address, from
     /// which it also sends, so firewall rules can partition nodes.
-    pub fn get_peer_address(&self, node: usize) -> SocketAddrV4 {
-        SocketAddrV4::new(self.addresses.get_ip(node), self.addresses.peer_port)
+    pub fn get_peer_address(&self, node: usize) -> SocketAddr {
+        self.layout.get_addresses()[node].listen
     }
 
-    pub fn get_http_address(&self, node: usize) -> SocketAddrV4 {
-        SocketAddrV4::new(self.addresses.get_ip(node), self.addresses.peer_port + 1)
-    }
-
-    fn get_region(&self, node: usize) -> String {
-        format!("region-{}", node % self.options.region_count)
+    pub fn get_http_address(&self, node: usize) -> SocketAddr {
+        self.layout.get_addresses()[node].http_listen
     }
 
     pub fn list_nodes(&self) -> Vec<NodeAddress> {
         let describe = |node| NodeAddress {
-            url: format!("http://{}", self.get_http_address(node)),
-            region: self.get_region(node),
+            url: self.layout.get_url(node),
+            region: self.layout.get_region(node),
         };
         (0..self.processes.len()).map(describe).collect()
     }
@@ -154,16 +149,7 @@ impl LocalCluster {
     /// Returns the command that [`Self::start_node`] runs.
     pub fn build_node_command(&self, node: usize) -> Command {
         let mut command = product::build_command(&self.binary);
-        command.args(["node", "--region", &self.get_region(node)]);
-        command.arg("--data-dir").arg(self.get_data_directory(node));
-        command.arg("--cluster-key-file").arg(self.get_key_path());
-        command.args(["--listen", &self.get_peer_address(node).to_string()]);
-        command.args(["--http-listen", &self.get_http_address(node).to_string()]);
-        // The first nodes are in different regions.
-        let seed_count = self.options.region_count.max(3).min(self.processes.len());
-        for seed in (0..seed_count).filter(|&seed| seed != node) {
-            command.args(["--seed", &self.get_peer_address(seed).to_string()]);
-        }
+        command.args(self.layout.list_node_arguments(node));
         command.args(&self.options.node_arguments).envs(self.options.node_environment.clone());
         command
     }
@@ -181,7 +167,7 @@ impl LocalCluster {
             // Only the first start, so that every restart runs with the defaults.
             command.env("MERGEMESH_WHOLE_FLEET_START", "true");
         }
-        let log = File::options().create(true).append(true).open(self.get_log_path(node))?;
+        let log = self.layout.open_log(node)?;
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         process.child =
             Some(spawn_child(command).with_context(|| format!("cannot start node {node}"))?);
@@ -275,12 +261,6 @@ impl Drop for LocalCluster {
     }
 }
 
-/// Raises the soft limit on file descriptors, since the harness holds connections to every node.
-pub fn raise_file_limit() -> Result<()> {
-    let maximum = process::getrlimit(Resource::Nofile).maximum;
-    Ok(process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
-}
-
 /// Starts a process that the kernel kills when the harness exits, even by SIGKILL.
 pub fn spawn_child(mut command: Command) -> std::io::Result<Child> {
     type Request = (Command, mpsc::Sender<std::io::Result<Child>>);
@@ -301,38 +281,4 @@ pub fn spawn_child(mut command: Command) -> std::io::Result<Child> {
     let (reply, result) = mpsc::channel();
     SPAWNER.send((command, reply)).expect("the spawner thread never exits");
     result.recv().expect("the spawner thread never exits")
-}
-
-/// Four /24 subnets of 127.0.0.0/8 and two ports, which no other harness run uses.
-struct AddressBlock {
-    first_subnet: u16,
-    peer_port: u16,
-    /// An abstract socket: the kernel releases it however the process ends.
-    _lock: UnixListener,
-}
-
-impl AddressBlock {
-    fn reserve() -> Result<Self> {
-        for _ in 0..100 {
-            let first_subnet = rand::random_range(0x4000..0xf000_u16) & !3;
-            let name = format!("mergemesh-harness-{first_subnet}");
-            let lock = UnixListener::bind_addr(&unix::net::SocketAddr::from_abstract_name(name)?);
-            let Ok(lock) = lock else { continue };
-            // Below the ephemeral range, so that no outgoing connection holds a restarted node's
-            // port. Binding detects a wildcard listener of another program.
-            let block =
-                Self { first_subnet, peer_port: rand::random_range(20_000..32_000), _lock: lock };
-            let is_free =
-                |port| TcpListener::bind((block.get_ip(MAX_NODE_COUNT - 1), port)).is_ok();
-            if is_free(block.peer_port) && is_free(block.peer_port + 1) {
-                return Ok(block);
-            }
-        }
-        bail!("found no free loopback address block in 100 attempts; is the loopback interface up?")
-    }
-
-    fn get_ip(&self, node: usize) -> Ipv4Addr {
-        let [second, third] = (self.first_subnet + (node / HOSTS_PER_SUBNET) as u16).to_be_bytes();
-        Ipv4Addr::new(127, second, third, (node % HOSTS_PER_SUBNET) as u8 + 1)
-    }
 }

@@ -17,7 +17,7 @@ use crate::{
     check::CONVERGENCE_LIMIT,
     client::{Client, ClientOptions},
     clock::get_time,
-    cluster::{ClusterOptions, LocalCluster, raise_file_limit},
+    cluster::{ClusterOptions, LocalCluster, raise_open_file_limit},
     config::Workload,
     fleet::{Fleet, NodeAddress, Tokens, count_nodes_per_machine},
     history::History,
@@ -90,7 +90,7 @@ impl Run {
         recorder: Recorder,
         output_directory: &Path,
     ) -> Result<Self> {
-        raise_file_limit()?;
+        raise_open_file_limit();
         let (workload, client_options) = (options.workload.clone(), options.client.clone());
         let client = create_client(nodes, tokens, workload, client_options, recorder)?;
         Ok(Self {

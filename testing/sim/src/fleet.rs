@@ -3,6 +3,7 @@
 use std::{fmt, sync::Arc, time::Duration};
 
 use mergemesh_protocol::{Member, WriteRequest};
+use mergemesh_statistics::get_percentile;
 use mergemesh_types::{BlobRef, Hash, Weight};
 use rand::RngExt;
 
@@ -200,8 +201,9 @@ impl fmt::Display for FleetReport {
             ("retraction time to fleet", &self.retraction_fleet_times),
         ];
         for (name, times) in rows {
-            let [p50, p99, max] = [50, 99, 100]
-                .map(|percent| times[(times.len() * percent).div_ceil(100) - 1].as_secs_f64());
+            let [p50, p99, max] = [50, 99, 100].map(|percent| {
+                get_percentile(times, percent).expect("the run had writes").as_secs_f64()
+            });
             let count = times.len();
             writeln!(
                 formatter,

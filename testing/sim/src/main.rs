@@ -10,6 +10,7 @@ use mergemesh_sim::{
     ControlPlaneSettings, Defect, Fault, FleetSettings, Report, Scenario, Trace, fuzz_messages,
     measure_control_plane, measure_fleet, run_scenario,
 };
+use mergemesh_statistics::get_percentile;
 use rayon::prelude::*;
 
 /// Simulates a mergemesh fleet with the production state machine, and checks its promises
@@ -108,8 +109,8 @@ fn print_summary(reports: &[Report]) {
     let mut times: Vec<_> =
         reports.iter().map(|report| (report.convergence_time, report.seed)).collect();
     times.sort_unstable();
-    if let Some((max, seed)) = times.last() {
-        let (p50, p99) = (times[times.len() / 2].0, times[times.len() * 99 / 100].0);
+    let percentiles = [50, 99, 100].map(|percent| get_percentile(&times, percent));
+    if let [Some((p50, _)), Some((p99, _)), Some((max, seed))] = percentiles {
         println!("convergence: p50 {p50:?}, p99 {p99:?}, max {max:?} (seed {seed})");
     }
 }

@@ -7,6 +7,7 @@ use std::{
 };
 
 use mergemesh_protocol::{Message, WriteAck};
+use mergemesh_statistics::get_median;
 use rand::RngExt;
 
 use crate::world::World;
@@ -183,7 +184,7 @@ impl World {
             let (seed, total) = (values[0], values.iter().sum());
             values.sort_unstable();
             Distribution {
-                median: values[values.len() / 2],
+                median: get_median(&values).expect("the fleet has a node"),
                 max: values[values.len() - 1],
                 seed,
                 total,

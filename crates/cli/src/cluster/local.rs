@@ -13,6 +13,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use mergemesh_api::{Principal, Role};
 use mergemesh_auth::{ClusterKey, KeyError, TokenAuthority};
 use mergemesh_client::{Client, ClientConfig};
+use mergemesh_launcher::{ClusterLayout, NodeAddresses};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 use tokio::{
@@ -20,11 +21,7 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
-use super::addresses::{AddressLock, NodeAddresses, allocate_addresses};
-use crate::{
-    output::write_json_file,
-    process::{get_core_count, raise_open_file_limit},
-};
+use crate::{output::write_json_file, process::get_core_count};
 
 /// A write needs 3 nodes.
 const MIN_NODE_COUNT: usize = 3;
@@ -58,7 +55,8 @@ pub struct LocalCluster {
     /// The other end is every node's standard input. The kernel closes this end however this
     /// process dies, and the nodes then exit.
     _parent_pipe: PipeWriter,
-    _address_locks: Vec<AddressLock>,
+    /// Keeps the addresses reserved.
+    _layout: ClusterLayout,
 }
 
 impl LocalCluster {
@@ -77,30 +75,21 @@ impl LocalCluster {
             (1..=node_count).contains(&region_count),
             "--regions must be 1 to --nodes ({node_count}), got {region_count}"
         );
-        raise_open_file_limit();
         let directory = &std::path::absolute(directory)?;
         let lock = lock_directory(directory).await?;
-        let cluster_key_file = directory.join("cluster.key");
+        let layout = update_layout(directory, node_count, region_count)?;
+        let cluster_key_file = layout.get_key_path();
         match ClusterKey::generate().write_file(&cluster_key_file) {
             Ok(()) | Err(KeyError::AlreadyExists(_)) => {}
             Err(error) => return Err(error.into()),
         }
         let authority = TokenAuthority::new(&ClusterKey::read_file(&cluster_key_file)?);
-        let (addresses, _address_locks) =
-            update_addresses(&directory.join("addresses.json"), node_count)?;
         let (child_pipe, parent_pipe) = io::pipe()?;
-        let spawner = NodeSpawner {
-            directory,
-            cluster_key_file: &cluster_key_file,
-            addresses,
-            region_count,
-            child_pipe,
-            lock,
-        };
+        let spawner = NodeSpawner { layout: &layout, child_pipe, lock };
         let nodes = (0..node_count)
             .map(|index| spawner.spawn_node(index).context(format!("cannot start node-{index}")))
             .collect::<Result<_>>()?;
-        Ok(Self { nodes, cluster_key_file, authority, _parent_pipe: parent_pipe, _address_locks })
+        Ok(Self { nodes, cluster_key_file, authority, _parent_pipe: parent_pipe, _layout: layout })
     }
 
     pub fn create_token(&self, team: &str, role: Role) -> Result<String> {
@@ -172,34 +161,19 @@ impl LocalNode {
 }
 
 struct NodeSpawner<'a> {
-    directory: &'a Path,
-    cluster_key_file: &'a Path,
-    addresses: Vec<NodeAddresses>,
-    region_count: usize,
+    layout: &'a ClusterLayout,
     child_pipe: PipeReader,
     lock: File,
 }
 
 impl NodeSpawner<'_> {
     fn spawn_node(&self, index: usize) -> Result<LocalNode> {
-        let name = format!("node-{index}");
-        let region = format!("region-{}", index % self.region_count);
-        let data_dir = self.directory.join(&name);
-        let log_file = self.directory.join(format!("{name}.log"));
-        let NodeAddresses { listen, http_listen } = self.addresses[index];
-        let thread_count = (get_core_count() / self.addresses.len()).max(1).to_string();
+        let layout = self.layout;
+        let thread_count = (get_core_count() / layout.get_addresses().len()).max(1).to_string();
 
         let mut command = Command::new(std::env::current_exe()?);
-        command.args(["node", "--exit-with-stdin", "--whole-fleet-start", "--region", &region]);
-        command.arg("--data-dir").arg(&data_dir);
-        command.arg("--cluster-key-file").arg(self.cluster_key_file);
-        command.args(["--listen", &listen.to_string(), "--http-listen", &http_listen.to_string()]);
+        command.args(layout.list_node_arguments(index)).arg("--exit-with-stdin");
         command.args(["--merge-threads", &thread_count, "--io-threads", &thread_count]);
-        // The first nodes are in different regions.
-        let seeds = &self.addresses[..self.region_count.max(MIN_NODE_COUNT)];
-        for seed in seeds.iter().filter(|seed| seed.listen != listen) {
-            command.args(["--seed", &seed.listen.to_string()]);
-        }
         // These variables may configure another cluster's node.
         for (variable, _) in std::env::vars_os() {
             let bytes = variable.as_encoded_bytes();
@@ -210,12 +184,20 @@ impl NodeSpawner<'_> {
         // A node prints nothing to standard output. Passing the lock there keeps the directory
         // locked until the last node has exited.
         command.stdin(self.child_pipe.try_clone()?).stdout(self.lock.try_clone()?);
-        command.stderr(File::options().create(true).append(true).open(&log_file)?);
+        command.stderr(layout.open_log(index)?);
         // In their own process groups, the nodes get a terminal's SIGINT only through `stop_nodes`.
         let child = command.process_group(0).kill_on_drop(true).spawn()?;
         let pid = child.id().expect("the child has not been reaped");
-        let (url, listen) = (format!("http://{http_listen}"), listen.to_string());
-        Ok(LocalNode { name, region, url, listen, pid, data_dir, log_file, child })
+        Ok(LocalNode {
+            name: layout.get_name(index),
+            region: layout.get_region(index),
+            url: layout.get_url(index),
+            listen: layout.get_addresses()[index].listen.to_string(),
+            pid,
+            data_dir: layout.get_data_directory(index),
+            log_file: layout.get_log_path(index),
+            child,
+        })
     }
 }
 
@@ -236,10 +218,13 @@ async fn lock_directory(directory: &Path) -> Result<File> {
     }
 }
 
-fn update_addresses(
-    path: &Path,
+/// Reuses the addresses in `directory`, and stores the new ones there.
+fn update_layout(
+    directory: &Path,
     node_count: usize,
-) -> Result<(Vec<NodeAddresses>, Vec<AddressLock>)> {
+    region_count: usize,
+) -> Result<ClusterLayout> {
+    let path = &directory.join("addresses.json");
     let read = || -> Result<Vec<NodeAddresses>> {
         Ok(if path.exists() { serde_json::from_slice(&fs::read(path)?)? } else { Vec::new() })
     };
@@ -250,7 +235,7 @@ fn update_addresses(
          only copies of a write",
         previous.len()
     );
-    let (addresses, locks) = allocate_addresses(node_count, &previous)?;
-    write_json_file(path, &addresses)?;
-    Ok((addresses, locks))
+    let layout = ClusterLayout::new(directory.to_owned(), node_count, region_count, &previous)?;
+    write_json_file(path, &layout.get_addresses())?;
+    Ok(layout)
 }

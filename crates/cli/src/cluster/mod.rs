@@ -1,6 +1,5 @@
 //! `cluster up`.
 
-mod addresses;
 mod local;
 
 use std::path::{Path, PathBuf};

@@ -25,6 +25,7 @@ use mergemesh_harness::{
     report::{Report, build_report},
     run::{Run, RunOptions},
 };
+use mergemesh_statistics::get_median;
 use tempfile::TempDir;
 
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -169,8 +170,7 @@ impl Samples {
     }
 
     pub fn get_median(&self) -> f64 {
-        let count = self.0.len();
-        self.0[(count - 1) / 2].midpoint(self.0[count / 2])
+        get_median(&self.0).expect("there is a sample")
     }
 }
 

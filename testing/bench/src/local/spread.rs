@@ -97,9 +97,13 @@ fn read_import_counters(cluster: &Cluster) -> Result<HashMap<(String, String), u
     let get_ip = |node| cluster.run.get_cluster().get_peer_address(node).ip().to_string();
     let regions: HashMap<_, _> = nodes.map(|(index, node)| (get_ip(index), &node.region)).collect();
     let get_region = |address: &str| regions.get(address.split_once(':')?.0);
+    // Other local clusters use the same IP addresses, with other ports.
+    let format_address = |node| cluster.run.get_cluster().get_peer_address(node).to_string();
+    let listen_addresses: Vec<_> = (0..regions.len()).map(format_address).collect();
     let parse_line = |line: &str| {
         let fields: Vec<_> = line.split_whitespace().collect();
         let (local, remote) = (fields.get(3)?, fields.get(4)?);
+        listen_addresses.iter().find(|address| address == local || address == remote)?;
         let region = get_region(local)
             .filter(|region| get_region(remote).is_some_and(|other| other != *region))?;
         let count = fields.iter().find_map(|field| field.strip_prefix("bytes_received:"))?;

@@ -38,7 +38,7 @@ pub enum MergingCommand {
 }
 
 pub fn run_command(command: MergingCommand) -> Result<()> {
-    mergemesh_harness::cluster::raise_file_limit()?;
+    mergemesh_harness::cluster::raise_open_file_limit();
     let runtime = tokio::runtime::Runtime::new()?;
     match command {
         MergingCommand::Merge(arguments) => cold::run_benchmark(&arguments),

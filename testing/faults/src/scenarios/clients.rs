@@ -111,8 +111,8 @@ impl Flood {
     /// Opens the connections. Dropping the result closes them.
     async fn open_connections(self, context: &Context, node: usize) -> Result<JoinSet<()>> {
         let address: SocketAddr = match self {
-            Self::PeerPortJunk => context.get_cluster().get_peer_address(node).into(),
-            _ => context.get_cluster().get_http_address(node).into(),
+            Self::PeerPortJunk => context.get_cluster().get_peer_address(node),
+            _ => context.get_cluster().get_http_address(node),
         };
         let (prefixes, is_dripping) = self.build_prefixes(context, node).await?;
         let mut tasks = JoinSet::new();

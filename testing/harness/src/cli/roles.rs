@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use mergemesh_harness::{
     client::{Client, ClientOptions},
     clock::{FOREVER, convert_seconds_to_micros, get_time, sleep_until, to_seconds},
-    cluster::raise_file_limit,
+    cluster::raise_open_file_limit,
     config::{Workload, format_pool_name},
     fleet::{Fleet, read_node_list},
     load::{PreloadOptions, PreparedLoad, preload_pool, wait_until},
@@ -30,7 +30,7 @@ struct FleetArguments {
 
 impl FleetArguments {
     fn create_fleet(&self, seed: u64) -> Result<Fleet> {
-        raise_file_limit()?;
+        raise_open_file_limit();
         Fleet::new(
             read_node_list(&self.node_list)?,
             format_pool_name(seed),
@@ -53,7 +53,7 @@ struct WriterArguments {
 
 impl WriterArguments {
     fn create_client(self, role: &str) -> Result<Arc<Client>> {
-        raise_file_limit()?;
+        raise_open_file_limit();
         eprintln!("seed {}", self.workload.seed);
         let nodes = read_node_list(&self.fleet.node_list)?;
         let tokens = self.fleet.product.get_tokens(self.workload.team_count)?;

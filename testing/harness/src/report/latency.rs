@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use mergemesh_statistics::get_percentile;
 use mergemesh_types::Hash;
 use rayon::prelude::*;
 use serde::Serialize;
@@ -142,8 +143,7 @@ pub fn measure_writes(
 
 fn summarize_region(mut timings: Vec<NodeTiming>) -> RegionTiming {
     timings.sort_by(|a, b| a.seconds.total_cmp(&b.seconds));
-    let node_count = timings.len();
-    let (first, median, slowest) =
-        (timings[0], timings[(node_count - 1) / 2], timings[node_count - 1]);
-    RegionTiming { node_count, first, median, slowest }
+    let [first, median, slowest] =
+        [0, 50, 100].map(|percent| get_percentile(&timings, percent).expect("a region has a node"));
+    RegionTiming { node_count: timings.len(), first, median, slowest }
 }

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use mergemesh_statistics::get_percentile;
 use serde::Serialize;
 
 /// Nearest-rank percentiles. With fewer than 100 samples, `p99` is the maximum.
@@ -17,12 +18,9 @@ impl FromIterator<f64> for Summary {
     fn from_iter<I: IntoIterator<Item = f64>>(values: I) -> Self {
         let mut values: Vec<f64> = values.into_iter().collect();
         values.sort_by(f64::total_cmp);
-        let count = values.len();
-        let get_percentile = |percent: usize| match count {
-            0 => 0.0,
-            _ => values[(count * percent).div_ceil(100) - 1],
-        };
-        Self { count, p50: get_percentile(50), p99: get_percentile(99), max: get_percentile(100) }
+        let [p50, p99, max] =
+            [50, 99, 100].map(|percent| get_percentile(&values, percent).unwrap_or(0.0));
+        Self { count: values.len(), p50, p99, max }
     }
 }
 

@@ -79,7 +79,7 @@ mod tests {
     fn replaces_only_an_address_that_is_in_use() {
         let previous = allocate_addresses(2, &[]).unwrap().0;
         let _listener = TcpListener::bind(previous[1].http_listen).unwrap();
-        crate::process::raise_open_file_limit();
+        crate::raise_open_file_limit();
         let addresses = allocate_addresses(1000, &previous).unwrap().0;
         assert_eq!((addresses[0], addresses[1].listen), (previous[0], previous[1].listen));
         assert_ne!(addresses[1].http_listen, previous[1].http_listen);

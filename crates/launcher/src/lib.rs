@@ -1,0 +1,98 @@
+//! The addresses, files and command lines of a cluster's nodes on one machine.
+//!
+//! `mergemesh cluster up` and the test harness both start nodes from this. It uses only documented
+//! flags and no other crate of the product, so the harness stays a black-box test.
+
+mod addresses;
+
+use std::{ffi::OsString, fs::File, io, path::PathBuf};
+
+use anyhow::Result;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+pub use crate::addresses::NodeAddresses;
+use crate::addresses::{AddressLock, allocate_addresses};
+
+/// A node catches up with 2 others, so each seed needs 2 other seeds.
+const MIN_SEED_COUNT: usize = 3;
+
+/// Node `index` is in the region `index % region_count`. The addresses stay reserved until the drop.
+pub struct ClusterLayout {
+    directory: PathBuf,
+    region_count: usize,
+    addresses: Vec<NodeAddresses>,
+    _address_locks: Vec<AddressLock>,
+}
+
+impl ClusterLayout {
+    /// Reserves addresses for `node_count` nodes, keeping each of `previous_addresses` that is free.
+    pub fn new(
+        directory: PathBuf,
+        node_count: usize,
+        region_count: usize,
+        previous_addresses: &[NodeAddresses],
+    ) -> Result<Self> {
+        // Each address lock is a file descriptor.
+        raise_open_file_limit();
+        let (addresses, _address_locks) = allocate_addresses(node_count, previous_addresses)?;
+        Ok(Self { directory, region_count, addresses, _address_locks })
+    }
+
+    pub fn get_addresses(&self) -> &[NodeAddresses] {
+        &self.addresses
+    }
+
+    pub fn get_key_path(&self) -> PathBuf {
+        self.directory.join("cluster.key")
+    }
+
+    pub fn get_name(&self, index: usize) -> String {
+        format!("node-{index}")
+    }
+
+    pub fn get_region(&self, index: usize) -> String {
+        format!("region-{}", index % self.region_count)
+    }
+
+    pub fn get_url(&self, index: usize) -> String {
+        format!("http://{}", self.addresses[index].http_listen)
+    }
+
+    pub fn get_data_directory(&self, index: usize) -> PathBuf {
+        self.directory.join(self.get_name(index))
+    }
+
+    pub fn get_log_path(&self, index: usize) -> PathBuf {
+        self.get_data_directory(index).with_extension("log")
+    }
+
+    pub fn open_log(&self, index: usize) -> io::Result<File> {
+        File::options().create(true).append(true).open(self.get_log_path(index))
+    }
+
+    /// Returns the arguments of `mergemesh` that run the node.
+    pub fn list_node_arguments(&self, index: usize) -> Vec<OsString> {
+        let NodeAddresses { listen, http_listen } = self.addresses[index];
+        let mut arguments = vec!["node".into()];
+        let mut add_option = |flag: &str, value: OsString| arguments.extend([flag.into(), value]);
+        add_option("--region", self.get_region(index).into());
+        add_option("--data-dir", self.get_data_directory(index).into());
+        add_option("--cluster-key-file", self.get_key_path().into());
+        add_option("--listen", listen.to_string().into());
+        add_option("--http-listen", http_listen.to_string().into());
+        // The first nodes are in different regions.
+        let seeds = self.addresses.iter().take(self.region_count.max(MIN_SEED_COUNT));
+        for seed in seeds.filter(|seed| seed.listen != listen) {
+            add_option("--seed", seed.listen.to_string().into());
+        }
+        arguments
+    }
+}
+
+/// Raises the soft limit on open files to the hard limit where the system allows that, and returns
+/// the limit in effect.
+pub fn raise_open_file_limit() -> u64 {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let result = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    if result.is_ok() { maximum } else { current }.unwrap_or(u64::MAX)
+}
