@@ -35,7 +35,10 @@ pub use name::{
 pub use pin::{
     PinCreated, PinDeleted, PinEntry, PinList, PinParameters, PinState, UnpinParameters,
 };
-pub use pool::{PoolCreated, PoolDeleted, PoolList, PoolParameters, PoolSummary};
+pub use pool::{
+    ConflictingFiles, DeleteParameters, DeletionSummary, PoolCreated, PoolDeleted, PoolList,
+    PoolListParameters, PoolParameters, PoolRestored, PoolSummary, RestoreParameters,
+};
 pub use principal::{Principal, Role};
 pub use status::{ByteCounts, NodeStatus};
 pub use token::{

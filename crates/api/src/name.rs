@@ -87,32 +87,59 @@ pub fn parse_hash(parameter_name: &str, text: &str) -> Result<Hash, ApiError> {
     text.parse().map_err(|error| create_parameter_error(format!("{parameter_name}: {error}")))
 }
 
-/// `name`, or `name@recipe_hash` to select one of several pools with the same name.
+/// `name`, `name@recipe_hash` or `name@recipe_hash.generation`. The last never names a pool that is
+/// created later, so a delayed request cannot affect one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PoolAddress {
     pub name: String,
     pub recipe_hash: Option<Hash>,
+    /// Only with `recipe_hash`.
+    pub generation: Option<u32>,
+}
+
+impl PoolAddress {
+    pub fn with_generation(name: &str, recipe_hash: Hash, generation: u32) -> Self {
+        Self { name: name.to_owned(), recipe_hash: Some(recipe_hash), generation: Some(generation) }
+    }
+
+    /// Splits `text` into the name, the text of the recipe hash and the generation.
+    pub fn split_text(text: &str) -> Result<(&str, Option<&str>, Option<u32>), ApiError> {
+        let Some((name, suffix)) = text.split_once('@') else { return Ok((text, None, None)) };
+        let Some((recipe_hash, generation)) = suffix.split_once('.') else {
+            return Ok((name, Some(suffix), None));
+        };
+        let generation = generation.parse().map_err(|_| {
+            let text = quote_text(generation);
+            create_parameter_error(format!("generation after '.' must be an integer, got {text}"))
+        })?;
+        Ok((name, Some(recipe_hash), Some(generation)))
+    }
+
+    /// Returns whether this address selects the pool with the complete address `other`.
+    pub fn matches_pool(&self, other: &Self) -> bool {
+        self.name == other.name
+            && (self.recipe_hash.is_none() || self.recipe_hash == other.recipe_hash)
+            && (self.generation.is_none() || self.generation == other.generation)
+    }
 }
 
 impl FromStr for PoolAddress {
     type Err = ApiError;
 
     fn from_str(text: &str) -> Result<Self, ApiError> {
-        let (name, recipe_hash) = match text.split_once('@') {
-            Some((name, suffix)) => (name, Some(parse_hash("recipe_hash after '@'", suffix)?)),
-            None => (text, None),
-        };
+        let (name, recipe_hash, generation) = Self::split_text(text)?;
+        let recipe_hash =
+            recipe_hash.map(|text| parse_hash("recipe_hash after '@'", text)).transpose()?;
         validate_pool_name(name)?;
-        Ok(Self { name: name.to_owned(), recipe_hash })
+        Ok(Self { name: name.to_owned(), recipe_hash, generation })
     }
 }
 
 impl fmt::Display for PoolAddress {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.recipe_hash {
-            Some(recipe_hash) => write!(formatter, "{}@{recipe_hash}", self.name),
-            None => formatter.write_str(&self.name),
-        }
+        formatter.write_str(&self.name)?;
+        self.recipe_hash.iter().try_for_each(|hash| write!(formatter, "@{hash}"))?;
+        self.generation.iter().try_for_each(|generation| write!(formatter, ".{generation}"))
     }
 }
 
@@ -143,9 +170,12 @@ mod tests {
 
     #[test]
     fn round_trips_pool_addresses() {
-        for text in ["chat".to_owned(), format!("chat@{}", Hash::hash_bytes(b"recipe"))] {
+        let hash = Hash::hash_bytes(b"recipe");
+        for text in ["chat".to_owned(), format!("chat@{hash}"), format!("chat.v1@{hash}.12")] {
             assert_eq!(text.parse::<PoolAddress>().unwrap().to_string(), text);
         }
-        assert!("chat@abc".parse::<PoolAddress>().is_err());
+        for text in ["chat@abc".to_owned(), format!("chat@{hash}."), format!("chat@{hash}.-1")] {
+            assert!(text.parse::<PoolAddress>().is_err(), "{text}");
+        }
     }
 }

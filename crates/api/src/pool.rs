@@ -2,6 +2,8 @@ use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use crate::{FileEntry, PoolAddress};
+
 /// The recipe of a new pool, as text. The merge layer parses it and applies the defaults.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -25,6 +27,8 @@ pub struct PoolCreated {
     pub pool: String,
     #[schema(value_type = String)]
     pub recipe_hash: Hash,
+    /// How often a pool of this name and recipe was deleted and created again before.
+    pub generation: u32,
     /// True if an identical pool existed. The status is then 200 instead of 201.
     pub duplicate: bool,
     /// The nodes on which the write is durable.
@@ -38,6 +42,10 @@ pub struct PoolSummary {
     pub pool: String,
     #[schema(value_type = String)]
     pub recipe_hash: Hash,
+    /// How often a pool of this name and recipe was deleted and created again before.
+    pub generation: u32,
+    /// How often the pool was restored.
+    pub revision: u32,
     #[schema(value_type = Object)]
     pub recipe: serde_json::Value,
     /// The size of the base model in bytes.
@@ -49,6 +57,62 @@ pub struct PoolSummary {
     /// What stops the pool on this node, and the first few payloads that no node supplies.
     #[serde(default)]
     pub problems: Vec<String>,
+    /// Config and tokenizer files that were stored concurrently with the served ones.
+    pub conflicting_files: Vec<ConflictingFiles>,
+    /// Null unless the pool is deleted.
+    pub deletion: Option<DeletionSummary>,
+}
+
+impl PoolSummary {
+    pub fn get_address(&self) -> PoolAddress {
+        PoolAddress::with_generation(&self.pool, self.recipe_hash, self.generation)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ConflictingFiles {
+    /// `GET /v1/payloads/{bundle_hash}` returns the files, as the U8 tensors of a safetensors file.
+    #[schema(value_type = String)]
+    pub bundle_hash: Hash,
+    pub stored_at_ms: u64,
+    pub files: Vec<FileEntry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DeletionSummary {
+    /// Null if this node knows of the deletion only from a later generation.
+    pub deleted_at_ms: Option<u64>,
+    /// The writes that the deletion had not observed. Their bytes stay until the purge.
+    pub unobserved_count: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct PoolListParameters {
+    /// List the deleted pools that are not purged, instead of the existing ones.
+    pub deleted: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DeleteParameters {
+    /// Free the space at once, so that no restore is possible. The address must have a generation.
+    pub purge: bool,
+    /// The pool's `revision`, so that a delayed request cannot undo a restore. Default: the node's.
+    pub revision: Option<u32>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct RestoreParameters {
+    /// The deleted pool's `revision`, so that a delayed request cannot undo a later deletion.
+    pub revision: u32,
+    /// Restore the pool even if some bytes are gone. They are pending until they are pushed again.
+    #[serde(default)]
+    pub allow_missing: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -61,6 +125,21 @@ pub struct PoolDeleted {
     pub pool: String,
     #[schema(value_type = String)]
     pub recipe_hash: Hash,
+    pub generation: u32,
+    pub purged: bool,
+    #[schema(value_type = Vec<String>)]
+    pub replicas: Vec<Hash>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PoolRestored {
+    pub pool: String,
+    #[schema(value_type = String)]
+    pub recipe_hash: Hash,
+    pub generation: u32,
+    /// With `allow_missing`: the contributions, pins and files whose bytes are gone.
+    pub missing: Vec<String>,
+    /// The nodes on which the restore and the pool's bytes are durable.
     #[schema(value_type = Vec<String>)]
     pub replicas: Vec<Hash>,
 }

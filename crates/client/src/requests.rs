@@ -4,10 +4,11 @@ use std::path::Path;
 
 use futures::{StreamExt, TryStreamExt, future::ready, stream::BoxStream};
 use mergemesh_api::{
-    ContributionEntry, ContributionPage, ContributionState, ErrorCode, MAX_PAGE_LIMIT, Manifest,
-    NodeStatus, PageParameters, PoolAddress, PoolCreated, PoolDeleted, PoolList, PoolParameters,
-    PoolSummary, PushParameters, PushResponse, RetractResponse, Revision, VersionEvent,
-    VersionInfo, VersionParameters, validate_pool_name,
+    ContributionEntry, ContributionPage, ContributionState, DeleteParameters, ErrorCode,
+    MAX_PAGE_LIMIT, Manifest, NodeStatus, PageParameters, PoolAddress, PoolCreated, PoolDeleted,
+    PoolList, PoolListParameters, PoolParameters, PoolRestored, PoolSummary, PushParameters,
+    PushResponse, RestoreParameters, RetractResponse, Revision, VersionEvent, VersionInfo,
+    VersionParameters, validate_pool_name,
 };
 use mergemesh_types::{Hash, derive_contribution_id};
 use reqwest::Method;
@@ -47,10 +48,6 @@ impl Client {
         self.call_json(Operation::Read, Method::GET, segments, NO_QUERY, None).await
     }
 
-    async fn delete_json<T: DeserializeOwned>(&self, segments: &[&str]) -> Result<T, ClientError> {
-        self.call_json(Operation::IdempotentWrite, Method::DELETE, segments, NO_QUERY, None).await
-    }
-
     pub async fn get_status(&self) -> Result<NodeStatus, ClientError> {
         self.get_json(&["status"]).await
     }
@@ -74,14 +71,31 @@ impl Client {
         self.get_json(&["pools", &pool.to_string()]).await
     }
 
-    pub async fn delete_pool(&self, pool: &PoolAddress) -> Result<PoolDeleted, ClientError> {
-        // With the recipe hash, a retry cannot delete a newer pool that has taken the name.
-        let recipe_hash = match pool.recipe_hash {
-            Some(recipe_hash) => recipe_hash,
-            None => self.get_pool(pool).await?.recipe_hash,
-        };
-        let pool = PoolAddress { name: pool.name.clone(), recipe_hash: Some(recipe_hash) };
-        self.delete_json(&["pools", &pool.to_string()]).await
+    /// Returns the deleted pools that are not purged.
+    pub async fn list_deleted_pools(&self) -> Result<PoolList, ClientError> {
+        let parameters = PoolListParameters { deleted: true };
+        self.call_json(Operation::Read, Method::GET, &["pools"], &parameters, None).await
+    }
+
+    /// Deletes only the generation and the revision of `pool`, however late an attempt arrives.
+    pub async fn delete_pool(
+        &self,
+        pool: &PoolSummary,
+        purge: bool,
+    ) -> Result<PoolDeleted, ClientError> {
+        let segments = ["pools", &pool.get_address().to_string()];
+        let parameters = DeleteParameters { purge, revision: Some(pool.revision) };
+        self.call_json(Operation::IdempotentWrite, Method::DELETE, &segments, &parameters, None)
+            .await
+    }
+
+    pub async fn restore_pool(
+        &self,
+        pool: &PoolAddress,
+        parameters: &RestoreParameters,
+    ) -> Result<PoolRestored, ClientError> {
+        let segments = ["pools", &pool.to_string(), "restore"];
+        self.call_json(Operation::IdempotentWrite, Method::POST, &segments, parameters, None).await
     }
 
     /// Pushes the delta at `delta_path`. With `Revision::Next`, an attempt with an unknown outcome
@@ -125,7 +139,8 @@ impl Client {
         contribution_id: &Hash,
     ) -> Result<RetractResponse, ClientError> {
         let (pool, contribution_id) = (pool.to_string(), contribution_id.to_string());
-        self.delete_json(&["pools", &pool, "contributions", &contribution_id]).await
+        let segments = ["pools", &pool, "contributions", &contribution_id];
+        self.call_json(Operation::IdempotentWrite, Method::DELETE, &segments, NO_QUERY, None).await
     }
 
     pub async fn get_contribution(

@@ -7,8 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Record;
 
-/// A reversible deletion. One that observed more than [`Self::MAX_OBSERVED_COUNT`] writes is several
-/// records, each of which deletes the pool.
+/// One record of a reversible deletion. Each deletes the pool, and lists some observed writes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deletion {
     pub pool_id: Hash,
@@ -100,10 +99,11 @@ impl Lifecycle {
         self.get_deletions().last().map(Record::get_timestamp_ms)
     }
 
-    /// Returns the one record from which another node can derive whether the pool is deleted.
+    /// Returns the smallest record from which another node can derive whether the pool is deleted.
     pub fn get_deciding_record(&self) -> Option<&Record> {
         let restore = self.restore.as_ref().map(|(_, record)| record);
-        self.purge.as_ref().or(self.get_deletions().first()).or(restore)
+        let deletion = self.get_deletions().iter().min_by_key(|record| record.as_bytes().len());
+        self.purge.as_ref().or(deletion).or(restore)
     }
 
     /// Returns whether a deletion of the highest revision had observed `record`.
@@ -112,18 +112,18 @@ impl Lifecycle {
         self.deletions.as_ref().is_some_and(|all| all.observed_prefixes.contains(&prefix))
     }
 
-    /// Returns the deletions that together observe `records`. There is at least one.
+    /// Returns the deletions that together observe `records`. The first observes nothing, so that
+    /// it is small enough to accompany the writes of a later pool of this name.
     pub(crate) fn create_deletions<'a>(
         &self,
         pool_id: Hash,
         records: impl Iterator<Item = &'a Record>,
     ) -> Vec<Deletion> {
         let prefixes = Vec::from_iter(records.map(get_id_prefix).collect::<BTreeSet<_>>());
-        let mut chunks = prefixes.chunks(Deletion::MAX_OBSERVED_COUNT);
-        let first_chunk = chunks.next().unwrap_or_default();
+        let chunks = [&[][..]].into_iter().chain(prefixes.chunks(Deletion::MAX_OBSERVED_COUNT));
         let revision = self.get_revision();
-        let create_deletion =
-            |chunk: &[_]| Deletion { pool_id, revision, observed_prefixes: chunk.to_vec() };
-        [first_chunk].into_iter().chain(chunks).map(create_deletion).collect()
+        chunks
+            .map(|chunk| Deletion { pool_id, revision, observed_prefixes: chunk.to_vec() })
+            .collect()
     }
 }

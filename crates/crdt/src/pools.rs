@@ -132,7 +132,7 @@ impl Pool {
     fn apply_operation(&mut self, record: &Record, operation: Operation) -> Option<Change> {
         match operation {
             Operation::CreatePool(definition) => self.apply_creation(record, definition),
-            Operation::DeletePool { .. } => self.lifecycle.apply_purge(record),
+            Operation::PurgePool { .. } => self.lifecycle.apply_purge(record),
             Operation::SoftDeletePool(deletion) => self.lifecycle.apply_deletion(record, deletion),
             Operation::RestorePool { revision, .. } => {
                 self.lifecycle.apply_restore(record, revision)

@@ -18,7 +18,7 @@ const FIRST_ENVELOPED_KIND: u32 = 8;
 pub enum Operation {
     CreatePool(PoolDefinition),
     /// The purge, which no restore undoes.
-    DeletePool {
+    PurgePool {
         pool_id: Hash,
     },
     Add(Add),
@@ -58,7 +58,7 @@ impl Operation {
         match self {
             Self::CreatePool(definition) => Some(definition.compute_pool_id()),
             Self::Revoke(_) => None,
-            Self::DeletePool { pool_id }
+            Self::PurgePool { pool_id }
             | Self::Add(Add { pool_id, .. })
             | Self::Retract { pool_id, .. }
             | Self::SetFiles(PoolFiles { pool_id, .. })

@@ -27,7 +27,7 @@ pub enum BlobUse {
 
 impl Pool {
     /// Iterates over the records of the writes that have a blob and are still in effect.
-    fn iter_blob_records(&self) -> impl Iterator<Item = &Record> {
+    pub fn iter_blob_records(&self) -> impl Iterator<Item = &Record> {
         let pins = self.pins.iter_live_records().map(|(record, _)| record);
         let files = self.iter_files().map(|(record, _)| record);
         self.contributions.iter_live_records().chain(pins).chain(files)
@@ -36,6 +36,11 @@ impl Pool {
     /// Returns the deletions that observe every write that this pool has now.
     pub fn create_deletions(&self, pool_id: Hash) -> Vec<Deletion> {
         self.lifecycle.create_deletions(pool_id, self.iter_blob_records())
+    }
+
+    /// Returns the number of writes with a blob that the pool's deletion had not observed.
+    pub fn count_unobserved_writes(&self) -> usize {
+        self.iter_blob_records().filter(|record| !self.lifecycle.has_observed(record)).count()
     }
 
     /// Iterates over the blobs that the pool needs while it exists, the base first.

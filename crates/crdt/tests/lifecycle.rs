@@ -83,16 +83,16 @@ fn a_deletion_makes_only_the_writes_that_it_observed_evictable() {
     assert_eq!(list_uses(&pools, [BASE, 2, 4, 20]), [BlobUse::Kept; 4]);
     assert_eq!(list_uses(&pools, [1, 10]), [payload, pinned]);
 
-    let changes = apply_operation(&mut pools, Operation::DeletePool { pool_id });
+    let changes = apply_operation(&mut pools, Operation::PurgePool { pool_id });
     assert_eq!(changes, [Change::PoolPurged(pool_id)]);
     assert_eq!(list_uses(&pools, [BASE, 1, 4, 20]), [BlobUse::Unused; 4]);
 }
 
 #[test]
-fn a_deletion_of_25_000_contributions_fits_in_four_records() {
+fn a_deletion_of_25_000_contributions_fits_in_five_records() {
     let mut pools = create_pools((0..25_000).map(|payload| create_add(payload, "vision")));
     let records = delete_pool(&mut pools);
-    assert_eq!(records.len(), 4);
+    assert_eq!(records.len(), 5);
     assert!(records.iter().all(|record| record.as_bytes().len() <= MAX_RECORD_SIZE));
     assert_eq!(list_uses(&pools, [BASE]), [create_retained(false, true)]);
 }
@@ -108,7 +108,7 @@ fn a_restore_undoes_earlier_deletions_but_no_later_one_and_no_purge() {
     delete_pool(&mut pools);
     apply_operation(&mut pools, create_restore(0));
     assert_eq!(pools.iter_existing().count(), 0);
-    apply_operation(&mut pools, Operation::DeletePool { pool_id });
+    apply_operation(&mut pools, Operation::PurgePool { pool_id });
     assert_eq!(apply_operation(&mut pools, create_restore(1)), []);
     assert_eq!(pools.iter_existing().count(), 0);
 }

@@ -30,7 +30,7 @@ impl<S: Send + Sync, T: DeserializeOwned + Send> FromRequestParts<S> for PathPar
 #[derive(IntoParams)]
 #[into_params(parameter_in = Path)]
 pub(crate) struct PoolPath {
-    /// `name`, or `name@recipe_hash`.
+    /// `name`, `name@recipe_hash` or `name@recipe_hash.generation`.
     #[param(value_type = String)]
     pub pool: PoolAddress,
 }
@@ -48,7 +48,7 @@ impl<S: Send + Sync> FromRequestParts<S> for PoolPath {
 #[derive(IntoParams)]
 #[into_params(parameter_in = Path)]
 pub(crate) struct ContributionPath {
-    /// `name`, or `name@recipe_hash`.
+    /// `name`, `name@recipe_hash` or `name@recipe_hash.generation`.
     #[param(value_type = String)]
     pub pool: PoolAddress,
     #[param(value_type = String)]

@@ -52,7 +52,10 @@ pub use message::{
 pub use query::{MAX_QUERY_TIMEOUT, QueryId, QueryRequest, QueryResult, QueryRow, QueryScope};
 pub use readiness::{NotReady, PoolProblem};
 pub use roaring::RoaringBitmap as ChunkSet;
-pub use write::{PinError, REPLICA_COUNT, Requester, WriteAck, WriteError, WriteRequest};
+pub use write::{
+    BlobOwner, GoneBlobs, PinError, PoolError, REPLICA_COUNT, Requester, WriteAck, WriteError,
+    WriteRequest,
+};
 
 /// Pairs a request to [`Core`] with the effect that answers it. The driver chooses it.
 pub type RequestId = u64;

@@ -13,7 +13,7 @@ use mergemesh_types::{Hash, Weight, count_chunks};
 use serde_json::json;
 
 use super::{
-    prefix::{resolve_contribution, resolve_pool},
+    prefix::{resolve_contribution, resolve_generation, resolve_pool},
     wait::WaitArguments,
 };
 use crate::{
@@ -46,7 +46,7 @@ pub struct PushArguments {
 
 pub async fn push_delta(client: &Client, arguments: PushArguments, output: Output) -> Result<()> {
     let PushArguments { pool, path, input, weight, label, resubmit, replaces, wait } = arguments;
-    let pool = resolve_pool(client, &pool).await?;
+    let pool = resolve_generation(client, &pool).await?;
     let mut replaced_id = None;
     if let Some(id) = replaces {
         // A wrong id fails the command before anything is pushed.
@@ -103,7 +103,7 @@ pub async fn retract_contribution(
     wait: WaitArguments,
     output: Output,
 ) -> Result<()> {
-    let pool = resolve_pool(client, pool).await?;
+    let pool = resolve_generation(client, pool).await?;
     let contribution_id = resolve_contribution(client, &pool, id).await?;
     let retracted = client.retract_contribution(&pool, &contribution_id).await?;
     let rows = format_fields!(

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use mergemesh_api::{ApiError, ErrorCode, LogParameters, PinState, PoolAddress, quote_text};
+use mergemesh_api::{
+    ApiError, ErrorCode, LogParameters, PinState, PoolAddress, PoolSummary, quote_text,
+};
 use mergemesh_client::Client;
 use mergemesh_types::Hash;
 
@@ -14,17 +16,35 @@ const MIN_PREFIX_LENGTH: usize = 4;
 
 const MAX_LISTED_MATCHES: usize = 5;
 
-/// Parses `name`, `name@recipe_hash` or `name@prefix`.
+/// Parses a pool's address, in which the recipe hash may be a prefix.
 pub async fn resolve_pool(client: &Client, text: &str) -> Result<PoolAddress> {
-    let Some((name, prefix)) =
-        text.split_once('@').filter(|_| text.parse::<PoolAddress>().is_err())
-    else {
+    match text.parse() {
+        Err(_) if text.contains('@') => expand_address(text, &client.list_pools().await?.pools),
+        result => Ok(result?),
+    }
+}
+
+/// Returns the address of the pool's current generation. A write to it, however late it arrives,
+/// cannot affect a pool that is created later.
+pub async fn resolve_generation(client: &Client, text: &str) -> Result<PoolAddress> {
+    let address = resolve_pool(client, text).await?;
+    if address.generation.is_some() {
+        return Ok(address);
+    }
+    Ok(client.get_pool(&address).await?.get_address())
+}
+
+/// Parses a pool's address, whose recipe hash may be a prefix of one in `pools`.
+pub fn expand_address(text: &str, pools: &[PoolSummary]) -> Result<PoolAddress> {
+    let (name, prefix, generation) = PoolAddress::split_text(text)?;
+    let Some(prefix) = prefix.filter(|prefix| prefix.parse::<Hash>().is_err()) else {
         return Ok(text.parse()?);
     };
-    let pools = client.list_pools().await?.pools;
-    let hashes = pools.iter().filter(|pool| pool.pool == name).map(|pool| pool.recipe_hash);
-    let recipe_hash = find_unique_match("recipe hash", prefix, hashes, ErrorCode::PoolNotFound)?;
-    Ok(PoolAddress { name: name.to_owned(), recipe_hash: Some(recipe_hash) })
+    let hashes: BTreeSet<_> =
+        pools.iter().filter(|pool| pool.pool == name).map(|pool| pool.recipe_hash).collect();
+    let recipe_hash =
+        find_unique_match("recipe hash", prefix, hashes.into_iter(), ErrorCode::PoolNotFound)?;
+    Ok(PoolAddress { name: name.to_owned(), recipe_hash: Some(recipe_hash), generation })
 }
 
 pub async fn resolve_contribution(client: &Client, pool: &PoolAddress, text: &str) -> Result<Hash> {

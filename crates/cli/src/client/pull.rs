@@ -8,7 +8,10 @@ use mergemesh_api::{Manifest, PoolAddress, VersionParameters};
 use mergemesh_client::Client;
 use serde_json::json;
 
-use super::prefix::{resolve_contribution, resolve_pool, resolve_version};
+use super::{
+    pool::format_file_conflicts,
+    prefix::{resolve_contribution, resolve_pool, resolve_version},
+};
 use crate::{
     output::{Output, format_fields, write_json_file},
     process::run_until_terminated,
@@ -81,8 +84,10 @@ pub async fn pull_model(client: &Client, arguments: PullArguments, output: Outpu
         version = select_locked_version(client, &pool, path).await?;
     }
     let mut path = arguments.output;
+    let mut conflicting_files = Vec::new();
     if !path.as_os_str().as_encoded_bytes().ends_with(b".safetensors") {
         run_until_terminated(async { Ok(client.download_files(&pool, &path).await?) }).await?;
+        conflicting_files = client.get_pool(&pool).await?.conflicting_files;
         path.push(mergemesh_api::MODEL_FILE_NAME);
     }
     let model = run_until_terminated(async {
@@ -106,6 +111,8 @@ pub async fn pull_model(client: &Client, arguments: PullArguments, output: Outpu
         let note = format!("{} (--version latest updates it)", path.display());
         rows.extend(format_fields!("locked by" => note));
     }
+    rows.extend(format_file_conflicts(&conflicting_files));
+    value["conflicting_files"] = json!(conflicting_files);
     if model.retracted_count > 0 {
         // The model's headers list only the first ids.
         let digest =

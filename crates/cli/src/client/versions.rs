@@ -13,7 +13,7 @@ use mergemesh_types::Hash;
 
 use super::{
     contributions::format_contribution_row,
-    prefix::{resolve_pool, resolve_version},
+    prefix::{resolve_generation, resolve_pool, resolve_version},
 };
 use crate::output::{Output, format_fields, join_values};
 
@@ -60,25 +60,26 @@ pub enum VersionCommand {
     },
 }
 
-fn format_time(unix_ms: u64) -> String {
+pub fn format_time(unix_ms: u64) -> String {
     // The formatter fails past the year 9999, which a wrong clock can reach.
     let time = SystemTime::UNIX_EPOCH + Duration::from_secs((unix_ms / 1000).min(253_402_300_799));
     humantime::format_rfc3339_seconds(time).to_string()
 }
 
-fn create_table(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> Vec<Vec<String>> {
+pub fn create_table(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> Vec<Vec<String>> {
     [header.iter().map(ToString::to_string).collect()].into_iter().chain(rows).collect()
 }
 
 pub async fn run_command(client: &Client, command: VersionCommand, output: Output) -> Result<()> {
     match command {
         VersionCommand::Pin { pool, name, version, repin } => {
-            let pool = resolve_pool(client, &pool).await?;
+            let pool = resolve_generation(client, &pool).await?;
             let set_digest = resolve_digest(client, &pool, version).await?;
             pin_version(client, &pool, &name, set_digest, repin, output).await
         }
         VersionCommand::Unpin { pool, name, version } => {
-            unpin_version(client, &resolve_pool(client, &pool).await?, &name, version, output).await
+            let pool = resolve_generation(client, &pool).await?;
+            unpin_version(client, &pool, &name, version, output).await
         }
         VersionCommand::Pins { pool } => {
             let list = client.list_pins(&resolve_pool(client, &pool).await?).await?;

@@ -34,6 +34,7 @@ fn define_routes() -> OpenApiRouter<Arc<ServerState>> {
     OpenApiRouter::new()
         .routes(routes!(pools::list_pools))
         .routes(routes!(pools::create_pool, pools::get_pool, pools::delete_pool))
+        .routes(routes!(pools::restore_pool))
         .routes(routes!(base::get_base))
         .routes(routes!(base::get_base_sample))
         .routes(routes!(base::store_files, base::list_files))

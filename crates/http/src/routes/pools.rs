@@ -1,7 +1,7 @@
 use axum::{Extension, Json, body::Body, http::StatusCode};
 use mergemesh_api::{
-    PoolCreated, PoolDeleted, PoolList, PoolParameters, PoolSummary, Principal, Role,
-    validate_pool_name,
+    DeleteParameters, PoolCreated, PoolDeleted, PoolList, PoolListParameters, PoolParameters,
+    PoolRestored, PoolSummary, Principal, RestoreParameters, Role, validate_pool_name,
 };
 
 use super::get_creation_status;
@@ -39,10 +39,16 @@ pub async fn create_pool(
 
 /// List the pools
 #[utoipa::path(
-    get, path = "/v1/pools", responses((status = 200, description = "Every pool", body = PoolList)),
+    get, path = "/v1/pools", params(PoolListParameters),
+    responses((status = 200, description = "The existing or the deleted pools", body = PoolList)),
 )]
-pub async fn list_pools(state: RequestState, _: EmptyQuery) -> Json<PoolList> {
-    Json(PoolList { pools: state.node.list_pools() })
+pub async fn list_pools(
+    state: RequestState,
+    QueryParameters(PoolListParameters { deleted }): QueryParameters<PoolListParameters>,
+) -> HttpResult<Json<PoolList>> {
+    let pools =
+        if deleted { state.node.list_deleted_pools().await? } else { state.node.list_pools() };
+    Ok(Json(PoolList { pools }))
 }
 
 /// Get a pool's recipe and counts
@@ -58,17 +64,32 @@ pub async fn get_pool(
     Ok(Json(state.node.get_pool(&pool).await?))
 }
 
-/// Delete a pool and its contributions (admin)
+/// Delete a pool, reversibly unless it is purged (admin)
 #[utoipa::path(
-    delete, path = "/v1/pools/{pool}", params(PoolPath),
+    delete, path = "/v1/pools/{pool}", params(PoolPath, DeleteParameters),
     responses((status = 200, description = "Durable on 3 nodes", body = PoolDeleted)),
 )]
 pub async fn delete_pool(
     state: RequestState,
     Extension(principal): Extension<Principal>,
     PoolPath { pool }: PoolPath,
-    _: EmptyQuery,
+    QueryParameters(parameters): QueryParameters<DeleteParameters>,
 ) -> HttpResult<Json<PoolDeleted>> {
     principal.require_role(Role::Admin)?;
-    Ok(Json(state.run_write(async move |node| node.delete_pool(&pool).await).await?))
+    Ok(Json(state.run_write(async move |node| node.delete_pool(&pool, parameters).await).await?))
+}
+
+/// Restore a deleted pool, whose address must have a generation (admin)
+#[utoipa::path(
+    post, path = "/v1/pools/{pool}/restore", params(PoolPath, RestoreParameters),
+    responses((status = 200, description = "Durable on 3 nodes", body = PoolRestored)),
+)]
+pub async fn restore_pool(
+    state: RequestState,
+    Extension(principal): Extension<Principal>,
+    PoolPath { pool }: PoolPath,
+    QueryParameters(parameters): QueryParameters<RestoreParameters>,
+) -> HttpResult<Json<PoolRestored>> {
+    principal.require_role(Role::Admin)?;
+    Ok(Json(state.run_write(async move |node| node.restore_pool(&pool, parameters).await).await?))
 }

@@ -108,7 +108,7 @@ fn create_bundle(archive: &[u8]) -> Result<(Vec<Bytes>, Vec<BundledFile>), ApiEr
     Ok((pieces, files))
 }
 
-fn list_entries(files: &[BundledFile]) -> Vec<FileEntry> {
+pub(super) fn list_entries(files: &[BundledFile]) -> Vec<FileEntry> {
     let create_entry = |BundledFile { name, content, .. }: &BundledFile| FileEntry {
         name: name.clone(),
         size: content.size,

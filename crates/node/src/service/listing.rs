@@ -3,15 +3,18 @@
 use std::sync::atomic::Ordering;
 
 use mergemesh_api::{
-    ApiError, ByteCounts, ContributionEntry, ContributionPage, ContributionState,
-    DEFAULT_PAGE_LIMIT, NodeStatus, PageParameters, PoolAddress, PoolSummary,
+    ApiError, ByteCounts, ConflictingFiles, ContributionEntry, ContributionPage, ContributionState,
+    DEFAULT_PAGE_LIMIT, DeletionSummary, NodeStatus, PageParameters, PoolAddress, PoolSummary,
 };
 use mergemesh_crdt::{OrSet, Pool, Tag};
 use mergemesh_merge::Recipe;
 use mergemesh_protocol::{Core, Counters, WriteError};
-use mergemesh_types::Hash;
+use mergemesh_types::{BlobRef, Hash};
 
-use super::{convert_write_error, describe_missing_pool, describe_pool_problems, find_pool};
+use super::{
+    base::list_entries, check_caught_up, convert_write_error, describe_missing_pool,
+    describe_pool_problems, find_pool,
+};
 use crate::Node;
 
 /// Internal state that the API's status leaves out.
@@ -58,20 +61,48 @@ pub(super) fn create_entry(
     })
 }
 
+/// Returns `None` if the pool's creation has not arrived.
 fn create_summary(core: &Core, pool_id: &Hash, pool: &Pool) -> Option<PoolSummary> {
-    let definition = pool.get_definition()?;
+    let (_, definition) = pool.get_any_creation()?;
     let set = &pool.contributions;
-    let pending_count = core.count_missing_payloads(pool_id);
+    let is_missing = |blob: &BlobRef| core.get_file(&blob.hash).is_none();
+    let (missing_payload_count, pending_count) = if pool.is_deleted() {
+        let payloads = set.iter_live().map(|live| live.get_payload());
+        (payloads.filter(is_missing).count(), pool.iter_blobs().filter(is_missing).count())
+    } else {
+        let count = core.count_missing_payloads(pool_id);
+        (count, count + core.count_missing_files(pool_id))
+    };
+    let conflicting_files = pool.iter_files().skip(1).map(|(record, files)| ConflictingFiles {
+        bundle_hash: files.bundle.hash,
+        stored_at_ms: record.get_timestamp_ms(),
+        files: list_entries(&files.files),
+    });
     Some(PoolSummary {
         pool: definition.name.clone(),
         recipe_hash: definition.compute_recipe_hash(),
+        generation: definition.generation,
+        revision: pool.lifecycle.get_revision(),
         recipe: serde_json::json!(Recipe::from_bytes(&definition.recipe).ok()),
         base_size: definition.base.size,
-        live_count: (set.get_live_count() - pending_count) as u64,
-        pending_count: (pending_count + core.count_missing_files(pool_id)) as u64,
+        live_count: (set.get_live_count() - missing_payload_count) as u64,
+        pending_count: pending_count as u64,
         retracted_count: (set.count_tags() - set.get_live_count()) as u64,
         problems: describe_pool_problems(core, pool_id),
+        conflicting_files: conflicting_files.collect(),
+        deletion: pool.is_deleted().then(|| DeletionSummary {
+            deleted_at_ms: pool.lifecycle.get_deletion_time_ms(),
+            unobserved_count: pool.count_unobserved_writes() as u64,
+        }),
     })
+}
+
+fn list_summaries(core: &Core, is_listed: fn(&Pool) -> bool) -> Vec<PoolSummary> {
+    let pools = core.get_pools().iter_all().filter(|(_, pool)| is_listed(pool));
+    let mut summaries: Vec<_> =
+        pools.filter_map(|(pool_id, pool)| create_summary(core, pool_id, pool)).collect();
+    summaries.sort_by_key(|summary| (summary.pool.clone(), summary.generation));
+    summaries
 }
 
 fn get_pool<'a>(core: &'a Core, address: &PoolAddress) -> Result<(Hash, &'a Pool), ApiError> {
@@ -128,12 +159,15 @@ impl Node {
     }
 
     pub fn list_pools(&self) -> Vec<PoolSummary> {
-        let core = &self.0.lock_state().core;
-        let pools = core.get_pools().iter_existing();
-        let mut summaries: Vec<_> =
-            pools.filter_map(|(pool_id, _, pool)| create_summary(core, pool_id, pool)).collect();
-        summaries.sort_by(|left, right| left.pool.cmp(&right.pool));
-        summaries
+        list_summaries(&self.0.lock_state().core, |pool| !pool.is_deleted())
+    }
+
+    /// Asks the peers first, since the client may have just deleted a pool through another node.
+    pub async fn list_deleted_pools(&self) -> Result<Vec<PoolSummary>, ApiError> {
+        check_caught_up(&self.0.lock_state().core)?;
+        self.refresh_records().await;
+        let is_restorable = |pool: &Pool| pool.is_deleted() && !pool.lifecycle.is_purged();
+        Ok(list_summaries(&self.0.lock_state().core, is_restorable))
     }
 
     pub async fn get_pool(&self, address: &PoolAddress) -> Result<PoolSummary, ApiError> {

@@ -6,6 +6,7 @@ mod listing;
 mod log;
 mod monitoring;
 mod pins;
+mod pools;
 mod reads;
 mod resolve;
 mod revocations;
@@ -19,9 +20,11 @@ pub use base::OpenPoolFile;
 pub use blobs::OpenBlob;
 pub use listing::NodeMetrics;
 use mergemesh_api::{ApiError, ErrorCode, PoolAddress};
-use mergemesh_protocol::{Core, Event, PinError, WriteError};
+use mergemesh_protocol::{Core, Event, PinError, PoolError, WriteError};
 use mergemesh_types::Hash;
-pub(crate) use monitoring::{describe_pool_problems, list_pool_addresses};
+pub(crate) use monitoring::describe_pool_problems;
+use pools::find_pool;
+pub(crate) use pools::list_pool_addresses;
 pub use resolve::Access;
 pub use shared_memory::find_memory_file;
 use tokio::sync::oneshot;
@@ -34,9 +37,12 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 fn convert_write_error(error: WriteError) -> ApiError {
     let code = match error {
         WriteError::CatchingUp => ErrorCode::CatchingUp,
-        WriteError::Refused { .. } => ErrorCode::Refused,
+        WriteError::Refused { .. } | WriteError::RequiresUpgrade => ErrorCode::Refused,
         WriteError::OutcomeUnknown { .. } => ErrorCode::OutcomeUnknown,
-        WriteError::PoolNotFound => ErrorCode::PoolNotFound,
+        WriteError::PoolNotFound | WriteError::Pool(PoolError::Purged) => ErrorCode::PoolNotFound,
+        WriteError::Pool(PoolError::TooManyBlobs { .. }) => ErrorCode::TooLarge,
+        WriteError::Pool(_) => ErrorCode::Conflict,
+        WriteError::PayloadsGone(_) => ErrorCode::VersionGone,
         WriteError::RecipeConflict { .. } | WriteError::WeightConflict { .. } => {
             ErrorCode::Conflict
         }
@@ -45,7 +51,9 @@ fn convert_write_error(error: WriteError) -> ApiError {
         WriteError::RevisionNotObserved { .. } | WriteError::NotObserved { .. } => {
             ErrorCode::NotObserved
         }
-        WriteError::Forbidden { .. } => ErrorCode::Forbidden,
+        WriteError::Forbidden { .. } | WriteError::ResubmissionForbidden { .. } => {
+            ErrorCode::Forbidden
+        }
         WriteError::Pin(PinError::NotObserved { .. }) => ErrorCode::VersionNotFound,
         WriteError::Pin(_) => ErrorCode::Conflict,
     };
@@ -58,30 +66,6 @@ fn check_caught_up(core: &Core) -> Result<(), ApiError> {
 
 fn describe_missing_pool(address: &PoolAddress) -> ApiError {
     ApiError::new(ErrorCode::PoolNotFound, format!("pool {address} does not exist"))
-}
-
-fn find_pool(core: &Core, address: &PoolAddress) -> Result<Hash, ApiError> {
-    check_caught_up(core)?;
-    let matches: Vec<_> = (core.get_pools().iter_existing())
-        .filter(|(_, definition, _)| definition.name == address.name)
-        .map(|(pool_id, definition, _)| (*pool_id, definition.compute_recipe_hash()))
-        .filter(|(_, recipe_hash)| {
-            address.recipe_hash.is_none_or(|expected| expected == *recipe_hash)
-        })
-        .collect();
-    match matches[..] {
-        [] => Err(describe_missing_pool(address)),
-        [(pool_id, _)] => Ok(pool_id),
-        _ => {
-            let names: Vec<_> =
-                matches.iter().map(|(_, hash)| format!("{}@{hash}", address.name)).collect();
-            let message = format!(
-                "several pools were created under this name; use or delete one of {}",
-                names.join(", ")
-            );
-            Err(ApiError::new(ErrorCode::Conflict, message))
-        }
-    }
 }
 
 impl Node {

@@ -5,6 +5,7 @@ use std::{io, time::Duration};
 use mergemesh_protocol::{Core, NotReady, PoolProblem};
 use mergemesh_types::Hash;
 
+use super::list_pool_addresses;
 use crate::Node;
 
 pub struct PoolMetrics {
@@ -20,21 +21,6 @@ const MAX_DESCRIBED_PROBLEM_COUNT: usize = 8;
 pub(crate) fn describe_pool_problems(core: &Core, pool_id: &Hash) -> Vec<String> {
     let problems = core.list_pool_problems(pool_id);
     problems.iter().take(MAX_DESCRIBED_PROBLEM_COUNT).map(ToString::to_string).collect()
-}
-
-/// Returns each pool's id and its shortest unambiguous address, ordered by address.
-pub(crate) fn list_pool_addresses(core: &Core) -> Vec<(String, Hash)> {
-    let iter_pools = || core.get_pools().iter_existing();
-    let mut addresses = Vec::new();
-    for (pool_id, definition, _) in iter_pools() {
-        let mut address = definition.name.clone();
-        if iter_pools().filter(|(_, other, _)| other.name == address).count() > 1 {
-            address += &format!("@{}", definition.compute_recipe_hash());
-        }
-        addresses.push((address, *pool_id));
-    }
-    addresses.sort();
-    addresses
 }
 
 impl Node {

@@ -1,12 +1,12 @@
-//! Pool creation and deletion, pushes and retractions.
+//! Pool creation, pushes and retractions.
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::Stream;
 use mergemesh_api::{
-    ApiError, ErrorCode, PoolAddress, PoolCreated, PoolDeleted, PoolParameters, Principal,
-    PushParameters, PushResponse, RetractResponse, Revision, Role,
+    ApiError, ErrorCode, PoolAddress, PoolCreated, PoolParameters, Principal, PushParameters,
+    PushResponse, RetractResponse, Revision, Role,
 };
 use mergemesh_merge::{Recipe, RecipeOptions};
 use mergemesh_protocol::{Event, Requester, WriteAck, WriteError, WriteRequest};
@@ -32,12 +32,13 @@ fn create_requester(principal: &Principal) -> Requester {
     Requester { team: principal.team.clone(), is_admin: principal.role == Role::Admin }
 }
 
-pub(super) async fn wait_for_ack(result: WriteResult) -> Result<WriteAck, ApiError> {
+pub(super) async fn wait_for_result(result: WriteResult) -> Result<WriteAck, WriteError> {
     // The sender is dropped at shutdown, in either phase.
-    result
-        .await
-        .unwrap_or(Err(WriteError::OutcomeUnknown { committed_count: 0 }))
-        .map_err(convert_write_error)
+    result.await.unwrap_or(Err(WriteError::OutcomeUnknown { committed_count: 0 }))
+}
+
+pub(super) async fn wait_for_ack(result: WriteResult) -> Result<WriteAck, ApiError> {
+    wait_for_result(result).await.map_err(convert_write_error)
 }
 
 impl Node {
@@ -106,19 +107,12 @@ impl Node {
             WriteRequest::CreatePool { name: name.to_owned(), recipe: recipe.to_bytes(), base };
         let ack = self.write_upload(upload, request).await?;
         Ok(PoolCreated {
+            generation: self.get_generation(&ack.subject_id),
             pool: name.to_owned(),
             recipe_hash: recipe.compute_hash(),
             duplicate: ack.is_duplicate,
             replicas: ack.replicas.to_vec(),
         })
-    }
-
-    pub async fn delete_pool(&self, address: &PoolAddress) -> Result<PoolDeleted, ApiError> {
-        let recipe_hash = self.get_pool(address).await?.recipe_hash;
-        let address = PoolAddress { name: address.name.clone(), recipe_hash: Some(recipe_hash) };
-        let pool_id = self.resolve_pool(&address).await?;
-        let ack = self.write(WriteRequest::DeletePool { pool_id }).await?;
-        Ok(PoolDeleted { pool: address.name, recipe_hash, replicas: ack.replicas.to_vec() })
     }
 
     pub async fn push(

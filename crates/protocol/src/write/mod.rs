@@ -7,10 +7,13 @@
 //!
 //! The node that the client called coordinates, and is also the first replica.
 
+mod contributions;
 mod coordinator;
 mod files;
 mod pins;
 mod plan;
+mod pools;
+mod recall;
 mod replica;
 
 use std::{collections::BTreeSet, time::Duration};
@@ -20,6 +23,9 @@ pub(crate) use coordinator::Write;
 use mergemesh_crdt::{Pin, PoolFiles};
 use mergemesh_types::{BlobRef, Hash, Weight};
 pub use pins::PinError;
+pub use pools::PoolError;
+use recall::RecalledBlobs;
+pub use recall::{BlobOwner, GoneBlobs};
 pub(crate) use replica::Lease;
 
 use crate::Core;
@@ -42,8 +48,21 @@ pub enum WriteRequest {
     },
     SetFiles(PoolFiles),
     Revoke(mergemesh_crdt::Revocation),
-    DeletePool {
+    /// `revision` is the pool's revision that the client observed. A restore raises it.
+    SoftDeletePool {
         pool_id: Hash,
+        revision: u32,
+    },
+    /// `None` purges the pool at any revision.
+    PurgePool {
+        pool_id: Hash,
+        revision: Option<u32>,
+    },
+    RestorePool {
+        pool_id: Hash,
+        revision: u32,
+        /// The blobs that the client accepts as gone.
+        skipped_blobs: BTreeSet<Hash>,
     },
     Push {
         pool_id: Hash,
@@ -124,6 +143,18 @@ pub enum WriteError {
         "contribution {contribution_id} belongs to team {owner:?}; only that team or an admin may retract it"
     )]
     Forbidden { contribution_id: Hash, owner: String },
+    #[error(
+        "an admin retracted contribution {contribution_id}, so only an admin may resubmit these bytes"
+    )]
+    ResubmissionForbidden { contribution_id: Hash },
+    #[error(
+        "the pool has a record that this node's release does not know; upgrade this node. Nothing was changed"
+    )]
+    RequiresUpgrade,
+    #[error("no reachable node supplies the bytes of {0}; nothing was changed")]
+    PayloadsGone(GoneBlobs),
+    #[error(transparent)]
+    Pool(#[from] PoolError),
     #[error(transparent)]
     Pin(#[from] PinError),
 }

@@ -40,6 +40,9 @@ impl Core {
         let existing = element.filter(|element| element.get_live().is_some());
         let existing = existing.and_then(|element| element.pin.as_ref());
         let namesake = pins.iter_named(&name).find_map(PinElement::get_live);
+        // Without the unpins, a sole surviving replica could have several versions under the name.
+        let unpins = pins.iter_named(&name).filter_map(|element| element.unpin.as_ref());
+        plan.records.extend(unpins.map(|(_, record)| record.clone()));
         let error = match (existing, namesake) {
             _ if pin.revision > open_revision => PinError::NotObserved { name },
             // The blobs differ only if one node has computed a wrong model.
@@ -75,7 +78,7 @@ impl Core {
         let pool_record_count = plan.records.len();
         plan.is_duplicate = true;
         for element in pins.iter_named(name) {
-            let Some((_, pin)) = &element.pin else { continue };
+            let Some((pin_record, pin)) = &element.pin else { continue };
             let (set_digest, revision) =
                 (pin.set_digest, selected_revision.unwrap_or(pin.revision));
             if selected_digest.is_some_and(|digest| digest != set_digest) || revision > pin.revision
@@ -88,6 +91,8 @@ impl Core {
                 let name = name.to_owned();
                 self.create_record(&Operation::Unpin { pool_id, name, set_digest, revision })
             }));
+            // A repin reads the next revision from the listing, which needs the pin.
+            plan.records.push(pin_record.clone());
         }
         if plan.records.len() == pool_record_count {
             return Err(PinError::NotObserved { name: name.to_owned() }.into());

@@ -1,6 +1,9 @@
 //! A node's part in a write that some node coordinates.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use mergemesh_crdt::Record;
 use mergemesh_types::Hash;
@@ -19,7 +22,9 @@ const VERIFICATION_VALIDITY: Duration = Duration::from_millis(100);
 type LeaseKey = (LinkId, RequestId);
 
 pub(crate) struct Lease {
-    blobs: Vec<LeasedBlob>,
+    blobs: BTreeMap<Hash, LeasedBlob>,
+    /// The blobs that were not verified and durable at their last check.
+    unsecured_hashes: BTreeSet<Hash>,
     verified_after: Duration,
     expiry: Duration,
     poll_ms: u64,
@@ -30,7 +35,13 @@ pub(crate) struct Lease {
 
 impl Lease {
     fn includes_blob(&self, hash: &Hash) -> bool {
-        self.blobs.iter().any(|leased| leased.blob.hash == *hash)
+        self.blobs.contains_key(hash)
+    }
+
+    /// Every blob is verified at least once since the start: a power loss can undo a repair.
+    fn get_verification_time(&self, hash: &Hash) -> Duration {
+        let must_reverify = self.blobs.get(hash).is_some_and(|leased| leased.must_reverify);
+        if must_reverify { self.verified_after } else { Duration::ZERO }
     }
 }
 
@@ -67,9 +78,16 @@ impl Core {
         blobs.iter().for_each(|leased| self.fetch_blob(leased.blob, true));
         let verified_after = self.now.saturating_sub(VERIFICATION_VALIDITY);
         let expiry = self.now + LEASE_TIMEOUT;
-        let lease =
-            Lease { blobs, verified_after, expiry, poll_ms, is_prepared: false, records: None };
-        let lease = self.leases.entry(key).or_insert(lease);
+        let lease = self.leases.entry(key).or_insert_with(|| Lease {
+            // An upload that equals the base comes after it, so it is still verified again.
+            blobs: blobs.iter().map(|leased| (leased.blob.hash, *leased)).collect(),
+            unsecured_hashes: BTreeSet::new(),
+            verified_after,
+            expiry,
+            poll_ms,
+            is_prepared: false,
+            records: None,
+        });
         (lease.expiry, lease.poll_ms) = (expiry, poll_ms);
         self.advance_lease(key, true);
     }
@@ -98,13 +116,10 @@ impl Core {
     /// Reports a change of the lease's status, or its status in any case if `is_polled`.
     fn advance_lease(&mut self, key: LeaseKey, is_polled: bool) {
         let Some(mut lease) = self.leases.remove(&key) else { return };
-        let mut is_secured = true;
-        for leased in &lease.blobs {
-            // Every blob is verified at least once since the start: a power loss can undo a repair.
-            let verified_after =
-                if leased.must_reverify { lease.verified_after } else { Duration::ZERO };
-            is_secured &= self.secure_blob(leased.blob.hash, verified_after);
-        }
+        lease.unsecured_hashes = (lease.blobs.keys().copied())
+            .filter(|hash| !self.secure_blob(*hash, lease.get_verification_time(hash)))
+            .collect();
+        let is_secured = lease.unsecured_hashes.is_empty();
         let was_prepared = std::mem::replace(&mut lease.is_prepared, is_secured);
         let status = if let Some(records) = &lease.records {
             let mut unsynced = records
@@ -124,9 +139,10 @@ impl Core {
         } else if is_secured {
             ReplicaStatus::Prepared
         } else {
-            let progress =
-                lease.blobs.iter().map(|leased| self.count_present_chunks(&leased.blob)).sum();
-            ReplicaStatus::Preparing { progress }
+            let chunk_counts =
+                lease.blobs.values().map(|leased| self.count_present_chunks(&leased.blob));
+            let secured_count = (lease.blobs.len() - lease.unsecured_hashes.len()) as u64;
+            ReplicaStatus::Preparing { progress: chunk_counts.sum::<u64>() + secured_count }
         };
         self.leases.insert(key, lease);
         if matches!(status, ReplicaStatus::Committed | ReplicaStatus::Failed) {
@@ -142,7 +158,16 @@ impl Core {
 
     pub(crate) fn advance_blob_leases(&mut self, hash: &Hash) {
         for key in self.list_leases(|_, lease| lease.includes_blob(hash)) {
-            self.advance_lease(key, false);
+            // A restore leases thousands of blobs, so only the last one checks all of them again.
+            let Some(lease) = self.leases.get(&key) else { continue };
+            let is_secured = self.secure_blob(*hash, lease.get_verification_time(hash));
+            let Some(lease) = self.leases.get_mut(&key) else { continue };
+            if is_secured {
+                lease.unsecured_hashes.remove(hash);
+            }
+            if lease.unsecured_hashes.is_empty() || lease.records.is_some() {
+                self.advance_lease(key, false);
+            }
         }
     }
 
@@ -159,8 +184,8 @@ impl Core {
     }
 
     pub(crate) fn release_lease(&mut self, key: LeaseKey) {
-        for leased in self.leases.remove(&key).map(|lease| lease.blobs).unwrap_or_default() {
-            self.release_blob(leased.blob.hash);
+        for hash in self.leases.remove(&key).into_iter().flat_map(|lease| lease.blobs.into_keys()) {
+            self.release_blob(hash);
         }
     }
 

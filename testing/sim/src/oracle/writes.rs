@@ -71,7 +71,7 @@ fn is_origin(request: &WriteRequest, operation: &Operation) -> bool {
         (WriteRequest::CreatePool { name, recipe, base }, Operation::CreatePool(definition)) => {
             (name, recipe, base) == (&definition.name, &definition.recipe, &definition.base)
         }
-        (WriteRequest::DeletePool { pool_id }, Operation::DeletePool { pool_id: deleted_id }) => {
+        (WriteRequest::PurgePool { pool_id, .. }, Operation::PurgePool { pool_id: deleted_id }) => {
             pool_id == deleted_id
         }
         (
@@ -87,6 +87,14 @@ fn is_origin(request: &WriteRequest, operation: &Operation) -> bool {
             Operation::Retract { pool_id: record_pool_id, payload_hash, revision, team },
         ) => {
             (pool_id, &requester.team) == (record_pool_id, team)
+                && *contribution_id == derive_contribution_id(payload_hash, *revision)
+        }
+        (
+            WriteRequest::Retract { pool_id, contribution_id, requester },
+            Operation::RestrictResubmission { pool_id: record_pool_id, payload_hash, revision },
+        ) => {
+            requester.is_admin
+                && pool_id == record_pool_id
                 && *contribution_id == derive_contribution_id(payload_hash, *revision)
         }
         (WriteRequest::SetFiles(files), Operation::SetFiles(stored)) => files == stored,
@@ -199,7 +207,10 @@ impl World {
             WriteRequest::SetFiles(ref files) => {
                 Some(Subject::Files { pool_id: files.pool_id, bundle_hash: files.bundle.hash })
             }
-            WriteRequest::DeletePool { pool_id } => Some(Subject::Deletion(pool_id)),
+            WriteRequest::PurgePool { pool_id, .. } => Some(Subject::Deletion(pool_id)),
+            WriteRequest::SoftDeletePool { .. } | WriteRequest::RestorePool { .. } => {
+                unreachable!("the workload only purges pools")
+            }
             WriteRequest::Revoke(ref revocation) => {
                 Some(Subject::Revocation(hash_tokens(&revocation.tokens)))
             }

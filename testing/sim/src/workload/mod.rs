@@ -70,7 +70,7 @@ impl Workload {
             WriteRequest::CreatePool { .. } if !self.pool_ids.contains(&ack.subject_id) => {
                 self.pool_ids.push(ack.subject_id);
             }
-            WriteRequest::DeletePool { pool_id } => self.pool_ids.retain(|id| *id != pool_id),
+            WriteRequest::PurgePool { pool_id, .. } => self.pool_ids.retain(|id| *id != pool_id),
             _ => {}
         }
         self.acks.push(Acknowledgement {
@@ -157,7 +157,7 @@ impl World {
             (35..45, Some(push)) => self.resubmit_payload(push),
             (45..47, _) => self.create_pools(),
             (47, _) if self.draw_bool(0.5) => {
-                self.send_with_duplicates(WriteRequest::DeletePool { pool_id });
+                self.send_with_duplicates(WriteRequest::PurgePool { pool_id, revision: None });
             }
             (48..50, _) => {
                 let (node, is_query) = (self.draw_node(), self.rng.random());

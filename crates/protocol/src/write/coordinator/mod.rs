@@ -90,6 +90,7 @@ impl Write {
 
     fn get_disk_time(&self) -> Duration {
         let size: u64 = self.request.list_uploaded_blobs().iter().map(|blob| blob.size).sum();
+        let size = size.saturating_add(self.plan.recalled.total_size);
         Duration::from_secs_f64(size as f64 / NOMINAL_DISK_BYTES_PER_SECOND)
     }
 
@@ -290,6 +291,16 @@ impl Core {
         );
         if write.deadline.is_recovering(self.now) {
             return None;
+        }
+        // A failed replica holds no lease, and so fetches nothing.
+        let local = write.replicas.first().filter(|local| {
+            write.phase == Phase::Preparing
+                && matches!(local.status, ReplicaStatus::Preparing { .. })
+        });
+        if let Some(gone) =
+            local.and_then(|local| self.find_gone_blobs(&write.plan, local.selected_at))
+        {
+            return Some(Err(WriteError::PayloadsGone(gone)));
         }
         let has_failed = write.deadline.has_expired(self.now, write.phase != Phase::Committing)
             || write.has_unreplaced_failure(self.now)

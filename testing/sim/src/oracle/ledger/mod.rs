@@ -66,7 +66,7 @@ impl Ledger {
                 self.pools.entry(definition.compute_pool_id()).or_default().base =
                     Some(definition.base);
             }
-            Some(Operation::DeletePool { pool_id }) => {
+            Some(Operation::PurgePool { pool_id }) => {
                 self.pools.entry(pool_id).or_default().is_deleted = true;
             }
             Some(Operation::Add(add)) => {

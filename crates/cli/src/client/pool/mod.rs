@@ -1,15 +1,17 @@
-//! `pool create`, `list`, `show` and `delete`.
+//! `pool create`, `list` and `show`.
+
+mod deletion;
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Subcommand;
-use mergemesh_api::{ErrorCode, PoolAddress, PoolSummary};
+use mergemesh_api::{ConflictingFiles, ErrorCode, PoolAddress, PoolSummary};
 use mergemesh_checkpoint::Source;
 use mergemesh_client::Client;
 use serde_json::{Value, json};
 
-use super::prefix::resolve_pool;
+use super::{prefix::resolve_pool, versions::create_table};
 use crate::{
     output::{Output, SavedWrite, format_fields, join_values},
     prepare::PayloadFile,
@@ -29,11 +31,27 @@ pub enum PoolCommand {
         recipe: RecipeArguments,
     },
     /// List the pools
-    List,
+    List {
+        /// List the deleted pools that can be restored or purged
+        #[arg(long)]
+        deleted: bool,
+    },
     /// Show a pool's recipe, counts and served version
     Show { pool: String },
-    /// Delete a pool and its contributions from every node (admin)
-    Delete { pool: String },
+    /// Stop serving a pool on every node. Its bytes are retained for `pool restore` (admin)
+    Delete {
+        pool: String,
+        /// Free the space at once and for good, also of a pool that is already deleted
+        #[arg(long)]
+        purge: bool,
+    },
+    /// Bring back a deleted pool with its contributions, retractions and pins (admin)
+    Restore {
+        pool: String,
+        /// Restore it even if some bytes are gone. They are pending until they are pushed again
+        #[arg(long)]
+        allow_missing: bool,
+    },
 }
 
 pub async fn run_command(client: &Client, command: PoolCommand, output: Output) -> Result<()> {
@@ -41,22 +59,20 @@ pub async fn run_command(client: &Client, command: PoolCommand, output: Output) 
         PoolCommand::Create { pool, base, recipe } => {
             create_pool(client, &pool, &base, recipe, output).await
         }
-        PoolCommand::List => {
+        PoolCommand::List { deleted: false } => {
             let list = client.list_pools().await?;
             let header =
                 ["POOL", "RECIPE", "STRATEGY", "BASE BYTES", "LIVE", "PENDING", "RETRACTED"];
-            let mut rows = vec![header.map(String::from).to_vec()];
-            rows.extend(list.pools.iter().map(format_pool_row));
-            output.print_result(&list, rows)
+            output
+                .print_result(&list, create_table(&header, list.pools.iter().map(format_pool_row)))
         }
+        PoolCommand::List { deleted: true } => deletion::list_deleted_pools(client, output).await,
         PoolCommand::Show { pool } => show_pool(client, &pool, output).await,
-        PoolCommand::Delete { pool } => {
-            let deleted = client.delete_pool(&resolve_pool(client, &pool).await?).await?;
-            let rows = format_fields!(
-                "deleted" => format!("{}@{}", deleted.pool, deleted.recipe_hash),
-                "replicas" => join_values(&deleted.replicas, " "),
-            );
-            output.print_result(&deleted, rows)
+        PoolCommand::Delete { pool, purge } => {
+            deletion::delete_pool(client, &pool, purge, output).await
+        }
+        PoolCommand::Restore { pool, allow_missing } => {
+            deletion::restore_pool(client, &pool, allow_missing, output).await
         }
     }
 }
@@ -80,7 +96,7 @@ async fn create_pool(
     );
     let mut file_names = Vec::new();
     if !file_paths.is_empty() {
-        let pool = PoolAddress { name: name.to_owned(), recipe_hash: Some(created.recipe_hash) };
+        let pool = PoolAddress::with_generation(name, created.recipe_hash, created.generation);
         let stored = client.store_files(&pool, &file_paths).await.context(SavedWrite(
             "the pool exists, but storing its config and tokenizer files failed".into(),
         ))?;
@@ -105,7 +121,17 @@ fn format_pool_row(summary: &PoolSummary) -> Vec<String> {
         summary.live_count.to_string(),
         summary.pending_count.to_string(),
         summary.retracted_count.to_string(),
+        if summary.conflicting_files.is_empty() { "" } else { "(files conflict)" }.to_owned(),
     ]
+}
+
+pub fn format_file_conflicts(conflicts: &[ConflictingFiles]) -> Vec<Vec<String>> {
+    let format_conflict = |ConflictingFiles { bundle_hash, files, .. }: &ConflictingFiles| {
+        let names = join_values(&files.iter().map(|file| &file.name).collect::<Vec<_>>(), " ");
+        let text = format!("not served, but kept at /v1/payloads/{bundle_hash}: {names}");
+        format_fields!("files conflict" => text)
+    };
+    conflicts.iter().flat_map(format_conflict).collect()
 }
 
 async fn show_pool(client: &Client, pool: &str, output: Output) -> Result<()> {
@@ -115,7 +141,7 @@ async fn show_pool(client: &Client, pool: &str, output: Output) -> Result<()> {
         Err(error) if error.get_code() == Some(ErrorCode::CatchingUp) => None,
         result => Some(result?),
     };
-    let mut rows = format_fields!("pool" => summary.pool, "recipe hash" => summary.recipe_hash);
+    let mut rows = format_fields!("pool" => summary.pool, "recipe hash" => summary.recipe_hash, "generation" => summary.generation);
     for (name, value) in summary.recipe.as_object().into_iter().flatten() {
         rows.push(vec![format!("{}:", name.replace('_', " ")), format_value(value)]);
     }
@@ -126,6 +152,7 @@ async fn show_pool(client: &Client, pool: &str, output: Output) -> Result<()> {
         "retracted" => summary.retracted_count,
     ));
     rows.extend(summary.problems.iter().flat_map(|problem| format_fields!("problem" => problem)));
+    rows.extend(format_file_conflicts(&summary.conflicting_files));
     if let Some(version) = version {
         rows.extend(format_fields!(
             "set digest" => version.set_digest,
