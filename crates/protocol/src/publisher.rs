@@ -192,7 +192,12 @@ impl Core {
             let payloads = missing_blobs.iter().skip(usize::from(publisher.missing_base.is_some()));
             publisher.awaited_blobs = payloads.map(|blob| blob.hash).collect();
         }
+        let (requires_upgrade, blobs) = (pool.requires_upgrade(), Vec::from_iter(pool.iter_blobs()));
+        blobs.iter().for_each(|blob| self.end_retention(&blob.hash));
         self.publishers.insert(pool_id, publisher);
+        if requires_upgrade {
+            self.stop_pool_for_upgrade(pool_id);
+        }
         self.fetch_pool_files(&pool_id);
         missing_blobs.into_iter().for_each(|blob| self.fetch_blob(blob, false));
         self.fetch_pinned_blobs(&pool_id);
@@ -205,9 +210,7 @@ impl Core {
             Change::PoolCreated(pool_id) => self.start_publisher(pool_id, false),
             Change::Files(pool_id) => self.fetch_pool_files(&pool_id),
             Change::PoolPurged(_) | Change::BlobUse(_) => self.release_all_blobs(),
-            Change::UpgradeRequired(pool_id) => {
-                tracing::error!(%pool_id, "the pool has a record of an unknown kind; upgrade this node");
-            }
+            Change::UpgradeRequired(pool_id) => self.stop_pool_for_upgrade(pool_id),
             Change::PoolDeleted(pool_id) => {
                 self.publishers.remove(&pool_id);
                 self.emit(Effect::RemovePool { pool_id });
@@ -246,6 +249,7 @@ impl Core {
                 publisher.set_ready(contribution_id, Some(live.contribution));
             }
             self.end_offer_protection(&payload_hash);
+            self.end_retention(&payload_hash);
             self.fetch_blob(live.get_payload(), false);
         } else if let Some(live) = before {
             self.release_blob(live.contribution.payload_hash);

@@ -1,8 +1,8 @@
-//! Deletion of blobs that no record, write or merge needs, and retention of those that a
-//! checkpoint may need after a restart.
+//! Deletion of blobs that no record, write or merge needs, and eviction of retained ones.
 
 use std::time::Duration;
 
+use mergemesh_crdt::BlobUse;
 use mergemesh_types::Hash;
 
 use super::Durability;
@@ -17,7 +17,8 @@ impl Core {
         if self.pools.is_referenced(&hash) {
             return;
         }
-        if self.blobs.is_held(&hash) || self.is_leased(&hash) || self.is_offered(&hash) {
+        let is_saved = self.blobs.is_held(&hash) || self.blobs.repaired_files.contains_key(&hash);
+        if is_saved || self.is_leased(&hash) || self.is_offered(&hash) {
             self.blobs.garbage.insert(hash, self.now + COLLECTION_DELAY);
         } else {
             self.delete_blob(&hash);
@@ -40,22 +41,69 @@ impl Core {
         let now = self.now;
         let due: Vec<_> = self.blobs.garbage.extract_if(.., |_, due| *due <= now).collect();
         for (hash, _) in due {
-            if self.pools.is_referenced(&hash) {
+            if self.update_retention(hash, false) {
                 continue;
-            } else if self.is_leased(&hash)
-                || self.is_offered(&hash)
-                || self.is_needed_by_merge(&hash)
-            {
+            } else if self.is_in_use(&hash) {
                 self.blobs.garbage.insert(hash, now + RECHECK_INTERVAL);
             } else {
                 self.delete_blob(&hash);
             }
         }
+        if self.blobs.retention.is_check_due(now) {
+            let max_size = self.config.retention.max_size;
+            let is_evictable = |hash: &Hash| self.is_evictable(hash);
+            self.evict_blobs(self.blobs.retention.select_excess(now, max_size, is_evictable));
+            self.blobs.retention.schedule_check(max_size, now + RECHECK_INTERVAL);
+        }
     }
 
-    /// Deletes the unneeded blobs whose check is due.
-    pub(crate) fn evict_retained_blobs(&mut self, _size: u64) {
-        self.collect_garbage();
+    fn is_in_use(&self, hash: &Hash) -> bool {
+        self.is_leased(hash) || self.is_offered(hash) || self.is_needed_by_merge(hash)
+    }
+
+    fn is_evictable(&self, hash: &Hash) -> bool {
+        matches!(self.pools.get_blob_use(hash), BlobUse::Retained { .. }) && !self.is_in_use(hash)
+    }
+
+    /// Returns whether the records keep the blob. The period of one that `was_restored` from the
+    /// disk counts from its removal's timestamp; otherwise no wall clock can shorten it.
+    pub(super) fn update_retention(&mut self, hash: Hash, was_restored: bool) -> bool {
+        let blob_use = self.pools.get_blob_use(&hash);
+        let is_repair = self.blobs.repaired_files.contains_key(&hash);
+        let repair = self.blobs.transfers.get(&hash).filter(|_| is_repair);
+        let saved_blob = self.get_file(&hash).map(|file| file.blob).or(repair.map(|t| t.blob));
+        if let (BlobUse::Retained { removed_at_ms, .. }, Some(blob)) = (blob_use, saved_blob) {
+            let age_ms = if was_restored { self.unix_ms.saturating_sub(removed_at_ms) } else { 0 };
+            let period = self.config.retention.deleted_pool_period;
+            let expiry = self.now + period.saturating_sub(Duration::from_millis(age_ms));
+            self.blobs.retention.insert_blob(blob, blob_use, expiry);
+        } else {
+            self.blobs.retention.remove_blob(&hash);
+        }
+        blob_use == BlobUse::Required || blob_use != BlobUse::Unused && saved_blob.is_some()
+    }
+
+    /// Notes that a record needs the blob again.
+    pub(crate) fn end_retention(&mut self, hash: &Hash) {
+        self.blobs.retention.remove_blob(hash);
+    }
+
+    pub(crate) fn evict_retained_blobs(&mut self, size: u64) {
+        let hashes = self.blobs.retention.select_for_space(size, |hash| self.is_evictable(hash));
+        self.evict_blobs(hashes);
+    }
+
+    fn evict_blobs(&mut self, hashes: Vec<Hash>) {
+        for hash in hashes {
+            tracing::info!(payload_hash = %hash, "evicting a retained payload");
+            self.counters.evicted_blobs += 1;
+            self.delete_blob(&hash);
+        }
+    }
+
+    /// Returns the bytes that users have removed and that an eviction can free.
+    pub fn get_retained_size(&self) -> u64 {
+        self.blobs.retention.get_size()
     }
 
     pub(crate) fn sync_all_blobs(&mut self) {
@@ -76,6 +124,7 @@ impl Core {
 
     fn delete_blob(&mut self, hash: &Hash) {
         self.blobs.seedings.remove(hash);
+        self.blobs.retention.remove_blob(hash);
         self.blobs.repaired_files.remove(hash);
         self.blobs.recovery.pending_blobs.remove(hash);
         let partial_file = self.remove_transfer(hash).and_then(|transfer| transfer.get_file());

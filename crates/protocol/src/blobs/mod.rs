@@ -8,6 +8,7 @@ mod exchange;
 mod garbage;
 mod offer;
 mod recovery;
+mod retention;
 mod route;
 mod scheduler;
 mod scrub;
@@ -22,10 +23,11 @@ use std::{
 
 use mergemesh_types::{BlobFile, Hash, count_chunks};
 
-pub use self::transfer::UNAVAILABLE_TIMEOUT;
+pub use self::{retention::RetentionConfig, transfer::UNAVAILABLE_TIMEOUT};
 use self::{
     offer::Offers,
     recovery::Recovery,
+    retention::Retention,
     scheduler::Scheduler,
     scrub::Scrub,
     seeding::Seeding,
@@ -66,6 +68,7 @@ pub(crate) struct Blobs {
     syncing_file_ids: BTreeSet<u64>,
     /// Blobs that may be unneeded, with the time at which to check.
     garbage: BTreeMap<Hash, Duration>,
+    retention: Retention,
     scrub: Scrub,
     recovery: Recovery,
     next_stall_check: Duration,

@@ -23,7 +23,9 @@ impl Core {
         let pending_blobs = hashes.filter(|hash| self.pools.is_referenced(hash)).collect();
         self.blobs.recovery = Recovery { pending_blobs, start_time: self.now };
         // From now on a removal releases its blob, so ticks need not visit every restored file.
-        self.blobs.garbage.retain(|hash, _| !self.pools.is_referenced(hash));
+        let mut garbage = std::mem::take(&mut self.blobs.garbage);
+        garbage.retain(|hash, _| !self.update_retention(*hash, true));
+        self.blobs.garbage = garbage;
     }
 
     pub(crate) fn is_recovering(&self) -> bool {
