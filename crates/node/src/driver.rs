@@ -15,7 +15,7 @@ use std::{
 
 use mergemesh_crdt::Record;
 use mergemesh_protocol::{
-    Config, Core, Effect, Event, Identity, LinkId, Now, QueryResult, RequestId, RestoredState,
+    Config, Core, Effect, Event, Identity, LinkId, Now, QueryResult, RequestId, RestoredState, RetentionConfig,
     WriteAck, WriteError,
 };
 use mergemesh_store::RecordLog;
@@ -142,6 +142,10 @@ impl Driver {
             seeds: config.seeds.iter().map(|seed| seed.as_str().into()).collect(),
             random_seed: rand::random(),
             scrub_interval: config.scrub_interval,
+            retention: RetentionConfig {
+                deleted_pool_period: config.deleted_pool_retention,
+                max_size: disk.get_space()?.1 / 100 * u64::from(config.retention_percent),
+            },
         };
         let mut core = Core::new(core_config, restored, read_clocks(start));
         if config.is_whole_fleet_start {

@@ -30,6 +30,8 @@ pub use versions::{PublishedVersion, Subscription};
 use crate::driver::Driver;
 
 pub const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
+pub const DEFAULT_DELETED_POOL_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
+pub const DEFAULT_RETENTION_PERCENT: u8 = 20;
 pub const DEFAULT_MERGE_MEMORY: usize = 512 << 20;
 pub const DEFAULT_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(45);
 
@@ -52,6 +54,10 @@ pub struct NodeConfig {
     pub snapshot_interval: Duration,
     /// The shortest time between two verifications of each stored file.
     pub scrub_interval: Duration,
+    /// How long the files of a deleted pool are retained.
+    pub deleted_pool_retention: Duration,
+    /// The share of the file system that retained files may take.
+    pub retention_percent: u8,
     /// The most bytes of model files to keep for versions that clients asked for recently.
     pub version_cache_size: u64,
 }
@@ -96,6 +102,15 @@ pub(crate) struct Disk {
     pub directory: DataDirectory,
     pub reserve: Arc<Reserve>,
     pub blobs: BlobStore,
+}
+
+impl Disk {
+    /// Returns the available and the total bytes of the data directory's file system.
+    pub fn get_space(&self) -> std::io::Result<(u64, u64)> {
+        let statistics = rustix::fs::statvfs(self.directory.get_path("."))?;
+        let convert_to_bytes = |blocks: u64| blocks.saturating_mul(statistics.f_frsize);
+        Ok((convert_to_bytes(statistics.f_bavail), convert_to_bytes(statistics.f_blocks)))
+    }
 }
 
 fn open_disk(config: &NodeConfig) -> Result<(Disk, RecordLog, RestoredState)> {

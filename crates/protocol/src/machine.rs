@@ -12,7 +12,7 @@ use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
 
 use crate::{
     Effect, Event, Identity, LinkId, Member, Message,
-    blobs::Blobs,
+    blobs::{Blobs, RetentionConfig},
     catch_up::CatchUp,
     gossip::Gossip,
     links::Links,
@@ -37,6 +37,7 @@ pub struct Config {
     pub random_seed: u64,
     /// The shortest time between two scrubs of one file.
     pub scrub_interval: Duration,
+    pub retention: RetentionConfig,
 }
 
 /// What the data directory held at the start.
@@ -69,6 +70,7 @@ pub struct Counters {
     pub backup_imports: u64,
     pub corrupt_files: u64,
     pub scrubbed_bytes: u64,
+    pub evicted_blobs: u64,
     pub discarded_merges: u64,
     pub divergence_alarms: u64,
     pub rebuilds: u64,

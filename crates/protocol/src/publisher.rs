@@ -209,12 +209,12 @@ impl Core {
             _ if !self.is_caught_up() => {}
             Change::PoolCreated(pool_id) => self.start_publisher(pool_id, false),
             Change::Files(pool_id) => self.fetch_pool_files(&pool_id),
-            Change::PoolPurged(_) | Change::BlobUse(_) => self.release_all_blobs(),
+            Change::PoolPurged(_) | Change::BlobUse(_) => self.review_deleted_pools(),
             Change::UpgradeRequired(pool_id) => self.stop_pool_for_upgrade(pool_id),
             Change::PoolDeleted(pool_id) => {
                 self.publishers.remove(&pool_id);
                 self.emit(Effect::RemovePool { pool_id });
-                self.release_all_blobs();
+                self.review_deleted_pools();
             }
             Change::Pin { before, after } => self.update_pinned_blobs(before, after),
             Change::Element { pool_id, before, after } => {

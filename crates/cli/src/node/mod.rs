@@ -16,7 +16,7 @@ use clap::Args;
 use mergemesh_api::{quote_text, validate_region_name};
 use mergemesh_auth::{ClusterKey, TokenAuthority};
 use mergemesh_http::{HttpConfig, Limits, load_tls_config, serve_http};
-use mergemesh_node::{
+use mergemesh_node::{DEFAULT_DELETED_POOL_RETENTION, DEFAULT_RETENTION_PERCENT, 
     DEFAULT_MERGE_MEMORY, DEFAULT_SCRUB_INTERVAL, DEFAULT_SNAPSHOT_INTERVAL,
     DEFAULT_VERSION_CACHE_SIZE, Node, NodeConfig, bind_listener, limit_allocator_arenas,
 };
@@ -133,7 +133,13 @@ fn create_node_config(settings: &NodeSettings, is_whole_fleet_start: bool) -> Re
     let region = settings.region.clone().unwrap_or_else(|| "default".to_owned());
     validate_region_name(&region)?;
     let seeds = settings.seed.iter().filter(|seed| !seed.trim().is_empty());
+    let retention_percent = settings.retention_percent.unwrap_or(DEFAULT_RETENTION_PERCENT);
+    ensure!(retention_percent <= 100, "--retention-percent must be at most 100, got {retention_percent}");
     Ok(NodeConfig {
+        retention_percent,
+        deleted_pool_retention: settings
+            .deleted_pool_retention
+            .map_or(DEFAULT_DELETED_POOL_RETENTION, |seconds| Duration::from_secs(seconds.into())),
         data_directory,
         cluster_key: ClusterKey::read_file(key_path)?,
         listen,

@@ -60,6 +60,12 @@ pub struct NodeSettings {
     /// The shortest time between two verifications of each stored file [default: 3600]
     #[arg(long, env = "MERGEMESH_SCRUB_INTERVAL", value_name = "SECONDS")]
     pub scrub_interval: Option<NonZeroU32>,
+    /// How long the files of a deleted pool are retained for `pool restore` [default: 604800]
+    #[arg(long, env = "MERGEMESH_DELETED_POOL_RETENTION", value_name = "SECONDS")]
+    pub deleted_pool_retention: Option<u32>,
+    /// The share of the file system that retained files may take [default: 20]
+    #[arg(long, env = "MERGEMESH_RETENTION_PERCENT", value_name = "N")]
+    pub retention_percent: Option<u8>,
     /// Disk space for the model files of recently requested versions [default: 256]
     #[arg(long, env = "MERGEMESH_VERSION_CACHE_MIB", value_name = "N")]
     pub version_cache_mib: Option<u32>,
@@ -106,6 +112,8 @@ impl NodeSettings {
             checkpoint_interval: self.checkpoint_interval.or(file.checkpoint_interval),
             io_threads: self.io_threads.or(file.io_threads),
             scrub_interval: self.scrub_interval.or(file.scrub_interval),
+            deleted_pool_retention: self.deleted_pool_retention.or(file.deleted_pool_retention),
+            retention_percent: self.retention_percent.or(file.retention_percent),
             version_cache_mib: self.version_cache_mib.or(file.version_cache_mib),
             tls_cert: self.tls_cert.or(file.tls_cert.map(resolve)),
             tls_key: self.tls_key.or(file.tls_key.map(resolve)),

@@ -20,9 +20,24 @@ impl Core {
         let is_saved = self.blobs.is_held(&hash) || self.blobs.repaired_files.contains_key(&hash);
         if is_saved || self.is_leased(&hash) || self.is_offered(&hash) {
             self.blobs.garbage.insert(hash, self.now + COLLECTION_DELAY);
-        } else {
+        } else if self.pools.get_blob_use(&hash) != BlobUse::Kept {
             self.delete_blob(&hash);
         }
+    }
+
+    /// Notes that the use of any blob of a deleted pool may have changed. A heal brings many such
+    /// records at once, so they share one pass at the next collection.
+    pub(crate) fn review_deleted_pools(&mut self) {
+        self.blobs.is_review_due = true;
+    }
+
+    /// A write that its pool's deletion did not observe keeps its copies as nodes are replaced.
+    fn fetch_kept_blobs(&mut self) {
+        let pools = self.pools.iter_created().map(|(.., pool)| pool);
+        let deleted = pools.filter(|pool| pool.is_deleted() && !pool.lifecycle.is_purged());
+        let blobs = deleted.flat_map(|pool| pool.iter_blobs());
+        let kept = blobs.filter(|blob| self.pools.get_blob_use(&blob.hash) == BlobUse::Kept);
+        kept.collect::<Vec<_>>().into_iter().for_each(|blob| self.fetch_blob(blob, false));
     }
 
     /// Releases every blob for which no check is scheduled.
@@ -37,6 +52,10 @@ impl Core {
     pub(super) fn collect_garbage(&mut self) {
         if !self.is_caught_up() {
             return;
+        }
+        if std::mem::take(&mut self.blobs.is_review_due) {
+            self.release_all_blobs();
+            self.fetch_kept_blobs();
         }
         let now = self.now;
         let due: Vec<_> = self.blobs.garbage.extract_if(.., |_, due| *due <= now).collect();
@@ -75,12 +94,12 @@ impl Core {
         if let (BlobUse::Retained { removed_at_ms, .. }, Some(blob)) = (blob_use, saved_blob) {
             let age_ms = if was_restored { self.unix_ms.saturating_sub(removed_at_ms) } else { 0 };
             let period = self.config.retention.deleted_pool_period;
-            let expiry = self.now + period.saturating_sub(Duration::from_millis(age_ms));
+            let expiry = self.now.saturating_add(period.saturating_sub(Duration::from_millis(age_ms)));
             self.blobs.retention.insert_blob(blob, blob_use, expiry);
         } else {
             self.blobs.retention.remove_blob(&hash);
         }
-        blob_use == BlobUse::Required || blob_use != BlobUse::Unused && saved_blob.is_some()
+        blob_use >= BlobUse::Kept || blob_use != BlobUse::Unused && saved_blob.is_some()
     }
 
     /// Notes that a record needs the blob again.

@@ -68,6 +68,7 @@ pub(crate) struct Blobs {
     syncing_file_ids: BTreeSet<u64>,
     /// Blobs that may be unneeded, with the time at which to check.
     garbage: BTreeMap<Hash, Duration>,
+    is_review_due: bool,
     retention: Retention,
     scrub: Scrub,
     recovery: Recovery,

@@ -26,6 +26,7 @@ impl Core {
         let mut garbage = std::mem::take(&mut self.blobs.garbage);
         garbage.retain(|hash, _| !self.update_retention(*hash, true));
         self.blobs.garbage = garbage;
+        self.review_deleted_pools();
     }
 
     pub(crate) fn is_recovering(&self) -> bool {

@@ -15,9 +15,10 @@ pub struct RetentionConfig {
     pub max_size: u64,
 }
 
+/// Retains everything without limit.
 impl Default for RetentionConfig {
     fn default() -> Self {
-        Self { deleted_pool_period: Duration::from_secs(7 * 24 * 3600), max_size: u64::MAX }
+        Self { deleted_pool_period: Duration::MAX, max_size: u64::MAX }
     }
 }
 
