@@ -27,3 +27,13 @@ healthy fleet then refused writes that needed a refresh. Deferred records no lon
 
 The fault scenarios include a stream of retractions that is faster than the merge, and require every node to keep
 publishing.
+
+## Long merges
+
+With merges of 30 s or more, a deferred retraction outlasted the write's progress timeout and got `outcome_unknown` on a healthy
+fleet. The obsolete merge before it also ran to its end. Three changes:
+
+- A replica reports `Deferred`, which counts as progress.
+- A merge is cancelled as soon as a stored retraction makes it obsolete.
+- Deferral starts only when cancelled merges have taken as long as a merge, or 1 s. Deferring after the first cancellation was the
+  first idea, but then the third of three retractions within 10 ms would wait a whole merge for its acknowledgement.

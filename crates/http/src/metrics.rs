@@ -151,6 +151,7 @@ impl Metrics {
             ("links", "Links to other nodes", internals.link_count as u64),
             ("payloads", "Verified bases and deltas on disk", internals.held_blob_count as u64),
             ("transfers", "Payloads being fetched", internals.transfer_count as u64),
+            ("retained_bytes", "Removed payloads that can be evicted", internals.retained_size),
             ("accumulator_bytes", "Accumulators in memory", internals.accumulator_size as u64),
             (
                 "withdrawn_pools",
@@ -174,6 +175,7 @@ impl Metrics {
             ("hedged_replicas", "Replicas added to a slow write", counters.hedged_replicas),
             ("hedged_chunks", "Chunks requested from a second source", counters.hedged_chunks),
             ("corrupt_files", "Stored files that failed verification", counters.corrupt_files),
+            ("evicted_payloads", "Retained payloads that were deleted", counters.evicted_blobs),
             ("scrubbed_bytes", "Bytes verified in the background", counters.scrubbed_bytes),
             ("discarded_merges", "Merges that were not published", counters.discarded_merges),
             (

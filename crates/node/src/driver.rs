@@ -15,8 +15,8 @@ use std::{
 
 use mergemesh_crdt::Record;
 use mergemesh_protocol::{
-    Config, Core, Effect, Event, Identity, LinkId, Now, QueryResult, RequestId, RestoredState, RetentionConfig,
-    WriteAck, WriteError,
+    Config, Core, Effect, Event, Identity, LinkId, Now, QueryResult, RequestId, RestoredState,
+    RetentionConfig, WriteAck, WriteError,
 };
 use mergemesh_store::RecordLog;
 use mergemesh_types::Hash;

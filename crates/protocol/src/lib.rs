@@ -39,7 +39,7 @@ mod sync;
 mod upgrade;
 mod write;
 
-pub use blobs::UNAVAILABLE_TIMEOUT;
+pub use blobs::{RetentionConfig, UNAVAILABLE_TIMEOUT};
 pub use directory::Member;
 pub use effect::{Effect, MergeJob};
 pub use event::{Event, MergeFailure, MergeOutput};

@@ -192,7 +192,8 @@ impl Core {
             let payloads = missing_blobs.iter().skip(usize::from(publisher.missing_base.is_some()));
             publisher.awaited_blobs = payloads.map(|blob| blob.hash).collect();
         }
-        let (requires_upgrade, blobs) = (pool.requires_upgrade(), Vec::from_iter(pool.iter_blobs()));
+        let (requires_upgrade, blobs) =
+            (pool.requires_upgrade(), Vec::from_iter(pool.iter_blobs()));
         blobs.iter().for_each(|blob| self.end_retention(&blob.hash));
         self.publishers.insert(pool_id, publisher);
         if requires_upgrade {

@@ -16,9 +16,10 @@ use clap::Args;
 use mergemesh_api::{quote_text, validate_region_name};
 use mergemesh_auth::{ClusterKey, TokenAuthority};
 use mergemesh_http::{HttpConfig, Limits, load_tls_config, serve_http};
-use mergemesh_node::{DEFAULT_DELETED_POOL_RETENTION, DEFAULT_RETENTION_PERCENT, 
-    DEFAULT_MERGE_MEMORY, DEFAULT_SCRUB_INTERVAL, DEFAULT_SNAPSHOT_INTERVAL,
-    DEFAULT_VERSION_CACHE_SIZE, Node, NodeConfig, bind_listener, limit_allocator_arenas,
+use mergemesh_node::{
+    DEFAULT_DELETED_POOL_RETENTION, DEFAULT_MERGE_MEMORY, DEFAULT_RETENTION_PERCENT,
+    DEFAULT_SCRUB_INTERVAL, DEFAULT_SNAPSHOT_INTERVAL, DEFAULT_VERSION_CACHE_SIZE, Node,
+    NodeConfig, bind_listener, limit_allocator_arenas,
 };
 use settings::{LogFormat, NodeSettings};
 use tokio::net::unix::pipe;
@@ -134,7 +135,10 @@ fn create_node_config(settings: &NodeSettings, is_whole_fleet_start: bool) -> Re
     validate_region_name(&region)?;
     let seeds = settings.seed.iter().filter(|seed| !seed.trim().is_empty());
     let retention_percent = settings.retention_percent.unwrap_or(DEFAULT_RETENTION_PERCENT);
-    ensure!(retention_percent <= 100, "--retention-percent must be at most 100, got {retention_percent}");
+    ensure!(
+        retention_percent <= 100,
+        "--retention-percent must be at most 100, got {retention_percent}"
+    );
     Ok(NodeConfig {
         retention_percent,
         deleted_pool_retention: settings

@@ -26,6 +26,7 @@ pub struct NodeMetrics {
     pub link_count: usize,
     pub held_blob_count: usize,
     pub transfer_count: usize,
+    pub retained_size: u64,
     /// Pools that are not served because peers contradict this node's model.
     pub withdrawn_pool_count: usize,
 }
@@ -154,6 +155,7 @@ impl Node {
             link_count: core.count_links(),
             held_blob_count,
             transfer_count,
+            retained_size: core.get_retained_size(),
             withdrawn_pool_count: core.list_withdrawn_pools().len(),
         }
     }

@@ -46,8 +46,6 @@ impl Node {
 
     /// Returns the available and the total bytes of the data directory's file system.
     pub fn get_disk_space(&self) -> io::Result<(u64, u64)> {
-        let statistics = rustix::fs::statvfs(self.0.disk.directory.get_path("."))?;
-        let convert_to_bytes = |blocks: u64| blocks.saturating_mul(statistics.f_frsize);
-        Ok((convert_to_bytes(statistics.f_bavail), convert_to_bytes(statistics.f_blocks)))
+        self.0.disk.get_space()
     }
 }

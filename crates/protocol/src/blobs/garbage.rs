@@ -94,7 +94,8 @@ impl Core {
         if let (BlobUse::Retained { removed_at_ms, .. }, Some(blob)) = (blob_use, saved_blob) {
             let age_ms = if was_restored { self.unix_ms.saturating_sub(removed_at_ms) } else { 0 };
             let period = self.config.retention.deleted_pool_period;
-            let expiry = self.now.saturating_add(period.saturating_sub(Duration::from_millis(age_ms)));
+            let expiry =
+                self.now.saturating_add(period.saturating_sub(Duration::from_millis(age_ms)));
             self.blobs.retention.insert_blob(blob, blob_use, expiry);
         } else {
             self.blobs.retention.remove_blob(&hash);

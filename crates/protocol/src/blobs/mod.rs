@@ -23,7 +23,6 @@ use std::{
 
 use mergemesh_types::{BlobFile, Hash, count_chunks};
 
-pub use self::{retention::RetentionConfig, transfer::UNAVAILABLE_TIMEOUT};
 use self::{
     offer::Offers,
     recovery::Recovery,
@@ -33,6 +32,7 @@ use self::{
     seeding::Seeding,
     transfer::{Phase, Transfer},
 };
+pub use self::{retention::RetentionConfig, transfer::UNAVAILABLE_TIMEOUT};
 use crate::{
     ChunkSet, Core, Effect,
     message::{Availability, OfferState},

@@ -112,7 +112,8 @@ mod tests {
         let mut retention = Retention::default();
         for index in [3, 1, 2] {
             let removed_at_ms = u64::from(index);
-            let blob_use = BlobUse::Retained { is_pinned: index == 1, is_base: false, removed_at_ms };
+            let blob_use =
+                BlobUse::Retained { is_pinned: index == 1, is_base: false, removed_at_ms };
             let blob = BlobRef { hash: Hash([index; 32]), size: 10 };
             retention.insert_blob(blob, blob_use, Duration::from_secs(index.into()));
         }

@@ -45,7 +45,7 @@ impl Network {
                 seeds: Vec::new(),
                 random_seed: index as u64,
                 scrub_interval: Duration::from_secs(3600),
- retention: Default::default(),
+                retention: Default::default(),
             };
             Core::new(config, RestoredState::default(), Now::default())
         };

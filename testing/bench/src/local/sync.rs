@@ -60,7 +60,7 @@ fn create_core(index: u8, records: Vec<Record>) -> Core {
         seeds: Vec::new(),
         random_seed: index.into(),
         scrub_interval: Duration::from_secs(3600),
- retention: Default::default(),
+        retention: Default::default(),
     };
     Core::new(config, RestoredState { records, ..RestoredState::default() }, Now::default())
 }

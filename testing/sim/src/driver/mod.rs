@@ -83,7 +83,7 @@ impl World {
             seeds: seeds.map(|host| host.address.clone()).collect(),
             random_seed: self.rng.random(),
             scrub_interval: self.scenario.scrub_interval,
- retention: Default::default(),
+            retention: Default::default(),
         };
         let node_id = config.identity.node_id;
         if self.scenario.defect == Some(Defect::DisguiseClone)

@@ -191,7 +191,13 @@ mod tests {
                 region: format!("region-{}", index % region_count).into(),
             };
             let (identity, scrub_interval) = (create_identity(0), Duration::from_secs(3600));
-            let config = Config { identity, seeds: Vec::new(), random_seed, scrub_interval, retention: Default::default() };
+            let config = Config {
+                identity,
+                seeds: Vec::new(),
+                random_seed,
+                scrub_interval,
+                retention: Default::default(),
+            };
             let mut core = Core::new(config, RestoredState::default(), Now::default());
             for index in 1..12 {
                 core.handle_link_opened(LinkId(index), create_identity(index), None);

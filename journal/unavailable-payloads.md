@@ -1,0 +1,45 @@
+# Payloads that no node can supply, and pools that cannot be merged
+
+## Problem
+
+An independent checker found four faults of `fe223f3` with one cause: the publisher had no answer to "this will never
+arrive", and the store did not keep what the publisher had served.
+
+| Fault | Cause |
+|---|---|
+| One unrepairable payload stopped all publishing, so a retracted delta was served forever | A lost published payload blocked merges without a timeout |
+| After a kill, a ready node served a set without a contribution that it had published | A transfer that began under an upload's key kept that key in its trailer until the fsync, 1 to 5 s later. A packed blob was in memory only. The first version then waited just 5 s |
+| A restart counted empty files as held | A final name was taken as proof, and a merge from a snapshot reads no payload |
+| A pool of a newer spec kept the node unready | Readiness waited for every pool's first version |
+
+## Options
+
+**How long to wait.** 5 s, the old stall timeout, is shorter than a holder's restart plus the overlay's repair (16 s for a
+silent host). 60 s leaves nothing of the convergence promise. Kept: 20 s without a new chunk, for a running node and for a start.
+
+**A retraction while a published payload is missing.**
+
+| Option | Why not |
+|---|---|
+| Wait the 20 s | The retraction waits |
+| Omit the payload at once | Every flipped bit that coincides with a retraction would drop a contribution, although its repair takes milliseconds |
+| Subtract from the accumulators, which still hold the payload | The node would publish a set whose payload it does not hold, and differ from nodes without accumulators |
+| Omit it if no neighbor offers it within 1 s | Kept. If a neighbor does supply it, but for more than 5 s, the node withdraws its version instead |
+
+**Surviving a kill.** An fsync before each publication would put the disk on the critical path of every node. The page cache is
+enough: the check of a finished transfer now writes the hash into the trailer, and a merge ends by writing the staged
+packed blobs. Writing each packed blob on arrival was rejected, since that runs on threads that must not block.
+
+**Verifying at a start.** Reading every payload takes minutes at the customer's load. The start checks each file's size and that its
+chunk hashes combine into its hash (32 bytes for each 256 KiB), and the scrub's first pass now begins at once.
+
+## The limits of the promises
+
+- Promise 26 had no bound on its exception after a restart (5 s, after any kill). It now needs a lost payload and 20 s without a
+  supplier. A running node may now also omit a payload, but only where it used to publish nothing at all, which broke promises
+  25, 30 and 36.
+- Promise 33 said that a push of retracted bytes has no effect. A side of a partition that has not seen the retraction cannot tell it
+  from a new push, so it publishes it until the heal. The promise now says so.
+- Promise 32 holds with deferred retractions: a replica answers `Committed` only after it has stored the record. But the guarantee's
+  limit, "until it has received the retraction and merged its next version", was false for a node that defers it and is not a
+  named replica. That node publishes the one merge that was running. The limit now says so.
