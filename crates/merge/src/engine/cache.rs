@@ -20,6 +20,10 @@ pub(super) struct IndexCache {
 }
 
 impl IndexCache {
+    pub fn get_size(&self) -> usize {
+        self.size
+    }
+
     pub fn get_index(&mut self, payload_hash: &Hash) -> Option<Arc<PayloadIndex>> {
         let entry = self.entries.get_mut(payload_hash)?;
         self.use_count += 1;

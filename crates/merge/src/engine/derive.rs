@@ -17,7 +17,6 @@ use mergemesh_types::{BlobRef, ContributionSet, Hash, count_chunks};
 
 use super::{
     Engine, MergedModel, OpenPayload,
-    parallel::map_in_parallel,
     pass::Pass,
     snapshot::Snapshot,
     summed_set::SummedSet,
@@ -79,7 +78,7 @@ impl Engine {
             };
             match derivation.write_model(&*base, sink) {
                 Ok(merged) => {
-                    self.evict_indexes();
+                    self.trim_caches();
                     return Ok(merged);
                 }
                 Err(PassError::Merge(error)) => return Err(error),
@@ -124,7 +123,7 @@ impl<'a> Derivation<'a> {
             delta_count.fetch_max(pass.updater.count_deltas(), Ordering::Relaxed);
             hash
         };
-        let chunk_hashes = map_in_parallel(
+        let chunk_hashes = workers.map_with_state(
             workers.count_threads(traffic_size).min(MAX_THREAD_COUNT),
             count_chunks(size) as usize,
             || (self.create_pass(), workers.take_scratch()),
@@ -135,6 +134,8 @@ impl<'a> Derivation<'a> {
             model: BlobRef { hash: combine_chunk_hashes(&chunk_hashes), size },
             delta_count: delta_count.into_inner(),
             is_restored: self.is_restored.load(Ordering::Relaxed),
+            is_repeated: true,
+            has_lost_payload: !self.lost_payloads.is_empty(),
         })
     }
 
@@ -151,7 +152,7 @@ impl<'a> Derivation<'a> {
         if !pass.is_redrawn {
             let shape = self.engine.get_shape(tile);
             // The pages are touched before the lock is taken.
-            let mut sums = TileSums::new(shape, scratch.spare_sums.pop().unwrap_or_default());
+            let mut sums = scratch.take_sums(shape);
             let summed_set = self.engine.tiles[tile_index].lock().as_ref().map(|resident| {
                 sums.copy_from(&resident.sums);
                 resident.summed_set.clone()
@@ -166,12 +167,12 @@ impl<'a> Derivation<'a> {
                     .updater
                     .prepare_changes(snapshot.get_summed_set(tile_index), is_parallel)?
             {
-                let mut sums = TileSums::new(shape, sums.narrow);
+                let mut sums = TileSums::new(shape, sums.into_buffers());
                 snapshot.read_tile(tile_index, &mut sums).map_err(PassError::Snapshot)?;
                 self.is_restored.store(true, Ordering::Relaxed);
                 return Ok(Some((sums, changes)));
             }
-            scratch.spare_sums.push(sums.narrow);
+            scratch.release_sums(sums);
         }
         pass.additions = pass.updater.prepare_additions(is_parallel)?;
         Ok(None)
@@ -197,7 +198,7 @@ impl<'a> Derivation<'a> {
             bytes,
             scratch,
         )?;
-        scratch.spare_sums.extend(copy.map(|(sums, _)| sums.narrow));
+        copy.into_iter().for_each(|(sums, _)| scratch.release_sums(sums));
         Ok(())
     }
 }

@@ -8,11 +8,7 @@ use std::{io, ops::Range, sync::Arc};
 use mergemesh_tensor::{ChunkSource, FloatDtype};
 use mergemesh_types::{CHUNK_SIZE, Hash};
 
-use super::{
-    kernels::decode_values,
-    trim::Trim,
-    workers::{AlignedBuffer, Scratch},
-};
+use super::{buffer::AlignedBuffer, kernels::decode_values, trim::Trim, workers::Scratch};
 
 pub(super) const BLOCK_SIZE: u64 = 8192;
 
@@ -38,6 +34,7 @@ pub(super) struct TensorTable {
 }
 
 /// What a merge needs to know about a payload. It does not depend on the set or the weight.
+#[derive(Default)]
 pub(crate) struct PayloadIndex {
     pub(super) size: u64,
     pub(super) checksums: Vec<u64>,

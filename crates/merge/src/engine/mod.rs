@@ -5,6 +5,7 @@
 //! the best of these and applies the difference, so an incremental update, a restart, a rebuild and
 //! a direct merge are one code path.
 
+mod buffer;
 mod cache;
 mod cancellation;
 mod derive;
@@ -15,6 +16,7 @@ mod parallel;
 mod pass;
 mod persist;
 mod scan;
+mod shared;
 mod snapshot;
 mod summed_set;
 mod sums;
@@ -24,22 +26,17 @@ mod update;
 mod vector;
 mod workers;
 
-use std::{collections::BTreeSet, io, path::PathBuf, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    io,
+    path::PathBuf,
+    sync::{Arc, atomic::Ordering},
+};
 
 use mergemesh_tensor::{ChunkSink, ChunkSource, Layout};
 use mergemesh_types::{BlobRef, CHUNK_SIZE, Contribution, ContributionSet, Hash};
 use parking_lot::Mutex;
 
-use self::{
-    cache::IndexCache,
-    options::Reservation,
-    pass::Pass,
-    snapshot::{Snapshot, identify_format},
-    summed_set::SummedSet,
-    sums::{Planes, Shape, TileSums},
-    tile::{Tile, TileMask},
-    update::{PassError, Updater},
-};
 pub use self::{
     cancellation::CancellationFlag,
     options::{EngineOptions, MemoryBudget, Tuning, list_simd_levels},
@@ -47,8 +44,17 @@ pub use self::{
 };
 pub(crate) use self::{
     index::PayloadIndex,
-    parallel::map_in_parallel,
     scan::{Indexer, ScanOptions},
+};
+use self::{
+    options::Reservation,
+    pass::Pass,
+    shared::EngineCache,
+    snapshot::{Snapshot, identify_format},
+    summed_set::SummedSet,
+    sums::{Planes, Shape, TileSums},
+    tile::{Tile, TileMask},
+    update::{PassError, Updater},
 };
 use crate::{
     MaskMode, MergeError, Recipe,
@@ -75,6 +81,10 @@ pub struct MergedModel {
     pub delta_count: usize,
     /// Whether accumulators were read from the snapshot.
     pub is_restored: bool,
+    /// Whether the next merge will read those deltas again.
+    pub is_repeated: bool,
+    /// Whether sums were rebuilt because a payload to subtract was missing or corrupt.
+    pub has_lost_payload: bool,
 }
 
 struct ResidentTile {
@@ -109,7 +119,7 @@ pub struct Engine {
     format: Hash,
     memory_budget: Arc<MemoryBudget>,
     tiles: Vec<Mutex<Option<ResidentTile>>>,
-    index_cache: Mutex<IndexCache>,
+    cache: Arc<EngineCache>,
     state: Mutex<State>,
     merge_lock: Mutex<()>,
     snapshot_file_lock: Mutex<()>,
@@ -125,7 +135,7 @@ impl Engine {
         let base_hash = recipe.get_base_payload_hash();
         let scan_base = || {
             let base = open_payload(&base_hash)?;
-            let indexer = Indexer::new(Layout::read(&*base)?, options.thread_count, options.tuning);
+            let indexer = Indexer::new(Layout::read(&*base)?, &options);
             let thread_count = indexer.divide_threads(1).1;
             let base_index =
                 indexer.scan_base(&*base, ScanOptions { thread_count, must_hash: false })?;
@@ -195,7 +205,7 @@ impl Engine {
                 .map(|_| Mutex::new(None))
                 .collect(),
             model_layout,
-            index_cache: Mutex::default(),
+            cache: Arc::default(),
             state: Mutex::new(state),
             merge_lock: Mutex::default(),
             snapshot_file_lock: Mutex::default(),
@@ -215,7 +225,7 @@ impl Engine {
     }
 
     pub(crate) fn insert_index(&self, payload_hash: Hash, index: PayloadIndex) {
-        self.index_cache.lock().insert_index(payload_hash, Arc::new(index));
+        self.cache.indexes.lock().insert_index(payload_hash, Arc::new(index));
     }
 
     /// Calls [`Self::advance_to_set`] for `contributions`, which have distinct ids and may be in any order.
@@ -263,9 +273,16 @@ impl Engine {
                     .with_cancellation(cancellation);
                 let pass = Pass::prepare(self, &plan, updater, is_accumulating)?;
                 let model = pass.write_model(&*base, sink)?;
-                let (delta_count, is_restored) = (pass.updater.count_deltas(), pass.is_restored());
-                self.release_caches(pass);
-                Ok(MergedModel { set_digest: plan.set_digest, model, delta_count, is_restored })
+                let merged = MergedModel {
+                    set_digest: plan.set_digest,
+                    model,
+                    delta_count: pass.updater.count_deltas(),
+                    is_restored: pass.is_restored(),
+                    is_repeated: pass.is_repeated(),
+                    has_lost_payload: !lost_payloads.is_empty(),
+                };
+                self.release_caches(pass, merged.is_repeated);
+                Ok(merged)
             };
             match run_pass() {
                 Ok(merged) => {
@@ -326,17 +343,18 @@ impl Engine {
     }
 
     /// Bounds the memory that stays allocated, except for what the next pass would need again.
-    fn release_caches(&self, pass: Pass<'_>) {
-        let is_repeated = pass.is_repeated();
+    fn release_caches(&self, pass: Pass<'_>, is_repeated: bool) {
         let delta_count = if is_repeated { pass.updater.count_deltas() } else { 1 };
-        self.indexer.workers.release_scratches(pass.estimate_traffic(delta_count));
+        let thread_count = self.indexer.workers.count_threads(pass.estimate_traffic(delta_count));
+        self.cache.scratch_count.store(thread_count, Ordering::Relaxed);
         let _pass_with_indexes = is_repeated.then_some(pass);
-        self.evict_indexes();
+        self.trim_caches();
     }
 
-    fn evict_indexes(&self) {
+    fn trim_caches(&self) {
         let size_limit = (self.get_model_size() as usize / 4).clamp(1 << 20, 32 << 20);
-        self.index_cache.lock().evict_unused(size_limit);
+        self.cache.indexes.lock().evict_unused(size_limit);
+        self.memory_budget.resources.trim_caches(&self.cache);
     }
 
     fn discard_damaged_snapshot(&self, error: &io::Error) {

@@ -1,6 +1,7 @@
 //! The resources of an engine. No option affects a model's bytes.
 
 use std::{
+    fmt,
     path::PathBuf,
     sync::{
         Arc,
@@ -9,6 +10,8 @@ use std::{
 };
 
 use fearless_simd::Level;
+
+use super::shared::SharedResources;
 
 #[derive(Clone, Debug, Default)]
 pub struct EngineOptions {
@@ -69,16 +72,24 @@ pub fn list_simd_levels() -> Vec<Level> {
     levels.into_iter().flatten().collect()
 }
 
-/// Bounds the bytes of accumulators in memory, over all engines that share it.
-#[derive(Debug, Default)]
+/// Bounds the bytes of accumulators in memory, over all engines that share it. They also share
+/// their buffers, and limits on scan results and threads.
+#[derive(Default)]
 pub struct MemoryBudget {
     limit: usize,
     used_size: AtomicUsize,
+    pub(super) resources: SharedResources,
+}
+
+impl fmt::Debug for MemoryBudget {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} of {} bytes", self.get_used_size(), self.limit)
+    }
 }
 
 impl MemoryBudget {
     pub fn new(limit: usize) -> Arc<Self> {
-        Arc::new(Self { limit, used_size: AtomicUsize::new(0) })
+        Arc::new(Self { limit, ..Self::default() })
     }
 
     pub fn get_used_size(&self) -> usize {
@@ -104,7 +115,7 @@ pub(super) struct Reservation {
 impl Reservation {
     /// Returns false, and changes nothing, if the budget does not allow `size`.
     pub fn try_resize(&mut self, size: usize) -> bool {
-        let MemoryBudget { limit, used_size } = &*self.budget;
+        let MemoryBudget { limit, used_size, .. } = &*self.budget;
         let resize = |used: usize| Some(used - self.size + size).filter(|total| total <= limit);
         let is_resized = size == self.size
             || used_size.fetch_update(Ordering::Relaxed, Ordering::Relaxed, resize).is_ok();

@@ -10,12 +10,13 @@ use mergemesh_types::{BlobRef, Hash, count_chunks, get_chunk_range};
 
 use super::{
     Engine, ResidentTile,
+    buffer::AlignedBuffer,
     options::Reservation,
     snapshot::Snapshot,
-    sums::{Shape, TileSums},
+    sums::{Shape, SumBuffers, TileSums},
     tile::{Tile, TileMask},
     update::{Changes, PassError, Updater},
-    workers::{AlignedBuffer, Scratch},
+    workers::Scratch,
 };
 use crate::{MergeError, plan::SetPlan};
 
@@ -181,7 +182,7 @@ impl<'a> Pass<'a> {
             self.update_accumulators(tile_index, &tile, mask.as_ref(), &mut slot, scratch)?;
         let accumulators = slot.as_ref().map(|resident| &resident.sums).or(transient.as_ref());
         self.finalize_tile(&tile, mask.as_ref(), accumulators, bytes, scratch)?;
-        scratch.spare_sums.extend(transient.map(|sums| sums.narrow));
+        transient.into_iter().for_each(|sums| scratch.release_sums(sums));
         Ok(())
     }
 
@@ -205,7 +206,7 @@ impl<'a> Pass<'a> {
             }
             accumulators => {
                 let shape = Shape { group_count: 1, ..engine.get_shape(tile) };
-                let mut sums = TileSums::new(shape, scratch.spare_sums.pop().unwrap_or_default());
+                let mut sums = scratch.take_sums(shape);
                 match accumulators.zip(mask) {
                     Some((groups, mask)) => groups.gather_groups(&mask.rotations, &mut sums),
                     None => {
@@ -219,7 +220,7 @@ impl<'a> Pass<'a> {
                     }
                 }
                 tile.finalize_bytes(&sums, &plan.finalizer, bytes, &mut scratch.batch);
-                scratch.spare_sums.push(sums.narrow);
+                scratch.release_sums(sums);
             }
         }
         Ok(())
@@ -246,14 +247,12 @@ impl<'a> Pass<'a> {
             None => {
                 let reservation =
                     engine.memory_budget.reserve_memory(shape.count_sums() * size_of::<i64>());
-                let buffer = match (&reservation, origin) {
-                    (Some(_), _) => AlignedBuffer::default(),
-                    (None, Origin::Snapshot(_)) if !self.is_redrawn => {
-                        scratch.spare_sums.pop().unwrap_or_default()
-                    }
+                let sums = match (&reservation, origin) {
+                    (Some(_), _) => TileSums::new(shape, SumBuffers::default()),
+                    (None, Origin::Snapshot(_)) if !self.is_redrawn => scratch.take_sums(shape),
                     (None, _) => return Ok(None),
                 };
-                (TileSums::new(shape, buffer), reservation)
+                (sums, reservation)
             }
         };
         let changes = match (origin, &self.snapshot) {
@@ -276,6 +275,7 @@ impl<'a> Pass<'a> {
             reservation.try_resize(sums.compute_size()).then_some(reservation)
         };
         let Some(reservation) = reservation.and_then(resize) else { return Ok(Some(sums)) };
+        sums.free_unused_memory();
         *slot = Some(ResidentTile { summed_set: self.updater.target.clone(), sums, reservation });
         Ok(None)
     }

@@ -6,7 +6,6 @@ use super::{
     Engine, OpenPayload,
     snapshot::{Snapshot, SnapshotWriter},
     summed_set::SummedSet,
-    sums::TileSums,
     update::{PassError, Updater},
 };
 
@@ -103,8 +102,7 @@ impl Engine {
                 .is_some();
             if !is_resident {
                 let tile = self.create_tile(tile_index);
-                let buffer = scratch.spare_sums.pop().unwrap_or_default();
-                let mut sums = TileSums::new(self.get_shape(&tile), buffer);
+                let mut sums = scratch.take_sums(self.get_shape(&tile));
                 let mut changes = None;
                 if let Some(previous) = &previous {
                     changes =
@@ -117,7 +115,7 @@ impl Engine {
                 let mask = self.derive_accumulator_mask(&tile);
                 updater.apply_changes(&changes, &tile, mask.as_ref(), &mut sums, scratch)?;
                 writer.add_tile(target, &sums);
-                scratch.spare_sums.push(sums.narrow);
+                scratch.release_sums(sums);
             }
             writer.write_pending(!is_resident).map_err(describe)?;
         }

@@ -12,7 +12,7 @@ use mergemesh_types::{CHUNK_SIZE, Hash, Weight, count_chunks};
 use parking_lot::Mutex;
 
 use super::{
-    Tuning,
+    EngineOptions, Tuning,
     index::{BLOCK_SIZE, DeltaTensor, PayloadIndex, TensorTable, compute_checksum},
     kernels::{decode_values, find_max_magnitude},
     trim::{Scan, Trim},
@@ -54,8 +54,8 @@ struct Summary {
 }
 
 impl Indexer {
-    pub fn new(base_layout: Layout, thread_count: usize, tuning: Tuning) -> Self {
-        let workers = Workers::new(thread_count, &tuning);
+    pub fn new(base_layout: Layout, options: &EngineOptions) -> Self {
+        let (workers, tuning) = (Workers::new(options), options.tuning);
         Self { base_layout, workers, tuning, trim_density: None, tables: Mutex::default() }
     }
 

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 use super::{
+    buffer::AlignedBuffer,
     index::compute_checksum,
     summed_set::{SummedSet, intern_summed_set},
     sums::TileSums,
@@ -36,6 +37,12 @@ struct TileEntry {
     summed_set_index: usize,
     narrow_checksum: u64,
     wide_checksum: Option<u64>,
+}
+
+impl TileEntry {
+    fn get_wide_offset(&self) -> u64 {
+        self.offset + self.narrow_size as u64
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,10 +96,11 @@ impl Snapshot {
 
     pub fn verify_file(&self) -> io::Result<()> {
         Self::read_manifest(&self.file)?;
-        let (mut narrow, mut wide) = (Vec::new(), Vec::new());
+        let mut buffer = AlignedBuffer::default();
         self.manifest.tiles.iter().try_for_each(|entry| {
-            narrow.resize(entry.narrow_size, 0);
-            self.read_entry(entry, &mut narrow, &mut wide)
+            self.read_part(buffer.grow_to(entry.narrow_size), entry.offset, entry.narrow_checksum)?;
+            let Some(checksum) = entry.wide_checksum else { return Ok(()) };
+            self.read_part(buffer.grow_to(2 * entry.narrow_size), entry.get_wide_offset(), checksum)
         })
     }
 
@@ -110,27 +118,22 @@ impl Snapshot {
         if entry.narrow_size > size_of_val(sums.get_narrow()) {
             sums.unpack_weights();
         }
-        let narrow = sums.narrow.grow_to(size_of_val(sums.get_narrow()));
-        self.read_entry(entry, narrow, &mut sums.wide)
+        let narrow = bytemuck::cast_slice_mut(sums.get_narrow_mut());
+        self.read_part(narrow, entry.offset, entry.narrow_checksum)?;
+        let Some(checksum) = entry.wide_checksum else { return Ok(()) };
+        self.read_part(
+            bytemuck::cast_slice_mut(sums.widen_sums()),
+            entry.get_wide_offset(),
+            checksum,
+        )
     }
 
-    fn read_entry(
-        &self,
-        entry: &TileEntry,
-        narrow: &mut [u8],
-        wide: &mut Vec<i128>,
-    ) -> io::Result<()> {
-        let read_part = |bytes: &mut [u8], offset, checksum| {
-            self.file.read_exact_at(bytes, offset)?;
-            if compute_checksum(bytes) == checksum {
-                return Ok(());
-            }
-            Err(describe_damage(format!("the sums at offset {offset} don't match their checksum")))
-        };
-        read_part(narrow, entry.offset, entry.narrow_checksum)?;
-        let Some(checksum) = entry.wide_checksum else { return Ok(()) };
-        wide.resize(narrow.len() / size_of::<i64>(), 0);
-        read_part(bytemuck::cast_slice_mut(wide), entry.offset + narrow.len() as u64, checksum)
+    fn read_part(&self, bytes: &mut [u8], offset: u64, checksum: u64) -> io::Result<()> {
+        self.file.read_exact_at(bytes, offset)?;
+        if compute_checksum(bytes) == checksum {
+            return Ok(());
+        }
+        Err(describe_damage(format!("the sums at offset {offset} don't match their checksum")))
     }
 }
 
@@ -162,7 +165,7 @@ impl SnapshotWriter {
         };
         let narrow_checksum = add_part(bytemuck::cast_slice(sums.get_narrow()));
         let wide_checksum =
-            (!sums.wide.is_empty()).then(|| add_part(bytemuck::cast_slice(&sums.wide)));
+            (!sums.get_wide().is_empty()).then(|| add_part(bytemuck::cast_slice(sums.get_wide())));
         let narrow_size = size_of_val(sums.get_narrow());
         let summed_set_index = intern_summed_set(&mut self.manifest.summed_sets, summed_set);
         self.manifest.tiles.push(TileEntry {

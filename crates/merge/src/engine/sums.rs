@@ -13,9 +13,9 @@ use mergemesh_tensor::FloatDtype;
 use mergemesh_types::Weight;
 
 use super::{
+    buffer::AlignedBuffer,
     kernels::{MAX_NARROW_ADDEND, find_max_magnitude, round_wide_term},
     vector::{self, MAX_LANE_COUNT, PACKED_WEIGHT_UNIT, Selector},
-    workers::AlignedBuffer,
 };
 use crate::arithmetic::{Finalizer, TERM_SCALE};
 
@@ -107,33 +107,61 @@ impl Addend {
     }
 }
 
+/// The memory of a [`TileSums`], with any content.
+#[derive(Default)]
+pub(super) struct SumBuffers {
+    narrow: AlignedBuffer,
+    wide: AlignedBuffer,
+}
+
 pub(super) struct TileSums {
     pub shape: Shape,
-    pub narrow: AlignedBuffer,
-    /// Empty, or as long as `narrow`.
-    pub wide: Vec<i128>,
+    narrow: AlignedBuffer,
+    /// Its content is undefined unless `is_wide`.
+    wide: AlignedBuffer,
+    is_wide: bool,
 }
 
 impl TileSums {
-    /// Returns zero sums, in the memory of `buffer`.
-    pub fn new(shape: Shape, mut narrow: AlignedBuffer) -> Self {
-        let used_length = narrow.as_slice::<i64>().len().min(shape.count_sums());
-        narrow.grow_to::<i64>(shape.count_sums())[..used_length].fill(0);
-        Self { shape, narrow, wide: Vec::new() }
+    /// Returns zero sums.
+    pub fn new(shape: Shape, SumBuffers { mut narrow, wide }: SumBuffers) -> Self {
+        narrow.fill_zeros::<i64>(shape.count_sums());
+        Self { shape, narrow, wide, is_wide: false }
+    }
+
+    pub fn into_buffers(self) -> SumBuffers {
+        SumBuffers { narrow: self.narrow, wide: self.wide }
     }
 
     pub fn get_narrow(&self) -> &[i64] {
         &self.narrow.as_slice()[..self.shape.count_sums()]
     }
 
+    pub fn get_narrow_mut(&mut self) -> &mut [i64] {
+        self.narrow.grow_to(self.shape.count_sums())
+    }
+
+    /// Returns the i128 parts: none, or as many as the i64 parts.
+    pub fn get_wide(&self) -> &[i128] {
+        &self.wide.as_slice()[..if self.is_wide { self.shape.count_sums() } else { 0 }]
+    }
+
+    /// Returns the i128 parts, which start at zero if there were none.
+    pub fn widen_sums(&mut self) -> &mut [i128] {
+        if !std::mem::replace(&mut self.is_wide, true) {
+            self.wide.fill_zeros::<i128>(self.shape.count_sums());
+        }
+        self.wide.grow_to(self.shape.count_sums())
+    }
+
     pub fn compute_size(&self) -> usize {
-        size_of_val(self.get_narrow()) + size_of_val(&*self.wide)
+        size_of_val(self.get_narrow()) + size_of_val(self.get_wide())
     }
 
     pub fn copy_from(&mut self, source: &Self) {
-        self.shape = source.shape;
-        self.narrow.grow_to(self.shape.count_sums()).copy_from_slice(source.get_narrow());
-        self.wide.clone_from(&source.wide);
+        (self.shape, self.is_wide) = (source.shape, source.is_wide);
+        self.get_narrow_mut().copy_from_slice(source.get_narrow());
+        self.wide.grow_to(source.get_wide().len()).copy_from_slice(source.get_wide());
     }
 
     /// Prepares for adding or subtracting `weights`, after which the set has `total_weight`.
@@ -162,19 +190,22 @@ impl TileSums {
         for (positive, negative) in positives.iter_mut().zip(negatives) {
             [*positive, *negative] = split_weights(*positive);
         }
-        if !self.wide.is_empty() {
-            self.wide.resize(count, 0);
-            for index in 2 * length..3 * length {
-                [self.wide[index], self.wide[index + length]] =
-                    split_weights(self.wide[index] as i64).map(i128::from);
+        if self.is_wide {
+            let (positives, negatives) = self.widen_sums()[2 * length..].split_at_mut(length);
+            for (positive, negative) in positives.iter_mut().zip(negatives) {
+                [*positive, *negative] = split_weights(*positive as i64).map(i128::from);
             }
         }
     }
 
-    /// Frees the i128 parts if the last addend that needed them has been subtracted.
+    /// Removes the i128 parts if the last addend that needed them has been subtracted.
     pub fn shrink_sums(&mut self) {
-        if self.wide.iter().all(|&sum| sum == 0) {
-            self.wide = Vec::new();
+        self.is_wide = self.get_wide().iter().any(|&sum| sum != 0);
+    }
+
+    pub fn free_unused_memory(&mut self) {
+        if !self.is_wide {
+            self.wide = AlignedBuffer::default();
         }
     }
 
@@ -225,12 +256,11 @@ impl TileSums {
 
     #[inline(never)]
     fn add_wide_values(&mut self, group: usize, start: usize, values: &[f32], addend: &Addend) {
-        let shape = self.shape;
-        self.wide.resize(shape.count_sums(), 0);
+        let (shape, wide) = (self.shape, self.widen_sums());
         for (index, &value) in (start..).zip(values) {
             let term = round_wide_term(f64::from(value) * addend.factor);
             let side = usize::from(shape.planes != Planes::Terms && value < 0.0);
-            self.wide[shape.get_sum_index(group, side, index)] += term;
+            wide[shape.get_sum_index(group, side, index)] += term;
             let weight = addend.integer_weight * i64::from(term != 0);
             let (plane, weight) = match shape.planes {
                 Planes::Terms | Planes::SignedTerms => continue,
@@ -239,17 +269,15 @@ impl TileSums {
                 }
                 Planes::SignedTermsAndWeights => (2 + side, weight.into()),
             };
-            self.wide[shape.get_sum_index(group, plane, index)] += weight;
+            wide[shape.get_sum_index(group, plane, index)] += weight;
         }
     }
 
     /// Sets `targets`, which has one group, to each element's sums in the group of its rotation.
     pub fn gather_groups(&self, rotations: &[u32], targets: &mut Self) {
-        let narrow_targets = targets.narrow.grow_to(targets.shape.count_sums());
-        gather_planes(self.get_narrow(), rotations, narrow_targets);
-        if !self.wide.is_empty() {
-            targets.wide.resize(targets.shape.count_sums(), 0);
-            gather_planes(&self.wide, rotations, &mut targets.wide);
+        gather_planes(self.get_narrow(), rotations, targets.get_narrow_mut());
+        if self.is_wide {
+            gather_planes(self.get_wide(), rotations, targets.widen_sums());
         }
     }
 
@@ -263,7 +291,7 @@ impl TileSums {
         start: usize,
         values: &mut [f32],
     ) {
-        if !self.wide.is_empty() {
+        if self.is_wide {
             return self.finalize_wide_values(finalizer, dtype, start, values);
         }
         let (largest, scale) = (dtype.get_max(), finalizer.scale);
@@ -291,11 +319,11 @@ impl TileSums {
         start: usize,
         values: &mut [f32],
     ) {
-        let (planes, narrow) = (self.shape.planes, self.get_narrow());
+        let (planes, narrow, wide) = (self.shape.planes, self.get_narrow(), self.get_wide());
         for (index, value) in (start..).zip(values) {
             let get_sum = |plane: usize| {
                 let index = self.shape.get_sum_index(0, plane, index);
-                i128::from(narrow[index]) + self.wide[index]
+                i128::from(narrow[index]) + wide[index]
             };
             let side = usize::from(planes != Planes::Terms && get_sum(0) + get_sum(1) < 0);
             let weight = match planes {

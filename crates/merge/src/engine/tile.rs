@@ -7,12 +7,13 @@ use mergemesh_tensor::{ChunkSource, FloatDtype, Layout};
 use mergemesh_types::Hash;
 
 use super::{
+    buffer::AlignedBuffer,
     index::{BLOCK_SIZE, PayloadIndex},
     kernels::{self, decode_values},
     sums::{Addend, TileSums},
     trim::Trim,
     vector::MAX_LANE_COUNT,
-    workers::{AlignedBuffer, BatchScratch},
+    workers::BatchScratch,
 };
 use crate::{
     arithmetic::Finalizer,

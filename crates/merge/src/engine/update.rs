@@ -13,7 +13,6 @@ use super::{
     Engine, OpenPayload,
     cancellation::{CancellableSource, CancellationFlag},
     index::PayloadIndex,
-    parallel::map_in_parallel,
     scan::ScanOptions,
     summed_set::{Change, SummedSet},
     sums::{Addend, TileSums},
@@ -137,7 +136,7 @@ impl<'a> Updater<'a> {
 
     /// Scans the deltas that have no index yet, and validates all, before any sum is changed.
     fn open_deltas(&mut self, changes: &[Change], is_parallel: bool) -> Result<(), PassError> {
-        let Engine { indexer, index_cache, .. } = self.engine;
+        let (indexer, index_cache) = (&self.engine.indexer, &self.engine.cache.indexes);
         let cached: Vec<_> = {
             let mut cache = index_cache.lock();
             changes
@@ -168,7 +167,7 @@ impl<'a> Updater<'a> {
             let is_retained = self.deltas.len() + position < MAX_RETAINED_SOURCE_COUNT;
             Ok(OpenDelta { index, retained_source: is_retained.then_some(source) })
         };
-        let deltas = map_in_parallel(
+        let deltas = indexer.workers.map_with_state(
             outer_count,
             changes.len(),
             || (),

@@ -1,35 +1,16 @@
 //! The threads of an engine and their buffers.
 
-use std::num::NonZeroUsize;
+use std::{num::NonZeroUsize, sync::Arc};
 
-use bytemuck::{Pod, Zeroable};
-use parking_lot::Mutex;
+use super::{
+    EngineOptions, MemoryBudget,
+    buffer::AlignedBuffer,
+    parallel::map_in_parallel,
+    sums::{Shape, SumBuffers, TileSums},
+};
 
-use super::{Tuning, parallel::map_in_parallel};
-
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C, align(64))]
-struct CacheLine([u8; 64]);
-
-/// Bytes that start on a cache line, so that vector accesses to them don't straddle two.
-#[derive(Default)]
-pub(super) struct AlignedBuffer(Vec<CacheLine>);
-
-impl AlignedBuffer {
-    /// Returns the first `length` elements, which are zero where the buffer had to grow.
-    pub fn grow_to<T: Pod>(&mut self, length: usize) -> &mut [T] {
-        let line_count = (length * size_of::<T>()).div_ceil(size_of::<CacheLine>());
-        if self.0.len() < line_count {
-            self.0.reserve_exact(line_count - self.0.len());
-            self.0.resize(line_count, CacheLine::zeroed());
-        }
-        &mut bytemuck::cast_slice_mut(&mut self.0)[..length]
-    }
-
-    pub fn as_slice<T: Pod>(&self) -> &[T] {
-        bytemuck::cast_slice(&self.0)
-    }
-}
+/// A tile needs at most its accumulators and their gathered sums at once.
+const MAX_SPARE_SUMS_COUNT: usize = 2;
 
 /// The buffers of one thread. They outlive a merge, since faulting in new pages for each one
 /// costs more than merging a small delta.
@@ -40,8 +21,22 @@ pub(super) struct Scratch {
     pub input: AlignedBuffer,
     pub output: AlignedBuffer,
     /// For the sums of tiles that do not stay in memory.
-    pub spare_sums: Vec<AlignedBuffer>,
+    spare_sums: Vec<SumBuffers>,
     pub batch: BatchScratch,
+}
+
+impl Scratch {
+    /// Returns zero sums that the memory budget does not count, for the duration of one tile.
+    pub fn take_sums(&mut self, shape: Shape) -> TileSums {
+        TileSums::new(shape, self.spare_sums.pop().unwrap_or_default())
+    }
+
+    /// Keeps the memory of `sums` for [`Self::take_sums`], or frees it.
+    pub fn release_sums(&mut self, sums: TileSums) {
+        if self.spare_sums.len() < MAX_SPARE_SUMS_COUNT {
+            self.spare_sums.push(sums.into_buffers());
+        }
+    }
 }
 
 #[derive(Default)]
@@ -54,7 +49,7 @@ pub(super) struct BatchScratch {
 pub(crate) struct Workers {
     max_thread_count: usize,
     bytes_per_thread: u64,
-    idle_scratches: Mutex<Vec<Scratch>>,
+    budget: Arc<MemoryBudget>,
 }
 
 /// Returns its scratch to the idle ones when dropped.
@@ -62,18 +57,18 @@ pub(super) struct ScratchGuard<'a>(pub Scratch, &'a Workers);
 
 impl Drop for ScratchGuard<'_> {
     fn drop(&mut self) {
-        self.1.idle_scratches.lock().push(std::mem::take(&mut self.0));
+        self.1.budget.resources.idle_scratches.lock().push(std::mem::take(&mut self.0));
     }
 }
 
 impl Workers {
-    pub fn new(thread_count: usize, tuning: &Tuning) -> Self {
-        let max_thread_count = match thread_count {
+    pub fn new(options: &EngineOptions) -> Self {
+        let max_thread_count = match options.thread_count {
             0 => std::thread::available_parallelism().map_or(1, NonZeroUsize::get),
             count => count,
         };
-        let bytes_per_thread = tuning.bytes_per_thread.max(1);
-        Self { max_thread_count, bytes_per_thread, idle_scratches: Mutex::default() }
+        let bytes_per_thread = options.tuning.bytes_per_thread.max(1);
+        Self { max_thread_count, bytes_per_thread, budget: options.memory_budget.clone() }
     }
 
     /// Returns the threads that are worth starting for `traffic_size` bytes of memory traffic.
@@ -82,7 +77,7 @@ impl Workers {
     }
 
     pub(super) fn take_scratch(&self) -> ScratchGuard<'_> {
-        ScratchGuard(self.idle_scratches.lock().pop().unwrap_or_default(), self)
+        ScratchGuard(self.budget.resources.idle_scratches.lock().pop().unwrap_or_default(), self)
     }
 
     pub(super) fn map_items<T: Send, E: Send>(
@@ -92,11 +87,20 @@ impl Workers {
         map_item: impl Fn(&mut Scratch, usize) -> Result<T, E> + Sync,
     ) -> Result<Vec<T>, E> {
         let map_item = |guard: &mut ScratchGuard<'_>, index| map_item(&mut guard.0, index);
-        map_in_parallel(thread_count, item_count, || self.take_scratch(), map_item)
+        self.map_with_state(thread_count, item_count, || self.take_scratch(), map_item)
     }
 
-    /// Frees the buffers beyond those of the threads that `traffic_size` needs.
-    pub(super) fn release_scratches(&self, traffic_size: u64) {
-        self.idle_scratches.lock().truncate(self.count_threads(traffic_size));
+    /// Calls [`map_in_parallel`] with as many of `thread_count` threads as other merges leave.
+    pub fn map_with_state<S, T: Send, E: Send>(
+        &self,
+        thread_count: usize,
+        item_count: usize,
+        create_state: impl Fn() -> S + Sync,
+        map_item: impl Fn(&mut S, usize) -> Result<T, E> + Sync,
+    ) -> Result<Vec<T>, E> {
+        let helper_count = thread_count.min(item_count).saturating_sub(1);
+        let helpers =
+            self.budget.resources.acquire_helpers(helper_count, self.max_thread_count - 1);
+        map_in_parallel(1 + helpers.count, item_count, create_state, map_item)
     }
 }

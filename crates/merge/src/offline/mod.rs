@@ -17,9 +17,9 @@ use tempfile::NamedTempFile;
 pub use self::input::CheckpointPaths;
 use self::input::Input;
 use crate::{
-    Engine, EngineOptions, Manifest, MergeError, Recipe, RecipeError, RecipeOptions, Tuning,
+    Engine, EngineOptions, Manifest, MergeError, Recipe, RecipeError, RecipeOptions,
     compute_set_digest,
-    engine::{Indexer, PayloadIndex, ScanOptions, map_in_parallel},
+    engine::{Indexer, PayloadIndex, ScanOptions},
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -151,7 +151,8 @@ fn scan_base(
 ) -> Result<(Input, Indexer, PayloadIndex), OfflineError> {
     let mut created_indexer = None;
     let (input, index) = Input::scan(paths, |reader| {
-        let indexer = Indexer::new(reader.get_layout().clone(), thread_count, Tuning::default());
+        let options = EngineOptions { thread_count, ..EngineOptions::default() };
+        let indexer = Indexer::new(reader.get_layout().clone(), &options);
         let options = ScanOptions { thread_count: indexer.divide_threads(1).1, must_hash: true };
         Ok(created_indexer.insert(indexer).scan_base(reader, options)?)
     })?;
@@ -169,7 +170,7 @@ fn scan_deltas(
     indexer.set_recipe(recipe);
     let (outer_count, thread_count) = indexer.divide_threads(deltas.len());
     let options = ScanOptions { thread_count, must_hash: true };
-    let scanned = map_in_parallel(
+    let scanned = indexer.workers.map_with_state(
         outer_count,
         deltas.len(),
         || (),

@@ -342,9 +342,9 @@ fn a_set_leaves_out_a_payload_that_is_lost_before_or_during_the_merge() {
                     if is_lost { Err(io::ErrorKind::NotFound.into()) } else { Ok(()) }
                 };
                 let merged = subject.merge_observed(&CancellationFlag::default(), fail_read);
-                assert_eq!(
-                    merged.unwrap().delta_count,
-                    subject.set.contributions.len(),
+                let MergedModel { delta_count, has_lost_payload, .. } = merged.unwrap();
+                assert!(
+                    has_lost_payload && delta_count == subject.set.contributions.len(),
                     "{options}"
                 );
             }
