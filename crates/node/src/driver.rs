@@ -286,7 +286,7 @@ impl Driver {
             Effect::Merge(job) => self.start_merge(state, job),
             Effect::CancelMerge { pool_id } => {
                 let merger = state.pools.get(&pool_id).and_then(|pool| pool.merger.as_ref());
-                merger.inspect(|merger| merger.cancel_merge());
+                merger.inspect(|merger| self.cancel_merge(merger));
             }
             Effect::Publish { pool_id } => {
                 if let Some(replaced) =

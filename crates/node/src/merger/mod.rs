@@ -1,41 +1,42 @@
-//! Executes merge jobs on threads of their own. Long ones yield to gossip, writes and transfers.
+//! Executes merge jobs, and owns each pool's engine.
 
 mod defects;
 mod model_files;
+mod queue;
+mod scheduling;
 mod snapshots;
 
 use std::{
     io,
-    panic::{AssertUnwindSafe, catch_unwind},
     sync::{
         Arc, Mutex, MutexGuard, PoisonError,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicU64, Ordering},
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use mergemesh_merge::{CancellationFlag, Engine, EngineOptions, MemoryBudget, MergeError, Recipe};
-use mergemesh_protocol::{Event, MergeFailure, MergeJob, MergeOutput};
+use mergemesh_protocol::{MergeFailure, MergeJob};
 use mergemesh_store::{BlobReader, BlobStore};
 use mergemesh_tensor::ChunkSource;
 use mergemesh_types::Hash;
+use tokio::sync::Semaphore;
 
 pub(crate) use self::{
     model_files::ModelFile,
     snapshots::{delete_incomplete_snapshots, maintain_snapshots},
 };
-use self::{model_files::SpareModel, snapshots::get_snapshot_path};
+use self::{
+    model_files::SpareModel, queue::MergeQueue, scheduling::MergeTask, snapshots::get_snapshot_path,
+};
 use crate::{
     NodeConfig, OpenBlob, PublishedVersion,
-    driver::{Driver, State},
-    threads::spawn_thread,
-    versions::Candidate,
+    driver::Driver,
+    versions::{Candidate, PoolVersions},
 };
 
-/// An update of a model up to this size takes tens of milliseconds, and is the last step of a write.
-/// It runs ahead of forwarding, as does any retraction, which a burst would otherwise starve.
-const MAX_SHORT_MERGE_SIZE: u64 = 64 << 20;
-const LONG_MERGE_NICENESS: i32 = 5;
+/// Snapshots are limited by the disk. A second writer lets small ones pass a large one.
+const MAX_SNAPSHOT_WRITER_COUNT: usize = 2;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct MergeCounters {
@@ -54,6 +55,10 @@ pub(crate) struct Merger {
     thread_count: usize,
     pub memory_budget: Arc<MemoryBudget>,
     snapshot_interval: Duration,
+    snapshot_permits: Semaphore,
+    queue: Mutex<MergeQueue<MergeTask>>,
+    /// Numbers the model files. Job numbers start again when a pool is restored.
+    model_count: AtomicU64,
     counters: Mutex<MergeCounters>,
 }
 
@@ -63,8 +68,15 @@ impl Merger {
             thread_count: config.merge_threads,
             memory_budget: MemoryBudget::new(config.merge_memory),
             snapshot_interval: config.snapshot_interval,
+            snapshot_permits: Semaphore::new(MAX_SNAPSHOT_WRITER_COUNT),
+            queue: Mutex::default(),
+            model_count: AtomicU64::new(0),
             counters: Mutex::default(),
         }
+    }
+
+    fn lock_queue(&self) -> MutexGuard<'_, MergeQueue<MergeTask>> {
+        self.queue.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn lock_counters(&self) -> MutexGuard<'_, MergeCounters> {
@@ -88,6 +100,8 @@ struct Progress {
     cancellation: Arc<CancellationFlag>,
     /// The last job that was not cancelled.
     finished_job_number: u64,
+    /// How many unchanged deltas the next job will read, unless that may be all.
+    repeated_delta_count: Option<usize>,
     has_timer: bool,
     is_snapshot_due: bool,
     is_writing_snapshot: bool,
@@ -96,12 +110,18 @@ struct Progress {
 }
 
 impl PoolMerger {
+    fn new(pool_id: Hash) -> Arc<Self> {
+        let (spare_model, progress, snapshot_lock) = Default::default();
+        Arc::new(Self { pool_id, spare_model, progress, snapshot_lock })
+    }
+
     fn lock_progress(&self) -> MutexGuard<'_, Progress> {
         self.progress.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub fn cancel_merge(&self) {
-        self.lock_progress().cancellation.cancel_merge();
+    /// Returns false once the pool has been deleted, even if it is restored under the same id.
+    fn is_current(self: &Arc<Self>, pool: &PoolVersions) -> bool {
+        pool.merger.as_ref().is_some_and(|current| Arc::ptr_eq(current, self))
     }
 
     pub fn get_engine(&self) -> Option<Arc<Engine>> {
@@ -121,81 +141,14 @@ fn describe_disk_failure(error: io::Error) -> MergeFailure {
 }
 
 impl Driver {
-    pub fn start_merge(self: &Arc<Self>, state: &mut State, job: MergeJob) {
-        let definitions = state.core.get_pools().iter_existing();
-        self.disk.reserve.set_model_size(
-            definitions.map(|(_, pool, _)| pool.base.size + pool.base.size / 64).sum(),
-        );
-        let pool = state.pools.entry(job.pool_id).or_default();
-        let (discarded, previous) = (pool.candidate.take(), pool.latest.clone());
-        let merger = pool.merger.get_or_insert_with(|| {
-            let (spare_model, progress, snapshot_lock) = Default::default();
-            Arc::new(PoolMerger { pool_id: job.pool_id, spare_model, progress, snapshot_lock })
-        });
-        let (driver, merger, start) = (self.clone(), merger.clone(), Instant::now());
-        merger.lock_progress().cancellation = Arc::default();
-        let is_urgent = previous.is_some()
-            && !job.must_rebuild
-            && (job.has_removal || job.definition.base.size <= MAX_SHORT_MERGE_SIZE);
-        spawn_thread(
-            &self.runtime,
-            "merge",
-            if is_urgent { 0 } else { LONG_MERGE_NICENESS },
-            move || {
-                drop(discarded);
-                let result =
-                    catch_unwind(AssertUnwindSafe(|| driver.run_merge(&job, &merger, previous)));
-                driver.count_damaged_snapshots(&merger);
-                {
-                    let mut counters = driver.merger.lock_counters();
-                    counters.merges += 1;
-                    counters.merge_time += start.elapsed();
-                }
-                let result = result.unwrap_or(Err(MergeFailure::Other));
-                if is_urgent {
-                    return driver.finish_merge(&job, &merger, result);
-                }
-                // Publishing holds the state's lock, which a low-priority thread could hold for long.
-                driver.clone().spawn(async move { driver.finish_merge(&job, &merger, result) });
-            },
-        );
-    }
-
-    fn finish_merge(
-        self: &Arc<Self>,
-        job: &MergeJob,
-        merger: &Arc<PoolMerger>,
-        result: Result<Candidate, MergeFailure>,
-    ) {
-        let (pool_id, job_number) = (job.pool_id, job.number);
-        let mut state = self.lock_state();
-        let Some(pool) = state.pools.get_mut(&pool_id) else {
-            if !self.shutdown.is_cancelled() {
-                let merger = merger.clone();
-                self.run_blocking(move |driver| driver.drop_engine(&merger));
-            }
-            return;
-        };
-        // The tiles that a cancelled job did not reach still hold the payloads that left the set.
-        let needs_retired_payloads = matches!(result, Err(MergeFailure::Cancelled)) || {
-            let mut progress = merger.lock_progress();
-            progress.finished_job_number = job_number;
-            progress.is_writing_snapshot
-                || progress.engine.as_ref().is_some_and(|engine| engine.has_snapshot())
-        };
-        let result = result.map(|candidate| {
-            let version = &pool.candidate.insert(candidate).version;
-            MergeOutput { set_digest: version.set_digest, model_hash: version.get_model_hash() }
-        });
-        self.handle_locked_event(&mut state, Event::MergeFinished { pool_id, result });
-        if !needs_retired_payloads {
-            self.handle_locked_event(&mut state, Event::MergeCheckpointed { pool_id, job_number });
-        }
-        self.schedule_snapshot(merger);
+    /// Ends the merges of a deleted pool.
+    pub fn drop_engine(self: &Arc<Self>, merger: &Arc<PoolMerger>) {
+        self.cancel_merge(merger);
+        self.reset_engine(merger);
     }
 
     /// Drops the pool's accumulators, in memory and on disk.
-    pub fn drop_engine(&self, merger: &PoolMerger) {
+    fn reset_engine(&self, merger: &PoolMerger) {
         let engine = merger.lock_progress().engine.take();
         engine.inspect(|engine| engine.close_snapshot());
         let _ = std::fs::remove_file(get_snapshot_path(&self.disk.directory, &merger.pool_id));
@@ -267,28 +220,34 @@ impl Driver {
             failure
         };
         if job.must_rebuild {
-            self.drop_engine(merger);
+            self.reset_engine(merger);
         }
         self.replace_unusable_snapshot(merger);
         let engine = self.open_engine(merger, &recipe).map_err(convert_error)?;
-        let path = self.disk.directory.get_path(&format!("models/{}.{}", job.pool_id, job.number));
+        let number = self.merger.model_count.fetch_add(1, Ordering::Relaxed) + 1;
+        let path = self.disk.directory.get_path(&format!("models/{}.{number}", job.pool_id));
         let (writer, model_file) = (merger.spare_model)
             .create_model(path, engine.get_model_size(), &self.disk.reserve)
             .inspect_err(|_| self.delete_cached_files())
             .map_err(describe_disk_failure)?;
-        let has_missing_payload = AtomicBool::new(false);
-        let open_payload = |hash: &Hash| {
-            self.open_payload(hash)
-                .inspect_err(|_| has_missing_payload.store(true, Ordering::Relaxed))
-        };
         let cancellation = merger.lock_progress().cancellation.clone();
         let merged = engine
-            .advance_to_set(&job.contributions, &open_payload, &writer, &cancellation)
+            .advance_to_set(
+                &job.contributions,
+                &|hash| self.open_payload(hash),
+                &writer,
+                &cancellation,
+            )
             .map_err(convert_error)?;
-        // The merge has succeeded, so the missing payload was one to subtract.
-        if has_missing_payload.into_inner() && engine.has_snapshot() {
+        let is_snapshot_unusable = merged.has_lost_payload && engine.has_snapshot();
+        if is_snapshot_unusable {
             engine.delete_snapshot();
-            merger.lock_progress().is_snapshot_unusable = true;
+        }
+        {
+            let mut progress = merger.lock_progress();
+            progress.is_snapshot_unusable |= is_snapshot_unusable;
+            progress.repeated_delta_count =
+                Some(if merged.is_repeated { merged.delta_count } else { 0 });
         }
         {
             let mut counters = self.merger.lock_counters();

@@ -96,6 +96,7 @@ impl Driver {
     async fn run_snapshots(self: Arc<Self>, pool: Arc<PoolMerger>) {
         loop {
             sleep(self.merger.snapshot_interval.mul_f64(rand::random_range(DELAY_SHARES))).await;
+            let permit = self.merger.snapshot_permits.acquire().await;
             let job_number = {
                 let mut progress = pool.lock_progress();
                 (progress.is_snapshot_due, progress.is_writing_snapshot) = (false, true);
@@ -108,12 +109,20 @@ impl Driver {
                 drop(sender);
             });
             let _ = thread_end.await;
-            self.handle_event(Event::MergeCheckpointed { pool_id: pool.pool_id, job_number });
+            drop(permit);
+            self.report_snapshot(&pool, job_number);
             let mut progress = pool.lock_progress();
             (progress.has_timer, progress.is_writing_snapshot) = (progress.is_snapshot_due, false);
             if !progress.has_timer {
                 return;
             }
+        }
+    }
+
+    fn report_snapshot(self: &Arc<Self>, merger: &Arc<PoolMerger>, job_number: u64) {
+        let (mut state, pool_id) = (self.lock_state(), merger.pool_id);
+        if state.pools.get(&pool_id).is_some_and(|pool| merger.is_current(pool)) {
+            self.handle_locked_event(&mut state, Event::MergeCheckpointed { pool_id, job_number });
         }
     }
 
