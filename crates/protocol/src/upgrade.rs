@@ -116,3 +116,78 @@ impl Core {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use mergemesh_types::Hash;
+
+    use super::*;
+    use crate::{Config, Effect, Event, Identity, LinkId, Member, Now, RestoredState};
+
+    fn create_identity(index: usize) -> Identity {
+        let address: Arc<str> = index.to_string().into();
+        Identity { node_id: Hash::hash_bytes(address.as_bytes()), address, region: "r".into() }
+    }
+
+    /// Runs node 0 for `duration`. After it come `current_count` upgraded members, which close each
+    /// link, then `running_count` outdated ones, and then outdated ones that have stopped.
+    /// Returns it with the number of dials to outdated members.
+    fn run_node(current_count: usize, running_count: usize, duration: Duration) -> (Core, usize) {
+        const MEMBER_COUNT: usize = 600;
+        let create_member = |index| {
+            let wire_version = if index <= current_count { 2 } else { 1 };
+            Arc::new(Member { wire_version, ..Member::new(create_identity(index), 1) })
+        };
+        let members = (0..MEMBER_COUNT).map(create_member).collect();
+        let (identity, scrub_interval) = (create_identity(0), Duration::MAX);
+        let (seeds, retention) = Default::default();
+        let config = Config { identity, seeds, random_seed: 0, scrub_interval, retention };
+        let mut now = Now::default();
+        let mut core = Core::new(config, RestoredState { members, ..Default::default() }, now);
+        let mut dial_count = 0;
+        while now.elapsed < duration {
+            while let Some(effect) = core.poll_effect() {
+                let Effect::Dial { address } = effect else { continue };
+                let index: usize = address.parse().unwrap();
+                if index > current_count {
+                    dial_count += 1;
+                    core.handle_event(now, Event::DialFailed { address: address.clone() });
+                    if index <= current_count + running_count {
+                        core.handle_event(now, Event::PeerOutdated { address });
+                    }
+                } else {
+                    let (link, peer) = (LinkId(1), create_identity(index));
+                    let opened = Event::LinkOpened { link, peer, dialed_address: Some(address) };
+                    core.handle_events(now, [opened, Event::LinkClosed { link }]);
+                }
+            }
+            now.elapsed = core.poll_timeout();
+            core.handle_event(now, Event::Timeout);
+        }
+        (core, dial_count)
+    }
+
+    #[test]
+    fn waits_while_one_more_peer_is_outdated_than_current() {
+        assert!(run_node(299, 300, Duration::ZERO).0.may_be_outnumbered());
+        let (core, dial_count) = run_node(299, 300, Duration::from_secs(30));
+        let expected = NotReady::PeersOutdated { outdated_count: 300, current_count: 299 };
+        assert_eq!(core.check_readiness(), Err(expected));
+        assert!(core.may_be_outnumbered() && dial_count <= 17 * 30, "{dial_count}");
+    }
+
+    #[test]
+    fn does_not_wait_once_the_directory_shows_a_majority() {
+        assert!(!run_node(300, 299, Duration::ZERO).0.may_be_outnumbered());
+        let (core, dial_count) = run_node(300, 299, Duration::from_secs(10));
+        assert_eq!(core.check_readiness(), Err(NotReady::CatchingUp));
+        assert!(dial_count < 10, "{dial_count}");
+    }
+
+    #[test]
+    fn does_not_count_outdated_members_that_have_stopped() {
+        let (core, _) = run_node(100, 100, Duration::from_secs(40));
+        assert!(!core.may_be_outnumbered());
+        assert!(run_node(100, 101, Duration::from_secs(40)).0.may_be_outnumbered());
+    }
+}

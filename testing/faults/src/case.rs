@@ -15,6 +15,7 @@ use mergemesh_harness::{
 use crate::{
     context::Context,
     defects::{DefectTest, find_defect_test},
+    previous_release::PREVIOUS_BINARY_VARIABLE,
     scenarios::{Load, Scenario, Setup, find_scenario},
 };
 
@@ -67,7 +68,14 @@ impl Case {
         (self.scenario.configure)(&mut setup);
         setup.cluster.scratch_directory = Some(scratch_directory.to_owned());
         let (cluster, options) = (setup.cluster.clone(), setup.options.clone());
-        let run = Run::create_local(binary, cluster, options, output_directory)?;
+        let mut binary = binary.to_owned();
+        if self.scenario.starts_on_previous_release {
+            let previous = std::env::var_os(PREVIOUS_BINARY_VARIABLE);
+            let previous =
+                previous.with_context(|| format!("{PREVIOUS_BINARY_VARIABLE} is unset"))?;
+            setup.upgrade_binary = Some(std::mem::replace(&mut binary, previous.into()));
+        }
+        let run = Run::create_local(&binary, cluster, options, output_directory)?;
         let mut context = Context::new(run, setup)?;
         context.run.set_up().await.context("cannot set up the cluster")?;
         if let Some(test) = self.defect_test {

@@ -13,7 +13,7 @@ use mergemesh_types::defects::Defect;
 
 use crate::{context::Context, scenarios::Load};
 
-const WORKSPACE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+pub const WORKSPACE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 /// A scenario in which every node has `defect`.
 pub struct DefectTest {

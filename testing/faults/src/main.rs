@@ -6,6 +6,7 @@ mod context;
 mod defects;
 mod disk;
 mod network;
+mod previous_release;
 mod requests;
 mod scenarios;
 mod storage;

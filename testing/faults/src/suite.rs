@@ -13,7 +13,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use mergemesh_harness::{cluster::spawn_child, probe::count_cores};
 use tempfile::TempDir;
 
-use crate::{case::Case, defects::build_defective_binary};
+use crate::{
+    case::Case,
+    defects::build_defective_binary,
+    previous_release::{PREVIOUS_BINARY_VARIABLE, build_previous_binary},
+};
 
 /// Every wait of a scenario has its own timeout, so this only ends a process that hangs.
 const CASE_TIMEOUT: Duration = Duration::from_secs(1800);
@@ -23,6 +27,9 @@ pub struct SuiteOptions {
     /// The product [default: `mergemesh` beside this program].
     #[arg(long, env = "MERGEMESH_BINARY")]
     binary: Option<PathBuf>,
+    /// The previous release, for `rolling-upgrade` [default: built from the git history].
+    #[arg(long, env = PREVIOUS_BINARY_VARIABLE)]
+    previous_binary: Option<PathBuf>,
     /// Cases that run at once [default: half the core count, from 3 to 16].
     #[arg(long = "jobs")]
     job_count: Option<std::num::NonZeroUsize>,
@@ -33,7 +40,12 @@ pub struct SuiteOptions {
 }
 
 /// Returns whether the case passed, and its summary.
-async fn run_case(case: &Case, binary: &Path, directory: &Path) -> Result<(bool, String)> {
+async fn run_case(
+    case: &Case,
+    binary: &Path,
+    previous_binary: Option<&Path>,
+    directory: &Path,
+) -> Result<(bool, String)> {
     fs::create_dir(directory).with_context(|| format!("cannot create {}", directory.display()))?;
     // The case cannot delete its own mount points.
     let scratch_directory = TempDir::with_prefix("mergemesh-faults-data-")?;
@@ -42,6 +54,7 @@ async fn run_case(case: &Case, binary: &Path, directory: &Path) -> Result<(bool,
     let mut command = Command::new(std::env::current_exe()?);
     command.arg("case").args([binary, directory, scratch_directory.path()]);
     command.args(case.format_arguments()).env("RUST_BACKTRACE", "0");
+    command.envs(previous_binary.map(|path| (PREVIOUS_BINARY_VARIABLE, path)));
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
     let (mut child, start) = (spawn_child(command)?, Instant::now());
     while child.try_wait()?.is_none() {
@@ -63,6 +76,12 @@ pub async fn run_cases(cases: &[Case], options: &SuiteOptions) -> Result<bool> {
     ensure!(binary.is_file(), "{} does not exist; build it or pass --binary", binary.display());
     let needs_defective_build = cases.iter().any(Case::needs_defective_build);
     let defective_binary = needs_defective_build.then(build_defective_binary).transpose()?;
+    let mut previous_binary = options.previous_binary.clone();
+    if previous_binary.is_none()
+        && cases.iter().any(|case| case.scenario.starts_on_previous_release)
+    {
+        previous_binary = Some(build_previous_binary()?);
+    }
     let temporary_directory = TempDir::with_prefix("mergemesh-faults-")?;
     let root = options.output_directory.as_deref().unwrap_or(temporary_directory.path());
     fs::create_dir_all(root)?;
@@ -71,8 +90,13 @@ pub async fn run_cases(cases: &[Case], options: &SuiteOptions) -> Result<bool> {
     let run_and_report = async |case: &Case| {
         let (start, directory) = (Instant::now(), root.join(case.to_string()));
         let defective_binary = defective_binary.as_ref().filter(|_| case.needs_defective_build());
-        let (has_passed, summary) =
-            run_case(case, defective_binary.unwrap_or(&binary), &directory).await?;
+        let (has_passed, summary) = run_case(
+            case,
+            defective_binary.unwrap_or(&binary),
+            previous_binary.as_deref(),
+            &directory,
+        )
+        .await?;
         let result = if has_passed { "ok" } else { "FAILED" };
         println!("{result:<7}{case:<36}{:>4} s  {summary}", start.elapsed().as_secs());
         if has_passed && options.output_directory.is_none() {

@@ -11,6 +11,7 @@
 //! | `clients`, `upload`, `workload`, `faults` | What happens to the fleet |
 //! | `oracle` | The promises, checked against the simulated disks |
 //! | `run`, `fleet`, `fuzz` | Complete runs: with faults, for measurements, and with arbitrary messages |
+//! | `seed_recovery` | All seeds return with empty or old disks |
 //! | `control_plane`, `meter` | The cost of membership and anti-entropy, phase by phase |
 //!
 //! Hash maps are used for lookups only. Iterating over one would make a seed unrepeatable.
@@ -27,6 +28,7 @@ mod network;
 mod oracle;
 mod run;
 mod scenario;
+mod seed_recovery;
 mod upload;
 mod workload;
 mod world;
@@ -39,4 +41,5 @@ pub use meter::{AckCounts, Distribution, PhaseReport};
 pub use oracle::{Check, Violation};
 pub use run::{Report, run_scenario};
 pub use scenario::{Defect, Scenario};
+pub use seed_recovery::{SeedRecoverySettings, measure_seed_recovery};
 pub use world::Trace;

@@ -11,4 +11,5 @@ mod node;
 mod shutdown;
 mod support;
 mod tokens;
+mod upgrade;
 mod versions;

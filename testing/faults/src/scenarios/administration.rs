@@ -25,7 +25,7 @@ fn build_file_archive() -> Result<Bytes> {
 }
 
 /// Creates a token that `nodes` accept. Returns its client, and the path that revokes it.
-async fn create_accepted_token(context: &Context, nodes: &[usize]) -> Result<(Fleet, String)> {
+pub async fn create_accepted_token(context: &Context, nodes: &[usize]) -> Result<(Fleet, String)> {
     let (token, token_id) = context.create_token()?;
     let fleet = context.connect_with_token(token)?;
     for &node in nodes {
@@ -36,7 +36,7 @@ async fn create_accepted_token(context: &Context, nodes: &[usize]) -> Result<(Fl
 }
 
 /// Polls until `nodes` answer `GET path` with `code`. None of them may serve the request before.
-async fn require_rejection(
+pub async fn require_rejection(
     context: &Context,
     fleet: &Fleet,
     nodes: &[usize],

@@ -19,10 +19,12 @@ mod publishing;
 mod replicas;
 mod retractions;
 mod scrub;
+mod seeds;
 mod unmergeable_pools;
+mod upgrade;
 mod waiting;
 
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use clap::ValueEnum;
@@ -48,6 +50,8 @@ pub struct Setup {
     pub is_quick: bool,
     /// A node that the scenario forces to publish a wrong model.
     pub wrong_node: Option<usize>,
+    /// The binary under test, if the cluster starts on the previous release.
+    pub upgrade_binary: Option<PathBuf>,
 }
 
 impl Setup {
@@ -74,7 +78,14 @@ impl Setup {
         let format_variable =
             |(name, value): (_, &str)| (format!("MERGEMESH_{name}"), value.into());
         cluster.node_environment = settings.map(format_variable).into();
-        Self { cluster, options, has_simulated_disks: false, is_quick, wrong_node: None }
+        Self {
+            cluster,
+            options,
+            has_simulated_disks: false,
+            is_quick,
+            wrong_node: None,
+            upgrade_binary: None,
+        }
     }
 
     fn use_simulated_disks(&mut self) {
@@ -105,6 +116,7 @@ pub struct Scenario {
     /// The load of the quick suite, if that has this scenario.
     pub quick_load: Option<Load>,
     pub needs_defective_build: bool,
+    pub starts_on_previous_release: bool,
     pub configure: fn(&mut Setup),
     pub run: fn(&Context) -> LocalBoxFuture<'_, Result<()>>,
 }
@@ -120,6 +132,7 @@ const DEFAULT: Scenario = Scenario {
     loads: &[Load::Normal, Load::Heavy],
     quick_load: None,
     needs_defective_build: false,
+    starts_on_previous_release: false,
     configure: |_| {},
     run: |_| Box::pin(async { Ok(()) }),
 };
@@ -135,6 +148,8 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("pause", processes::pause_nodes),
     define_scenario!("wrong-model-persistent", divergence::compute_wrong_models, needs_defective_build: true, configure: divergence::configure_setup),
     define_scenario!("partition-one-way", partitions::partition_one_way),
+    define_scenario!("rolling-upgrade", upgrade::upgrade_each_node, starts_on_previous_release: true, configure: Setup::use_simulated_disks),
+    define_scenario!("restored-seeds", seeds::restore_all_seeds, loads: &[Load::Normal], quick_load: NORMAL, configure: seeds::configure_setup),
     define_scenario!("partition-flapping", partitions::flap_partitions),
     define_scenario!("partition-regions", partitions::partition_regions, quick_load: HEAVY, configure: partitions::configure_average),
     define_scenario!("no-quorum", admission::refuse_without_quorum, quick_load: NORMAL),

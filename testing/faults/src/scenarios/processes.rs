@@ -7,7 +7,7 @@ use anyhow::Result;
 use crate::context::{Context, sleep_seconds};
 
 /// The documented 10 s for requests in progress, and time to exit.
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
+pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Kills 1, 3 and then 5 of 8 nodes for a while, and finally one for good.
 pub async fn kill_nodes(context: &Context) -> Result<()> {

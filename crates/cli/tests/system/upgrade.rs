@@ -1,0 +1,60 @@
+//! Data directories of earlier releases. `scripts/create_format_fixture.py` creates the archives.
+
+use std::{fs, process::Command};
+
+use mergemesh_types::Hash;
+use serde_json::Value;
+
+use crate::support::*;
+
+/// Returns whether `actual` equals `expected`, apart from fields that later releases have added.
+fn contains_json(actual: &Value, expected: &Value) -> bool {
+    match (actual, expected) {
+        (Value::Object(_), Value::Object(fields)) => {
+            fields.iter().all(|(name, value)| contains_json(&actual[name], value))
+        }
+        (Value::Array(actual), Value::Array(expected)) => {
+            actual.len() == expected.len()
+                && actual.iter().zip(expected).all(|(left, right)| contains_json(left, right))
+        }
+        _ => actual == expected,
+    }
+}
+
+fn assert_same_response(cluster: &TestCluster, node_index: usize, expected: &Value) {
+    let path = get_text(&expected["path"]);
+    let token = expected["token"].as_str().unwrap_or(cluster.get_admin_token());
+    let request = cluster.build_anonymous_request(node_index, &format!("GET {path}"));
+    let response = request.bearer_auth(token).send().unwrap();
+    assert_eq!(response.status().as_u16(), expected["status"], "{path}: {:?}", response.text());
+    if let Some(hash) = expected["hash"].as_str() {
+        assert_eq!(Hash::hash_bytes(&response.bytes().unwrap()).to_string(), hash, "{path}");
+    } else {
+        let (actual, expected) = (response.json().unwrap(), &expected["json"]);
+        assert!(contains_json(&actual, expected), "{path}: got {actual}, expected {expected}");
+    }
+}
+
+/// Node 0 has the old directory, and restores two empty nodes.
+#[test]
+fn a_directory_of_format_1_gives_the_responses_of_the_release_that_wrote_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let archive_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1.tar.gz");
+    let arguments = ["--no-same-owner", "-xzf", archive_path];
+    run_command(Command::new("tar").args(arguments).current_dir(&directory));
+    let read_file = |name: &str| fs::read(directory.path().join(name)).unwrap();
+    let responses: Vec<Value> = serde_json::from_slice(&read_file("responses.json")).unwrap();
+    assert_eq!(read_file("data/node-0/format"), b"mergemesh data directory, format 1\n");
+    let node_id = Hash(*read_file("data/node-0/node-id").first_chunk().unwrap());
+
+    let cluster = TestCluster::start_in(directory);
+    let format = fs::read_to_string(cluster.get_path("data/node-0/format")).unwrap();
+    assert_eq!(format, "mergemesh data directory, format 2\n");
+    assert_eq!(cluster.get_json(0, "/v1/status")["node_id"], node_id.to_string());
+    for expected in &responses {
+        // Each node has its own log.
+        let is_local = get_text(&expected["path"]).contains("/log");
+        let node_count = if is_local { 1 } else { NODE_COUNT };
+        (0..node_count).for_each(|node_index| assert_same_response(&cluster, node_index, expected));
+    }
+}
