@@ -33,7 +33,7 @@ async fn require_only_pool_stops(context: &Context, pool: &str) -> Result<()> {
 }
 
 pub async fn stop_pools_of_newer_release(context: &Context) -> Result<()> {
-    context.create_sum_pool(0, "sum", 0.0).await?;
+    let recipe_hash = context.create_sum_pool(0, "sum", 0.0).await?.get_string("recipe_hash")?;
     let path = "/v1/pools/sum/contributions";
     let push = context.save_request(0, reqwest::Method::POST, path, encode_constant_tensor(1.0));
     let hash: Hash = push.await?.get_string("payload_hash")?.parse()?;
@@ -44,5 +44,11 @@ pub async fn stop_pools_of_newer_release(context: &Context) -> Result<()> {
     inject_record(context, &Record::new(0, &Operation::CreatePool(definition)))?;
     require_only_pool_stops(context, "newer").await?;
     context.wait_for_model(&context.list_nodes(), "sum", 1.0).await?;
+
+    let recipe_hash: Hash = recipe_hash.parse()?;
+    let pool_id = Hash::hash_parts(&[b"mergemesh pool v1\0", &recipe_hash.0, &[0; 4], b"sum"]);
+    // Timestamp 0, kind 127 and the pool id.
+    inject_record(context, &Record::from_bytes(&[&[0, 127], &pool_id.0[..]].concat()))?;
+    require_only_pool_stops(context, "sum").await?;
     context.wait_until_recovered().await
 }
