@@ -30,6 +30,7 @@ use crate::{
     Disk, NodeConfig,
     archive::{self, Archive},
     merger::{self, Merger},
+    space::{self, Space},
     storage,
     transport::{self, LinkHandle, OutgoingChunk, Transport},
     versions::PoolVersions,
@@ -49,6 +50,7 @@ pub(crate) struct Driver {
     pub transport: Transport,
     pub merger: Merger,
     pub archive: Archive,
+    pub space: Space,
     pub pack_queue: storage::PackQueue,
     pub is_writing_back: AtomicBool,
     pub runtime: Handle,
@@ -170,6 +172,7 @@ impl Driver {
             archive: Archive::new(&disk, config.version_cache_size, config.merge_threads),
             disk,
             transport: Transport::new(&config)?,
+            space: Space::default(),
             is_writing_back: AtomicBool::new(false),
             pack_queue: storage::PackQueue::default(),
             merger: Merger::new(&config),
@@ -187,6 +190,7 @@ impl Driver {
             storage::run_record_log(&log_driver, record_log, &record_batches, scrub_interval);
         })?;
         driver.spawn(driver.clone().run_timer());
+        driver.spawn(space::maintain_reserve(driver.clone()));
         driver.spawn(storage::scrub_models(driver.clone(), scrub_interval));
         driver.spawn(archive::remove_deleted_histories(driver.clone()));
         driver.spawn(merger::maintain_snapshots(driver.clone(), scrub_interval));
@@ -281,7 +285,7 @@ impl Driver {
                 self.run_blocking(move |driver| storage::sync_file(driver, file))
             }
             Effect::DeleteFile(file) => {
-                self.run_blocking(move |driver| storage::delete_file(driver, file))
+                self.run_deletion(move |driver| storage::delete_file(driver, file))
             }
             Effect::Merge(job) => self.start_merge(state, job),
             Effect::CancelMerge { pool_id } => {
@@ -293,7 +297,7 @@ impl Driver {
                     state.pools.get_mut(&pool_id).and_then(PoolVersions::publish)
                 {
                     // Dropping a version deletes its file.
-                    self.run_blocking(move |driver| storage::drop_version(driver, replaced));
+                    self.run_deletion(move |driver| storage::drop_version(driver, replaced));
                 }
                 if let Some(version) = state.pools.get(&pool_id).and_then(PoolVersions::get_served)
                 {

@@ -7,6 +7,7 @@ mod fleet;
 mod memory;
 mod merger;
 mod service;
+mod space;
 mod storage;
 mod threads;
 mod transport;

@@ -14,6 +14,7 @@ use mergemesh_types::BlobFile;
 use crate::{
     PublishedVersion,
     driver::{Driver, run_and_wait},
+    space::lacks_space,
 };
 
 pub const MEMBERS_FILE: &str = "members";
@@ -41,6 +42,35 @@ fn pace_commits(commit_start: Instant, item_count: usize) {
     }
 }
 
+fn report_append(driver: &Arc<Driver>, records: Vec<Record>, result: io::Result<()>) {
+    // The backlog's retries would flood the node's log, and `/readyz` has the cause.
+    let event = if lacks_space(&result) {
+        Event::NoSpaceForRecords(records)
+    } else if report_result("store records", result) {
+        Event::RecordsStored(records)
+    } else {
+        Event::RecordsNotStored(records)
+    };
+    driver.handle_event(event);
+}
+
+/// On a full disk, removals are stored without the other records.
+fn store_records(driver: &Arc<Driver>, log: &mut RecordLog, records: Vec<Record>) {
+    let reserve = &driver.disk.reserve;
+    let result = log.append(&records, reserve);
+    if !lacks_space(&result) {
+        return report_append(driver, records, result);
+    }
+    let (removals, others) = driver.lock_state().core.partition_removals(records);
+    if !removals.is_empty() {
+        let result = log.append_removals(&removals, reserve);
+        report_append(driver, removals, result);
+    }
+    if !others.is_empty() {
+        report_append(driver, others, result);
+    }
+}
+
 /// Appends records with one fsync for all that are waiting, and scrubs the log.
 pub fn run_record_log(
     driver: &Arc<Driver>,
@@ -65,11 +95,7 @@ pub fn run_record_log(
             if log.has_failed() {
                 rewrite_log(&mut log);
             }
-            let is_stored =
-                report_result("store records", log.append(&records, &driver.disk.reserve));
-            let create_event =
-                if is_stored { Event::RecordsStored } else { Event::RecordsNotStored };
-            driver.handle_event(create_event(records));
+            store_records(driver, &mut log, records);
             pace_commits(start, record_count);
         }
         if last_scrub.elapsed() >= scrub_interval {
@@ -100,13 +126,11 @@ pub async fn scrub_models(driver: Arc<Driver>, interval: Duration) {
     }
 }
 
-pub fn drop_version(driver: &Driver, version: Arc<PublishedVersion>) {
+pub fn drop_version(driver: &Arc<Driver>, version: Arc<PublishedVersion>) {
+    driver.space.replaced_models.add_model(&version.model);
     drop(version);
     // Takes back the space that the reserve lent to the new model, if the disk is full.
-    if driver.disk.reserve.refill().is_err() {
-        driver.delete_cached_files();
-        let _ = driver.disk.reserve.refill();
-    }
+    driver.refill_reserve();
 }
 
 pub fn save_members(driver: &Driver, members: &[Arc<Member>]) {
@@ -117,12 +141,21 @@ pub fn save_members(driver: &Driver, members: &[Arc<Member>]) {
 }
 
 pub fn create_file(driver: &Arc<Driver>, file: BlobFile) {
-    let is_created = report_result("create a payload file", driver.disk.blobs.create_file(file));
-    driver.handle_event(if is_created {
-        Event::FileCreated(file)
+    let must_yield = {
+        let state = driver.lock_state();
+        driver.update_reserve_target(&state);
+        state.core.must_yield_space(file)
+    };
+    let result = if must_yield {
+        Err(io::ErrorKind::StorageFull.into())
     } else {
-        Event::FileUnwritable(file)
-    });
+        let allocate = || driver.disk.blobs.create_file(file);
+        driver.allocate_with_eviction(file.blob.size, Duration::ZERO, allocate)
+    };
+    let create_event =
+        if lacks_space(&result) { Event::NoSpaceForFile } else { Event::FileUnwritable };
+    let is_created = report_result("create a payload file", result);
+    driver.handle_event(if is_created { Event::FileCreated(file) } else { create_event(file) });
 }
 
 pub fn check_file(driver: &Arc<Driver>, file: BlobFile) {

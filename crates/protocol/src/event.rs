@@ -49,9 +49,13 @@ pub enum Event {
 
     RecordsStored(Vec<Record>),
     RecordsNotStored(Vec<Record>),
+    /// Replaces `RecordsNotStored` on a full disk.
+    NoSpaceForRecords(Vec<Record>),
 
     FileCreated(BlobFile),
-    /// Creating the file or writing a chunk failed, for example on a full disk.
+    /// Creating the file found the disk full.
+    NoSpaceForFile(BlobFile),
+    /// Creating the file failed for another reason, or writing a chunk failed.
     FileUnwritable(BlobFile),
     /// A read failed, or its bytes did not match their hash.
     FileUnreadable(BlobFile),

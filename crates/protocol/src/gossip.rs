@@ -1,8 +1,8 @@
 //! The path of a record through a node: received, forwarded, stored, applied.
 //!
 //! A record is forwarded at once, so that a broadcast does not wait for an fsync at every hop. It
-//! affects the node's state only after it is stored. If storing fails it is forgotten, and
-//! anti-entropy fetches it again.
+//! affects the node's state only after it is stored. If storing fails, it joins the
+//! [backlog](crate::backlog).
 
 use std::collections::HashSet;
 
@@ -87,7 +87,9 @@ impl Core {
 
     fn is_record_new(&self, record: &Record) -> bool {
         let id = record.get_id();
-        self.records.get_record(id).is_none() && !self.gossip.is_storing(id)
+        self.records.get_record(id).is_none()
+            && !self.gossip.is_storing(id)
+            && !self.backlog.contains(id)
     }
 
     /// Stores and forwards the records of a broadcast.
@@ -116,7 +118,7 @@ impl Core {
         self.store_records(unsynced.cloned().collect());
     }
 
-    fn store_records(&mut self, mut records: Vec<Record>) {
+    pub(crate) fn store_records(&mut self, mut records: Vec<Record>) {
         records.retain(|record| self.gossip.unstored_ids.insert(*record.get_id()));
         let deferred: Vec<_> = records.extract_if(.., |record| self.must_defer(record)).collect();
         self.gossip.deferred.extend(deferred);
@@ -149,11 +151,13 @@ impl Core {
                 }
             }
         }
+        self.remove_from_backlog(records);
         self.advance_committing_leases();
         self.advance_sync();
     }
 
-    pub(crate) fn handle_records_not_stored(&mut self, records: &[Record]) {
+    pub(crate) fn handle_records_not_stored(&mut self, records: &[Record], is_disk_full: bool) {
+        self.add_to_backlog(records, is_disk_full);
         for record in records {
             self.gossip.unstored_ids.remove(record.get_id());
         }

@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `membership`, `directory` | The replicated directory of nodes |
 //! | `overlay`, `links` | Which nodes to connect to; heartbeats on those connections |
-//! | `gossip` | Eager broadcast and storage of records |
+//! | `gossip`, `backlog` | Eager broadcast and storage of records; those that the disk refuses |
 //! | `sync`, `catch_up` | Anti-entropy; the wait for it after a start or before a negative answer |
 //! | `upgrade` | The wait for a majority that speaks this release's wire version |
 //! | `write` | Two-phase writes to three nodes |
@@ -18,6 +18,7 @@
 //!
 //! Hash maps are used for lookups only. Iterating over one would make a seed unrepeatable.
 
+mod backlog;
 mod blobs;
 mod catch_up;
 mod directory;
@@ -39,7 +40,7 @@ mod sync;
 mod upgrade;
 mod write;
 
-pub use blobs::{RetentionConfig, UNAVAILABLE_TIMEOUT};
+pub use blobs::{MAX_SPACE_WAIT, RetentionConfig, UNAVAILABLE_TIMEOUT};
 pub use directory::Member;
 pub use effect::{Effect, MergeJob};
 pub use event::{Event, MergeFailure, MergeOutput};

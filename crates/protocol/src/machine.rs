@@ -12,6 +12,7 @@ use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
 
 use crate::{
     Effect, Event, Identity, LinkId, Member, Message,
+    backlog::Backlog,
     blobs::{Blobs, RetentionConfig},
     catch_up::CatchUp,
     gossip::Gossip,
@@ -97,6 +98,7 @@ pub struct Core {
     pub(crate) overlay: Overlay,
     pub(crate) links: Links,
     pub(crate) gossip: Gossip,
+    pub(crate) backlog: Backlog,
     pub(crate) anti_entropy: AntiEntropy,
     pub(crate) catch_up: CatchUp,
     pub(crate) version_survey: VersionSurvey,
@@ -124,6 +126,7 @@ impl Core {
             overlay: Overlay::default(),
             links: Links::default(),
             gossip: Gossip::default(),
+            backlog: Backlog::default(),
             anti_entropy: AntiEntropy::default(),
             catch_up: CatchUp::default(),
             version_survey: VersionSurvey::default(),
@@ -200,7 +203,9 @@ impl Core {
                 self.handle_chunk_corrupt(link, file, index);
             }
             Event::RecordsStored(records) => self.handle_records_stored(&records),
-            Event::RecordsNotStored(records) => self.handle_records_not_stored(&records),
+            Event::RecordsNotStored(records) => self.handle_records_not_stored(&records, false),
+            Event::NoSpaceForRecords(records) => self.handle_records_not_stored(&records, true),
+            Event::NoSpaceForFile(file) => self.handle_no_space_for_file(file),
             Event::FileCreated(file) => self.handle_file_created(file),
             Event::FileUnwritable(file) => self.handle_file_unwritable(file),
             Event::FileUnreadable(file) => self.handle_file_unreadable(file),
@@ -300,6 +305,7 @@ impl Core {
         self.tick_writes();
         self.tick_leases();
         self.tick_blobs();
+        self.tick_backlog();
         self.tick_publishers();
         self.tick_divergence();
     }

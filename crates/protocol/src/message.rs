@@ -59,6 +59,8 @@ pub enum ReplicaStatus {
     Failed,
     /// The replica stores the records once its running merge has ended.
     Deferred,
+    /// The same as `Failed`, with its cause.
+    DiskFull,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

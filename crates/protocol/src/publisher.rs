@@ -35,6 +35,9 @@ const RETRACTION_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// A version with a retracted contribution is withdrawn once merges have been blocked this long,
 /// which exceeds the repair of a few chunks.
 const MAX_BLOCKED_RETRACTION_TIME: Duration = Duration::from_secs(5);
+/// A pool is withdrawn once one of its removals has not been stored for this long. That allows a
+/// retry after a single failed fsync, which then ends no event stream.
+const MAX_UNSTORED_REMOVAL_TIME: Duration = Duration::from_millis(750);
 /// Retractions are deferred once cancelled jobs have taken as long as a merge, or this long. Until
 /// then, a burst of retractions is acknowledged at once and shares one merge.
 const MAX_WASTED_TIME: Duration = Duration::from_secs(1);
@@ -57,6 +60,8 @@ pub(crate) struct Publisher {
     /// The last failure of a job, and how many jobs have failed in a row.
     failure: Option<(MergeFailure, u32)>,
     requires_upgrade: bool,
+    /// Since when the backlog has had a record that removes something from the pool.
+    unstored_removal_time: Option<Duration>,
     is_withdrawn: bool,
     /// Payloads that match their hash but not the base. Every node leaves out the same ones.
     invalid_payloads: BTreeSet<Hash>,
@@ -91,7 +96,10 @@ struct RunningJob {
 
 impl Publisher {
     fn is_blocked(&self) -> bool {
-        self.requires_upgrade || self.missing_base.is_some() || !self.awaited_blobs.is_empty()
+        self.requires_upgrade
+            || self.unstored_removal_time.is_some()
+            || self.missing_base.is_some()
+            || !self.awaited_blobs.is_empty()
     }
 
     fn get_persistent_failure(&self) -> Option<MergeFailure> {
@@ -139,6 +147,8 @@ impl Core {
         let publisher = self.publishers.get(pool_id)?;
         if publisher.requires_upgrade {
             return Some(PoolProblem::UpgradeRequired);
+        } else if publisher.is_withdrawn && publisher.unstored_removal_time.is_some() {
+            return Some(PoolProblem::RemovalNotStored);
         } else if let Some(hash) = publisher.missing_base {
             return self.blobs.is_unavailable(&hash).then_some(PoolProblem::BaseUnavailable(hash));
         }
@@ -312,6 +322,26 @@ impl Core {
         }
     }
 
+    pub(crate) fn is_published(&self, pool_id: &Hash, contribution_id: &Hash) -> bool {
+        let set = self.publishers.get(pool_id).and_then(|publisher| publisher.published.as_ref());
+        set.is_some_and(|set| set.contains_id(contribution_id))
+    }
+
+    pub(crate) fn set_pools_with_unstored_removals(&mut self, pool_ids: &BTreeSet<Hash>) {
+        for (pool_id, publisher) in &mut self.publishers {
+            if !pool_ids.contains(pool_id) && publisher.unstored_removal_time.take().is_some() {
+                publisher.must_merge |= publisher.is_withdrawn;
+            }
+        }
+        for pool_id in pool_ids {
+            let Some(publisher) = self.publishers.get_mut(pool_id) else { continue };
+            let time = *publisher.unstored_removal_time.get_or_insert(self.now);
+            if self.now >= time + MAX_UNSTORED_REMOVAL_TIME {
+                self.withdraw_pool(*pool_id);
+            }
+        }
+    }
+
     fn withdraw_pool(&mut self, pool_id: Hash) {
         if let Some(publisher) = self.publishers.get_mut(&pool_id)
             && publisher.published.is_some()
@@ -396,6 +426,9 @@ impl Core {
         pool_id: Hash,
         result: Result<MergeOutput, MergeFailure>,
     ) {
+        if !self.backlog.is_empty() {
+            self.block_pools_with_unstored_removals();
+        }
         let Some(publisher) = self.publishers.get_mut(&pool_id) else { return };
         let Some(job) = publisher.running_job.take() else { return };
         let duration = self.now - job.start_time;

@@ -18,6 +18,16 @@ pub enum NotReady {
     PublishingFirstVersions,
     #[error("this node is fetching or fsyncing the payloads that it lacked at its start")]
     Recovering,
+    #[error(
+        "the disk is full, so this node cannot store {record_count} records that it has received"
+    )]
+    NoSpaceForRecords { record_count: usize },
+    #[error(
+        "writing the record log fails, so this node cannot store {record_count} records that it has received"
+    )]
+    RecordLogFailing { record_count: usize },
+    #[error("the disk is full, so this node cannot write the next model of a pool")]
+    NoSpaceForModel,
 }
 
 /// A fault that affects one pool on one node. The node stays ready for its other pools.
@@ -27,6 +37,8 @@ pub enum PoolProblem {
     UpgradeRequired,
     #[error("merges keep failing because the disk is full")]
     DiskFull,
+    #[error("the node cannot store a retraction or a deletion that it has received")]
+    RemovalNotStored,
     #[error("merges keep failing; the node's log has the error")]
     MergeFailing,
     #[error("no reachable node supplies the base {0}; repeat `pool create` to upload it again")]
@@ -39,11 +51,18 @@ pub enum PoolProblem {
 
 impl Core {
     pub fn check_readiness(&self) -> Result<(), NotReady> {
+        self.backlog.check_readiness()?;
         self.check_peer_versions()?;
         if !self.is_caught_up() {
             Err(NotReady::CatchingUp)
         } else if !self.has_published_initial_pools() {
             Err(NotReady::PublishingFirstVersions)
+        } else if self
+            .publishers
+            .keys()
+            .any(|id| self.get_stop_cause(id) == Some(PoolProblem::DiskFull))
+        {
+            Err(NotReady::NoSpaceForModel)
         } else if self.is_recovering() {
             Err(NotReady::Recovering)
         } else {

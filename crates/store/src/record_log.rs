@@ -14,7 +14,7 @@ use std::{
 use mergemesh_crdt::{MAX_RECORD_SIZE, Record};
 
 use crate::{
-    Reserve,
+    Purpose, Reserve,
     directory::{discard_cached_pages, read_optional_file, replace_file},
 };
 
@@ -102,8 +102,26 @@ impl RecordLog {
         self.file.is_none()
     }
 
-    /// Appends `records` and makes them durable.
+    /// Appends `records` and makes them durable, unless that takes the space for removals.
     pub fn append(&mut self, records: &[Record], reserve: &Reserve) -> io::Result<()> {
+        // The zeros at the end of the file may be those of a removal.
+        if !reserve.has_room_for_removals() {
+            reserve.allocate_space(Purpose::Record, 0, || Ok(()))?;
+        }
+        self.append_frames(records, reserve, Purpose::Record)
+    }
+
+    /// Does what [`Self::append`] does, with the whole reserve.
+    pub fn append_removals(&mut self, records: &[Record], reserve: &Reserve) -> io::Result<()> {
+        self.append_frames(records, reserve, Purpose::Removal)
+    }
+
+    fn append_frames(
+        &mut self,
+        records: &[Record],
+        reserve: &Reserve,
+        purpose: Purpose,
+    ) -> io::Result<()> {
         let file = self
             .file
             .as_ref()
@@ -112,7 +130,8 @@ impl RecordLog {
         let end = self.end + bytes.len() as u64;
         if end > self.file_size {
             let zeros = vec![0; (end.next_multiple_of(GROWTH_STEP) - self.file_size) as usize];
-            reserve.spend(|| file.write_all_at(&zeros, self.file_size))?;
+            let write_zeros = || file.write_all_at(&zeros, self.file_size);
+            reserve.allocate_space(purpose, zeros.len() as u64, write_zeros)?;
             self.file_size += zeros.len() as u64;
         }
         if let Err(error) = file.write_all_at(&bytes, self.end).and_then(|()| file.sync_data()) {
@@ -144,7 +163,9 @@ impl RecordLog {
     /// Replaces the file with a new one that holds `records`.
     pub fn rewrite(&mut self, records: &[Record], reserve: &Reserve) -> io::Result<()> {
         let (bytes, frame_count) = encode_frames(records);
-        let result = reserve.spend(|| replace_file(&self.path, &bytes));
+        // Until it succeeds, a failed log stores no removal either.
+        let replace_log = || replace_file(&self.path, &bytes);
+        let result = reserve.allocate_space(Purpose::Removal, bytes.len() as u64, replace_log);
         self.close_replaced_file(&result);
         result?;
         self.file = Some(File::options().write(true).open(&self.path)?);

@@ -1,25 +1,61 @@
+//! Decides which write gets the last disk space.
+//!
+//! The file `reserve` holds two shares, one for records and one for models. Every large write names
+//! its [`Purpose`], which determines how much of them it may take. Free space refills the shares
+//! before anything else gets it, so a payload never takes what a retraction needs.
+
 use std::{
     fs::File,
     io,
     path::Path,
     sync::{
-        Mutex, OnceLock, PoisonError,
-        atomic::{AtomicU64, Ordering},
+        Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
 
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 
-/// Room for about 25,000 records.
-const RECORD_RESERVE: u64 = 4 << 20;
+use crate::{BlobWriter, TemporaryPath};
 
-/// Disk space that is held in a file for records and the next models, so that a node whose disk is
-/// otherwise full still applies retractions. Payloads are admitted only while it is whole.
+/// The part of the record share that only removals take. It holds about 7,000 retractions, by when
+/// their payloads have freed more than that, even if they are packed.
+const REMOVAL_SIZE: u64 = 1 << 20;
+/// The rest has room for about 25,000 records, so that a full node stays in sync for days.
+const RECORD_SHARE_SIZE: u64 = REMOVAL_SIZE + (4 << 20);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// A payload or a cache. It needs free space beside the whole reserve.
+    Payload,
+    /// A record that frees nothing, or the version history.
+    Record,
+    /// A record that frees space or ends access.
+    Removal,
+    /// A model that replaces none, and so keeps its space.
+    FirstModel,
+    /// A model whose space returns when its predecessor is deleted.
+    NextModel,
+}
+
 pub struct Reserve {
     file: File,
-    allocated_size: Mutex<u64>,
-    model_size: AtomicU64,
-    evict_cache: OnceLock<Box<dyn Fn() + Send + Sync>>,
+    /// Held while the shares change. Their readers need no lock, so an append waits for no I/O.
+    claimed_size: Mutex<u64>,
+    record_share: AtomicU64,
+    model_share: AtomicU64,
+    /// The two parts of the model share's target.
+    next_model_size: AtomicU64,
+    first_model_size: AtomicU64,
+}
+
+/// Free space that is promised to a write, which has not allocated it yet.
+struct Claim<'a>(&'a Reserve, u64);
+
+impl Drop for Claim<'_> {
+    fn drop(&mut self) {
+        *self.0.lock_claims() -= self.1;
+    }
 }
 
 pub fn is_disk_full(error: &io::Error) -> bool {
@@ -34,84 +70,198 @@ pub(crate) fn allocate_file(file: &File, size: u64) -> io::Result<()> {
     }
 }
 
+/// Adds room for a file's chunk hashes, its last block and the file system's metadata.
+fn add_overhead(size: u64) -> u64 {
+    size.saturating_add(size / 256 + size.min(1) * 8192)
+}
+
 impl Reserve {
+    /// Keeps the space of an earlier process.
     pub fn open(path: &Path) -> io::Result<Self> {
         let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        // After a power loss or a copy, the file may be sparse.
+        if allocate_file(&file, file.metadata()?.len()).is_err() {
+            file.set_len(0)?;
+        }
+        let size = file.metadata()?.len();
+        let model_share = size.saturating_sub(RECORD_SHARE_SIZE);
         Ok(Self {
             file,
-            allocated_size: Mutex::new(0),
-            model_size: AtomicU64::new(0),
-            evict_cache: OnceLock::new(),
+            claimed_size: Mutex::new(0),
+            record_share: (size - model_share).into(),
+            model_share: model_share.into(),
+            next_model_size: model_share.into(),
+            first_model_size: 0.into(),
         })
     }
 
-    /// Sets the function that deletes cached files before the disk counts as full. It must not call
-    /// the reserve.
-    pub fn set_eviction(&self, evict_cache: impl Fn() + Send + Sync + 'static) {
-        let _ = self.evict_cache.set(Box::new(evict_cache));
+    fn lock_claims(&self) -> MutexGuard<'_, u64> {
+        self.claimed_size.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn evict_cached_files(&self) {
-        self.evict_cache.get().into_iter().for_each(|evict_cache| evict_cache());
-    }
-
-    /// Sets the total size of one model of each pool.
-    pub fn set_model_size(&self, size: u64) {
-        self.model_size.store(size, Ordering::Relaxed);
-    }
-
-    pub fn refill(&self) -> io::Result<()> {
-        let size = RECORD_RESERVE.saturating_add(self.model_size.load(Ordering::Relaxed));
-        let mut allocated_size = self.allocated_size.lock().unwrap_or_else(PoisonError::into_inner);
-        if *allocated_size > size {
-            self.file.set_len(size)?;
-        } else if *allocated_size < size {
-            self.check_free_space(size.saturating_sub(self.file.metadata()?.len()))?;
-            allocate_file(&self.file, size)?;
+    /// Takes each pool's model size, and whether its first model has a file. It does no I/O.
+    pub fn set_models(&self, models: impl Iterator<Item = (u64, bool)>) {
+        let (mut next_size, mut first_size) = (0, 0);
+        for (size, has_file) in models {
+            next_size += u64::from(has_file) * add_overhead(size);
+            first_size += u64::from(!has_file) * 2 * add_overhead(size);
         }
-        *allocated_size = size;
+        self.next_model_size.store(next_size, Relaxed);
+        self.first_model_size.store(first_size, Relaxed);
+    }
+
+    fn get_size(&self) -> u64 {
+        self.record_share.load(Relaxed) + self.model_share.load(Relaxed)
+    }
+
+    fn get_target_size(&self) -> u64 {
+        RECORD_SHARE_SIZE + self.next_model_size.load(Relaxed) + self.first_model_size.load(Relaxed)
+    }
+
+    /// It does no I/O.
+    pub fn is_whole(&self) -> bool {
+        self.get_size() >= self.get_target_size()
+    }
+
+    fn read_free_size(&self) -> io::Result<u64> {
+        let statistics = fstatvfs(&self.file)?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+
+    /// Returns how many bytes must be freed for a payload of `size` bytes to be admitted.
+    pub fn read_shortfall(&self, size: u64) -> u64 {
+        let available_size = self.read_free_size().unwrap_or(0) + self.get_size();
+        add_overhead(size).saturating_add(self.get_target_size()).saturating_sub(available_size)
+    }
+
+    /// Takes free space that the shares lack, or returns their excess.
+    pub fn refill(&self) -> io::Result<()> {
+        self.refill_shares(*self.lock_claims())
+    }
+
+    /// The caller holds the lock.
+    fn refill_shares(&self, claimed_size: u64) -> io::Result<()> {
+        let (old_size, target_size) = (self.get_size(), self.get_target_size());
+        let mut size = target_size;
+        if size > old_size {
+            let free_size = self.read_free_size()?.saturating_sub(claimed_size);
+            size = size.min(old_size + free_size - free_size / 256);
+        }
+        if size > old_size && allocate_file(&self.file, size).is_err() {
+            size = old_size;
+            self.file.set_len(size)?;
+        } else if size < old_size {
+            self.file.set_len(size)?;
+        }
+        // In order: removals, next models, other records, first models. Records keep what they
+        // have, since a merge borrows the model share for a short time only.
+        let next_size = self.next_model_size.load(Relaxed);
+        let min_record_share = self.record_share.load(Relaxed).max(REMOVAL_SIZE).min(size);
+        let record_share =
+            size.saturating_sub(next_size).clamp(min_record_share, RECORD_SHARE_SIZE);
+        self.record_share.store(record_share, Relaxed);
+        self.model_share.store(size - record_share, Relaxed);
         Ok(())
     }
 
-    /// Fails unless a payload of `size` bytes fits beside the reserve.
-    pub fn admit_payload(&self, size: u64) -> io::Result<()> {
-        self.refill().and_then(|()| self.check_free_space(size))
+    /// Returns the most that `purpose` may take from the record share and from the model share.
+    fn get_allowance(&self, purpose: Purpose) -> (u64, u64) {
+        let (records, models) = (self.record_share.load(Relaxed), self.model_share.load(Relaxed));
+        match purpose {
+            Purpose::Payload => (0, 0),
+            Purpose::Record => (records.saturating_sub(REMOVAL_SIZE), 0),
+            Purpose::Removal => (records, models),
+            Purpose::FirstModel => (0, models.saturating_sub(self.next_model_size.load(Relaxed))),
+            Purpose::NextModel => (records.saturating_sub(REMOVAL_SIZE), models),
+        }
     }
 
-    fn check_free_space(&self, size: u64) -> io::Result<()> {
-        let read_free_size = || {
-            fstatvfs(&self.file)
-                .map(|statistics| statistics.f_bavail.saturating_mul(statistics.f_frsize))
-        };
-        let mut free_size = read_free_size()?;
-        if free_size < size {
-            self.evict_cached_files();
-            // A journaling file system reuses freed blocks only after a commit.
-            self.file.sync_all()?;
-            free_size = read_free_size()?;
+    /// Frees `size` bytes of the shares, and returns whether `purpose` may take as much. The caller
+    /// holds the lock.
+    fn release_shares(&self, purpose: Purpose, size: u64) -> io::Result<bool> {
+        let (records, models) = self.get_allowance(purpose);
+        if size > records + models {
+            return Ok(false);
         }
-        if free_size < size {
-            let message =
-                format!("{size} bytes are needed, but the disk has {free_size} bytes free");
+        let from_records = if purpose == Purpose::Removal {
+            size.min(records)
+        } else {
+            size.saturating_sub(models)
+        };
+        self.file.set_len(self.get_size() - size)?;
+        self.record_share.fetch_sub(from_records, Relaxed);
+        self.model_share.fetch_sub(size - from_records, Relaxed);
+        self.commit_freed_blocks();
+        Ok(true)
+    }
+
+    /// A journaling file system reuses freed blocks only after a commit. A failure shows as a
+    /// shortage.
+    fn commit_freed_blocks(&self) {
+        let _ = self.file.sync_all();
+    }
+
+    fn claim_space(&self, purpose: Purpose, size: u64) -> io::Result<Claim<'_>> {
+        let mut claimed_size = self.lock_claims();
+        self.refill_shares(*claimed_size)?;
+        let free_size = self.read_free_size()?.saturating_sub(*claimed_size);
+        let is_admitted = match purpose {
+            Purpose::Payload => self.is_whole(),
+            Purpose::Record => self.has_room_for_removals(),
+            _ => true,
+        };
+        if !is_admitted || size > free_size && !self.release_shares(purpose, size - free_size)? {
+            let message = format!(
+                "the disk is full: {size} bytes are needed, and {free_size} bytes are free beside \
+                 the space that is reserved for retractions"
+            );
             return Err(io::Error::new(io::ErrorKind::StorageFull, message));
         }
-        Ok(())
+        *claimed_size += size;
+        Ok(Claim(self, size))
     }
 
-    /// Runs `operation`, and once more with the reserve's space if the disk was full.
-    pub fn spend<T>(&self, mut operation: impl FnMut() -> io::Result<T>) -> io::Result<T> {
-        match operation() {
-            Err(error) if is_disk_full(&error) => {
-                self.evict_cached_files();
-                let mut allocated_size =
-                    self.allocated_size.lock().unwrap_or_else(PoisonError::into_inner);
-                *allocated_size = 0;
-                self.file.set_len(0)?;
-                // A journaling file system reuses freed blocks only after a commit.
-                self.file.sync_all()?;
-                operation()
-            }
-            result => result,
-        }
+    /// It does no I/O.
+    pub(crate) fn has_room_for_removals(&self) -> bool {
+        self.record_share.load(Relaxed) >= REMOVAL_SIZE
+    }
+
+    /// Runs `allocate`, which takes up to `size` bytes of the disk, if `purpose` is entitled to them.
+    /// No concurrent call is promised the same bytes.
+    pub fn allocate_space<T>(
+        &self,
+        purpose: Purpose,
+        size: u64,
+        mut allocate: impl FnMut() -> io::Result<T>,
+    ) -> io::Result<T> {
+        let size = add_overhead(size);
+        let _claim = self.claim_space(purpose, size).or_else(|_| {
+            self.commit_freed_blocks();
+            self.claim_space(purpose, size)
+        })?;
+        allocate().or_else(|error| {
+            // The free size does not show a quota, nor what another process is about to take.
+            let _lock = self.lock_claims();
+            let is_released = is_disk_full(&error) && self.release_shares(purpose, size)?;
+            if is_released { allocate() } else { Err(error) }
+        })
+    }
+
+    /// Creates the file of a blob of `size` bytes, whose writes then cannot find the disk full.
+    pub fn create_blob_file(
+        &self,
+        purpose: Purpose,
+        path: &Path,
+        size: u64,
+    ) -> io::Result<(BlobWriter, TemporaryPath)> {
+        self.allocate_space(purpose, size, || {
+            let (writer, path) = BlobWriter::create(path, size)?;
+            writer.allocate().map(|()| (writer, path))
+        })
+    }
+
+    /// Fails unless a payload of `size` bytes fits beside the reserve now.
+    pub fn admit_payload(&self, size: u64) -> io::Result<()> {
+        self.allocate_space(Purpose::Payload, size, || Ok(()))
     }
 }

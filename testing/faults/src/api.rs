@@ -44,13 +44,21 @@ impl Reply {
     }
 }
 
+/// Returns a safetensors file with the named vectors, whose elements all equal `value`.
+pub fn encode_tensors(value: f32, element_counts: &[(&str, usize)]) -> Bytes {
+    let (mut header, mut data) = (json!({}), Vec::new());
+    for &(name, element_count) in element_counts {
+        let offsets = [data.len(), data.len() + size_of::<f32>() * element_count];
+        header[name] = json!({"dtype": "F32", "shape": [element_count], "data_offsets": offsets});
+        data.extend(value.to_le_bytes().repeat(element_count));
+    }
+    let header = header.to_string().into_bytes();
+    [(header.len() as u64).to_le_bytes().into(), header, data].concat().into()
+}
+
 /// Returns a safetensors file with one tensor, whose elements all equal `value`.
 pub fn encode_constant_tensor(value: f32) -> Bytes {
-    let offsets = [0, size_of::<f32>() * ELEMENT_COUNT];
-    let tensor = json!({"dtype": "F32", "shape": [ELEMENT_COUNT], "data_offsets": offsets});
-    let header = json!({ "weight": tensor }).to_string().into_bytes();
-    let data = value.to_le_bytes().repeat(ELEMENT_COUNT);
-    [(header.len() as u64).to_le_bytes().into(), header, data].concat().into()
+    encode_tensors(value, &[("weight", ELEMENT_COUNT)])
 }
 
 fn decode_constant_tensor(file: &[u8]) -> Option<f32> {

@@ -6,7 +6,7 @@ use std::{io, sync::Arc, time::Duration};
 use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_merge::{Engine, EngineOptions, MergeError};
 use mergemesh_protocol::Event;
-use mergemesh_store::{BlobWriter, is_disk_full};
+use mergemesh_store::{Purpose, is_disk_full};
 use mergemesh_tensor::ChunkSource;
 use mergemesh_types::Hash;
 use tokio::{
@@ -119,10 +119,11 @@ impl Driver {
             merger.and_then(|merger| merger.get_engine()).map_or_else(open_new_engine, Ok)?;
         let size = engine.get_model_size();
         let name = format!("models/{pool_id}.derived.{:016x}", rand::random::<u64>());
-        self.disk.reserve.admit_payload(size).map_err(convert_io_error)?;
-        let (writer, path) = BlobWriter::create(&self.disk.directory.get_path(&name), size)
+        let path = self.disk.directory.get_path(&name);
+        let create_file = || self.disk.reserve.create_blob_file(Purpose::Payload, &path, size);
+        let (writer, path) = self
+            .allocate_with_eviction(size, Duration::ZERO, create_file)
             .map_err(convert_io_error)?;
-        writer.allocate().map_err(convert_io_error)?;
 
         let derive_with = |engine: Arc<Engine>| {
             engine

@@ -9,8 +9,8 @@ use std::{
 };
 
 use mergemesh_api::{ApiError, ErrorCode};
-use mergemesh_store::{Publication, VersionLog};
-use mergemesh_types::{ContributionSet, Hash};
+use mergemesh_store::{Publication, Purpose, Reserve, VersionLog};
+use mergemesh_types::{Contribution, ContributionSet, Hash};
 use tokio::sync::Semaphore;
 
 use crate::{
@@ -21,10 +21,14 @@ use crate::{
 /// While the disk is stalled, older publications than these are left out of the history.
 const MAX_QUEUED_COUNT: usize = 64;
 
+/// Bounds a frame without its contributions.
+const FRAME_SIZE: usize = 256;
+
 type Logs = HashMap<Hash, VersionLog>;
 
 pub(crate) struct History {
     directory: PathBuf,
+    reserve: Arc<Reserve>,
     queue: Mutex<VecDeque<QueuedVersion>>,
     logs: Mutex<Logs>,
     /// Keeps readers from occupying threads while they wait for `logs`.
@@ -38,9 +42,9 @@ struct QueuedVersion {
 }
 
 impl History {
-    pub fn new(directory: PathBuf) -> Self {
+    pub fn new(directory: PathBuf, reserve: Arc<Reserve>) -> Self {
         let read_permit = Arc::new(Semaphore::new(1));
-        Self { directory, queue: Mutex::default(), logs: Mutex::default(), read_permit }
+        Self { directory, reserve, queue: Mutex::default(), logs: Mutex::default(), read_permit }
     }
 
     fn open_log<'a>(&self, logs: &'a mut Logs, pool_id: Hash) -> io::Result<&'a mut VersionLog> {
@@ -62,7 +66,10 @@ impl History {
                 if publication.sequence <= log.get_last_sequence() {
                     return Ok(());
                 }
-                log.append(publication, contributions)
+                // The first frame of a segment lists the whole set.
+                let max_size = FRAME_SIZE + contributions.len() * size_of::<Contribution>();
+                let append = || log.append(publication, contributions.clone());
+                self.reserve.allocate_space(Purpose::Record, max_size as u64, append)
             });
             if let Err(error) = result {
                 tracing::warn!(%error, "cannot append to the version history");

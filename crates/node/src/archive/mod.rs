@@ -80,12 +80,9 @@ pub(crate) struct Archive {
 
 impl Archive {
     pub fn new(disk: &Disk, cache_size: u64, merge_thread_count: usize) -> Self {
-        let cache = Arc::new(VersionCache::new(cache_size));
-        let evicted_cache = cache.clone();
-        disk.reserve.set_eviction(move || evicted_cache.retain_entries(|_| false));
         Self {
-            history: History::new(disk.directory.get_path("history")),
-            cache,
+            history: History::new(disk.directory.get_path("history"), disk.reserve.clone()),
+            cache: Arc::new(VersionCache::new(cache_size)),
             searches: SingleFlight::new(MAX_CONCURRENT_SEARCHES, "searches for a manifest"),
             deriver: Deriver::new(merge_thread_count),
             publication: Notify::new(),

@@ -8,26 +8,23 @@ mod snapshots;
 
 use std::{
     io,
-    sync::{
-        Arc, Mutex, MutexGuard, PoisonError,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::{Arc, Mutex, MutexGuard, PoisonError, atomic::AtomicU64},
     time::Duration,
 };
 
 use mergemesh_merge::{CancellationFlag, Engine, EngineOptions, MemoryBudget, MergeError, Recipe};
-use mergemesh_protocol::{MergeFailure, MergeJob};
-use mergemesh_store::{BlobReader, BlobStore};
+use mergemesh_protocol::{Event, MergeFailure, MergeJob};
+use mergemesh_store::{BlobReader, BlobStore, is_disk_full};
 use mergemesh_tensor::ChunkSource;
 use mergemesh_types::Hash;
 use tokio::sync::Semaphore;
 
-pub(crate) use self::{
-    model_files::ModelFile,
-    snapshots::{delete_incomplete_snapshots, maintain_snapshots},
-};
 use self::{
     model_files::SpareModel, queue::MergeQueue, scheduling::MergeTask, snapshots::get_snapshot_path,
+};
+pub(crate) use self::{
+    model_files::{ModelFile, ReplacedModels},
+    snapshots::{delete_incomplete_snapshots, maintain_snapshots},
 };
 use crate::{
     NodeConfig, OpenBlob, PublishedVersion,
@@ -135,7 +132,7 @@ fn describe_failure(error: impl std::fmt::Display) -> MergeFailure {
 }
 
 fn describe_disk_failure(error: io::Error) -> MergeFailure {
-    let is_full = matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+    let is_full = is_disk_full(&error);
     let failure = describe_failure(error);
     if is_full { MergeFailure::DiskFull } else { failure }
 }
@@ -154,11 +151,18 @@ impl Driver {
         let _ = std::fs::remove_file(get_snapshot_path(&self.disk.directory, &merger.pool_id));
     }
 
-    /// Gives the disk space of every cache to the reserve and to payloads.
-    pub fn delete_cached_files(&self) {
+    /// Frees the disk space of every snapshot, and of the retracted payloads that it needed.
+    pub fn delete_snapshots(self: &Arc<Self>) {
         for merger in self.list_pool_mergers() {
-            merger.spare_model.delete_file();
-            merger.get_engine().inspect(|engine| engine.delete_snapshot());
+            let Some(engine) = merger.get_engine().filter(|engine| engine.has_snapshot()) else {
+                continue;
+            };
+            let (pool_id, job_number) =
+                (merger.pool_id, merger.lock_progress().finished_job_number);
+            engine.delete_snapshot();
+            if !merger.lock_progress().is_writing_snapshot {
+                self.handle_event(Event::MergeCheckpointed { pool_id, job_number });
+            }
         }
     }
 
@@ -224,11 +228,8 @@ impl Driver {
         }
         self.replace_unusable_snapshot(merger);
         let engine = self.open_engine(merger, &recipe).map_err(convert_error)?;
-        let number = self.merger.model_count.fetch_add(1, Ordering::Relaxed) + 1;
-        let path = self.disk.directory.get_path(&format!("models/{}.{number}", job.pool_id));
-        let (writer, model_file) = (merger.spare_model)
-            .create_model(path, engine.get_model_size(), &self.disk.reserve)
-            .inspect_err(|_| self.delete_cached_files())
+        let (writer, model_file) = self
+            .create_model(job, &merger.spare_model, engine.get_model_size(), previous.as_deref())
             .map_err(describe_disk_failure)?;
         let cancellation = merger.lock_progress().cancellation.clone();
         let merged = engine

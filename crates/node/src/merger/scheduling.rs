@@ -53,10 +53,7 @@ impl MergeTask {
 
 impl Driver {
     pub fn start_merge(self: &Arc<Self>, state: &mut State, job: MergeJob) {
-        let definitions = state.core.get_pools().iter_existing();
-        self.disk.reserve.set_model_size(
-            definitions.map(|(_, pool, _)| pool.base.size + pool.base.size / 64).sum(),
-        );
+        self.update_reserve_target(state);
         let pool = state.pools.entry(job.pool_id).or_default();
         let merger = pool.merger.get_or_insert_with(|| PoolMerger::new(job.pool_id)).clone();
         merger.lock_progress().cancellation = Arc::default();

@@ -24,9 +24,21 @@ use crate::{
     merger::ModelFile,
 };
 
-/// A payload or model file. It stays readable while any clone exists.
+/// A payload or model file. It stays readable while any clone exists, unless it is revoked.
 #[derive(Clone)]
 pub struct OpenBlob(Arc<OpenFile>);
+
+pub(crate) struct WeakBlob(Weak<OpenFile>);
+
+impl WeakBlob {
+    pub fn is_open(&self) -> bool {
+        self.0.strong_count() > 0
+    }
+
+    pub fn upgrade(&self) -> Option<OpenBlob> {
+        self.0.upgrade().map(OpenBlob)
+    }
+}
 
 struct OpenFile {
     reader: BlobReader,
@@ -37,7 +49,7 @@ struct OpenFile {
 
 enum Origin {
     Payload(BlobFile),
-    Model { pool_id: Hash, _file: ModelFile },
+    Model { pool_id: Hash, file: ModelFile },
 }
 
 impl OpenBlob {
@@ -51,7 +63,7 @@ impl OpenBlob {
     }
 
     pub(crate) fn for_model(reader: BlobReader, pool_id: Hash, file: ModelFile) -> Self {
-        Self::new(reader, Origin::Model { pool_id, _file: file })
+        Self::new(reader, Origin::Model { pool_id, file })
     }
 
     pub fn get_blob(&self) -> BlobRef {
@@ -64,6 +76,22 @@ impl OpenBlob {
 
     pub(crate) fn is_corrupt(&self) -> bool {
         self.0.is_corrupt.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether another clone exists.
+    pub(crate) fn has_readers(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
+
+    pub(crate) fn downgrade(&self) -> WeakBlob {
+        WeakBlob(Arc::downgrade(&self.0))
+    }
+
+    /// Gives up a model's file. The model then counts as corrupt, but no read starts a repair.
+    pub(crate) fn revoke_model(&self) -> Option<&ModelFile> {
+        let Origin::Model { file, .. } = &self.0.origin else { return None };
+        self.0.is_corrupt.store(true, Ordering::Relaxed);
+        Some(file)
     }
 
     /// Starts the repair of the file.

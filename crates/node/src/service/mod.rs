@@ -18,6 +18,7 @@ use std::time::Duration;
 
 pub use base::OpenPoolFile;
 pub use blobs::OpenBlob;
+pub(crate) use blobs::WeakBlob;
 pub use listing::NodeMetrics;
 use mergemesh_api::{ApiError, ErrorCode, PoolAddress};
 use mergemesh_protocol::{Core, Event, PinError, PoolError, WriteError};
@@ -38,6 +39,7 @@ fn convert_write_error(error: WriteError) -> ApiError {
     let code = match error {
         WriteError::CatchingUp => ErrorCode::CatchingUp,
         WriteError::Refused { .. } | WriteError::RequiresUpgrade => ErrorCode::Refused,
+        WriteError::DiskFull { .. } => ErrorCode::DiskFull,
         WriteError::OutcomeUnknown { .. } => ErrorCode::OutcomeUnknown,
         WriteError::PoolNotFound | WriteError::Pool(PoolError::Purged) => ErrorCode::PoolNotFound,
         WriteError::Pool(PoolError::TooManyBlobs { .. }) => ErrorCode::TooLarge,

@@ -1,6 +1,6 @@
 //! Writing, listing and reading pins. A pin's manifest blob is its contributions, in postcard.
 
-use std::{io, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use mergemesh_api::{
     ApiError, ErrorCode, PinCreated, PinDeleted, PinEntry, PinList, PinParameters, PinState,
@@ -49,11 +49,11 @@ fn create_entry(core: &Core, pins: &PinSet, element: &PinElement) -> Option<PinE
 
 /// Copies `source` into the payload store, durably, since it may replace a replica's file.
 fn stage_blob(
-    driver: &Driver,
+    driver: &Arc<Driver>,
     blob: BlobRef,
     source: &dyn ChunkSource,
 ) -> io::Result<(BlobFile, TemporaryPath)> {
-    let (upload, mut buffer) = (driver.disk.blobs.create_upload(blob.size)?, Vec::new());
+    let (upload, mut buffer) = (driver.create_upload(blob.size)?, Vec::new());
     for index in 0..count_chunks(blob.size) {
         let chunk = source.read_chunk(index, &mut buffer)?;
         upload.write_chunk(index, chunk, &hash_chunk(blob.size, index, chunk))?;

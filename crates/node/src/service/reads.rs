@@ -43,7 +43,7 @@ impl Node {
                 let stop_cause = state.core.get_stop_cause(&pool_id);
                 let reason = match stop_cause {
                     Some(cause) => cause.to_string(),
-                    None if served.is_some() => "its model file is corrupt and is being merged again".to_owned(),
+                    None if served.is_some() => "its model file is corrupt or overwritten, and is being merged again".to_owned(),
                     None if state.core.list_withdrawn_pools().contains(&pool_id) => {
                         "its peers contradict its model, which is being rebuilt".to_owned()
                     }

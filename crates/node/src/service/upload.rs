@@ -10,13 +10,13 @@ use std::{
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use mergemesh_api::{ApiError, ErrorCode};
-use mergemesh_protocol::{Event, WriteError};
-use mergemesh_store::{TemporaryPath, Upload, is_disk_full};
+use mergemesh_protocol::{Event, MAX_SPACE_WAIT, WriteError};
+use mergemesh_store::{MAX_PACKED_SIZE, TemporaryPath, Upload, is_disk_full};
 use mergemesh_tensor::{Ingest, IngestError, MAX_HEADER_SIZE, PayloadWriter, TemporarySpill};
 use mergemesh_types::{BlobFile, Hash};
 use tokio::sync::{SemaphorePermit, mpsc};
 
-use super::convert_write_error;
+use super::{POLL_INTERVAL, convert_write_error};
 use crate::{
     Node,
     driver::{Driver, run_and_wait},
@@ -28,6 +28,8 @@ const BATCH_SIZE: usize = 512 * 1024;
 /// Bounds an upload's memory: one batch arrives, one waits, and one is processed.
 const BATCH_COUNT: usize = 3;
 const REPLICA_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// On a full disk, an upload waits this long for a merge to return the space that it has borrowed.
+const SPACE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A complete upload that the state machine does not know yet. Dropping it removes the file.
 pub(super) struct UploadedFile {
@@ -99,8 +101,8 @@ struct BatchWriter {
 
 impl BatchWriter {
     fn write_batch(&mut self, batch: &[u8]) -> Result<(), IngestError> {
-        let blobs = &self.progress.driver.disk.blobs;
-        self.writer.feed(batch, |layout| blobs.create_upload(layout.get_size()))
+        let driver = &self.progress.driver;
+        self.writer.feed(batch, |layout| driver.create_upload(layout.get_size()))
     }
 
     fn report_chunks(&mut self) {
@@ -213,7 +215,40 @@ async fn write_body(
     result.map_err(convert_ingest_error)
 }
 
+impl Driver {
+    /// Earlier writes get free space first. It blocks unless the blob can be packed.
+    pub fn create_upload(self: &Arc<Self>, size: u64) -> io::Result<Upload> {
+        let start = Instant::now();
+        while size > MAX_PACKED_SIZE
+            && start.elapsed() < MAX_SPACE_WAIT
+            && self.lock_state().core.is_write_waiting_for_space()
+        {
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        self.allocate_with_eviction(size, SPACE_TIMEOUT, || self.disk.blobs.create_upload(size))
+    }
+}
+
 impl Node {
+    /// Fails unless the model of a new pool with a base of `size` bytes, and its successor, fit.
+    pub(super) async fn admit_new_pool(&self, name: &str, size: u64) -> Result<(), ApiError> {
+        if self.0.lock_state().core.get_pools().iter_existing().any(|pool| pool.1.name == name) {
+            return Ok(());
+        }
+        let (driver, size) = (self.0.clone(), 2 * size);
+        let admit_models = move || {
+            let admit = || driver.disk.reserve.admit_payload(size);
+            driver.allocate_with_eviction(size, SPACE_TIMEOUT, admit)
+        };
+        run_and_wait(admit_models).await.map_err(|error| {
+            let error = io::Error::new(
+                error.kind(),
+                format!("a pool needs room for two models, and {error}"),
+            );
+            convert_disk_error(error)
+        })
+    }
+
     pub(super) async fn receive_upload(
         &self,
         ingest: Ingest,

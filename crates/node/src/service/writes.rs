@@ -102,6 +102,7 @@ impl Node {
         check_caught_up(&self.0.lock_state().core)?;
         let upload = self.receive_upload(Ingest::for_base(IngestLimits::default()), body).await?;
         let base = upload.file.blob;
+        self.admit_new_pool(name, base.size).await?;
         let recipe = Recipe::new(base.hash, &options).map_err(convert_error)?;
         let request =
             WriteRequest::CreatePool { name: name.to_owned(), recipe: recipe.to_bytes(), base };

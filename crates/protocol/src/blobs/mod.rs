@@ -14,6 +14,7 @@ mod scheduler;
 mod scrub;
 mod seeding;
 mod selection;
+mod space;
 mod transfer;
 
 use std::{
@@ -32,7 +33,7 @@ use self::{
     seeding::Seeding,
     transfer::{Phase, Transfer},
 };
-pub use self::{retention::RetentionConfig, transfer::UNAVAILABLE_TIMEOUT};
+pub use self::{retention::RetentionConfig, space::MAX_SPACE_WAIT, transfer::UNAVAILABLE_TIMEOUT};
 use crate::{
     ChunkSet, Core, Effect,
     message::{Availability, OfferState},

@@ -233,11 +233,15 @@ impl Core {
         self.blobs.scheduler.new_wants.push(hash);
     }
 
-    pub(super) fn suspend_transfer(&mut self, hash: Hash) {
+    pub(super) fn delay_transfer(&mut self, hash: Hash) {
         if let Some(transfer) = self.blobs.transfers.get_mut(&hash) {
             transfer.suspended_until = self.now + SUSPENSION;
             transfer.has_failed = true;
         }
+    }
+
+    pub(super) fn suspend_transfer(&mut self, hash: Hash) {
+        self.delay_transfer(hash);
         self.fail_blob_leases(&hash);
     }
 

@@ -254,9 +254,13 @@ impl Core {
         let Some(session) = peer.session.as_mut().filter(|session| session.step.is_none()) else {
             return;
         };
-        // A deferred record waits for a merge, which must not hold up sessions and refreshes.
-        let is_unstored =
-            |id: &Hash| self.records.get_record(id).is_none() && !self.gossip.is_deferred(id);
+        // A deferred record waits for a merge, which must not hold up sessions and refreshes. Nor
+        // may the backlog keep a session from the retractions that would free the disk.
+        let is_unstored = |id: &Hash| {
+            self.records.get_record(id).is_none()
+                && !self.gossip.is_deferred(id)
+                && !self.backlog.contains(id)
+        };
         session.received_ids.retain(is_unstored);
         if session.received_ids.iter().any(|id| !self.gossip.is_storing(id)) {
             return self.abort_session(link);
@@ -281,6 +285,10 @@ impl Core {
             (session.search, session.query) = (Search::Query, query);
         }
         if session.query.is_empty() && session.missing_ids.is_empty() {
+            if !self.backlog.is_empty() {
+                self.delete_retracted_blobs_before_catch_up();
+                return self.abort_session(link);
+            }
             peer.coverage.merge(session.coverage);
             peer.session = None;
             return;

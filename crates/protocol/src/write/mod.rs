@@ -114,6 +114,10 @@ pub enum WriteError {
     )]
     Refused { available_count: usize },
     #[error(
+        "the disk is full on {full_count} of the nodes that were asked, so fewer than {REPLICA_COUNT} nodes can store the write; nothing was changed"
+    )]
+    DiskFull { full_count: usize },
+    #[error(
         "only {committed_count} of {REPLICA_COUNT} nodes confirmed the write, so it may or may not take effect; retry it"
     )]
     OutcomeUnknown { committed_count: usize },

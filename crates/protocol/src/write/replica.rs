@@ -53,6 +53,15 @@ impl Core {
             || self.leases.values().any(|lease| lease.includes_blob(hash))
     }
 
+    pub(crate) fn iter_leased_hashes(&self) -> impl Iterator<Item = Hash> {
+        self.leases.values().flat_map(|lease| lease.blobs.keys().copied())
+    }
+
+    /// Iterates over the records of each lease in phase two.
+    pub(crate) fn iter_commits(&self) -> impl Iterator<Item = &[Record]> {
+        self.leases.values().filter_map(|lease| lease.records.as_deref())
+    }
+
     fn send_status(&mut self, (link, write_id): LeaseKey, status: ReplicaStatus) {
         let poll_ms = self.leases.get(&(link, write_id)).map_or(0, |lease| lease.poll_ms);
         self.send(link, Message::ReplicaStatus { write_id, poll_ms, status });
@@ -74,8 +83,15 @@ impl Core {
         if !self.is_caught_up() || self.leases.len() >= MAX_LEASES {
             return self.end_lease(key, ReplicaStatus::Failed);
         }
+        // An upload's record would not fit, and failing in phase two leaves the outcome unknown.
+        if self.backlog.lacks_space() && blobs.iter().any(|leased| leased.must_reverify) {
+            return self.end_lease(key, ReplicaStatus::DiskFull);
+        }
         self.links.retain_link(link, self.now);
-        blobs.iter().for_each(|leased| self.fetch_blob(leased.blob, true));
+        for leased in &blobs {
+            self.fetch_blob(leased.blob, true);
+            self.retry_allocation(&leased.blob.hash);
+        }
         let verified_after = self.now.saturating_sub(VERIFICATION_VALIDITY);
         let expiry = self.now + LEASE_TIMEOUT;
         let lease = self.leases.entry(key).or_insert_with(|| Lease {
@@ -180,6 +196,15 @@ impl Core {
     pub(crate) fn fail_blob_leases(&mut self, hash: &Hash) {
         for key in self.list_leases(|_, lease| lease.includes_blob(hash)) {
             self.end_lease(key, ReplicaStatus::Failed);
+        }
+    }
+
+    /// Ends the leases that have waited `timeout` for the blob's disk space.
+    pub(crate) fn fail_leases_without_space(&mut self, hash: &Hash, timeout: Duration) {
+        let has_timed_out =
+            |lease: &Lease| self.now >= lease.verified_after + VERIFICATION_VALIDITY + timeout;
+        for key in self.list_leases(|_, lease| lease.includes_blob(hash) && has_timed_out(lease)) {
+            self.end_lease(key, ReplicaStatus::DiskFull);
         }
     }
 

@@ -25,7 +25,7 @@ pub(crate) use unsynced::UnsyncedFiles;
 pub use upload::Upload;
 
 use crate::{
-    BlobReader, BlobWriter, Reserve,
+    BlobReader, BlobWriter, Purpose, Reserve, TemporaryPath,
     blob_file::{append_chunk, read_chunk_hash, read_trailer},
     directory::{discard_cached_pages, sync_directory},
     pack::Pack,
@@ -116,14 +116,19 @@ impl BlobStore {
         if is_not_found(&result) { open_partial() } else { result }
     }
 
+    fn allocate_partial_file(
+        &self,
+        file_id: u64,
+        size: u64,
+    ) -> io::Result<(BlobWriter, TemporaryPath)> {
+        self.reserve.create_blob_file(Purpose::Payload, &self.get_partial_path(file_id), size)
+    }
+
     pub fn create_file(&self, file: BlobFile) -> io::Result<()> {
         if self.create_packed(file.file_id, file.blob.size) {
             return Ok(());
         }
-        self.reserve.admit_payload(file.blob.size)?;
-        let (writer, path) =
-            BlobWriter::create(&self.get_partial_path(file.file_id), file.blob.size)?;
-        writer.allocate()?;
+        let (writer, path) = self.allocate_partial_file(file.file_id, file.blob.size)?;
         writer.write_trailer(&file.blob.hash)?;
         self.unsynced.keep_descriptor(file.file_id, &writer.file);
         path.keep_file();

@@ -5,12 +5,12 @@ use std::io;
 use mergemesh_types::BlobFile;
 
 use super::BlobStore;
-use crate::{MAX_PACKED_SIZE, pack::SEGMENT_SIZE};
+use crate::{MAX_PACKED_SIZE, Purpose, pack::SEGMENT_SIZE};
 
 impl BlobStore {
     /// Returns whether a blob of `size` bytes can be packed now without I/O.
     pub fn can_pack(&self, size: u64) -> bool {
-        size <= MAX_PACKED_SIZE && self.pack.has_free_slot()
+        size <= MAX_PACKED_SIZE && self.pack.has_free_slot() && self.reserve.is_whole()
     }
 
     /// Does what [`Self::create_file`] does if that needs no I/O, and returns whether it did.
@@ -20,8 +20,9 @@ impl BlobStore {
 
     /// Returns whether the blob got a slot in the pack.
     pub(super) fn create_packed(&self, file_id: u64, size: u64) -> bool {
-        let grow_pack =
-            || self.reserve.admit_payload(SEGMENT_SIZE as u64).and_then(|()| self.pack.grow());
+        let grow_pack = || {
+            self.reserve.allocate_space(Purpose::Payload, SEGMENT_SIZE as u64, || self.pack.grow())
+        };
         size <= MAX_PACKED_SIZE
             && (self.pack.take_slot(file_id) || grow_pack().is_ok() && self.pack.take_slot(file_id))
     }

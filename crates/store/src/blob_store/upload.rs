@@ -63,15 +63,17 @@ impl ChunkSink for Upload {
 }
 
 impl BlobStore {
-    /// Its space is not allocated in advance, so a slow client holds only what it has sent.
+    /// Allocates the whole file, or else concurrent uploads would each get a part of the space.
     pub fn create_upload(&self, blob_size: u64) -> io::Result<Upload> {
-        self.reserve.admit_payload(blob_size)?;
+        if !self.reserve.is_whole() {
+            self.reserve.admit_payload(blob_size)?;
+        }
         let file_id = rand::random();
         let (destination, path) = if self.create_packed(file_id, blob_size) {
             let path = TemporaryPath::for_packed_blob(self.pack.clone(), file_id);
             (Destination::Pack(self.pack.clone()), path)
         } else {
-            let (writer, path) = BlobWriter::create(&self.get_partial_path(file_id), blob_size)?;
+            let (writer, path) = self.allocate_partial_file(file_id, blob_size)?;
             self.unsynced.keep_descriptor(file_id, &writer.file);
             (Destination::File(writer), path.with_descriptor(self.unsynced.clone(), file_id))
         };

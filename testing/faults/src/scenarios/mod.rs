@@ -10,6 +10,7 @@ mod conflicts;
 mod corruption;
 mod disks;
 mod divergence;
+mod full_disks;
 mod lost_payloads;
 mod mix;
 mod partitions;
@@ -155,6 +156,10 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("no-quorum", admission::refuse_without_quorum, quick_load: NORMAL),
     define_scenario!("no-quorum-upload", admission::refuse_slow_uploads, loads: &[Load::Normal]),
     define_scenario!("full-disk", disks::fill_disks, quick_load: NORMAL, configure: Setup::use_simulated_disks),
+    define_scenario!("full-disk-records", full_disks::exhaust_reserve_with_records, loads: &[Load::Normal], configure: full_disks::configure_four_nodes),
+    define_scenario!("full-disk-models", full_disks::exhaust_reserve_with_models, loads: &[Load::Normal], quick_load: NORMAL, configure: full_disks::configure_three_nodes),
+    define_scenario!("full-disk-pushes", full_disks::compete_for_space, loads: &[Load::Normal], configure: full_disks::configure_three_nodes),
+    define_scenario!("unstored-retraction", full_disks::fail_to_store_retraction, loads: &[Load::Normal], quick_load: NORMAL, configure: full_disks::configure_four_nodes),
     define_scenario!("fsync-errors", disks::fail_syncs, quick_load: HEAVY, configure: Setup::use_three_nodes),
     define_scenario!("fsync-errors-one-node", disks::fail_syncs_on_one_node, configure: Setup::use_simulated_disks),
     define_scenario!("withheld-payload", publishing::withhold_payload, quick_load: NORMAL),

@@ -150,13 +150,14 @@ impl World {
 
     pub(super) fn create_file(&mut self, node: usize, file: BlobFile) {
         self.access_file(node, 0, move |world| {
-            let is_created = !world.draw_io_error(node)
-                && world.hosts[node].disk.create_file(
-                    file.file_id,
-                    file.blob.size,
-                    Name::Partial(file.blob.hash),
-                );
-            if is_created { Event::FileCreated(file) } else { Event::FileUnwritable(file) }
+            let name = Name::Partial(file.blob.hash);
+            if world.draw_io_error(node) {
+                Event::FileUnwritable(file)
+            } else if world.hosts[node].disk.create_file(file.file_id, file.blob.size, name) {
+                Event::FileCreated(file)
+            } else {
+                Event::NoSpaceForFile(file)
+            }
         });
     }
 

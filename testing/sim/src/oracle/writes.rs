@@ -255,16 +255,19 @@ impl World {
         match (error, request) {
             (
                 WriteError::Refused { .. }
+                | WriteError::DiskFull { .. }
                 | WriteError::OutcomeUnknown { .. }
                 | WriteError::CatchingUp,
                 _,
             ) if self.is_fault_free_since(write.start_time) => {
                 self.report_violation(Check::Availability, message);
             }
-            (WriteError::Refused { .. }, _) if write.is_refusal_overdue => {
+            (WriteError::Refused { .. } | WriteError::DiskFull { .. }, _)
+                if write.is_refusal_overdue =>
+            {
                 self.report_violation(Check::PromptRefusal, message);
             }
-            (WriteError::Refused { .. }, _) => {
+            (WriteError::Refused { .. } | WriteError::DiskFull { .. }, _) => {
                 self.report.refusal_count += 1;
                 self.report.late_refusal_count += u64::from(duration > REFUSAL_TIMEOUT);
             }

@@ -11,7 +11,7 @@ use mergemesh_types::Hash;
 use self::deadline::Deadline;
 pub(super) use self::deadline::QUORUM_TIMEOUT;
 use super::{REPLICA_COUNT, WriteAck, WriteError, WriteRequest, plan::Plan};
-use crate::{Core, Effect, LinkId, Message, RequestId, message::ReplicaStatus};
+use crate::{Core, Effect, Identity, LinkId, Message, RequestId, message::ReplicaStatus};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const NOMINAL_DISK_BYTES_PER_SECOND: f64 = 100e6;
@@ -27,6 +27,8 @@ pub(crate) struct Write {
     phase: Phase,
     plan: Plan,
     replicas: Vec<Replica>,
+    /// The replicas that have failed because their disks are full.
+    full_node_ids: BTreeSet<Hash>,
     deadline: Deadline,
     /// When the current phase first had a quorum, in whichever regions.
     quorum_time: Option<Duration>,
@@ -76,6 +78,7 @@ impl Write {
             phase: Phase::Refreshing,
             plan: Plan::default(),
             replicas: Vec::new(),
+            full_node_ids: BTreeSet::new(),
             deadline: Deadline::new(now, last_quorum_time),
             quorum_time: None,
             next_dial: now,
@@ -119,6 +122,16 @@ impl Write {
                 || replica.last_answer.is_some_and(|time| now < time + REPLACEMENT_TIMEOUT)
         });
         remaining.map(|replica| replica.node_id).collect::<BTreeSet<_>>().len() < REPLICA_COUNT
+    }
+
+    /// Returns whether the write would have had a quorum with the nodes whose disks are full.
+    fn is_space_the_cause(&self) -> bool {
+        let working = self.replicas.iter().filter(|replica| {
+            replica.status != ReplicaStatus::Failed && replica.last_answer.is_some()
+        });
+        let mut node_ids = self.full_node_ids.clone();
+        node_ids.extend(working.map(|replica| replica.node_id));
+        !self.full_node_ids.is_empty() && node_ids.len() >= REPLICA_COUNT
     }
 
     /// Returns the third latest of the times that `select_time` gives for distinct nodes.
@@ -217,6 +230,9 @@ impl Core {
         if matches!(replica.status, ReplicaStatus::Committed | ReplicaStatus::Failed) {
             return;
         }
+        let is_full = status == ReplicaStatus::DiskFull;
+        write.full_node_ids.extend(is_full.then_some(replica.node_id));
+        let status = if is_full { ReplicaStatus::Failed } else { status };
         let is_progress = is_progress(replica.status, status, replica.last_answer.is_some());
         replica.status = status;
         replica.last_answer = Some(self.now);
@@ -304,12 +320,27 @@ impl Core {
         }
         let has_failed = write.deadline.has_expired(self.now, write.phase != Phase::Committing)
             || write.has_unreplaced_failure(self.now)
+            || self.are_too_many_disks_full(write)
             || node_ids.is_empty() && self.has_lost_upload(write)
             || self.now > write.last_progress + PROGRESS_TIMEOUT + 4 * write.get_disk_time();
         has_failed.then_some(Err(match write.phase {
             Phase::Committing => WriteError::OutcomeUnknown { committed_count: node_ids.len() },
+            _ if write.is_space_the_cause() => {
+                WriteError::DiskFull { full_count: write.full_node_ids.len() }
+            }
             _ => WriteError::Refused { available_count: node_ids.len() },
         }))
+    }
+
+    /// A write that cannot succeed ends at once, since other writes may be waiting for its space.
+    fn are_too_many_disks_full(&self, write: &Write) -> bool {
+        let is_candidate = |(identity, is_live): &(&Identity, bool)| {
+            *is_live && !write.full_node_ids.contains(&identity.node_id)
+        };
+        write.phase == Phase::Preparing
+            && !write.full_node_ids.is_empty()
+            && write.is_space_the_cause()
+            && self.iter_members().filter(is_candidate).nth(REPLICA_COUNT - 1).is_none()
     }
 
     /// A failed fsync deletes the upload, so replicas that have not received it would wait in vain.

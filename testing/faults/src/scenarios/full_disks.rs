@@ -1,0 +1,226 @@
+//! What takes the last space of a disk must not stop retractions.
+
+use std::fs;
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use reqwest::Method;
+
+use super::Setup;
+use crate::{
+    api::{Reply, encode_tensors, send_request},
+    context::{Context, sleep_seconds},
+};
+
+const MIB: u64 = 1 << 20;
+/// Exceeds a connection's socket buffers, and the records' share of the reserve.
+const MODEL_MIB: u64 = 16;
+const POOL_PATH: &str = "/v1/pools/large";
+
+pub fn configure_three_nodes(setup: &mut Setup) {
+    (setup.cluster.node_count, setup.cluster.region_count) = (3, 1);
+    setup.has_simulated_disks = true;
+    setup.options.workload.delta_size = 64_000;
+}
+
+pub fn configure_four_nodes(setup: &mut Setup) {
+    configure_three_nodes(setup);
+    setup.cluster.node_count = 4;
+}
+
+fn encode_large_tensors(value: usize) -> Bytes {
+    let element_count = (MODEL_MIB * MIB) as usize / size_of::<f32>();
+    encode_tensors(value as f32, &[("weight", element_count), ("bias", 1)])
+}
+
+fn encode_small_tensor(value: usize) -> Bytes {
+    encode_tensors(value as f32, &[("bias", 1)])
+}
+
+async fn send_push(context: &Context, node: usize, delta: Bytes) -> Result<Reply> {
+    let (fleet, path) = (&context.get_client().fleet, format!("{POOL_PATH}/contributions"));
+    send_request(fleet, node, Method::POST, &path, delta).await
+}
+
+async fn wait_for_count(context: &Context, nodes: &[usize], count: usize) -> Result<()> {
+    let is_expected = |reply: &Reply| reply.body["contribution_count"] == count;
+    context.wait_for_replies(nodes, &format!("{POOL_PATH}/version"), is_expected).await.map(drop)
+}
+
+/// Stops the load, and returns the paths of the new pool's contributions once they are published.
+async fn create_large_pool(
+    context: &Context,
+    delta_count: usize,
+    encode_delta: fn(usize) -> Bytes,
+) -> Result<Vec<String>> {
+    context.stop_load().await?;
+    let path = format!("{POOL_PATH}?strategy=task_arithmetic");
+    context.save_request(0, Method::PUT, &path, encode_large_tensors(0)).await?;
+    let (path, mut paths) = (format!("{POOL_PATH}/contributions"), Vec::new());
+    for value in 1..=delta_count {
+        let reply = context.save_request(0, Method::POST, &path, encode_delta(value)).await?;
+        paths.push(format!("{path}/{}", reply.get_string("contribution_id")?));
+    }
+    wait_for_count(context, &context.list_nodes(), delta_count).await.map(|()| paths)
+}
+
+/// Restarts `node`, which deletes its cached models, and leaves `free_size` bytes beside its reserve.
+async fn limit_disk(context: &Context, node: usize, free_size: u64) -> Result<()> {
+    context.kill_nodes(&[node])?;
+    context.start_nodes(&[node])?;
+    context.wait_for_replies(&[node], "/readyz", Reply::is_success).await?;
+    // An upload completes the reserve. This one is invalid at its end, and leaves nothing.
+    send_push(context, node, encode_large_tensors(0).slice(..1000)).await?;
+    context.disks[node].limit_free_size(Some(free_size));
+    Ok(())
+}
+
+async fn wait_until_unready(context: &Context, node: usize, cause: &str) -> Result<()> {
+    let has_cause = |reply: &Reply| reply.status == 503 && reply.body.to_string().contains(cause);
+    context.wait_for_replies(&[node], "/readyz", has_cause).await.map(drop)
+}
+
+/// Other nodes accept more records than the full one can store.
+pub async fn exhaust_reserve_with_records(context: &Context) -> Result<()> {
+    let (paths, fleet) =
+        (create_large_pool(context, 2, encode_large_tensors).await?, &context.get_client().fleet);
+    let pool_path = "/v1/pools/small?strategy=average";
+    context.save_request(1, Method::PUT, pool_path, encode_small_tensor(0)).await?;
+    context.wait_for_replies(&[0], "/v1/pools/small/version", Reply::is_success).await?;
+    let push_path = &format!("/v1/pools/small/contributions?label={}", "x".repeat(1000));
+    for (round, path) in paths.iter().enumerate() {
+        limit_disk(context, 0, 0).await?;
+        let push_delta = |index: usize| async move {
+            let delta = encode_small_tensor(index);
+            send_request(fleet, 1 + index % 3, Method::POST, push_path, delta).await.map(drop)
+        };
+        // 5.5 MB of records.
+        let pushes = stream::iter(5000 * round..5000 * (round + 1)).map(push_delta);
+        pushes.buffer_unordered(48).try_collect::<()>().await?;
+        wait_until_unready(context, 0, "the disk is full").await?;
+        // In the second round, the node must find the retraction by anti-entropy, before its catch-up.
+        let stopped_nodes = &[0][..round];
+        context.kill_nodes(stopped_nodes)?;
+        context.delete_resource(1, path).await?;
+        context.start_nodes(stopped_nodes)?;
+        context.wait_for_replies(&[0], "/readyz", Reply::is_success).await?;
+        wait_for_count(context, &[0], 1 - round).await?;
+        context.disks[0].limit_free_size(None);
+        let is_complete = |reply: &Reply| reply.body["contribution_count"] == 5000 * (round + 1);
+        context.wait_for_replies(&[0], "/v1/pools/small/version", is_complete).await?;
+    }
+    context.wait_until_recovered().await
+}
+
+/// A stalled download, a new pool, and the loss of the reserve each take the next model's space.
+/// The retracted deltas are small, so they free none.
+pub async fn exhaust_reserve_with_models(context: &Context) -> Result<()> {
+    let paths = create_large_pool(context, 7, encode_small_tensor).await?;
+    let retract_delta = async |index: usize| {
+        context.delete_resource(1, &paths[index]).await?;
+        wait_for_count(context, &[0], paths.len() - index - 1).await
+    };
+    limit_disk(context, 0, 0).await?;
+    let fleet = &context.get_client().fleet;
+    let model_path = format!("{POOL_PATH}/model");
+    let start_download = async |node| {
+        let request = fleet.build_request(Method::GET, node, &model_path, None);
+        request.send().await?.error_for_status()
+    };
+    let (download, expected) = (start_download(0).await?, start_download(1).await?.bytes().await?);
+    retract_delta(0).await?;
+    retract_delta(1).await?;
+    ensure!(download.bytes().await? == expected, "the stalled download has other bytes");
+
+    // Downloads hold both model files, so the older one must end.
+    let older_download = start_download(0).await?;
+    retract_delta(2).await?;
+    let newer_download = start_download(0).await?;
+    retract_delta(3).await?;
+    ensure!(older_download.bytes().await.is_err(), "precondition: the download kept its model");
+    newer_download.bytes().await?;
+
+    // The disk has room for the new pool's base only.
+    limit_disk(context, 0, (MODEL_MIB + 1) * MIB).await?;
+    let path = "/v1/pools/new?strategy=average";
+    let reply = send_request(fleet, 0, Method::PUT, path, encode_large_tensors(100)).await?;
+    context.require(reply.has_error_code("disk_full"), || {
+        format!("a pool without room got {reply:?}")
+    });
+    context.save_request(1, Method::PUT, path, encode_large_tensors(100)).await?;
+    wait_until_unready(context, 0, "the disk is full").await?;
+    retract_delta(4).await?;
+    context.disks[0].limit_free_size(None);
+    context.wait_for_replies(&[0], "/readyz", Reply::is_success).await?;
+    context.wait_for_replies(&[0], "/v1/pools/new/version", Reply::is_success).await?;
+
+    // The disk has room for the records' share and for one model of each pool.
+    context.change_disk(0, |directory| {
+        fs::remove_dir_all(directory.join("models"))?;
+        Ok(fs::remove_file(directory.join("reserve"))?)
+    })?;
+    context.disks[0].limit_free_size(Some((2 * MODEL_MIB + 7) * MIB));
+    context.start_nodes(&[0])?;
+    wait_for_count(context, &[0], 2).await?;
+    retract_delta(5).await?;
+    retract_delta(6).await?;
+    wait_for_count(context, &[1], 0).await?;
+    let expected = start_download(1).await?.bytes().await?;
+    ensure!(start_download(0).await?.bytes().await? == expected, "the overwritten model is wrong");
+    context.disks[0].limit_free_size(None);
+    context.wait_until_recovered().await
+}
+
+/// Six clients compete for the room of four deltas.
+pub async fn compete_for_space(context: &Context) -> Result<()> {
+    const DELTA_COUNT: usize = 4;
+    const ATTEMPT_COUNT: usize = 8;
+    let nodes = context.list_nodes();
+    create_large_pool(context, 0, encode_small_tensor).await?;
+    for &node in &nodes {
+        limit_disk(context, node, (DELTA_COUNT as u64 * MODEL_MIB + 4) * MIB).await?;
+    }
+    let push_repeatedly = |client_index: usize| async move {
+        for attempt in 0..ATTEMPT_COUNT {
+            let delta = encode_large_tensors(1 + client_index * ATTEMPT_COUNT + attempt);
+            let reply = send_push(context, client_index % 3, delta).await?;
+            context.log_step(format!("client {client_index}: {} {}", reply.status, reply.body));
+            if reply.is_success() {
+                return Ok(1);
+            }
+            ensure!(reply.has_error_code("disk_full"), "a push without room got {reply:?}");
+            sleep_seconds(0.3).await;
+        }
+        Ok(0)
+    };
+    let saved_count: usize = try_join_all((0..6).map(push_repeatedly)).await?.into_iter().sum();
+    ensure!(
+        saved_count == DELTA_COUNT,
+        "{saved_count} pushes were saved, with room for {DELTA_COUNT}"
+    );
+    wait_for_count(context, &nodes, DELTA_COUNT).await?;
+
+    // Only the replicas lack space.
+    context.disks[0].limit_free_size(None);
+    let reply = send_push(context, 0, encode_large_tensors(1000)).await?;
+    ensure!(reply.has_error_code("disk_full"), "a push without replicas got {reply:?}");
+    context.disks.iter().for_each(|disk| disk.limit_free_size(None));
+    context.wait_until_recovered().await
+}
+
+/// A node that cannot store a retraction stops serving its pool, and only that pool.
+pub async fn fail_to_store_retraction(context: &Context) -> Result<()> {
+    let paths = create_large_pool(context, 1, encode_small_tensor).await?;
+    let fault = context.fail_syncs(0, 1.0);
+    context.delete_resource(1, &paths[0]).await?;
+    wait_until_unready(context, 0, "writing the record log fails").await?;
+    let is_withdrawn = |reply: &Reply| reply.body.to_string().contains("cannot store a retraction");
+    context.wait_for_replies(&[0], &format!("{POOL_PATH}/model"), is_withdrawn).await?;
+    let status = context.get_pool_status_code(0, "/version").await?;
+    context.require(status == 200, || format!("another pool's version has status {status}"));
+    drop(fault);
+    wait_for_count(context, &[0], 0).await?;
+    context.wait_for_replies(&[0], "/readyz", Reply::is_success).await?;
+    context.wait_until_recovered().await
+}
