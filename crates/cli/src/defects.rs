@@ -1,5 +1,7 @@
-//! Deliberate defects of fsync; see [`mergemesh_types::defects`]. These definitions take precedence
-//! over those of the C library, so they cover every caller.
+//! Deliberate defects of fsync; see [`mergemesh_types::defects`]. With the feature `defects`, these
+//! definitions take precedence over those of the C library, so they cover every caller.
+
+#![cfg_attr(not(feature = "defects"), expect(dead_code, reason = "only type-checked"))]
 
 use std::{ffi::c_char, path::Path};
 
@@ -9,7 +11,7 @@ unsafe extern "C" {
     fn dlsym(handle: isize, name: *const c_char) -> extern "C" fn(i32) -> i32;
 }
 
-#[unsafe(no_mangle)]
+#[cfg_attr(feature = "defects", unsafe(no_mangle))]
 extern "C" fn fsync(descriptor: i32) -> i32 {
     const RTLD_NEXT: isize = -1;
     let is_directory = Path::new(&format!("/proc/self/fd/{descriptor}")).is_dir();
@@ -22,7 +24,7 @@ extern "C" fn fsync(descriptor: i32) -> i32 {
     if (0..attempt_count).any(|_| real_fsync(descriptor) == 0) { 0 } else { -1 }
 }
 
-#[unsafe(no_mangle)]
+#[cfg_attr(feature = "defects", unsafe(no_mangle))]
 extern "C" fn fdatasync(descriptor: i32) -> i32 {
     fsync(descriptor)
 }

@@ -3,7 +3,6 @@
 mod client;
 mod cluster;
 mod credentials;
-#[cfg(feature = "defects")]
 mod defects;
 mod demo;
 mod merge;

@@ -76,8 +76,32 @@ impl Context {
 
 #[cfg(test)]
 mod tests {
+    use memchr::memmem;
+    use mergemesh_harness::product::find_or_build_binary;
+    use strum::VariantArray;
+
     use super::*;
-    use crate::scenarios::find_scenario;
+    use crate::{scenarios::find_scenario, storage::list_files};
+
+    /// The compiler checks the injection points, but does not notice that one was deleted.
+    #[test]
+    fn every_defect_has_an_injection_point() {
+        let paths = list_files(&Path::new(WORKSPACE_PATH).join("crates"));
+        let sources: Vec<u8> = paths.iter().flat_map(|(path, _)| fs::read(path).unwrap()).collect();
+        for defect in Defect::VARIANTS {
+            let call = format!("Defect::{defect:?}.");
+            assert!(memmem::find(&sources, call.as_bytes()).is_some(), "crates/ lacks {call}");
+        }
+    }
+
+    #[test]
+    fn the_workspace_build_contains_no_defect() {
+        let path = find_or_build_binary().unwrap();
+        let binary = fs::read(&path).unwrap();
+        for name in Defect::VARIANTS.iter().map(|defect| defect.get_name()) {
+            assert!(memmem::find(&binary, name.as_bytes()).is_none(), "{path:?} contains {name}");
+        }
+    }
 
     #[test]
     fn every_defect_test_has_a_scenario() {

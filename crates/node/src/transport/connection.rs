@@ -10,6 +10,7 @@ use std::{
 use futures::future::select_ok;
 use mergemesh_auth::is_cluster_key_mismatch;
 use mergemesh_protocol::{Identity, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION};
+use mergemesh_types::defects::Defect;
 use rustls::{client::UnbufferedClientConnection, server::UnbufferedServerConnection};
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
@@ -177,7 +178,11 @@ async fn exchange_greetings(
     lane: Option<(Lane, u64)>,
 ) -> io::Result<Connection> {
     let greeting = Greeting { identity: driver.identity.clone(), lane };
-    let own_versions = MIN_PROTOCOL_VERSION..=PROTOCOL_VERSION;
+    let own_versions = if Defect::OtherProtocolVersion.is_active() {
+        PROTOCOL_VERSION + 1..=PROTOCOL_VERSION + 1
+    } else {
+        MIN_PROTOCOL_VERSION..=PROTOCOL_VERSION
+    };
     stream.send(&encode_greeting(&greeting, &own_versions)?)?;
     let (answer, version) = loop {
         match take_greeting(stream.get_received(), &own_versions)? {
