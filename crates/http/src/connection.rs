@@ -28,7 +28,7 @@ use crate::{
     activity::{Activity, ConnectionTable},
     limits::Limits,
     priority::run_connection,
-    sendfile::SendfileStream,
+    sendfile::{ConnectionSegments, SendfileStream},
     write_timeout::WriteTimeoutStream,
 };
 
@@ -83,7 +83,11 @@ pub(crate) async fn accept_connections(
             let permit = acquire_connection_permit(&permits, &connections).await;
             let (context, activity) = (context.clone(), connections.add_connection());
             let is_downloading = Arc::new(AtomicBool::new(false));
-            let socket = SendfileStream { socket, is_downloading: is_downloading.clone() };
+            let socket = SendfileStream {
+                socket,
+                segments: Default::default(),
+                is_downloading: is_downloading.clone(),
+            };
             let connection = Box::pin(async move {
                 let serve = context.serve_socket(socket, &activity);
                 if let Some(Err(error)) = activity.eviction.run_until_cancelled(serve).await {
@@ -104,12 +108,13 @@ impl ConnectionContext {
         activity: &Arc<Activity>,
     ) -> anyhow::Result<()> {
         stream.socket.set_nodelay(true)?;
+        let segments = stream.segments.clone();
         let stream = WriteTimeoutStream::new(stream, &self.limits);
         match &self.tls {
-            None => self.serve_stream(stream, activity).await,
+            None => self.serve_stream(stream, activity, segments).await,
             Some(acceptor) => {
                 let stream = timeout(self.limits.header_timeout, acceptor.accept(stream)).await??;
-                self.serve_stream(stream, activity).await
+                self.serve_stream(stream, activity, segments).await
             }
         }
     }
@@ -118,11 +123,13 @@ impl ConnectionContext {
         &self,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
         activity: &Arc<Activity>,
+        segments: ConnectionSegments,
     ) -> anyhow::Result<()> {
         let result = {
             let router = TowerToHyperService::new(self.router.clone());
             let service = service_fn(|mut request: Request<_>| {
                 request.extensions_mut().insert(activity.clone());
+                request.extensions_mut().insert(segments.clone());
                 router.call(request)
             });
             let mut connection = pin!(

@@ -23,6 +23,7 @@ use serde::Serialize;
 use crate::{
     error::{HttpError, HttpResult},
     range::{Selection, select_range},
+    sendfile::ConnectionSegments,
     state::RequestState,
 };
 
@@ -51,8 +52,12 @@ pub(crate) fn create_part_response(
         } else {
             let permit = state.acquire_permit(&state.download_limit)?;
             let range = offset + range.start..offset + range.end;
+            let segments: ConnectionSegments =
+                request.extensions.get().cloned().unwrap_or_default();
+            let parts =
+                state.node.read_blob(file, range).map_ok(move |part| segments.announce_part(part));
             // An error aborts the connection, so the client sees a truncated body.
-            Body::from_stream(state.node.read_blob(file, range).inspect_err(move |error| {
+            Body::from_stream(parts.inspect_err(move |error| {
                 let _permit = &permit;
                 tracing::error!(hash = %blob.hash, %error, "download aborted");
             }))

@@ -1,17 +1,20 @@
 //! A socket that sends shared download memory with `sendfile`, which saves the copy into the kernel.
-//! hyper has no interface for that, but it passes a body's buffers to the socket unchanged.
+//! hyper has no interface for that, but it passes a body's buffers to the socket unchanged. So a
+//! body announces its segments to its own connection, whose socket then recognizes their bytes.
 
 use std::{
+    fs::File,
     io::{self, IoSlice},
     pin::Pin,
     sync::{
-        Arc,
+        Arc, Mutex, PoisonError,
         atomic::{AtomicBool, Ordering},
     },
     task::{Context, Poll, ready},
 };
 
-use mergemesh_node::find_memory_file;
+use bytes::Bytes;
+use mergemesh_node::{BlobPart, SegmentRef};
 use tokio::{
     io::{AsyncRead, AsyncWrite, Interest, ReadBuf},
     net::TcpStream,
@@ -22,11 +25,37 @@ use crate::priority::{is_download_thread, must_move_download};
 /// Shorter buffers are copied, so headers and TLS records cost no look-up.
 const MIN_SENDFILE_SIZE: usize = 32 * 1024;
 
+/// hyper buffers less than a segment before it takes the next. Bytes of a forgotten one are copied.
+const MAX_ANNOUNCED_COUNT: usize = 4;
+
 /// A write of this size belongs to a download. TLS passes on at most 64 KiB at once.
 const MIN_DOWNLOAD_WRITE_SIZE: usize = 60 * 1024;
 
+/// The segments that one connection's responses have passed to hyper, oldest first.
+#[derive(Clone, Default)]
+pub(crate) struct ConnectionSegments(Arc<Mutex<Vec<SegmentRef>>>);
+
+impl ConnectionSegments {
+    /// Returns the bytes of `part`, for a response's body.
+    pub fn announce_part(&self, part: BlobPart) -> Bytes {
+        if let Some(segment) = part.segment {
+            let mut segments = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+            let excess_count = (segments.len() + 1).saturating_sub(MAX_ANNOUNCED_COUNT);
+            segments.drain(..excess_count);
+            segments.push(segment);
+        }
+        part.bytes
+    }
+
+    fn locate_bytes(&self, bytes: &[u8]) -> Option<(Arc<File>, u64)> {
+        let segments = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        segments.iter().rev().find_map(|segment| segment.locate_bytes(bytes))
+    }
+}
+
 pub(crate) struct SendfileStream {
     pub socket: TcpStream,
+    pub segments: ConnectionSegments,
     /// True from a large write until the next request arrives.
     pub is_downloading: Arc<AtomicBool>,
 }
@@ -72,7 +101,8 @@ impl AsyncWrite for SendfileStream {
         }
         let mut large =
             buffers.iter().enumerate().filter(|(_, buffer)| buffer.len() >= MIN_SENDFILE_SIZE);
-        let shared = large.find_map(|(index, buffer)| Some((index, find_memory_file(buffer)?)));
+        let shared =
+            large.find_map(|(index, buffer)| Some((index, self.segments.locate_bytes(buffer)?)));
         let copied_count = shared.as_ref().map_or(buffers.len(), |(index, _)| *index);
         let copied = &buffers[..copied_count];
         let Some((index, (file, mut offset))) =
@@ -117,7 +147,8 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         socket.writable().await.unwrap();
-        let mut stream = SendfileStream { socket, is_downloading: Arc::default() };
+        let mut stream =
+            SendfileStream { socket, segments: Default::default(), is_downloading: Arc::default() };
         let mut context = Context::from_waker(Waker::noop());
         let mut write_zeros = |size| Pin::new(&mut stream).poll_write(&mut context, &vec![0; size]);
         assert!(write_zeros(100).is_ready());

@@ -69,12 +69,11 @@ impl ServerState {
     }
 }
 
-/// The server's state for one authenticated request, whose use of every limit counts for `account`.
+/// The server's state for one authenticated request, whose use of every limit counts for its team.
 #[derive(Clone)]
 pub(crate) struct RequestState {
     server: Arc<ServerState>,
     pub node: Node,
-    account: Account,
 }
 
 impl Deref for RequestState {
@@ -96,11 +95,11 @@ impl<S: Sync> FromRequestParts<S> for RequestState {
 
 impl RequestState {
     pub fn new(server: Arc<ServerState>, account: Account) -> Self {
-        Self { node: server.node.clone(), server, account }
+        Self { node: server.node.clone_for_account(account), server }
     }
 
     pub fn acquire_permit(&self, limit: &FairLimit) -> Result<Permit, ApiError> {
-        limit.acquire_permit(&self.account)
+        limit.acquire_permit(self.node.get_account())
     }
 
     /// Runs a write in its own task, so that a disconnect cannot cancel it between its phases.
@@ -109,7 +108,11 @@ impl RequestState {
         T: Send + 'static,
         F: Future<Output = Result<T, ApiError>> + Send + 'static,
     {
-        let limit = if self.account.is_removal { &self.removal_limit } else { &self.write_limit };
+        let limit = if self.node.get_account().is_removal {
+            &self.removal_limit
+        } else {
+            &self.write_limit
+        };
         let permit = self
             .acquire_permit(limit)
             .inspect_err(|error| self.metrics.record_write(Some(error.code)))?;

@@ -22,7 +22,7 @@ use mergemesh_store::RecordLog;
 use mergemesh_types::Hash;
 use tokio::{
     runtime::Handle,
-    sync::{Notify, Semaphore, oneshot, watch},
+    sync::{Notify, oneshot, watch},
 };
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
@@ -30,13 +30,12 @@ use crate::{
     Disk, NodeConfig,
     archive::{self, Archive},
     merger::{self, Merger},
+    service::ServiceLimits,
     space::{self, Space},
     storage,
     transport::{self, LinkHandle, OutgoingChunk, Transport},
     versions::PoolVersions,
 };
-
-const HEADER_BUDGET: usize = 64 << 20;
 
 /// Attempts to lock the state before a thread sleeps, since most events take less time than a sleep
 /// and a wakeup. On one core, the lock's holder cannot run meanwhile.
@@ -54,8 +53,7 @@ pub(crate) struct Driver {
     pub pack_queue: storage::PackQueue,
     pub is_writing_back: AtomicBool,
     pub runtime: Handle,
-    /// Bytes of large safetensors headers that uploads may hold in memory.
-    pub header_budget: Semaphore,
+    pub limits: ServiceLimits,
     state: Mutex<State>,
     start: Instant,
     timer_change: Notify,
@@ -177,7 +175,7 @@ impl Driver {
             pack_queue: storage::PackQueue::default(),
             merger: Merger::new(&config),
             runtime: Handle::current(),
-            header_budget: Semaphore::new(HEADER_BUDGET),
+            limits: ServiceLimits::default(),
             state: Mutex::new(state),
             start,
             timer_change: Notify::new(),

@@ -22,9 +22,10 @@ pub use memory::limit_allocator_arenas;
 use mergemesh_auth::ClusterKey;
 pub use mergemesh_protocol::{Counters, LATENCY_BOUNDS, LatencyHistogram, NotReady, PoolProblem};
 use mergemesh_protocol::{Identity, RestoredState};
+use mergemesh_quota::Account;
 use mergemesh_store::{BlobStore, DataDirectory, RecordLog, Reserve};
 pub use merger::MergeCounters;
-pub use service::{Access, NodeMetrics, OpenBlob, OpenPoolFile, find_memory_file};
+pub use service::{Access, BlobPart, NodeMetrics, OpenBlob, OpenPoolFile, SegmentRef};
 pub use transport::bind_listener;
 pub use versions::{PublishedVersion, Subscription};
 
@@ -63,9 +64,9 @@ pub struct NodeConfig {
     pub version_cache_size: u64,
 }
 
-/// A handle to a running node.
+/// A handle to a running node, and the account that its use of the node's limits counts for.
 #[derive(Clone)]
-pub struct Node(Arc<Driver>);
+pub struct Node(Arc<Driver>, Account);
 
 impl Node {
     /// Opens the data directory and starts the node on the current runtime. It returns before the
@@ -90,7 +91,15 @@ impl Node {
         let driver = Driver::start(config, identity, disk, record_log, restored)?;
         driver.spawn(transport::accept_links(driver.clone(), listener));
         driver.spawn(memory::release_memory_after_bursts(driver.clone()));
-        Ok(Self(driver))
+        Ok(Self(driver, Account::default()))
+    }
+
+    pub fn clone_for_account(&self, account: Account) -> Self {
+        Self(self.0.clone(), account)
+    }
+
+    pub fn get_account(&self) -> &Account {
+        &self.1
     }
 
     /// Closes all links and event streams. Acknowledged writes are durable already.

@@ -6,8 +6,9 @@ mod queue;
 
 use std::sync::Arc;
 
-pub use limit::{FairLimit, Permit};
+pub use limit::{FairLimit, Permit, SpaceLimit};
 use mergemesh_api::{Principal, Role};
+use mergemesh_types::Hash;
 pub use queue::FairQueue;
 
 /// The owner of a share. The default is the node itself.
@@ -24,6 +25,12 @@ impl Account {
     pub fn new(principal: &Principal, is_removal: bool) -> Self {
         let (team, is_admin) = (principal.team.as_str().into(), principal.role == Role::Admin);
         Self { team, is_admin, is_removal }
+    }
+
+    /// Returns an identifier that is equal on all nodes.
+    pub fn compute_id(&self) -> u64 {
+        let flags = [self.is_admin.into(), self.is_removal.into()];
+        Hash::hash_bytes(&[&flags, self.team.as_bytes()].concat()).get_prefix()
     }
 }
 

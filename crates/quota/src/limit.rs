@@ -50,21 +50,15 @@ impl FairLimit {
     }
 
     pub fn acquire_amount(&self, account: &Account, amount: usize) -> Result<Permit, ApiError> {
-        let mut usage = self.usage.lock().unwrap_or_else(PoisonError::into_inner);
-        let (held, total) = (usage.by_account.get(account).copied().unwrap_or(0), usage.total);
-        if !self.is_admitted(account, held, total, amount) {
+        Permit::acquire(&self.usage, account, amount, |held, total| {
             let Self { max_share, resource_name, .. } = self;
-            let message = format!(
-                "team {} is at its share of this node, which is at most {max_share} \
-                 {resource_name}: it holds {held}, and others hold {}",
-                account.team,
-                total - held
-            );
-            return Err(ApiError::new(ErrorCode::Overloaded, message));
-        }
-        usage.total += amount;
-        usage.by_account.insert(account.clone(), held + amount);
-        Ok(Permit { usage: self.usage.clone(), account: account.clone(), amount })
+            (!self.is_admitted(account, held, total, amount)).then(|| {
+                format!(
+                    "{max_share} {resource_name}: it holds {held}, and others hold {}",
+                    total - held
+                )
+            })
+        })
     }
 
     fn is_admitted(&self, account: &Account, held: usize, total: usize, amount: usize) -> bool {
@@ -78,6 +72,50 @@ impl FairLimit {
             reserve -= reserve.div_ceil(PRIORITY_DIVISOR);
         }
         total + amount <= shared_capacity + reserve
+    }
+}
+
+/// Shares disk space, whose free size changes for other reasons too.
+#[derive(Default)]
+pub struct SpaceLimit(Arc<Mutex<Usage>>);
+
+impl SpaceLimit {
+    /// An account's first request is admitted, and so is one that exceeds `free_size`: the allocation
+    /// itself then frees space or reports the full disk.
+    pub fn acquire_space(
+        &self,
+        account: &Account,
+        size: u64,
+        free_size: u64,
+    ) -> Result<Permit, ApiError> {
+        Permit::acquire(&self.0, account, size as usize, |held, _| {
+            let max_share = free_size.checked_sub(size)?.saturating_mul(THRESHOLD_FACTOR as u64);
+            (held > 0 && held as u64 + size > max_share).then(|| {
+                format!("{max_share} bytes of disk space for incomplete uploads: it holds {held}, and needs {size} more")
+            })
+        })
+    }
+}
+
+impl Permit {
+    /// `describe_excess` gets the account's usage and the total, and describes a share that they exceed.
+    fn acquire(
+        shared_usage: &Arc<Mutex<Usage>>,
+        account: &Account,
+        amount: usize,
+        describe_excess: impl FnOnce(usize, usize) -> Option<String>,
+    ) -> Result<Self, ApiError> {
+        let mut usage = shared_usage.lock().unwrap_or_else(PoisonError::into_inner);
+        let held = usage.by_account.get(account).copied().unwrap_or(0);
+        if let Some(share) = describe_excess(held, usage.total) {
+            let team = &account.team;
+            let message =
+                format!("team {team} is at its share of this node, which is at most {share}");
+            return Err(ApiError::new(ErrorCode::Overloaded, message));
+        }
+        usage.total += amount;
+        usage.by_account.insert(account.clone(), held + amount);
+        Ok(Self { usage: shared_usage.clone(), account: account.clone(), amount })
     }
 }
 
@@ -140,6 +178,18 @@ mod tests {
         }
         let counts = permits.each_ref().map(Vec::len);
         assert!(counts.iter().all(|count| (47..=52).contains(count)), "{counts:?}");
+    }
+
+    #[test]
+    fn leaves_a_fifth_of_the_free_space_to_other_teams() {
+        let (limit, mut permits) = (SpaceLimit::default(), Vec::new());
+        let acquire_10 =
+            |team, free_size| limit.acquire_space(&create_account(team), 10, free_size);
+        while let Ok(permit) = acquire_10("heavy", 100 - 10 * permits.len() as u64) {
+            permits.push(permit);
+        }
+        assert_eq!(permits.len(), 8);
+        assert!(acquire_10("other", 10).is_ok());
     }
 
     #[test]

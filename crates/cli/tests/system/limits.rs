@@ -188,3 +188,28 @@ fn more_connections_than_the_limit_block_no_other_team() {
     let _streams = start_requests_with_token(&cluster, &heavy, subscribe, 0, 2100);
     assert_writes_succeed(&cluster, &other);
 }
+
+#[test]
+fn incomplete_large_headers_block_no_other_teams_push() {
+    let cluster = TestCluster::start_with_pool();
+    let [heavy, other] = ["heavy", "other"].map(|team| cluster.create_token(team, "write"));
+    let push = "POST /v1/pools/chat/contributions";
+    let create_prefix = |header_size: u64| {
+        let mut prefix = [&header_size.to_le_bytes()[..], br#"{"__metadata__":{"a":""#].concat();
+        prefix.resize(600_000, b'a');
+        prefix
+    };
+    // An admitted probe fails later, because it is truncated.
+    let probe_limit = |token: &str| {
+        let request = cluster.build_anonymous_request(0, push).bearer_auth(token);
+        send_request(request.body(create_prefix(1 << 20))).0
+    };
+    let mut uploads = Vec::new();
+    let add_upload = || {
+        uploads.extend(start_requests_with_token(&cluster, &heavy, push, 20 << 20, 1));
+        uploads.last().unwrap().write_all(&create_prefix(16 << 20)).unwrap();
+        probe_limit(&heavy)
+    };
+    wait_until_equal(add_upload, 429);
+    assert_eq!(probe_limit(&other), 422);
+}

@@ -6,13 +6,11 @@ use std::{io, sync::Arc, time::Duration};
 use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_merge::{Engine, EngineOptions, MergeError};
 use mergemesh_protocol::Event;
+use mergemesh_quota::FairQueue;
 use mergemesh_store::{Purpose, is_disk_full};
 use mergemesh_tensor::ChunkSource;
 use mergemesh_types::Hash;
-use tokio::{
-    sync::{Mutex, oneshot},
-    time::Instant,
-};
+use tokio::{sync::oneshot, time::Instant};
 
 use super::{SingleFlight, VersionDescription};
 use crate::{Node, OpenBlob, driver::Driver, threads::spawn_thread};
@@ -25,14 +23,14 @@ const PAYLOAD_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 pub(super) struct Deriver {
     queue: SingleFlight<OpenBlob>,
-    running: Mutex<()>,
+    running: FairQueue,
     thread_count: usize,
 }
 
 impl Deriver {
     pub fn new(thread_count: usize) -> Self {
         let queue = SingleFlight::new(MAX_QUEUED_DERIVATIONS, "derivations of other versions");
-        Self { queue, running: Mutex::new(()), thread_count }
+        Self { queue, running: FairQueue::new(1), thread_count }
     }
 }
 
@@ -49,9 +47,10 @@ impl Node {
     ) -> Result<OpenBlob, ApiError> {
         let key = (description.pool_id, description.set_digest);
         let (driver, description) = (self.0.clone(), description.clone());
+        let account = self.get_account().clone();
         let task = async move {
             driver.wait_for_payloads(&description).await?;
-            let _running = driver.archive.deriver.running.lock().await;
+            let _running = driver.archive.deriver.running.wait_for_permit(&account).await;
             let (merge_driver, merged) = (driver.clone(), description.clone());
             let (sender, result) = oneshot::channel();
             spawn_thread(&driver.runtime, "derive", DERIVE_THREAD_NICENESS, move || {
@@ -62,7 +61,7 @@ impl Node {
             driver.cache_version(&description, Some(&model));
             Ok(model)
         };
-        self.0.archive.deriver.queue.run_task(&self.0, key, task).await
+        self.0.archive.deriver.queue.run_task(self, key, task).await
     }
 }
 

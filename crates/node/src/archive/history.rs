@@ -9,9 +9,9 @@ use std::{
 };
 
 use mergemesh_api::{ApiError, ErrorCode};
+use mergemesh_quota::FairQueue;
 use mergemesh_store::{Publication, Purpose, Reserve, VersionLog};
 use mergemesh_types::{Contribution, ContributionSet, Hash};
-use tokio::sync::Semaphore;
 
 use crate::{
     Node, PublishedVersion,
@@ -32,7 +32,7 @@ pub(crate) struct History {
     queue: Mutex<VecDeque<QueuedVersion>>,
     logs: Mutex<Logs>,
     /// Keeps readers from occupying threads while they wait for `logs`.
-    read_permit: Arc<Semaphore>,
+    readers: FairQueue,
 }
 
 struct QueuedVersion {
@@ -43,8 +43,8 @@ struct QueuedVersion {
 
 impl History {
     pub fn new(directory: PathBuf, reserve: Arc<Reserve>) -> Self {
-        let read_permit = Arc::new(Semaphore::new(1));
-        Self { directory, reserve, queue: Mutex::default(), logs: Mutex::default(), read_permit }
+        let readers = FairQueue::new(1);
+        Self { directory, reserve, queue: Mutex::default(), logs: Mutex::default(), readers }
     }
 
     fn open_log<'a>(&self, logs: &'a mut Logs, pool_id: Hash) -> io::Result<&'a mut VersionLog> {
@@ -122,7 +122,7 @@ impl Node {
         pool_id: Hash,
         read: impl FnOnce(&mut VersionLog) -> io::Result<T> + Send + 'static,
     ) -> Result<T, ApiError> {
-        let permit = self.0.archive.history.read_permit.clone().acquire_owned().await;
+        let permit = self.0.archive.history.readers.wait_for_permit(self.get_account()).await;
         let driver = self.0.clone();
         let result = run_and_wait(move || {
             let (history, _permit) = (&driver.archive.history, permit);

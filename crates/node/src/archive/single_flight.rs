@@ -4,10 +4,11 @@ use std::{
 };
 
 use mergemesh_api::{ApiError, ErrorCode};
+use mergemesh_quota::FairLimit;
 use mergemesh_types::Hash;
 use tokio::sync::watch;
 
-use crate::driver::Driver;
+use crate::Node;
 
 /// A pool id and a set digest.
 type Key = (Hash, Hash);
@@ -17,35 +18,34 @@ type Outcome<T> = watch::Receiver<Option<Result<T, ApiError>>>;
 /// them, so a client that times out finds the work done when it retries.
 pub(crate) struct SingleFlight<T> {
     tasks: Arc<Mutex<HashMap<Key, Outcome<T>>>>,
-    max_count: usize,
+    /// A task counts for the account that started it.
+    limit: FairLimit,
     task_name: &'static str,
 }
 
 impl<T: Clone + Send + Sync + 'static> SingleFlight<T> {
-    pub fn new(max_count: usize, task_name: &'static str) -> Self {
-        Self { tasks: Arc::default(), max_count, task_name }
+    pub fn new(max_share: usize, task_name: &'static str) -> Self {
+        Self { tasks: Arc::default(), limit: FairLimit::new(max_share, task_name), task_name }
     }
 
     pub async fn run_task(
         &self,
-        driver: &Driver,
+        node: &Node,
         key: Key,
         task: impl Future<Output = Result<T, ApiError>> + Send + 'static,
     ) -> Result<T, ApiError> {
-        let Self { max_count, task_name, .. } = self;
+        let task_name = self.task_name;
         let mut outcome = {
             let mut tasks = self.tasks.lock().unwrap_or_else(PoisonError::into_inner);
             // A task that has panicked has dropped its sender.
             tasks.retain(|_, outcome| outcome.has_changed().is_ok());
             if !tasks.contains_key(&key) {
-                if tasks.len() >= *max_count {
-                    let message = format!("this node is at its limit of {max_count} {task_name}");
-                    return Err(ApiError::new(ErrorCode::Overloaded, message));
-                }
+                let permit = self.limit.acquire_permit(node.get_account())?;
                 let ((sender, outcome), all_tasks) = (watch::channel(None), self.tasks.clone());
                 tasks.insert(key, outcome);
-                driver.spawn(async move {
+                node.0.spawn(async move {
                     let result = task.await;
+                    drop(permit);
                     all_tasks.lock().unwrap_or_else(PoisonError::into_inner).remove(&key);
                     let _ = sender.send(Some(result));
                 });

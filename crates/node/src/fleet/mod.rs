@@ -11,6 +11,7 @@ use std::{sync::Arc, time::Duration};
 use mergemesh_protocol::{
     Event, MAX_QUERY_TIMEOUT, QueryId, QueryRequest, QueryResult, QueryScope,
 };
+use mergemesh_quota::Account;
 use mergemesh_types::Hash;
 pub use report::{FleetAnswers, NodeReport, PoolReport, ServedReport};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -50,7 +51,7 @@ fn decode_rows<T: DeserializeOwned>(result: &QueryResult) -> impl Iterator<Item 
 
 impl Driver {
     pub fn start_answer(self: &Arc<Self>, query_id: QueryId, question: Vec<u8>) {
-        let node = Node(self.clone());
+        let node = Node(self.clone(), Account::default());
         self.spawn(async move {
             let answer = tokio::time::timeout(MAX_QUERY_TIMEOUT, node.answer_question(&question));
             let value = answer.await.ok().flatten();
@@ -66,8 +67,12 @@ impl Node {
         question: &Question,
         timeout: Duration,
     ) -> QueryResult {
-        let request =
-            QueryRequest { scope, question: encode_value(question), timeout, account_id: 0 };
+        let request = QueryRequest {
+            scope,
+            question: encode_value(question),
+            timeout,
+            account_id: self.get_account().compute_id(),
+        };
         let (sender, receiver) = oneshot::channel();
         {
             let mut state = self.0.lock_state();

@@ -19,16 +19,12 @@ use mergemesh_protocol::WriteRequest;
 use mergemesh_tensor::{Dtype, Ingest, IngestLimits, Layout, TensorSpec};
 use mergemesh_types::{BlobRef, Hash};
 use serde::de::IgnoredAny;
-use tokio::sync::Semaphore;
 
 use super::{OpenBlob, POLL_INTERVAL, describe_missing_pool};
 use crate::{Node, driver::run_and_wait};
 
 /// A read waits for a blob only while its transfer has progressed within this time.
 const STALL_TIMEOUT: Duration = Duration::from_secs(4);
-
-/// Each archive is held in memory while it is stored.
-static ARCHIVE_PERMITS: Semaphore = Semaphore::const_new(2);
 
 fn describe_invalid_archive(cause: impl ToString) -> ApiError {
     let cause = quote_text(&cause.to_string());
@@ -132,7 +128,7 @@ impl Node {
         body: impl Stream<Item = Result<Bytes, ApiError>>,
     ) -> Result<FilesStored, ApiError> {
         let pool_id = self.resolve_pool(address).await?;
-        let _permit = ARCHIVE_PERMITS.acquire().await;
+        let _permit = self.0.limits.archives.wait_for_permit(self.get_account()).await;
         let (mut body, mut archive) = (pin!(body), Vec::new());
         while let Some(piece) = body.try_next().await? {
             if archive.len() + piece.len() > MAX_ARCHIVE_SIZE {

@@ -10,14 +10,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, future::OptionFuture, stream};
+use futures::{Stream, StreamExt, TryStreamExt, future::OptionFuture, stream};
 use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_protocol::Event;
 use mergemesh_store::{BlobReader, BlobStore};
 use mergemesh_tensor::ChunkSource;
 use mergemesh_types::{BlobFile, BlobRef, CHUNK_SIZE, Hash, get_chunk_range};
 
-use super::shared_memory::{SEGMENT_SIZE, SegmentCache};
+use super::shared_memory::{SEGMENT_SIZE, SegmentCache, SegmentRef};
 use crate::{
     Node,
     driver::{Driver, run_and_wait},
@@ -38,6 +38,13 @@ impl WeakBlob {
     pub fn upgrade(&self) -> Option<OpenBlob> {
         self.0.upgrade().map(OpenBlob)
     }
+}
+
+/// Verified bytes of a download.
+pub struct BlobPart {
+    pub bytes: Bytes,
+    /// The shared memory in which `bytes` lie, if any.
+    pub segment: Option<SegmentRef>,
 }
 
 struct OpenFile {
@@ -166,7 +173,7 @@ impl Node {
         &self,
         blob: OpenBlob,
         range: Range<u64>,
-    ) -> impl Stream<Item = io::Result<Bytes>> + Send + use<> {
+    ) -> impl Stream<Item = io::Result<BlobPart>> + Send + use<> {
         let (node, cache) = (self.clone(), blob.join_downloads());
         let segment_indexes = range.start / SEGMENT_SIZE..range.end.div_ceil(SEGMENT_SIZE);
         let read_segment = move |index| {
@@ -175,14 +182,15 @@ impl Node {
             let part = range.start.max(whole.start)..range.end.min(whole.end);
             // For a single download or a short range, a copy costs more than it saves.
             let should_load = Arc::strong_count(&cache) > 1 && part == whole;
-            let segment = cache.get_segment(&blob, index as u32, should_load);
+            let segment =
+                cache.get_segment(&blob, index as u32, should_load, &node.0.limits.segments);
             let chunks = node.read_chunks(blob.clone(), part.clone());
             async move {
-                let Some(bytes) = OptionFuture::from(segment).await.flatten() else {
-                    return chunks.left_stream();
+                let Some(segment) = OptionFuture::from(segment).await.flatten() else {
+                    return chunks.map_ok(|bytes| BlobPart { bytes, segment: None }).left_stream();
                 };
-                let bytes = bytes.slice((part.start - start) as usize..(part.end - start) as usize);
-                stream::iter([Ok(bytes)]).right_stream()
+                let range = (part.start - start) as usize..(part.end - start) as usize;
+                stream::iter([Ok(segment.create_part(range))]).right_stream()
             }
         };
         stream::iter(segment_indexes).map(read_segment).buffered(2).flatten()

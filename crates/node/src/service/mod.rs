@@ -2,6 +2,7 @@
 
 mod base;
 mod blobs;
+mod limits;
 mod listing;
 mod log;
 mod monitoring;
@@ -17,8 +18,9 @@ mod writes;
 use std::time::Duration;
 
 pub use base::OpenPoolFile;
-pub use blobs::OpenBlob;
 pub(crate) use blobs::WeakBlob;
+pub use blobs::{BlobPart, OpenBlob};
+pub(crate) use limits::ServiceLimits;
 pub use listing::NodeMetrics;
 use mergemesh_api::{ApiError, ErrorCode, PoolAddress};
 use mergemesh_protocol::{Core, Event, PinError, PoolError, WriteError};
@@ -27,7 +29,7 @@ pub(crate) use monitoring::describe_pool_problems;
 use pools::find_pool;
 pub(crate) use pools::list_pool_addresses;
 pub use resolve::Access;
-pub use shared_memory::find_memory_file;
+pub use shared_memory::SegmentRef;
 use tokio::sync::oneshot;
 
 use crate::Node;

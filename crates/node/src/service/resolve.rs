@@ -136,8 +136,7 @@ impl Node {
                     node.0.cache_version(&description, None);
                     Ok(description)
                 };
-                let result =
-                    self.0.archive.searches.run_task(&self.0, (pool_id, set_digest), search);
+                let result = self.0.archive.searches.run_task(self, (pool_id, set_digest), search);
                 match result.await {
                     Ok(description) => description,
                     // The search covers histories only, and a pin outlasts them.

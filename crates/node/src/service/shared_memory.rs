@@ -4,11 +4,11 @@
 //! sealed copy cannot change, so it is verified once and then sent with `sendfile` to every client.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::VecDeque,
     fs::File,
     io::{self, Write},
     ops::Range,
-    sync::{Arc, Mutex, PoisonError, RwLock},
+    sync::{Arc, Mutex, PoisonError, Weak},
 };
 
 use bytes::Bytes;
@@ -17,35 +17,44 @@ use memmap2::Mmap;
 use mergemesh_tensor::ChunkSource;
 use mergemesh_types::{CHUNK_SIZE, count_chunks};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::OpenBlob;
+use super::{BlobPart, OpenBlob};
 
 const SEGMENT_CHUNK_COUNT: u32 = 16;
 pub(super) const SEGMENT_SIZE: u64 = SEGMENT_CHUNK_COUNT as u64 * CHUNK_SIZE as u64;
-/// Bounds the process's segments to 256 MiB.
-static PERMITS: Semaphore = Semaphore::const_new(64);
-/// Each segment's end address and file, by its start address.
-static MAPPINGS: RwLock<BTreeMap<usize, (usize, Arc<File>)>> = RwLock::new(BTreeMap::new());
 
-/// If `bytes` lie in a sealed memory file, returns that file and their offset in it.
-pub fn find_memory_file(bytes: &[u8]) -> Option<(Arc<File>, u64)> {
-    let Range { start, end } = bytes.as_ptr_range();
-    let mappings = MAPPINGS.read().unwrap_or_else(PoisonError::into_inner);
-    let (mapping_start, (mapping_end, file)) = mappings.range(..=start.addr()).next_back()?;
-    (end.addr() <= *mapping_end).then(|| (file.clone(), (start.addr() - mapping_start) as u64))
+pub(super) struct Segment {
+    mapping: Mmap,
+    file: Arc<File>,
+    _permit: OwnedSemaphorePermit,
 }
 
-struct Segment {
-    mapping: Mmap,
-    _permit: SemaphorePermit<'static>,
+/// Refers to a segment without keeping its memory.
+pub struct SegmentRef(Weak<Segment>);
+
+impl SegmentRef {
+    /// If `bytes` lie in the segment, returns its sealed file and their offset in it.
+    pub fn locate_bytes(&self, bytes: &[u8]) -> Option<(Arc<File>, u64)> {
+        let segment = self.0.upgrade()?;
+        let offset = segment.mapping.element_offset(bytes.first()?)?;
+        Some((segment.file.clone(), offset as u64))
+    }
+}
+
+struct SegmentOwner(Arc<Segment>);
+
+impl AsRef<[u8]> for SegmentOwner {
+    fn as_ref(&self) -> &[u8] {
+        &self.0.mapping
+    }
 }
 
 impl Segment {
     fn load(
         source: &dyn ChunkSource,
         index: u32,
-        permit: SemaphorePermit<'static>,
+        permit: OwnedSemaphorePermit,
     ) -> io::Result<Self> {
         let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
         let (mut file, mut buffer) = (File::from(memfd_create("download", flags)?), Vec::new());
@@ -56,40 +65,30 @@ impl Segment {
         // SAFETY: no other process has the file, and the seals then forbid every change.
         let mapping = unsafe { Mmap::map(&file)? };
         fcntl_add_seals(&file, SealFlags::FUTURE_WRITE | SealFlags::SHRINK | SealFlags::GROW)?;
-        let Range { start, end } = mapping.as_ptr_range();
-        let mut mappings = MAPPINGS.write().unwrap_or_else(PoisonError::into_inner);
-        mappings.insert(start.addr(), (end.addr(), Arc::new(file)));
-        Ok(Self { mapping, _permit: permit })
+        Ok(Self { mapping, file: Arc::new(file), _permit: permit })
     }
-}
 
-impl AsRef<[u8]> for Segment {
-    fn as_ref(&self) -> &[u8] {
-        &self.mapping
-    }
-}
-
-impl Drop for Segment {
-    fn drop(&mut self) {
-        let address = self.mapping.as_ptr().addr();
-        MAPPINGS.write().unwrap_or_else(PoisonError::into_inner).remove(&address);
+    pub fn create_part(self: Arc<Self>, range: Range<usize>) -> BlobPart {
+        let segment = Some(SegmentRef(Arc::downgrade(&self)));
+        BlobPart { bytes: Bytes::from_owner(SegmentOwner(self)).slice(range), segment }
     }
 }
 
 /// `None` after any error. The download then reads each chunk itself, and reports a corrupt one.
-type SegmentFuture = Shared<BoxFuture<'static, Option<Bytes>>>;
+type SegmentFuture = Shared<BoxFuture<'static, Option<Arc<Segment>>>>;
 
 /// The segments of one blob, oldest first. Each of its running downloads holds a reference.
 #[derive(Default)]
 pub(super) struct SegmentCache(Mutex<VecDeque<(u32, SegmentFuture)>>);
 
 impl SegmentCache {
-    /// Returns segment `index` if it is cached, or else if `should_load` and memory is available.
+    /// Returns segment `index` if it is cached, or else if `should_load` and `permits` has one left.
     pub fn get_segment(
         &self,
         blob: &OpenBlob,
         index: u32,
         should_load: bool,
+        permits: &Arc<Semaphore>,
     ) -> Option<SegmentFuture> {
         let mut segments = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some((_, segment)) = segments.iter().find(|(other, _)| *other == index) {
@@ -97,14 +96,14 @@ impl SegmentCache {
         } else if !should_load {
             return None;
         }
-        if PERMITS.available_permits() == 0 {
+        if permits.available_permits() == 0 {
             // Its permit returns once no download is sending it.
             segments.pop_front();
         }
-        let (permit, blob) = (PERMITS.try_acquire().ok()?, blob.clone());
+        let (permit, blob) = (permits.clone().try_acquire_owned().ok()?, blob.clone());
         // A task of its own, so that a slow client cannot delay the others that wait for it.
         let task = tokio::task::spawn_blocking(move || {
-            Segment::load(blob.get_reader(), index, permit).map(Bytes::from_owner).ok()
+            Segment::load(blob.get_reader(), index, permit).map(Arc::new).ok()
         });
         let segment = task.map(|result| result.ok().flatten()).boxed().shared();
         segments.push_back((index, segment.clone()));
@@ -131,13 +130,19 @@ mod tests {
     #[test]
     fn maps_a_part_of_a_segment_to_its_immutable_file() {
         let blob: Vec<u8> = (0..SEGMENT_SIZE + 1000).map(|offset| (offset % 251) as u8).collect();
-        let segment = Segment::load(&blob, 1, PERMITS.try_acquire().unwrap()).unwrap();
-        assert_eq!(segment.as_ref(), &blob[SEGMENT_SIZE as usize..]);
-        let (file, offset) = find_memory_file(&segment.as_ref()[7..]).unwrap();
+        let permits = Arc::new(Semaphore::new(1));
+        let segment = Segment::load(&blob, 1, permits.clone().try_acquire_owned().unwrap());
+        let part = Arc::new(segment.unwrap()).create_part(0..1000);
+        let segment = part.segment.unwrap();
+        assert_eq!(part.bytes, blob[SEGMENT_SIZE as usize..]);
+        let (file, offset) = segment.locate_bytes(&part.bytes[7..]).unwrap();
         let mut bytes = [0; 993];
         file.read_exact_at(&mut bytes, offset).unwrap();
-        assert_eq!(bytes, segment.as_ref()[7..]);
+        assert_eq!(bytes, part.bytes[7..]);
         assert!(file.write_at(&[0], 0).is_err());
-        assert!(find_memory_file(&blob).is_none());
+        assert!(segment.locate_bytes(&blob).is_none());
+
+        drop(part.bytes);
+        assert_eq!(permits.available_permits(), 1);
     }
 }

@@ -11,10 +11,11 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_protocol::{Event, MAX_SPACE_WAIT, WriteError};
+use mergemesh_quota::Permit;
 use mergemesh_store::{MAX_PACKED_SIZE, TemporaryPath, Upload, is_disk_full};
 use mergemesh_tensor::{Ingest, IngestError, MAX_HEADER_SIZE, PayloadWriter, TemporarySpill};
 use mergemesh_types::{BlobFile, Hash};
-use tokio::sync::{SemaphorePermit, mpsc};
+use tokio::sync::mpsc;
 
 use super::{POLL_INTERVAL, convert_write_error};
 use crate::{
@@ -89,20 +90,28 @@ fn convert_ingest_error(error: IngestError) -> ApiError {
             ApiError::new(ErrorCode::TooLarge, error)
         }
         IngestError::Payload(error) => ApiError::new(ErrorCode::InvalidPayload, error),
-        IngestError::Io(error) => convert_disk_error(error),
+        IngestError::Io(error) => error.downcast().unwrap_or_else(convert_disk_error),
     }
 }
 
 /// Validates, hashes and writes the batches of one upload. Its methods block.
 struct BatchWriter {
+    node: Node,
+    space_permit: Option<Permit>,
     progress: Progress,
     writer: PayloadWriter<Upload, TemporarySpill>,
 }
 
 impl BatchWriter {
     fn write_batch(&mut self, batch: &[u8]) -> Result<(), IngestError> {
-        let driver = &self.progress.driver;
-        self.writer.feed(batch, |layout| driver.create_upload(layout.get_size()))
+        self.writer.feed(batch, |layout| {
+            let size = layout.get_size();
+            if size > BATCH_SIZE as u64 {
+                let permit = reserve_disk_space(&self.node, size);
+                self.space_permit = Some(permit.map_err(io::Error::other)?);
+            }
+            self.node.0.create_upload(size)
+        })
     }
 
     fn report_chunks(&mut self) {
@@ -131,31 +140,29 @@ async fn read_batch(
 }
 
 /// A header stays in memory until it is complete, so those larger than a batch share a budget.
-fn reserve_header_memory<'a>(
-    driver: &'a Driver,
-    first_batch: &[u8],
-) -> Result<Option<SemaphorePermit<'a>>, ApiError> {
+fn reserve_header_memory(node: &Node, first_batch: &[u8]) -> Result<Option<Permit>, ApiError> {
     let size = first_batch.first_chunk().copied().map_or(0, u64::from_le_bytes);
     // The parser refuses a header past its limit.
     if !(BATCH_SIZE as u64..=MAX_HEADER_SIZE).contains(&size) {
         return Ok(None);
     }
-    driver.header_budget.try_acquire_many(size as u32).map(Some).map_err(|_| {
-        let message = format!(
-            "other uploads hold the memory for a safetensors header of {size} bytes; retry later"
-        );
-        ApiError::new(ErrorCode::Overloaded, message)
-    })
+    node.0.limits.header_memory.acquire_amount(node.get_account(), size as usize).map(Some)
+}
+
+/// An upload allocates its whole file at its start, and holds it for as long as its client takes.
+fn reserve_disk_space(node: &Node, size: u64) -> Result<Permit, ApiError> {
+    let free_size = node.get_disk_space().map_or(u64::MAX, |(free_size, _)| free_size);
+    node.0.limits.upload_space.acquire_space(node.get_account(), size, free_size)
 }
 
 /// Receives the rest of `body` while another thread writes it, starting with `first_batch`.
 async fn write_batches(
-    driver: &Driver,
+    node: &Node,
     mut output: BatchWriter,
     first_batch: Vec<u8>,
     mut body: impl Stream<Item = Result<Bytes, ApiError>> + Unpin,
 ) -> Result<BatchWriter, ApiError> {
-    let mut header_permit = reserve_header_memory(driver, &first_batch)?;
+    let mut header_permit = reserve_header_memory(node, &first_batch)?;
     let (batch_sender, mut batches) = mpsc::unbounded_channel();
     let (mut buffer_sender, mut buffers) = mpsc::unbounded_channel();
     let _ = batch_sender.send(first_batch);
@@ -192,13 +199,15 @@ async fn write_batches(
 }
 
 async fn write_body(
-    driver: &Arc<Driver>,
+    node: &Node,
     ingest: Ingest,
     body: impl Stream<Item = Result<Bytes, ApiError>>,
 ) -> Result<UploadedFile, ApiError> {
-    let (mut body, mut batch) = (pin!(body), Vec::new());
+    let (driver, mut body, mut batch) = (&node.0, pin!(body), Vec::new());
     let spill = TemporarySpill::new(driver.disk.directory.get_path("models"));
     let mut output = BatchWriter {
+        node: node.clone(),
+        space_permit: None,
         progress: Progress { driver: driver.clone(), upload_key: None, start_time: Instant::now() },
         writer: PayloadWriter::new(ingest, spill),
     };
@@ -209,7 +218,7 @@ async fn write_body(
         let finish = move || output.write_batch(&batch).and_then(|()| output.finish());
         if is_packed { finish() } else { run_and_wait(finish).await }
     } else {
-        let output = write_batches(driver, output, batch, body).await?;
+        let output = write_batches(node, output, batch, body).await?;
         run_and_wait(|| output.finish()).await
     };
     result.map_err(convert_ingest_error)
@@ -255,7 +264,7 @@ impl Node {
         body: impl Stream<Item = Result<Bytes, ApiError>>,
     ) -> Result<UploadedFile, ApiError> {
         tokio::select! {
-            result = write_body(&self.0, ingest, body) => result,
+            result = write_body(self, ingest, body) => result,
             error = self.wait_for_replica_shortage() => Err(convert_write_error(error)),
         }
     }

@@ -1,0 +1,31 @@
+//! The memory and disk space that clients' transfers may hold.
+
+use std::sync::Arc;
+
+use mergemesh_quota::{FairLimit, FairQueue, SpaceLimit};
+use tokio::sync::Semaphore;
+
+/// Four headers of the largest size.
+const HEADER_BUDGET: usize = 64 << 20;
+/// Each archive of config files is held in memory, with up to 128 MiB, while it is stored.
+const MAX_ARCHIVE_COUNT: usize = 2;
+/// 256 MiB. A download without a segment reads its chunks itself, so no team can block another.
+const MAX_SEGMENT_COUNT: usize = 64;
+
+pub(crate) struct ServiceLimits {
+    pub header_memory: FairLimit,
+    pub upload_space: SpaceLimit,
+    pub archives: FairQueue,
+    pub segments: Arc<Semaphore>,
+}
+
+impl Default for ServiceLimits {
+    fn default() -> Self {
+        Self {
+            header_memory: FairLimit::new(HEADER_BUDGET, "bytes of incomplete safetensors headers"),
+            upload_space: SpaceLimit::default(),
+            archives: FairQueue::new(MAX_ARCHIVE_COUNT),
+            segments: Arc::new(Semaphore::new(MAX_SEGMENT_COUNT)),
+        }
+    }
+}
