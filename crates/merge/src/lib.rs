@@ -5,19 +5,22 @@
 //! it once on files, and [`mod@reference`] is the test oracle.
 
 mod arithmetic;
+mod buffer;
 mod engine;
 mod error;
 mod manifest;
 mod mask;
 mod offline;
 mod parameters;
+mod payload;
 mod plan;
 mod recipe;
 pub mod reference;
 
+pub use buffer::AlignedBuffer;
 pub use engine::{
-    CancellationFlag, Engine, EngineOptions, MemoryBudget, MergedModel, OpenPayload,
-    TEMPORARY_SNAPSHOT_SUFFIX, Tuning, list_simd_levels,
+    CancellationFlag, Engine, EngineOptions, MemoryBudget, MergedModel, TEMPORARY_SNAPSHOT_SUFFIX,
+    Tuning, list_simd_levels,
 };
 pub use error::MergeError;
 pub use manifest::{Manifest, compute_set_digest, hash_set};
@@ -25,5 +28,9 @@ pub use offline::{
     CheckpointPaths, DeltaFile, OfflineError, OfflineMerge, merge_files, merge_locked_files,
 };
 pub use parameters::{Density, MaskMode, RecipeError, Strategy};
+pub use payload::{
+    ElementRange, OpenPayload, PayloadReader, PayloadScan, PayloadTensor, ScanDigests,
+    VisitElements,
+};
 pub use plan::{MAX_CONTRIBUTION_COUNT, compute_model_size};
 pub use recipe::{Recipe, RecipeOptions, SPEC_VERSION};

@@ -1,19 +1,22 @@
 //! The spec as a plain scalar fold in contribution id order. It is the test oracle: single-threaded,
 //! with every sum in an i128, a full sort for each trim, and 64 bytes of memory per model element.
 
-use std::{cmp::Reverse, io};
+use std::{cmp::Reverse, io, sync::Arc};
 
 use mergemesh_tensor::{
     ChunkSource, IngestError, Layout, PayloadError, TERM_LIMIT, chunk::visit_ranges,
 };
-use mergemesh_types::Contribution;
+use mergemesh_types::{Contribution, Hash};
 
 use crate::{
-    MergeError, OpenPayload, Recipe, Strategy,
+    MergeError, Recipe, Strategy,
     arithmetic::compute_term,
     mask::BLOCK_LENGTH,
     plan::{SetPlan, count_kept, create_model_layout, create_set, get_magnitude},
 };
+
+/// Opens a payload's canonical bytes, so that the oracle shares no reader with the engine.
+pub type OpenCanonical<'a> = dyn Fn(&Hash) -> io::Result<Arc<dyn ChunkSource>> + 'a;
 
 #[derive(Clone, Copy, Default)]
 struct ElementSums {
@@ -28,7 +31,7 @@ pub fn fold_set(
     recipe: &Recipe,
     base: &dyn ChunkSource,
     contributions: &[Contribution],
-    open_payload: &OpenPayload<'_>,
+    open_payload: &OpenCanonical<'_>,
 ) -> Result<Vec<u8>, MergeError> {
     let contributions = create_set(contributions)?;
     let plan = SetPlan::new(recipe, &contributions)?;
@@ -73,7 +76,7 @@ fn add_contribution(
     plan: &SetPlan,
     base_layout: &Layout,
     contribution: &Contribution,
-    open_payload: &OpenPayload<'_>,
+    open_payload: &OpenCanonical<'_>,
     sums: &mut [Vec<ElementSums>],
 ) -> Result<(), IngestError> {
     let payload = read_payload(&*open_payload(&contribution.payload_hash)?)?;

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_tensor::{ChunkSink, ChunkSource, chunk::combine_chunk_hashes};
+use mergemesh_tensor::{ChunkSink, chunk::combine_chunk_hashes};
 use mergemesh_types::{BlobRef, ContributionSet, Hash, count_chunks};
 
 use super::{
@@ -25,7 +25,7 @@ use super::{
     update::{Changes, PassError, Updater},
     workers::{Scratch, ScratchGuard},
 };
-use crate::{MergeError, plan::SetPlan};
+use crate::{MergeError, PayloadReader, plan::SetPlan};
 
 /// Each thread keeps its own deltas open, and the cores are for merges.
 const MAX_THREAD_COUNT: usize = 4;
@@ -99,7 +99,7 @@ impl<'a> Derivation<'a> {
 
     fn write_model(
         &self,
-        base: &dyn ChunkSource,
+        base: &dyn PayloadReader,
         sink: &dyn ChunkSink,
     ) -> Result<MergedModel, PassError> {
         let (engine, workers) = (self.engine, &self.engine.indexer.workers);

@@ -5,7 +5,6 @@
 //! the best of these and applies the difference, so an incremental update, a restart, a rebuild and
 //! a direct merge are one code path.
 
-mod buffer;
 mod cache;
 mod cancellation;
 mod derive;
@@ -33,7 +32,7 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
-use mergemesh_tensor::{ChunkSink, ChunkSource, Layout};
+use mergemesh_tensor::{ChunkSink, Layout};
 use mergemesh_types::{BlobRef, CHUNK_SIZE, Contribution, ContributionSet, Hash};
 use parking_lot::Mutex;
 
@@ -57,7 +56,7 @@ use self::{
     update::{PassError, Updater},
 };
 use crate::{
-    MaskMode, MergeError, Recipe,
+    MaskMode, MergeError, OpenPayload, PayloadScan, PayloadTensor, Recipe,
     arithmetic::Finalizer,
     mask::{Masks, REDRAWN_SET_SIZE_PER_ROTATION},
     plan::{SetPlan, create_model_layout, create_set},
@@ -67,10 +66,6 @@ use crate::{
 const TILE_SUMS_SIZE: usize = 512 << 10;
 const MIN_DEFAULT_TILE_SIZE: usize = 16 << 10;
 const BUILD_STEP_COUNT: usize = 8;
-
-/// Opens the canonical payload with a given hash. It may be called many times for one payload.
-/// [`ChunkSource::read_chunk`] must verify the bytes against the hash.
-pub type OpenPayload<'a> = dyn Fn(&Hash) -> io::Result<Arc<dyn ChunkSource>> + Sync + 'a;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MergedModel {
@@ -109,6 +104,7 @@ pub struct Engine {
     recipe: Recipe,
     indexer: Indexer,
     base_index: PayloadIndex,
+    base_tensors: Vec<PayloadTensor>,
     /// Its header has the zero digest, at `digest_offset`.
     model_layout: Layout,
     digest_offset: usize,
@@ -135,10 +131,12 @@ impl Engine {
         let base_hash = recipe.get_base_payload_hash();
         let scan_base = || {
             let base = open_payload(&base_hash)?;
-            let indexer = Indexer::new(Layout::read(&*base)?, &options);
-            let thread_count = indexer.divide_threads(1).1;
+            let read_layout = |scan: Box<dyn PayloadScan + '_>| {
+                Layout::parse(scan.get_header(), scan.get_canonical_size())
+            };
+            let indexer = Indexer::new(read_layout(base.start_scan(&mut Vec::new())?)?, &options);
             let base_index =
-                indexer.scan_base(&*base, ScanOptions { thread_count, must_hash: false })?;
+                indexer.scan_base(&*base, ScanOptions::new(indexer.divide_threads(1).1))?;
             Ok::<_, mergemesh_tensor::IngestError>((indexer, base_index))
         };
         let (indexer, base_index) =
@@ -191,7 +189,11 @@ impl Engine {
             Some(Err(error)) if error.kind() != io::ErrorKind::NotFound => damage = Some(error),
             _ => {}
         }
+        let base_tensors = indexer.base_layout.get_tensors().iter().enumerate();
         let engine = Self {
+            base_tensors: base_tensors
+                .map(|(index, tensor)| PayloadTensor::new(index, tensor))
+                .collect(),
             recipe: *recipe,
             indexer,
             base_index,
@@ -239,7 +241,7 @@ impl Engine {
             &create_set(contributions)?,
             open_payload,
             sink,
-            &CancellationFlag::new(),
+            CancellationFlag::get_unset(),
         )
     }
 

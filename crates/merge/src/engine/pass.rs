@@ -3,14 +3,13 @@
 use std::{ops::Range, sync::Arc};
 
 use mergemesh_tensor::{
-    ChunkSink, ChunkSource,
+    ChunkSink,
     chunk::{combine_chunk_hashes, hash_chunk},
 };
 use mergemesh_types::{BlobRef, Hash, count_chunks, get_chunk_range};
 
 use super::{
     Engine, ResidentTile,
-    buffer::AlignedBuffer,
     options::Reservation,
     snapshot::Snapshot,
     sums::{Shape, SumBuffers, TileSums},
@@ -18,7 +17,7 @@ use super::{
     update::{Changes, PassError, Updater},
     workers::Scratch,
 };
-use crate::{MergeError, plan::SetPlan};
+use crate::{AlignedBuffer, ElementRange, MergeError, PayloadReader, plan::SetPlan};
 
 /// Where a tile's accumulators come from, with the changes that they need.
 enum Origin {
@@ -95,7 +94,7 @@ impl<'a> Pass<'a> {
 
     pub fn write_model(
         &self,
-        base: &dyn ChunkSource,
+        base: &dyn PayloadReader,
         sink: &dyn ChunkSink,
     ) -> Result<BlobRef, PassError> {
         let size = self.engine.get_model_size();
@@ -116,7 +115,7 @@ impl<'a> Pass<'a> {
     /// Reads chunk `index` of the base, lets `merge_tile` change each tile, and returns its hash.
     pub fn write_chunk(
         &self,
-        base: &dyn ChunkSource,
+        base: &dyn PayloadReader,
         header: &[u8],
         index: usize,
         sink: &dyn ChunkSink,
@@ -141,29 +140,34 @@ impl<'a> Pass<'a> {
     /// Returns `range` of the model in `output`, with the model's header and the base's data.
     fn read_base<'b>(
         &self,
-        base: &dyn ChunkSource,
+        base: &dyn PayloadReader,
         header: &[u8],
         range: Range<u64>,
         output: &'b mut AlignedBuffer,
         buffer: &mut AlignedBuffer,
     ) -> Result<&'b mut [u8], MergeError> {
-        let Engine { indexer, base_index, recipe, .. } = self.engine;
+        let Engine { model_layout, base_tensors, base_index, recipe, .. } = self.engine;
+        // The model has the base's tensors, in the same order.
+        let find_elements = |(index, overlap): (usize, Range<u64>)| {
+            let (tensor, start) =
+                (&base_tensors[index], model_layout.get_tensors()[index].range.start);
+            let get_index = |offset| (offset - start) / tensor.element_size as u64;
+            ElementRange { tensor, elements: get_index(overlap.start)..get_index(overlap.end) }
+        };
+        let ranges: Vec<_> = model_layout.find_overlaps(range.clone()).map(find_elements).collect();
         let describe_error = |error| MergeError::for_payload(recipe.get_base_payload_hash(), error);
-        // The two files differ only in their headers, so their data sections end together.
-        let shift = self.engine.get_model_size() - indexer.base_layout.get_size();
         let data_start = (header.len() as u64).clamp(range.start, range.end);
-        let get_base_range = || data_start - shift..range.end - shift;
         if data_start == range.start {
-            return base_index.read_range(base, get_base_range(), output).map_err(describe_error);
+            return base
+                .read_elements(&ranges, &base_index.checksums, output)
+                .map_err(describe_error);
         }
         let bytes = output.grow_to((range.end - range.start) as usize);
         let (header_bytes, data) = bytes.split_at_mut((data_start - range.start) as usize);
         header_bytes.copy_from_slice(&header[range.start as usize..data_start as usize]);
-        if !data.is_empty() {
-            data.copy_from_slice(
-                base_index.read_range(base, get_base_range(), buffer).map_err(describe_error)?,
-            );
-        }
+        data.copy_from_slice(
+            base.read_elements(&ranges, &base_index.checksums, buffer).map_err(describe_error)?,
+        );
         Ok(bytes)
     }
 

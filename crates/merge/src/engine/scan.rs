@@ -1,25 +1,24 @@
-//! The one verified scan of a payload. It reads each chunk through the source's BLAKE3 verification,
-//! and checksums, validates and trims it while it is in the CPU's cache.
+//! The one verified scan of a payload. It validates and trims each segment while that is in the
+//! CPU's cache.
 
 use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
 use fearless_simd::dispatch;
 use mergemesh_tensor::{
-    ChunkSource, IngestError, Layout, PayloadError, TERM_LIMIT,
-    chunk::{combine_chunk_hashes, hash_chunk, read_whole_chunk},
+    IngestError, Layout, PayloadError, TERM_LIMIT, chunk::combine_chunk_hashes,
 };
-use mergemesh_types::{CHUNK_SIZE, Hash, Weight, count_chunks};
+use mergemesh_types::{Hash, Weight};
 use parking_lot::Mutex;
 
 use super::{
-    EngineOptions, Tuning,
-    index::{BLOCK_SIZE, DeltaTensor, PayloadIndex, TensorTable, compute_checksum},
+    CancellationFlag, EngineOptions, Tuning,
+    index::{DeltaTensor, PayloadIndex, TensorTable},
     kernels::{decode_values, find_max_magnitude},
     trim::{Scan, Trim},
     workers::{Scratch, Workers},
 };
 use crate::{
-    Density, Recipe, Strategy,
+    Density, PayloadReader, PayloadScan, PayloadTensor, Recipe, ScanDigests, Strategy,
     plan::{count_kept, get_magnitude},
 };
 
@@ -37,19 +36,25 @@ pub(crate) struct Indexer {
 
 /// How one payload is scanned.
 #[derive(Clone, Copy)]
-pub(crate) struct ScanOptions {
+pub(crate) struct ScanOptions<'a> {
     pub thread_count: usize,
-    /// For a source that has no known hash to verify against.
+    /// For a payload that has no known hash to verify against.
     pub must_hash: bool,
+    /// Once it is set, the scan fails with an I/O error.
+    pub cancellation: &'a CancellationFlag,
 }
 
-/// The scan of consecutive chunks.
-#[derive(Default)]
+impl ScanOptions<'_> {
+    pub fn new(thread_count: usize) -> Self {
+        Self { thread_count, must_hash: false, cancellation: CancellationFlag::get_unset() }
+    }
+}
+
+/// The scan of consecutive segments.
 struct Summary {
-    checksums: Vec<u64>,
+    digests: ScanDigests,
     max_magnitude: u32,
-    hashes: Vec<Hash>,
-    /// Of the buffered tensors that lie within the chunks, with their indexes.
+    /// Of the buffered tensors that lie within the segments, with their indexes.
     trims: Vec<(usize, Trim)>,
 }
 
@@ -75,44 +80,47 @@ impl Indexer {
 
     pub fn scan_base(
         &self,
-        source: &dyn ChunkSource,
-        options: ScanOptions,
-    ) -> io::Result<PayloadIndex> {
-        self.scan_chunks(source, Arc::default(), None, options)
+        reader: &dyn PayloadReader,
+        options: ScanOptions<'_>,
+    ) -> Result<PayloadIndex, IngestError> {
+        let mut buffer = Vec::new();
+        Ok(self.scan_segments(
+            reader,
+            &*reader.start_scan(&mut buffer)?,
+            Arc::default(),
+            options,
+        )?)
     }
 
     /// Fails unless the payload is a valid delta of `weight`.
     pub fn scan_delta(
         &self,
-        source: &dyn ChunkSource,
+        reader: &dyn PayloadReader,
         weight: Weight,
-        options: ScanOptions,
+        options: ScanOptions<'_>,
     ) -> Result<PayloadIndex, IngestError> {
         // Holding the whole scratch meanwhile would make the scan allocate a second one.
-        let mut buffer = std::mem::take(&mut self.workers.take_scratch().0.first_chunk);
-        let first_chunk = read_whole_chunk(source, 0, &mut buffer)?;
-        let table = self.load_table(source, first_chunk)?;
-        let index = self.scan_chunks(source, table, Some(first_chunk), options)?;
-        self.workers.take_scratch().0.first_chunk = buffer;
-        self.validate_terms(&index, source, weight)?;
+        let mut buffer = std::mem::take(&mut self.workers.take_scratch().0.scan_start);
+        let scan = reader.start_scan(&mut buffer)?;
+        let index = self.scan_segments(reader, &*scan, self.load_table(&*scan)?, options)?;
+        drop(scan);
+        self.workers.take_scratch().0.scan_start = buffer;
+        self.validate_terms(&index, reader, weight, options.cancellation)?;
         Ok(index)
     }
 
-    fn load_table(
-        &self,
-        source: &dyn ChunkSource,
-        first_chunk: &[u8],
-    ) -> Result<Arc<TensorTable>, IngestError> {
-        let header = Layout::read_header(source, first_chunk)?;
-        let key = (Hash::hash_bytes(&header), source.get_size());
+    fn load_table(&self, scan: &dyn PayloadScan) -> Result<Arc<TensorTable>, IngestError> {
+        let (header, size) = (scan.get_header(), scan.get_canonical_size());
+        let key = (Hash::hash_bytes(header), size);
         if let Some(table) = self.tables.lock().get(&key) {
             return Ok(table.clone());
         }
-        let mut tensors = Vec::new();
-        for tensor in Layout::parse(&header, source.get_size())?.get_tensors() {
+        let (mut tensors, mut payload_tensors) = (Vec::new(), Vec::new());
+        for (index, tensor) in Layout::parse(header, size)?.get_tensors().iter().enumerate() {
             let base_index = self.base_layout.match_delta_tensor(tensor)?;
             if let Some(dtype) = tensor.dtype.to_float().filter(|_| !tensor.range.is_empty()) {
-                tensors.push(DeltaTensor { base_index, dtype, range: tensor.range.clone() });
+                tensors.push(DeltaTensor { base_index, dtype });
+                payload_tensors.push(PayloadTensor::new(index, tensor));
             }
         }
         let mut indexes_by_base: Vec<usize> = (0..tensors.len()).collect();
@@ -121,95 +129,91 @@ impl Indexer {
         if tables.len() >= MAX_CACHED_HEADER_COUNT {
             tables.pop_first();
         }
-        Ok(tables.entry(key).or_insert(Arc::new(TensorTable { tensors, indexes_by_base })).clone())
+        let table = TensorTable { tensors, payload_tensors, indexes_by_base };
+        Ok(tables.entry(key).or_insert(Arc::new(table)).clone())
     }
 
-    fn scan_chunks(
+    fn scan_segments(
         &self,
-        source: &dyn ChunkSource,
+        reader: &dyn PayloadReader,
+        scan: &dyn PayloadScan,
         table: Arc<TensorTable>,
-        first_chunk: Option<&[u8]>,
-        ScanOptions { thread_count, must_hash }: ScanOptions,
+        options: ScanOptions<'_>,
     ) -> io::Result<PayloadIndex> {
-        let (size, chunk_count) = (source.get_size(), count_chunks(source.get_size()));
-        let run_length = chunk_count.div_ceil(thread_count.max(1) as u32);
+        let segment_count = scan.count_segments();
+        let run_length = segment_count.div_ceil(options.thread_count.max(1));
         let scan_run = |scratch: &mut Scratch, run_index: usize| {
-            let start = run_index as u32 * run_length;
-            let chunks = start..chunk_count.min(start + run_length);
-            self.scan_run(source, &table.tensors, chunks, first_chunk, must_hash, scratch)
+            let start = run_index * run_length;
+            self.scan_run(
+                scan,
+                &table,
+                start..segment_count.min(start + run_length),
+                options,
+                scratch,
+            )
         };
-        let run_count = chunk_count.div_ceil(run_length) as usize;
-        let summaries = self.workers.map_items(thread_count, run_count, scan_run)?;
-        let mut checksums = Vec::with_capacity(size.div_ceil(BLOCK_SIZE) as usize);
-        checksums.extend(summaries.iter().flat_map(|summary| &summary.checksums));
-        let max_bits = summaries.iter().map(|summary| summary.max_magnitude).max().unwrap_or(0);
+        let run_count = segment_count.div_ceil(run_length);
+        let summaries = self.workers.map_items(options.thread_count, run_count, scan_run)?;
+        let digests = summaries.iter().map(|summary| &summary.digests);
+        let checksums: Vec<&[u64]> =
+            digests.clone().map(|digests| &digests.checksums[..]).collect();
         let hashes: Vec<Hash> =
-            summaries.iter().flat_map(|summary| &summary.hashes).copied().collect();
+            digests.flat_map(|digests| &digests.chunk_hashes).flatten().copied().collect();
+        let max_bits = summaries.iter().map(|summary| summary.max_magnitude).max().unwrap_or(0);
         let mut index = PayloadIndex {
-            size,
-            checksums,
+            checksums: checksums.concat(),
             table,
             trims: Vec::new(),
             max_magnitude: f32::from_bits(max_bits),
-            computed_hash: must_hash.then(|| combine_chunk_hashes(&hashes)),
+            computed_hash: options.must_hash.then(|| combine_chunk_hashes(&hashes)),
         };
         if let Some(density) = self.trim_density {
             let known_trims = summaries.into_iter().flat_map(|summary| summary.trims);
-            index.trims =
-                self.complete_trims(&index, source, density, known_trims, thread_count)?;
+            index.trims = self.complete_trims(&index, reader, density, known_trims, options)?;
         }
         Ok(index)
     }
 
     fn scan_run(
         &self,
-        source: &dyn ChunkSource,
-        tensors: &[DeltaTensor],
-        chunks: Range<u32>,
-        first_chunk: Option<&[u8]>,
-        must_hash: bool,
-        Scratch { chunk, input, batch, .. }: &mut Scratch,
+        scan: &dyn PayloadScan,
+        table: &TensorTable,
+        segments: Range<usize>,
+        ScanOptions { must_hash, cancellation, .. }: ScanOptions<'_>,
+        Scratch { segment, input, batch, .. }: &mut Scratch,
     ) -> io::Result<Summary> {
         let Tuning { simd_level, max_buffered_tensor_size, .. } = self.tuning;
-        let (mut summary, run_start) =
-            (Summary::default(), u64::from(chunks.start) * CHUNK_SIZE as u64);
-        for index in chunks {
-            let bytes = match first_chunk {
-                Some(bytes) if index == 0 => bytes,
-                _ => read_whole_chunk(source, index, chunk)?,
-            };
-            summary.checksums.extend(bytes.chunks(BLOCK_SIZE as usize).map(compute_checksum));
-            summary.hashes.extend(must_hash.then(|| hash_chunk(source.get_size(), index, bytes)));
-            let start = u64::from(index) * CHUNK_SIZE as u64;
-            let end = start + bytes.len() as u64;
-            let first_index = tensors.partition_point(|tensor| tensor.range.end <= start);
-            let overlapping =
-                tensors[first_index..].iter().take_while(|tensor| tensor.range.start < end);
-            for (tensor_index, tensor @ DeltaTensor { dtype, range, .. }) in
-                (first_index..).zip(overlapping)
-            {
-                let overlap = range.start.max(start)..range.end.min(end);
-                let piece =
-                    &bytes[(overlap.start - start) as usize..(overlap.end - start) as usize];
-                let magnitude = dispatch!(simd_level, _ => find_max_magnitude(*dtype, piece));
-                summary.max_magnitude = summary.max_magnitude.max(magnitude);
-                let size = range.end - range.start;
-                let is_buffered = run_start <= range.start && size <= max_buffered_tensor_size;
-                let Some(density) = self.trim_density.filter(|_| is_buffered) else { continue };
-                let buffer = input.grow_to(size as usize);
-                buffer[(overlap.start - range.start) as usize..][..piece.len()]
-                    .copy_from_slice(piece);
-                if overlap.end == range.end {
-                    let values = decode_values(*dtype, buffer, &mut batch.decoded);
-                    let trim = self.select_trim(tensor, density, &mut |visit| {
-                        visit(values);
-                        Ok(())
-                    })?;
-                    summary.trims.push((tensor_index, trim));
-                }
+        let (mut max_magnitude, mut trims, mut buffered_index) = (0, Vec::new(), None);
+        let mut visit = |tensor_index: usize, first_element: u64, bytes: &[u8]| {
+            let (tensor, dtype) =
+                (&table.payload_tensors[tensor_index], table.tensors[tensor_index].dtype);
+            let magnitude = dispatch!(simd_level, _ => find_max_magnitude(dtype, bytes));
+            max_magnitude = max_magnitude.max(magnitude);
+            if first_element == 0 && tensor.get_size() <= max_buffered_tensor_size {
+                buffered_index = Some(tensor_index);
             }
+            let is_buffered = buffered_index == Some(tensor_index);
+            let Some(density) = self.trim_density.filter(|_| is_buffered) else { return Ok(()) };
+            let buffer = input.grow_to(tensor.get_size() as usize);
+            let offset = first_element as usize * tensor.element_size;
+            buffer[offset..][..bytes.len()].copy_from_slice(bytes);
+            if offset + bytes.len() == buffer.len() {
+                let values = decode_values(dtype, buffer, &mut batch.decoded);
+                let trim = self.select_trim(tensor, density, &mut |visit| {
+                    visit(values);
+                    Ok(())
+                })?;
+                trims.push((tensor_index, trim));
+            }
+            Ok(())
+        };
+        let mut digests =
+            ScanDigests { checksums: Vec::new(), chunk_hashes: must_hash.then(Vec::new) };
+        for index in segments {
+            cancellation.ensure_not_cancelled().map_err(io::Error::other)?;
+            scan.scan_segment(index, &table.payload_tensors, &mut digests, segment, &mut visit)?;
         }
-        Ok(summary)
+        Ok(Summary { digests, max_magnitude, trims })
     }
 
     /// Repeats the check of an upload, because a record that arrives by gossip can name any payload
@@ -217,19 +221,21 @@ impl Indexer {
     pub(super) fn validate_terms(
         &self,
         index: &PayloadIndex,
-        source: &dyn ChunkSource,
+        reader: &dyn PayloadReader,
         weight: Weight,
+        cancellation: &CancellationFlag,
     ) -> Result<(), IngestError> {
         let is_valid =
             |value: f32| f64::from(value.abs()) * f64::from(weight.to_f32()) < TERM_LIMIT;
         if is_valid(index.max_magnitude) {
             return Ok(());
         }
-        for tensor in &index.table.tensors {
+        for (tensor_index, tensor) in index.table.tensors.iter().enumerate() {
             let (mut refused, mut first_index) = (None, 0);
             index.visit_values(
-                source,
-                tensor,
+                reader,
+                tensor_index,
+                cancellation,
                 &mut self.workers.take_scratch().0,
                 &mut |values| {
                     let mut elements = (first_index..).zip(values.iter().copied());
@@ -251,12 +257,12 @@ impl Indexer {
     fn complete_trims(
         &self,
         index: &PayloadIndex,
-        source: &dyn ChunkSource,
+        reader: &dyn PayloadReader,
         density: Density,
         known_trims: impl Iterator<Item = (usize, Trim)>,
-        thread_count: usize,
+        ScanOptions { thread_count, cancellation, .. }: ScanOptions<'_>,
     ) -> io::Result<Vec<Trim>> {
-        let tensors = &index.table.tensors;
+        let tensors = &index.table.payload_tensors;
         let mut trims = vec![None; tensors.len()];
         known_trims.for_each(|(tensor_index, trim)| trims[tensor_index] = Some(trim));
         let missing_count = trims.iter().filter(|trim| trim.is_none()).count();
@@ -265,8 +271,9 @@ impl Indexer {
             tensors.len(),
             |scratch, tensor_index| {
                 let tensor = &tensors[tensor_index];
-                let scan: &mut Scan<'_, _> =
-                    &mut |visit| index.visit_values(source, tensor, scratch, visit);
+                let scan: &mut Scan<'_, _> = &mut |visit| {
+                    index.visit_values(reader, tensor_index, cancellation, scratch, visit)
+                };
                 trims[tensor_index].map_or_else(|| self.select_trim(tensor, density, scan), Ok)
             },
         )
@@ -274,11 +281,11 @@ impl Indexer {
 
     fn select_trim(
         &self,
-        tensor: &DeltaTensor,
+        tensor: &PayloadTensor,
         density: Density,
         scan: &mut Scan<'_, io::Error>,
     ) -> io::Result<Trim> {
-        let length = (tensor.range.end - tensor.range.start) / tensor.dtype.get_size() as u64;
+        let length = tensor.element_count;
         Trim::select(self.tuning.simd_level, length, count_kept(density, length), scan)
     }
 }

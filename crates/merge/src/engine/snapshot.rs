@@ -15,11 +15,10 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 use super::{
-    buffer::AlignedBuffer,
-    index::compute_checksum,
     summed_set::{SummedSet, intern_summed_set},
     sums::TileSums,
 };
+use crate::{AlignedBuffer, payload::compute_checksum};
 
 /// Changes whenever the meaning of a tile's bytes does.
 const LAYOUT_VERSION: u32 = 3;

@@ -13,11 +13,13 @@ use mergemesh_tensor::FloatDtype;
 use mergemesh_types::Weight;
 
 use super::{
-    buffer::AlignedBuffer,
     kernels::{MAX_NARROW_ADDEND, find_max_magnitude, round_wide_term},
     vector::{self, MAX_LANE_COUNT, PACKED_WEIGHT_UNIT, Selector},
 };
-use crate::arithmetic::{Finalizer, TERM_SCALE};
+use crate::{
+    AlignedBuffer,
+    arithmetic::{Finalizer, TERM_SCALE},
+};
 
 /// The planes of one group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -3,12 +3,11 @@
 use std::{io, ops::Range};
 
 use fearless_simd::{Level, dispatch, prelude::*};
-use mergemesh_tensor::{ChunkSource, FloatDtype, Layout};
+use mergemesh_tensor::{FloatDtype, Layout};
 use mergemesh_types::Hash;
 
 use super::{
-    buffer::AlignedBuffer,
-    index::{BLOCK_SIZE, PayloadIndex},
+    index::PayloadIndex,
     kernels::{self, decode_values},
     sums::{Addend, TileSums},
     trim::Trim,
@@ -16,6 +15,7 @@ use super::{
     workers::BatchScratch,
 };
 use crate::{
+    AlignedBuffer, ElementRange, PayloadReader,
     arithmetic::Finalizer,
     mask::{BLOCK_LENGTH, BlockMask, Masks, POSITION_ALIGNMENT, Prf},
 };
@@ -62,7 +62,7 @@ pub(super) struct TileMask {
 /// A delta that is added to or subtracted from a tile.
 pub(super) struct DeltaInput<'a> {
     pub contribution_id: &'a Hash,
-    pub source: &'a dyn ChunkSource,
+    pub reader: &'a dyn PayloadReader,
     pub index: &'a PayloadIndex,
     pub addend: Addend,
 }
@@ -73,7 +73,7 @@ struct Piece<'a> {
     dtype: FloatDtype,
     trim: Option<Trim>,
     mask: Option<PieceMask<'a>>,
-    range: Range<u64>,
+    range: ElementRange<'a>,
 }
 
 #[derive(Clone, Copy)]
@@ -132,28 +132,31 @@ impl<'a> Tile<'a> {
         input: &mut AlignedBuffer,
         scratch: &mut BatchScratch,
     ) -> io::Result<()> {
+        let PayloadIndex { checksums, table, trims, .. } = delta.index;
         let mut pieces = Vec::with_capacity(self.spans.len());
         for (span_index, span) in self.spans.iter().enumerate() {
-            let Some((tensor, trim)) = delta.index.find_tensor(span.tensor_index) else { continue };
-            let get_offset = |index| tensor.range.start + index * tensor.dtype.get_size() as u64;
-            let range = get_offset(span.elements.start)..get_offset(span.elements.end);
+            let Some(index) = table.find_tensor(span.tensor_index) else { continue };
+            let range = ElementRange {
+                tensor: &table.payload_tensors[index],
+                elements: span.elements.clone(),
+            };
             let mask = mask.map(|TileMask { blocks, rotations }| PieceMask {
                 block: &blocks[span_index],
                 prf: blocks[span_index].derive_position_prf(delta.contribution_id),
                 rotations: rotations.get(span.sum_index..).unwrap_or_default(),
             });
-            pieces.push(Piece { span, dtype: tensor.dtype, trim, mask, range });
+            let (dtype, trim) = (table.tensors[index].dtype, trims.get(index).copied());
+            pieces.push(Piece { span, dtype, trim, mask, range });
         }
         // A delta with other dtypes than the base has another data order.
-        pieces.sort_unstable_by_key(|piece| piece.range.start);
-        for run in pieces.chunk_by(|left, right| right.range.start - left.range.end < BLOCK_SIZE) {
-            let range = run[0].range.start..run[run.len() - 1].range.end;
-            let bytes = delta.index.read_range(delta.source, range.clone(), input)?;
-            for piece in run {
-                let get_offset = |offset| (offset - range.start) as usize;
-                let bytes = &bytes[get_offset(piece.range.start)..get_offset(piece.range.end)];
-                dispatch!(self.level, simd => piece.add_bytes(simd, bytes, &delta.addend, sums, scratch));
-            }
+        pieces
+            .sort_unstable_by_key(|Piece { range, .. }| (range.tensor.index, range.elements.start));
+        let ranges: Vec<_> = pieces.iter().map(|piece| piece.range.clone()).collect();
+        let mut remaining_bytes = &*delta.reader.read_elements(&ranges, checksums, input)?;
+        for piece in &pieces {
+            let bytes;
+            (bytes, remaining_bytes) = remaining_bytes.split_at(piece.range.get_size());
+            dispatch!(self.level, simd => piece.add_bytes(simd, bytes, &delta.addend, sums, scratch));
         }
         Ok(())
     }

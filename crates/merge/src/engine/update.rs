@@ -6,12 +6,12 @@ use std::{
     sync::Arc,
 };
 
-use mergemesh_tensor::{ChunkSource, IngestError};
+use mergemesh_tensor::IngestError;
 use mergemesh_types::Hash;
 
 use super::{
     Engine, OpenPayload,
-    cancellation::{CancellableSource, CancellationFlag},
+    cancellation::CancellationFlag,
     index::PayloadIndex,
     scan::ScanOptions,
     summed_set::{Change, SummedSet},
@@ -19,11 +19,11 @@ use super::{
     tile::{DeltaInput, Tile, TileMask},
     workers::Scratch,
 };
-use crate::MergeError;
+use crate::{MergeError, PayloadReader};
 
 /// This many deltas stay open for a whole pass. The others are opened once per tile, so a pass
-/// holds at most this many sources plus the base and one per thread.
-const MAX_RETAINED_SOURCE_COUNT: usize = 128;
+/// holds at most this many readers plus the base and one per thread.
+const MAX_RETAINED_READER_COUNT: usize = 128;
 
 /// Why a pass failed. After the first two, it can be repeated without the cause.
 pub(super) enum PassError {
@@ -55,7 +55,7 @@ pub(super) type Changes = Arc<[Change]>;
 
 struct OpenDelta {
     index: Arc<PayloadIndex>,
-    retained_source: Option<Arc<dyn ChunkSource>>,
+    retained_reader: Option<Arc<dyn PayloadReader>>,
 }
 
 pub(super) struct Updater<'a> {
@@ -79,12 +79,11 @@ impl<'a> Updater<'a> {
         lost_payloads: &'a BTreeSet<Hash>,
     ) -> Self {
         let (differences, additions, deltas) = Default::default();
-        static UNSET_FLAG: CancellationFlag = CancellationFlag::new();
         Self {
             engine,
             target,
             open_payload,
-            cancellation: &UNSET_FLAG,
+            cancellation: CancellationFlag::get_unset(),
             lost_payloads,
             differences,
             additions,
@@ -147,25 +146,30 @@ impl<'a> Updater<'a> {
         let scan_count = cached.iter().filter(|index| index.is_none()).count();
         let (outer_count, thread_count) =
             if is_parallel { indexer.divide_threads(scan_count) } else { (1, 1) };
-        let options = ScanOptions { thread_count, must_hash: false };
+        let options =
+            ScanOptions { cancellation: self.cancellation, ..ScanOptions::new(thread_count) };
         let open_delta = |position: usize| -> Result<OpenDelta, IngestError> {
             let contribution = &changes[position].contribution;
-            let source = (self.open_payload)(&contribution.payload_hash)?;
-            let scanned = &CancellableSource { source: &*source, cancellation: self.cancellation };
+            let reader = (self.open_payload)(&contribution.payload_hash)?;
             let index = match cached[position].clone() {
                 Some(index) => {
-                    indexer.validate_terms(&index, scanned, contribution.weight)?;
+                    indexer.validate_terms(
+                        &index,
+                        &*reader,
+                        contribution.weight,
+                        self.cancellation,
+                    )?;
                     index
                 }
                 None => {
                     let index =
-                        Arc::new(indexer.scan_delta(scanned, contribution.weight, options)?);
+                        Arc::new(indexer.scan_delta(&*reader, contribution.weight, options)?);
                     index_cache.lock().insert_index(contribution.payload_hash, index.clone());
                     index
                 }
             };
-            let is_retained = self.deltas.len() + position < MAX_RETAINED_SOURCE_COUNT;
-            Ok(OpenDelta { index, retained_source: is_retained.then_some(source) })
+            let is_retained = self.deltas.len() + position < MAX_RETAINED_READER_COUNT;
+            Ok(OpenDelta { index, retained_reader: is_retained.then_some(reader) })
         };
         let deltas = indexer.workers.map_with_state(
             outer_count,
@@ -195,8 +199,8 @@ impl<'a> Updater<'a> {
         sums.reserve_weights(self.target.contributions.get_total_weight(), weights);
         for change in changes.iter().filter(|_| tile.plane_length > 0) {
             let Change { contribution, is_removal } = change;
-            let OpenDelta { index, retained_source } = &self.deltas[&contribution.payload_hash];
-            let mut add_delta = |source: &dyn ChunkSource| {
+            let OpenDelta { index, retained_reader } = &self.deltas[&contribution.payload_hash];
+            let mut add_delta = |reader: &dyn PayloadReader| {
                 let (planes, capacity) = (sums.shape.planes, self.target.capacity);
                 let addend = Addend::new(
                     contribution.weight,
@@ -206,13 +210,13 @@ impl<'a> Updater<'a> {
                     capacity,
                 );
                 let contribution_id = &contribution.contribution_id;
-                let delta = DeltaInput { contribution_id, source, index, addend };
+                let delta = DeltaInput { contribution_id, reader, index, addend };
                 tile.add_delta(&delta, mask, sums, &mut scratch.input, &mut scratch.batch)
             };
-            let result = match retained_source {
-                Some(source) => add_delta(&**source),
+            let result = match retained_reader {
+                Some(reader) => add_delta(&**reader),
                 None => (self.open_payload)(&contribution.payload_hash)
-                    .and_then(|source| add_delta(&*source)),
+                    .and_then(|reader| add_delta(&*reader)),
             };
             result.map_err(|error| change.describe_failure(error))?;
         }

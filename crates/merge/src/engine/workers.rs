@@ -4,10 +4,10 @@ use std::{num::NonZeroUsize, sync::Arc};
 
 use super::{
     EngineOptions, MemoryBudget,
-    buffer::AlignedBuffer,
     parallel::map_in_parallel,
     sums::{Shape, SumBuffers, TileSums},
 };
+use crate::AlignedBuffer;
 
 /// A tile needs at most its accumulators and their gathered sums at once.
 const MAX_SPARE_SUMS_COUNT: usize = 2;
@@ -16,8 +16,9 @@ const MAX_SPARE_SUMS_COUNT: usize = 2;
 /// costs more than merging a small delta.
 #[derive(Default)]
 pub(super) struct Scratch {
-    pub first_chunk: Vec<u8>,
-    pub chunk: Vec<u8>,
+    /// What a scan keeps from its start.
+    pub scan_start: Vec<u8>,
+    pub segment: Vec<u8>,
     pub input: AlignedBuffer,
     pub output: AlignedBuffer,
     /// For the sums of tiles that do not stay in memory.

@@ -8,10 +8,10 @@ use std::{
     sync::Arc,
 };
 
-use mergemesh_tensor::{CheckpointLayout, CheckpointReader, ChunkSource, IngestError};
+use mergemesh_tensor::{CheckpointLayout, CheckpointReader, IngestError};
 use mergemesh_types::Hash;
 
-use crate::{OfflineError, engine::PayloadIndex};
+use crate::{OfflineError, PayloadReader, engine::PayloadIndex};
 
 /// The files of one checkpoint: a safetensors file, or all of its shards.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,7 +62,7 @@ impl Input {
         Ok((Self { paths: paths.clone(), payload_hash, layout }, index))
     }
 
-    pub fn open_source(&self) -> io::Result<Arc<dyn ChunkSource>> {
+    pub fn open_source(&self) -> io::Result<Arc<dyn PayloadReader>> {
         Ok(Arc::new(CheckpointReader::reopen(&self.paths.0, self.layout.clone())?))
     }
 }

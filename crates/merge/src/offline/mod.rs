@@ -153,8 +153,9 @@ fn scan_base(
     let (input, index) = Input::scan(paths, |reader| {
         let options = EngineOptions { thread_count, ..EngineOptions::default() };
         let indexer = Indexer::new(reader.get_layout().clone(), &options);
-        let options = ScanOptions { thread_count: indexer.divide_threads(1).1, must_hash: true };
-        Ok(created_indexer.insert(indexer).scan_base(reader, options)?)
+        let options =
+            ScanOptions { must_hash: true, ..ScanOptions::new(indexer.divide_threads(1).1) };
+        created_indexer.insert(indexer).scan_base(reader, options)
     })?;
     Ok((input, created_indexer.expect("the scan succeeded"), index))
 }
@@ -169,7 +170,7 @@ fn scan_deltas(
 ) -> Result<(Engine, Vec<Input>), OfflineError> {
     indexer.set_recipe(recipe);
     let (outer_count, thread_count) = indexer.divide_threads(deltas.len());
-    let options = ScanOptions { thread_count, must_hash: true };
+    let options = ScanOptions { must_hash: true, ..ScanOptions::new(thread_count) };
     let scanned = indexer.workers.map_with_state(
         outer_count,
         deltas.len(),

@@ -8,7 +8,7 @@ use std::{
     },
 };
 
-use mergemesh_merge::{Engine, EngineOptions, MergeError};
+use mergemesh_merge::{Engine, EngineOptions, MergeError, PayloadReader};
 use mergemesh_tensor::{ChunkSink, ChunkSource, Dtype, MemorySink};
 use mergemesh_types::Hash;
 
@@ -84,7 +84,7 @@ fn separates_an_unreadable_payload_from_a_sink_error() {
     let mut set = TestSet::new("average", base.clone());
     let delta_hash = set.add_delta(delta.clone(), 1.0);
     let base = Arc::new(base);
-    let run_merge = |base: Arc<dyn ChunkSource>, delta: Option<Arc<dyn ChunkSource>>| {
+    let run_merge = |base: Arc<dyn PayloadReader>, delta: Option<Arc<dyn PayloadReader>>| {
         let open_payload = |hash: &Hash| match *hash == delta_hash {
             true => delta.clone().ok_or(io::ErrorKind::NotFound.into()),
             false => Ok(base.clone()),

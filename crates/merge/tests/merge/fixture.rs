@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use mergemesh_merge::{
-    Engine, EngineOptions, MergeError, MergedModel, Recipe, RecipeOptions, Tuning,
+    Engine, EngineOptions, MergeError, MergedModel, PayloadReader, Recipe, RecipeOptions, Tuning,
     compute_model_size, reference,
 };
 use mergemesh_tensor::{ChunkSource, Dtype, Layout, MemorySink, TensorSpec};
@@ -69,14 +69,13 @@ pub struct TestSet {
     pub recipe: Recipe,
     pub base: Vec<u8>,
     pub contributions: Vec<Contribution>,
-    pub payloads: BTreeMap<Hash, Arc<dyn ChunkSource>>,
+    pub payloads: BTreeMap<Hash, Arc<Vec<u8>>>,
 }
 
 impl TestSet {
     pub fn new(options: &str, base: Vec<u8>) -> Self {
         let recipe = Recipe::new(Hash::hash_bytes(&base), &parse_options(options)).unwrap();
-        let source: Arc<dyn ChunkSource> = Arc::new(base.clone());
-        let payloads = BTreeMap::from([(recipe.get_base_payload_hash(), source)]);
+        let payloads = BTreeMap::from([(recipe.get_base_payload_hash(), Arc::new(base.clone()))]);
         Self { recipe, base, contributions: Vec::new(), payloads }
     }
 
@@ -91,12 +90,16 @@ impl TestSet {
         payload_hash
     }
 
-    pub fn open_payload(&self, payload_hash: &Hash) -> io::Result<Arc<dyn ChunkSource>> {
+    pub fn open_payload(&self, payload_hash: &Hash) -> io::Result<Arc<dyn PayloadReader>> {
+        Ok(self.get_payload(payload_hash)?)
+    }
+
+    pub fn get_payload(&self, payload_hash: &Hash) -> io::Result<Arc<Vec<u8>>> {
         self.payloads.get(payload_hash).cloned().ok_or(io::ErrorKind::NotFound.into())
     }
 
     pub fn run_reference(&self) -> Result<Vec<u8>, MergeError> {
-        let open_payload = |hash: &Hash| self.open_payload(hash);
+        let open_payload = |hash: &Hash| Ok(self.get_payload(hash)? as Arc<dyn ChunkSource>);
         reference::fold_set(&self.recipe, &self.base, &self.contributions, &open_payload)
     }
 

@@ -11,8 +11,8 @@ use std::{
 };
 
 use mergemesh_merge::{
-    CancellationFlag, Engine, EngineOptions, MemoryBudget, MergeError, MergedModel, Tuning,
-    list_simd_levels,
+    CancellationFlag, Engine, EngineOptions, MemoryBudget, MergeError, MergedModel, PayloadReader,
+    Tuning, list_simd_levels,
 };
 use mergemesh_tensor::{ChunkSource, MemorySink};
 use mergemesh_types::{Contribution, Hash};
@@ -114,8 +114,8 @@ impl Subject {
     /// Merges with sources that fail or panic after `read_count` reads.
     fn interrupt_merge(&self, read_count: usize, is_panic: bool) {
         let remaining_count = Arc::new(AtomicUsize::new(read_count));
-        let open_payload = |hash: &Hash| -> io::Result<Arc<dyn ChunkSource>> {
-            let (source, remaining_count) = (self.set.open_payload(hash)?, remaining_count.clone());
+        let open_payload = |hash: &Hash| -> io::Result<Arc<dyn PayloadReader>> {
+            let (source, remaining_count) = (self.set.get_payload(hash)?, remaining_count.clone());
             Ok(Arc::new(FailingSource { source, remaining_count, is_panic }))
         };
         let merge = || {
@@ -131,8 +131,8 @@ impl Subject {
         on_read: impl Fn(&Hash) -> io::Result<()> + Send + Sync + 'static,
     ) -> Result<MergedModel, MergeError> {
         let on_read = Arc::new(on_read);
-        let open_payload = |&hash: &Hash| -> io::Result<Arc<dyn ChunkSource>> {
-            let (source, on_read) = (self.set.open_payload(&hash)?, on_read.clone());
+        let open_payload = |&hash: &Hash| -> io::Result<Arc<dyn PayloadReader>> {
+            let (source, on_read) = (self.set.get_payload(&hash)?, on_read.clone());
             Ok(Arc::new(ObservedSource { source, on_read: move || on_read(&hash) }))
         };
         let (set, sink) = (self.set.contributions.iter().copied().collect(), MemorySink::default());

@@ -1,3 +1,4 @@
+mod encodings;
 mod failures;
 mod fixture;
 mod incremental;

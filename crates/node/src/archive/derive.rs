@@ -8,7 +8,6 @@ use mergemesh_merge::{Engine, EngineOptions, MergeError};
 use mergemesh_protocol::Event;
 use mergemesh_quota::FairQueue;
 use mergemesh_store::{Purpose, is_disk_full};
-use mergemesh_tensor::ChunkSource;
 use mergemesh_types::Hash;
 use tokio::{sync::oneshot, time::Instant};
 
@@ -104,8 +103,7 @@ impl Driver {
     ) -> Result<OpenBlob, ApiError> {
         let VersionDescription { pool_id, set_digest, model_hash, recipe, contributions, .. } =
             description;
-        let open_payload =
-            |hash: &Hash| Ok(Arc::new(self.open_blob(hash)?) as Arc<dyn ChunkSource>);
+        let open_payload = |hash: &Hash| self.open_payload(hash);
         let open_new_engine = || {
             let thread_count = self.archive.deriver.thread_count;
             let options = EngineOptions { thread_count, ..EngineOptions::default() };

@@ -12,10 +12,11 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_merge::{CancellationFlag, Engine, EngineOptions, MemoryBudget, MergeError, Recipe};
+use mergemesh_merge::{
+    CancellationFlag, Engine, EngineOptions, MemoryBudget, MergeError, PayloadReader, Recipe,
+};
 use mergemesh_protocol::{Event, MergeFailure, MergeJob};
 use mergemesh_store::{BlobReader, BlobStore, is_disk_full};
-use mergemesh_tensor::ChunkSource;
 use mergemesh_types::Hash;
 use tokio::sync::Semaphore;
 
@@ -180,7 +181,8 @@ impl Driver {
         self.open_held_file(hash, BlobStore::open_lazy_reader).ok_or(io::ErrorKind::NotFound)?.1
     }
 
-    fn open_payload(&self, hash: &Hash) -> io::Result<Arc<dyn ChunkSource>> {
+    /// Every merge opens its payloads here.
+    pub fn open_payload(&self, hash: &Hash) -> io::Result<Arc<dyn PayloadReader>> {
         Ok(Arc::new(self.open_blob(hash)?))
     }
 
@@ -255,7 +257,7 @@ impl Driver {
             counters.merged_deltas += merged.delta_count as u64;
             counters.snapshot_reads += u64::from(merged.is_restored);
         }
-        let wrong_hash = defects::corrupt_model(&writer, job, &|hash| self.open_payload(hash));
+        let wrong_hash = defects::corrupt_model(&writer, job, &|hash| self.open_blob(hash));
         let reader = writer
             .into_reader(wrong_hash.unwrap_or(merged.model.hash))
             .map_err(describe_failure)?;

@@ -11,8 +11,8 @@ use std::{
 use anyhow::Result;
 use clap::Args;
 use mergemesh_harness::{command::run_command, config::RecipeOptions};
-use mergemesh_merge::{Engine, EngineOptions, Recipe, Tuning};
-use mergemesh_tensor::{CheckpointReader, ChunkSource, FileSink};
+use mergemesh_merge::{Engine, EngineOptions, PayloadReader, Recipe, Tuning};
+use mergemesh_tensor::{CheckpointReader, FileSink};
 use mergemesh_types::{Hash, Weight};
 use rayon::prelude::*;
 use tempfile::TempDir;
@@ -73,7 +73,7 @@ impl Files {
         tuning: Tuning,
     ) -> Result<[(f64, Hash); 2]> {
         let open_reader = |hash: &Hash| {
-            let reader: Arc<dyn ChunkSource> =
+            let reader: Arc<dyn PayloadReader> =
                 Arc::new(CheckpointReader::open(&[self.get_path(hash)])?);
             anyhow::Ok((*hash, reader))
         };

@@ -19,7 +19,7 @@ use mergemesh_harness::{
     oracle::build_recipe,
 };
 use mergemesh_merge::{
-    Engine, EngineOptions, Recipe, Tuning, list_simd_levels, reference::fold_set,
+    Engine, EngineOptions, PayloadReader, Recipe, Tuning, list_simd_levels, reference::fold_set,
 };
 use mergemesh_tensor::{ChunkSource, Ingest, IngestLimits, MemorySink, canonicalize};
 use mergemesh_types::{Contribution, Hash, derive_contribution_id};
@@ -128,7 +128,7 @@ impl Dataset {
         build_recipe(self.base_hash, options)
     }
 
-    fn open_payload(&self, hash: &Hash) -> io::Result<Arc<dyn ChunkSource>> {
+    fn get_payload(&self, hash: &Hash) -> io::Result<Arc<Vec<u8>>> {
         Ok(self.payloads.get(hash).ok_or(io::ErrorKind::NotFound)?.clone())
     }
 
@@ -140,11 +140,12 @@ impl Dataset {
         contributions: &[Contribution],
         model_hashes: &[Hash],
     ) -> Result<()> {
-        let open_payload = |hash: &Hash| self.open_payload(hash);
         let set_size = (contributions.len() * self.get_base().len()) as u64;
         let expected = if set_size <= arguments.max_reference_size {
+            let open_payload = |hash: &Hash| Ok(self.get_payload(hash)? as Arc<dyn ChunkSource>);
             Hash::hash_bytes(&fold_set(recipe, self.get_base(), contributions, &open_payload)?)
         } else {
+            let open_payload = |hash: &Hash| Ok(self.get_payload(hash)? as Arc<dyn PayloadReader>);
             let engine = Engine::open(recipe, &open_payload, EngineOptions::default())?;
             engine.merge_set(contributions, &open_payload, &MemorySink::default())?.model.hash
         };

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, hint::black_box, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result};
 use clap::Args;
-use mergemesh_merge::{Engine, EngineOptions, MemoryBudget};
+use mergemesh_merge::{Engine, EngineOptions, MemoryBudget, PayloadReader};
 use mergemesh_store::BlobWriter;
 use mergemesh_tensor::{ChunkSink, ChunkSource, chunk::hash_chunk};
 use mergemesh_types::{CHUNK_SIZE, Hash};
@@ -45,7 +45,7 @@ pub fn run_benchmark(arguments: &UpdateArguments) -> Result<()> {
     let directory = TempDir::with_prefix_in("mergemesh-bench-", &arguments.scratch_directory)?;
     let max_live_count = arguments.live_counts.iter().max().context("--live-counts is empty")?;
     let dataset = Dataset::generate(arguments.delta_size, max_live_count + arguments.rounds)?;
-    let mut readers = BTreeMap::<Hash, Arc<dyn ChunkSource>>::new();
+    let mut readers = BTreeMap::<Hash, Arc<dyn PayloadReader>>::new();
     for (hash, payload) in &dataset.payloads {
         let size = payload.get_size();
         let (writer, _path) = BlobWriter::create(&directory.path().join("payload"), size)?;

@@ -41,14 +41,14 @@ impl AlignedBuffer {
     }
 
     /// Makes the first `length` elements zero.
-    pub(super) fn fill_zeros<T: Pod>(&mut self, length: usize) {
+    pub(crate) fn fill_zeros<T: Pod>(&mut self, length: usize) {
         let size = length * size_of::<T>();
         let used_size = self.as_slice::<u8>().len().min(size);
         self.grow_to::<u8>(size)[..used_size].fill(0);
     }
 
     #[inline]
-    pub(super) fn as_slice<T: Pod>(&self) -> &[T] {
+    pub(crate) fn as_slice<T: Pod>(&self) -> &[T] {
         match &self.0 {
             Allocation::Heap(lines) => bytemuck::cast_slice(lines),
             Allocation::Mapping(bytes) => bytemuck::cast_slice(bytes),

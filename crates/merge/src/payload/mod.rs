@@ -1,0 +1,111 @@
+//! The one interface through which the engine reads a base or a delta, whatever its stored form.
+//!
+//! Elements are always returned as in the canonical form: little-endian, in the tensor's own dtype.
+
+mod raw;
+
+use std::{io, ops::Range, sync::Arc};
+
+use mergemesh_tensor::{IngestError, Tensor};
+use mergemesh_types::Hash;
+
+use crate::AlignedBuffer;
+
+/// Opens the payload with a given hash. It may be called many times for one payload.
+pub type OpenPayload<'a> = dyn Fn(&Hash) -> io::Result<Arc<dyn PayloadReader>> + Sync + 'a;
+
+/// A payload is scanned once, which verifies it, and then read in any order. Every
+/// [`ChunkSource`](mergemesh_tensor::ChunkSource) of canonical bytes is a reader.
+pub trait PayloadReader: Send + Sync {
+    /// Reads and verifies the header. The scan may keep bytes in `buffer`.
+    fn start_scan<'a>(
+        &'a self,
+        buffer: &'a mut Vec<u8>,
+    ) -> Result<Box<dyn PayloadScan + 'a>, IngestError>;
+
+    /// Returns the elements of all `ranges`, concatenated, and aligned to their size. The ranges are
+    /// in data order and don't overlap. `checksums` are those of a scan of the same stored form, and
+    /// the result is what that scan verified, or an error.
+    fn read_elements<'a>(
+        &self,
+        ranges: &[ElementRange<'_>],
+        checksums: &[u64],
+        buffer: &'a mut AlignedBuffer,
+    ) -> io::Result<&'a mut [u8]>;
+}
+
+/// One pass over a payload, in segments that different threads can scan.
+pub trait PayloadScan: Sync {
+    /// Returns the header of the canonical form.
+    fn get_header(&self) -> &[u8];
+
+    fn get_canonical_size(&self) -> u64;
+
+    /// Returns at least 1.
+    fn count_segments(&self) -> usize;
+
+    /// Verifies segment `index`, passes its elements of `tensors` to `visit` in data order, and
+    /// appends to `digests`. `tensors` are in data order and not empty.
+    fn scan_segment(
+        &self,
+        index: usize,
+        tensors: &[PayloadTensor],
+        digests: &mut ScanDigests,
+        buffer: &mut Vec<u8>,
+        visit: &mut VisitElements<'_>,
+    ) -> io::Result<()>;
+}
+
+/// Takes an index of the scan's `tensors`, the index of the first element, and the elements.
+pub type VisitElements<'a> = dyn FnMut(usize, u64, &[u8]) -> io::Result<()> + 'a;
+
+/// What the scan of consecutive segments leaves for later.
+pub struct ScanDigests {
+    /// For [`PayloadReader::read_elements`]. Only the reader interprets them.
+    pub checksums: Vec<u64>,
+    /// The chunk hashes of the canonical form, if the caller needs the payload's hash.
+    pub chunk_hashes: Option<Vec<Hash>>,
+}
+
+/// Identifies a tensor of one payload.
+#[derive(Clone, Debug)]
+pub struct PayloadTensor {
+    /// Among all tensors of the header, in data order.
+    pub index: usize,
+    pub element_size: usize,
+    pub element_count: u64,
+    /// Of the first element in the canonical form.
+    pub canonical_offset: u64,
+}
+
+impl PayloadTensor {
+    pub(crate) fn new(index: usize, tensor: &Tensor) -> Self {
+        Self {
+            index,
+            element_size: tensor.dtype.get_size(),
+            element_count: tensor.count_elements(),
+            canonical_offset: tensor.range.start,
+        }
+    }
+
+    pub fn get_size(&self) -> u64 {
+        self.element_count * self.element_size as u64
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct ElementRange<'a> {
+    pub tensor: &'a PayloadTensor,
+    pub elements: Range<u64>,
+}
+
+impl ElementRange<'_> {
+    pub fn get_size(&self) -> usize {
+        (self.elements.end - self.elements.start) as usize * self.tensor.element_size
+    }
+}
+
+/// XXH3 runs at the same rate with AVX2 as with AVX-512, whereas CRC-64 falls to a third.
+pub(crate) fn compute_checksum(bytes: &[u8]) -> u64 {
+    twox_hash::XxHash3_64::oneshot(bytes)
+}
