@@ -55,6 +55,19 @@ def test_replaces_a_contribution(client, pool):
     assert states == {old.contribution_id: "retracted", new.contribution_id: "live"}
 
 
+def test_deletes_restores_and_purges_a_pool(client, pool):
+    pushed = client.push(pool, DELTA)
+    info = client.get_pool(pool)
+    assert (info.generation, info.live_count, info.conflicting_files) == (0, 1, [])
+    client.delete_pool(pool)
+    assert info.address in [entry.address for entry in client.list_pools(deleted=True)]
+    assert client.restore_pool(info.address, allow_missing=True).missing == []
+    assert client.list_contributions(pool)[0].contribution_id == pushed.contribution_id
+    client.delete_pool(pool, purge=True)
+    with pytest.raises(mergemesh.NotFoundError, match="purged"):
+        client.restore_pool(pool)
+
+
 def test_raises_typed_errors(cluster, client, pool, tmp_path):
     pushed = client.push(pool, DELTA)
     with pytest.raises(mergemesh.ConflictError, match="weight"):

@@ -230,6 +230,10 @@ impl Pools {
         self.pools.get(pool_id)
     }
 
+    pub fn is_purged(&self, pool_id: &Hash) -> bool {
+        self.get_pool(pool_id).is_some_and(|pool| pool.lifecycle.is_purged())
+    }
+
     /// Iterates over every pool id that a record names.
     pub fn iter_all(&self) -> impl Iterator<Item = (&Hash, &Pool)> {
         self.pools.iter()

@@ -308,9 +308,15 @@ impl Driver {
             }
             Effect::RemovePool { pool_id } => {
                 let removed = state.pools.remove(&pool_id);
+                let merger = removed.as_ref().and_then(|pool| pool.merger.as_ref());
+                merger.inspect(|merger| self.cancel_merge(merger));
+                // A restore brings back the versions in the history.
+                let is_purged = state.core.get_pools().is_purged(&pool_id);
                 self.run_blocking(move |driver| {
                     removed.and_then(|pool| pool.merger).inspect(|pool| driver.drop_engine(pool));
-                    driver.archive.history.remove_pool(pool_id);
+                    if is_purged {
+                        driver.archive.history.remove_pool(pool_id);
+                    }
                 });
                 self.evict_pool(pool_id);
             }

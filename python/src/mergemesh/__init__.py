@@ -15,11 +15,14 @@ from mergemesh._errors import (
     VersionGoneError,
 )
 from mergemesh._results import (
+    ConflictingFiles,
     Contribution,
     Pin,
     Pool,
+    PoolInfo,
     PulledModel,
     PushResult,
+    RestoredPool,
     Version,
     VersionEvent,
 )
@@ -29,6 +32,7 @@ __all__ = [
     "Client",
     "ClientError",
     "ConflictError",
+    "ConflictingFiles",
     "Contribution",
     "IncompleteError",
     "InvalidInputError",
@@ -37,8 +41,10 @@ __all__ = [
     "OutcomeUnknownError",
     "Pin",
     "Pool",
+    "PoolInfo",
     "PulledModel",
     "PushResult",
+    "RestoredPool",
     "RetractedError",
     "UnavailableError",
     "Version",

@@ -10,8 +10,10 @@ from mergemesh._results import (
     Contribution,
     Pin,
     Pool,
+    PoolInfo,
     PulledModel,
     PushResult,
+    RestoredPool,
     Version,
     VersionEvent,
 )
@@ -70,6 +72,26 @@ class Client:
         }
         with provide_path(base) as path:
             return Pool.from_json(self._run_command("pool create", pool, base=path, **options))
+
+    def get_pool(self, pool: str) -> PoolInfo:
+        return PoolInfo.from_json(self._run_command("pool show", pool))
+
+    def list_pools(self, *, deleted: bool = False) -> list[PoolInfo]:
+        """Return the existing pools or, with `deleted`, those that can be restored or purged."""
+        entries = self._run_command("pool list", deleted=deleted)["pools"]
+        return [PoolInfo.from_json(entry) for entry in entries]
+
+    def delete_pool(self, pool: str, *, purge: bool = False) -> None:
+        """Delete `pool` until `restore_pool` or, with `purge`, for good. Needs the admin role."""
+        self._run_command("pool delete", pool, purge=purge)
+
+    def restore_pool(self, pool: str, *, allow_missing: bool = False) -> RestoredPool:
+        """Bring back a deleted pool. Needs the admin role.
+
+        If some of its bytes are gone, it raises `VersionGoneError` unless `allow_missing` is true.
+        """
+        result = self._run_command("pool restore", pool, allow_missing=allow_missing)
+        return RestoredPool.from_json(result)
 
     def push(
         self,

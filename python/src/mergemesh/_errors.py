@@ -23,7 +23,7 @@ class NotFoundError(MergemeshError):
 
 
 class VersionGoneError(NotFoundError):
-    """The version needs a retracted contribution, and is not pinned."""
+    """The version needs a retracted contribution and is not pinned, or a pool's bytes are gone."""
 
 
 class ConflictError(MergemeshError):

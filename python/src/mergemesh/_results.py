@@ -21,6 +21,52 @@ class Pool(_Result):
 
 
 @dataclass(frozen=True)
+class ConflictingFiles:
+    """Config and tokenizer files that were stored concurrently with the served ones."""
+
+    bundle_hash: str
+    names: list[str]
+
+
+def _parse_conflicting_files(values: Mapping[str, Any]) -> dict[str, Any]:
+    conflicts = [
+        ConflictingFiles(entry["bundle_hash"], [file["name"] for file in entry["files"]])
+        for entry in values["conflicting_files"]
+    ]
+    return {**values, "conflicting_files": conflicts}
+
+
+@dataclass(frozen=True)
+class PoolInfo(_Result):
+    pool: str
+    recipe_hash: str
+    generation: int
+    recipe: dict[str, Any]
+    live_count: int
+    pending_count: int
+    retracted_count: int
+    conflicting_files: list[ConflictingFiles]
+
+    @classmethod
+    def from_json(cls, values: Mapping[str, Any]) -> Self:
+        return super().from_json(_parse_conflicting_files(values))
+
+    @property
+    def address(self) -> str:
+        """Names this pool, and no other pool of the same name."""
+        return f"{self.pool}@{self.recipe_hash}.{self.generation}"
+
+
+@dataclass(frozen=True)
+class RestoredPool(_Result):
+    pool: str
+    recipe_hash: str
+    generation: int
+    missing: list[str]
+    replicas: list[str]
+
+
+@dataclass(frozen=True)
 class PushResult(_Result):
     contribution_id: str
     payload_hash: str
@@ -48,6 +94,12 @@ class PulledModel(_Result):
     size: int
     path: Path
     """The safetensors file."""
+    conflicting_files: list[ConflictingFiles]
+    """Empty unless a model directory was pulled."""
+
+    @classmethod
+    def from_json(cls, values: Mapping[str, Any]) -> Self:
+        return super().from_json(_parse_conflicting_files(values))
 
 
 @dataclass(frozen=True)

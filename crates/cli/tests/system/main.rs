@@ -8,6 +8,8 @@ mod downloads;
 mod http_api;
 mod limits;
 mod node;
+mod pools;
+mod rights;
 mod shutdown;
 mod support;
 mod tokens;

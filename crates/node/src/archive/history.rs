@@ -134,7 +134,7 @@ impl Node {
     }
 }
 
-/// Removes the histories of pools that were deleted while this node was down.
+/// Removes the histories of pools that were purged while this node was down.
 pub(crate) async fn remove_deleted_histories(driver: Arc<Driver>) {
     while !driver.lock_state().core.is_caught_up() {
         tokio::time::sleep(Duration::from_secs(1)).await;
@@ -143,9 +143,8 @@ pub(crate) async fn remove_deleted_histories(driver: Arc<Driver>) {
         for entry in fs::read_dir(&driver.archive.history.directory).into_iter().flatten().flatten()
         {
             let Ok(pool_id) = entry.file_name().to_string_lossy().parse() else { continue };
-            let is_deleted = (driver.lock_state().core.get_pools().get_pool(&pool_id))
-                .is_some_and(|pool| pool.is_deleted());
-            if is_deleted {
+            let is_purged = driver.lock_state().core.get_pools().is_purged(&pool_id);
+            if is_purged {
                 driver.archive.history.remove_pool(pool_id);
             }
         }

@@ -15,6 +15,8 @@ mod plan;
 mod pools;
 mod recall;
 mod replica;
+#[cfg(test)]
+mod tests;
 
 use std::{collections::BTreeSet, time::Duration};
 

@@ -17,10 +17,10 @@ use crate::{
 
 const CONFIG_FILE: &[u8] = br#"{"model_type":"gpt2"}"#;
 
-fn build_file_archive() -> Result<Bytes> {
+pub fn build_file_archive(config: &[u8]) -> Result<Bytes> {
     let (mut archive, mut header) = (tar::Builder::new(Vec::new()), tar::Header::new_gnu());
-    header.set_size(CONFIG_FILE.len() as u64);
-    archive.append_data(&mut header, "config.json", CONFIG_FILE)?;
+    header.set_size(config.len() as u64);
+    archive.append_data(&mut header, "config.json", config)?;
     Ok(archive.into_inner()?.into())
 }
 
@@ -70,7 +70,7 @@ pub async fn restore_settings_from_one_survivor(context: &Context) -> Result<()>
     keep_only_survivor(context, survivor).await?;
     context.wait_for_model(&nodes, "side", 5.0).await?;
 
-    let archive = build_file_archive()?;
+    let archive = build_file_archive(CONFIG_FILE)?;
     context.save_request(draw_node(), Method::PUT, "/v1/pools/side/files", archive).await?;
     keep_only_survivor(context, survivor).await?;
     let (path, config) = ("/v1/pools/side/files/config.json", serde_json::from_slice(CONFIG_FILE));

@@ -8,6 +8,7 @@ mod checkpoints;
 mod clients;
 mod conflicts;
 mod corruption;
+mod deletion;
 mod disks;
 mod divergence;
 mod full_disks;
@@ -187,6 +188,8 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("admin-sole-survivor", administration::restore_settings_from_one_survivor, configure: Setup::use_three_nodes),
     define_scenario!("admin-old-disk", administration::restore_old_settings),
     define_scenario!("conflicts-across-partition", conflicts::write_on_both_sides),
+    define_scenario!("deletion-across-partition", deletion::delete_pools_on_one_side, quick_load: NORMAL),
+    define_scenario!("files-across-partition", deletion::store_files_on_both_sides, loads: &[Load::Normal], quick_load: NORMAL),
     define_scenario!("read-own-writes", waiting::read_own_writes),
     define_scenario!("replace-without-gap", waiting::replace_without_gap),
     define_scenario!("cloned-disk", admission::clone_disk, quick_load: NORMAL, configure: admission::configure_clone),
