@@ -114,7 +114,8 @@ pub struct Engine {
     tile_size: u64,
     format: Hash,
     memory_budget: Arc<MemoryBudget>,
-    tiles: Vec<Mutex<Option<ResidentTile>>>,
+    /// Boxed, since the budget does not count the slots of absent tiles.
+    tiles: Vec<Mutex<Option<Box<ResidentTile>>>>,
     cache: Arc<EngineCache>,
     state: Mutex<State>,
     merge_lock: Mutex<()>,

@@ -237,7 +237,7 @@ impl<'a> Pass<'a> {
         tile_index: usize,
         tile: &Tile<'_>,
         mask: Option<&TileMask>,
-        slot: &mut Option<ResidentTile>,
+        slot: &mut Option<Box<ResidentTile>>,
         scratch: &mut Scratch,
     ) -> Result<Option<TileSums>, PassError> {
         let (engine, shape) = (self.engine, self.engine.get_shape(tile));
@@ -246,7 +246,7 @@ impl<'a> Pass<'a> {
             Some(origin) => origin,
         };
         // Emptying the slot first means that an error or a panic leaves no half-updated sums.
-        let (mut sums, reservation) = match slot.take() {
+        let (mut sums, reservation) = match slot.take().map(|resident| *resident) {
             Some(ResidentTile { sums, reservation, .. }) => (sums, Some(reservation)),
             None => {
                 let reservation =
@@ -280,7 +280,11 @@ impl<'a> Pass<'a> {
         };
         let Some(reservation) = reservation.and_then(resize) else { return Ok(Some(sums)) };
         sums.free_unused_memory();
-        *slot = Some(ResidentTile { summed_set: self.updater.target.clone(), sums, reservation });
+        *slot = Some(Box::new(ResidentTile {
+            summed_set: self.updater.target.clone(),
+            sums,
+            reservation,
+        }));
         Ok(None)
     }
 
