@@ -20,14 +20,14 @@ use crate::{
 pub const DAMAGED_PATHS: [&str; 4] = ["payloads", "records.log", "models", "pools"];
 
 pub fn configure_setup(setup: &mut Setup) {
-    // A set this small has no checkpoint with the default mask of the other strategies.
+    // A set this small has no snapshot with the default mask of the other strategies.
     let workload = &mut setup.options.workload;
     workload.recipe.strategy = ["average", "ties"][workload.seed as usize % 2].into();
     setup.use_large_set();
     setup.scrub_often();
 }
 
-async fn wait_for_checkpoint(context: &Context, node: usize) -> Result<()> {
+async fn wait_for_snapshot(context: &Context, node: usize) -> Result<()> {
     let path = context.get_cluster().get_data_directory(node).join("pools");
     wait_until(PROGRESS_TIMEOUT, || async {
         ensure!(!list_files(&path).is_empty(), "precondition: {path:?} has no files");
@@ -112,7 +112,7 @@ async fn require_scrub_repairs(context: &Context, node: usize, push: &PreparedWr
 
     // The content of pools/ is not specified, so a repair shows as a change of the files.
     let pools_path = context.get_cluster().get_data_directory(node).join("pools");
-    // Longer than the checkpoint interval, so that no pending checkpoint replaces the damaged one.
+    // Longer than the snapshot interval, so that no pending snapshot replaces the damaged one.
     sleep_seconds(4.0).await;
     let hash_files = || {
         let hash_file = |(path, _)| Hash::hash_bytes(&fs::read(path).unwrap_or_default());
@@ -136,7 +136,7 @@ pub async fn flip_bits_while_running(context: &Context) -> Result<()> {
 
     // Under load, merges, peers and clients read the damaged files.
     for &node in victims.iter().cycle().take(context.select_by_suite(1, 6)) {
-        wait_for_checkpoint(context, node).await?;
+        wait_for_snapshot(context, node).await?;
         let push = context.publish_push(&nodes).await?;
         for relative_path in DAMAGED_PATHS {
             context.flip_bits(node, relative_path, 3)?;
@@ -169,7 +169,7 @@ pub async fn flip_bits_while_stopped(context: &Context) -> Result<()> {
     let _faults = [degrade(nodes[0]), degrade(nodes[1]), degrade(nodes[2]), degrade(nodes[3])];
     for (round, &node) in nodes[..4].iter().enumerate() {
         context.sleep_randomly(2.0..4.0).await;
-        wait_for_checkpoint(context, node).await?;
+        wait_for_snapshot(context, node).await?;
         let push = context.publish_push(&nodes).await?;
         let retracted_push = context.publish_push(&nodes).await?;
         context.publish_write(&retracted_push.to_retraction(), &nodes).await?;

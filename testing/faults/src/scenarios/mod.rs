@@ -3,8 +3,6 @@
 
 mod administration;
 mod admission;
-mod checkpoint_payloads;
-mod checkpoints;
 mod clients;
 mod conflicts;
 mod corruption;
@@ -22,6 +20,8 @@ mod replicas;
 mod retractions;
 mod scrub;
 mod seeds;
+mod snapshot_payloads;
+mod snapshots;
 mod unmergeable_pools;
 mod upgrade;
 mod waiting;
@@ -101,7 +101,7 @@ impl Setup {
         self.use_simulated_disks();
     }
 
-    /// Nodes keep checkpoints in `pools/` only for a set that is much larger than its sums.
+    /// Nodes keep snapshots in `pools/` only for a set that is much larger than its sums.
     fn use_large_set(&mut self) {
         let workload = &mut self.options.workload;
         (workload.delta_size, workload.live_count) = (workload.delta_size.min(600_000), 100);
@@ -173,8 +173,8 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("bit-flips-stopped", corruption::flip_bits_while_stopped, configure: corruption::configure_setup),
     define_scenario!("bit-flips-behind-cache", scrub::flip_bits_behind_cache, loads: &[Load::Normal], configure: scrub::configure_setup),
     define_scenario!("bit-flips-packed", scrub::flip_packed_bits, quick_load: HEAVY, configure: scrub::configure_packed_payloads),
-    define_scenario!("checkpoint-payloads", checkpoint_payloads::retract_checkpointed_pushes, loads: &[Load::Normal], configure: checkpoint_payloads::configure_setup),
-    define_scenario!("checkpoints", checkpoints::damage_checkpoints, configure: checkpoints::configure_setup),
+    define_scenario!("checkpoint-payloads", snapshot_payloads::retract_snapshotted_pushes, loads: &[Load::Normal], configure: snapshot_payloads::configure_setup),
+    define_scenario!("checkpoints", snapshots::damage_snapshots, configure: snapshots::configure_setup),
     define_scenario!("unavailable-payload", lost_payloads::publish_without_unavailable_payload, quick_load: NORMAL, configure: lost_payloads::configure_frequent_scrubs),
     define_scenario!("kill-after-publication", lost_payloads::restart_without_replicas, loads: &[Load::Normal], quick_load: NORMAL),
     define_scenario!("truncated-payloads", lost_payloads::truncate_files_of_stopped_node, loads: &[Load::Normal], quick_load: NORMAL),

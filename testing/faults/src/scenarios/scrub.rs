@@ -63,7 +63,7 @@ pub async fn flip_bits_behind_cache(context: &Context) -> Result<()> {
     let model = context.send_read(node, &path).await?.error_for_status()?.bytes().await?;
     require_repair(context, node, "payload", get_tensor_bytes(&push.body)).await?;
     require_repair(context, node, "model", get_tensor_bytes(&model)).await?;
-    // The payload's file and the checkpoint have its hash too, but only the log has this record.
+    // The payload's file and the snapshot have its hash too, but only the log has this record.
     context.publish_write(&push.to_retraction(), &context.list_nodes()).await?;
     let log_path = context.get_cluster().get_data_directory(node).join("records.log");
     let log = std::fs::read(log_path)?;

@@ -1,4 +1,4 @@
-//! Contributions that are in a node's checkpoint, and are retracted while that node is down.
+//! Contributions that are in a node's snapshot, and are retracted while that node is down.
 
 use anyhow::{Result, ensure};
 use mergemesh_harness::{client::PreparedWrite, load::wait_until};
@@ -10,7 +10,7 @@ const SET_SIZE: usize = 40;
 const MERGE_COUNT: usize = 5;
 
 /// The payloads spread before their hashes are known, so a kill loses those that are not fsynced.
-/// Most accumulators are only in the checkpoint.
+/// Most accumulators are only in the snapshot.
 pub fn configure_setup(setup: &mut Setup) {
     (setup.cluster.node_count, setup.cluster.region_count) = (6, 1);
     let workload = &mut setup.options.workload;
@@ -22,17 +22,17 @@ pub fn configure_setup(setup: &mut Setup) {
         .extend(["--merge-memory=1".into(), "--checkpoint-interval=1".into()]);
 }
 
-async fn wait_for_new_checkpoint(context: &Context, node: usize, old_count: f64) -> Result<()> {
+async fn wait_for_new_snapshot(context: &Context, node: usize, old_count: f64) -> Result<()> {
     wait_until(PROGRESS_TIMEOUT, || async {
         let count = context.get_metric(node, "checkpoints_total").await?;
-        ensure!(count > old_count, "node {node} wrote no checkpoint");
+        ensure!(count > old_count, "node {node} wrote no snapshot");
         Ok(())
     })
     .await
 }
 
-/// Returns a new push, and a node that is not its replica and has just written it to a checkpoint.
-async fn checkpoint_new_push(
+/// Returns a new push, and a node that is not its replica and has just written it to a snapshot.
+async fn snapshot_new_push(
     context: &Context,
     old_push: &PreparedWrite,
 ) -> Result<(PreparedWrite, usize)> {
@@ -41,9 +41,9 @@ async fn checkpoint_new_push(
     let node = nodes.iter().copied().find(|node| !replicas.contains(node)).unwrap_or(nodes[0]);
     context.wait_until_published(&push, &[node]).await?;
     let old_count = context.get_metric(node, "checkpoints_total").await?;
-    // A checkpoint is replaced only after a retraction or several pushes.
+    // A snapshot is replaced only after a retraction or several pushes.
     context.publish_write(&old_push.to_retraction(), &[node]).await?;
-    wait_for_new_checkpoint(context, node, old_count).await?;
+    wait_for_new_snapshot(context, node, old_count).await?;
     Ok((push, node))
 }
 
@@ -53,7 +53,7 @@ async fn retract_and_restart(context: &Context, push: &PreparedWrite, node: usiz
     context.wait_until_published(&push.to_retraction(), &[node]).await
 }
 
-pub async fn retract_checkpointed_pushes(context: &Context) -> Result<()> {
+pub async fn retract_snapshotted_pushes(context: &Context) -> Result<()> {
     context.stop_load().await?;
     let nodes = context.list_nodes();
     let mut pushes = Vec::new();
@@ -62,17 +62,17 @@ pub async fn retract_checkpointed_pushes(context: &Context) -> Result<()> {
     }
     let (last_push, old_pushes) = (&pushes[0], &pushes[1..=5]);
     for old_push in old_pushes {
-        let (push, node) = checkpoint_new_push(context, old_push).await?;
+        let (push, node) = snapshot_new_push(context, old_push).await?;
         context.kill_nodes(&[node])?;
         retract_and_restart(context, &push, node).await?;
         let delta_count = context.get_metric(node, "merged_deltas_total").await?;
         context.require(delta_count < (SET_SIZE / 2) as f64, || {
-            format!("node {node} read {delta_count} deltas after a kill, despite its checkpoint")
+            format!("node {node} read {delta_count} deltas after a kill, despite its snapshot")
         });
         context.wait_until_recovered().await?;
     }
 
-    let (push, node) = checkpoint_new_push(context, last_push).await?;
+    let (push, node) = snapshot_new_push(context, last_push).await?;
     context.change_disk(node, |directory| {
         let needle = &push.body[push.body.len() - 64..][..32];
         let locations = find_bytes(&directory.join("payloads"), needle);
