@@ -10,7 +10,7 @@ use reqwest::Method;
 
 use super::Setup;
 use crate::{
-    api::{Reply, encode_constant_tensor, get_reply},
+    api::{Reply, encode_constant_tensor, encode_tensors, get_reply},
     context::{Context, sleep_seconds},
     requests::PROGRESS_TIMEOUT,
     storage::{flip_bit, list_files},
@@ -81,22 +81,35 @@ pub async fn publish_without_unavailable_payload(context: &Context) -> Result<()
     context.wait_until_recovered().await
 }
 
-/// The nodes that are not replicas publish a payload before they fsync it.
+/// The nodes that are not replicas publish a payload before they fsync it. A small one is packed,
+/// and a large one spreads under its upload's key.
 pub async fn restart_without_replicas(context: &Context) -> Result<()> {
     context.stop_load().await?;
-    context.create_sum_pool(0, "sum", 0.0).await?;
-    let push = push_value(context, 1.0).await?;
+    for element_count in [16, 2_500_000] {
+        restart_after_publication(context, element_count).await?;
+    }
+    Ok(())
+}
+
+async fn restart_after_publication(context: &Context, element_count: usize) -> Result<()> {
+    let pool_path = format!("/v1/pools/size-{element_count}");
+    let [base, delta] = [0.0, 1.0].map(|value| encode_tensors(value, &[("weight", element_count)]));
+    context.save_request(0, Method::PUT, &format!("{pool_path}?strategy=average"), base).await?;
+    let path = format!("{pool_path}/version");
+    context.wait_for_replies(&context.list_nodes(), &path, Reply::is_success).await?;
+    let push_path = format!("{pool_path}/contributions");
+    let push = context.save_request(0, Method::POST, &push_path, delta).await?;
     let mut others = Vec::new();
     for node in context.list_nodes() {
         let node_id = context.get_client().fleet.get_status(node).await?.node_id.to_string();
         others.extend((!push.body["replicas"].to_string().contains(&node_id)).then_some(node));
     }
-    context.wait_for_model(&others, "sum", 1.0).await?;
+    let has_push = |reply: &Reply| reply.body["contribution_count"] == 1;
+    context.wait_for_replies(&others, &path, has_push).await?;
     context.kill_nodes(&context.list_nodes())?;
     context.start_nodes(&others)?;
-    let path = format!("{POOL_PATH}/model");
     for reply in context.wait_for_replies(&others, &path, Reply::is_success).await? {
-        context.require(reply.model_value == Some(1.0), || format!("a restart gave {reply:?}"));
+        context.require(has_push(&reply), || format!("{path} gave {reply:?} after a restart"));
     }
     context.start_nodes(&context.list_other_nodes(&others))?;
     context.wait_until_recovered().await
