@@ -178,10 +178,10 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations:
-              summary: This node is down or has not caught up.
+              summary: This node is down, has not caught up, or cannot store records or models.
           - exp_labels: {severity: warning, instance: c, job: mergemesh}
             exp_annotations:
-              summary: This node is down or has not caught up.
+              summary: This node is down, has not caught up, or cannot store records or models.
   - name: under 15% of free space fires
     interval: 1m
     input_series:

@@ -62,7 +62,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: This node is down or has not caught up.
+          summary: This node is down, has not caught up, or cannot store records or models.
       - alert: MergemeshDiskLow
         expr: mergemesh_disk_available_bytes < 0.15 * mergemesh_disk_size_bytes
         for: 5m

@@ -27,6 +27,9 @@ A connection has no team before its first request, and a refused upload lingers 
 the accept limit. Requests are limited to 7/8 of the connections instead, and a new connection evicts an idle one. The 429
 for a connection past the limit is gone.
 
+Incomplete uploads also hold disk space, which they allocate at their start. The same threshold applies to it, against the
+file system's free space.
+
 Fleet-wide queries carry an account id, because one team that asks at five nodes used up every node's relay rate. The first
 version reserved tokens for accounts whose own bucket was full. With two busy accounts a third got 7 of its 10 queries: the
 total bucket refused the busy ones, their own buckets refilled, and they took the reserve. An account now counts as idle only
