@@ -312,9 +312,10 @@ impl Core {
                 publisher.awaited_blobs.remove(&hash);
             }
             publisher.delays_readiness &= stop_cause.is_none();
+            // Intermittent read errors fail every merge, although each file then passes its scan.
+            let is_blocked = publisher.is_blocked() || self.now < publisher.next_attempt;
             let is_retraction_blocked = publisher.retraction_time.is_some_and(|time| {
-                stop_cause.is_some()
-                    || publisher.is_blocked() && self.now > time + MAX_BLOCKED_RETRACTION_TIME
+                stop_cause.is_some() || is_blocked && self.now > time + MAX_BLOCKED_RETRACTION_TIME
             });
             if is_retraction_blocked {
                 self.withdraw_pool(pool_id);
@@ -486,7 +487,7 @@ impl Core {
         if failure == MergeFailure::UnsupportedRecipe {
             return self.stop_pool_for_upgrade(pool_id);
         }
-        // Each unreadable blob is repaired or omitted, so those failures do not repeat.
+        // An unreadable blob is repaired or omitted, so it does not stop the pool.
         if !matches!(failure, MergeFailure::UnreadableBlob(_)) {
             let count = publisher.failure.map_or(0, |(_, count)| count);
             publisher.failure = Some((failure, count.saturating_add(1)));
@@ -496,6 +497,8 @@ impl Core {
             && let Some(file) = self.get_file(&hash)
         {
             self.handle_file_unreadable(file);
+            // A merge stops at its first bad file, so the waits for several would add up.
+            self.start_scrub_pass();
         }
     }
 

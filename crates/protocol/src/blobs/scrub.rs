@@ -22,6 +22,13 @@ pub(super) struct Scrub {
 }
 
 impl Core {
+    /// Verifies every held blob now, unless a pass is running.
+    pub(crate) fn start_scrub_pass(&mut self) {
+        if self.blobs.scrub.cursor.is_none() {
+            self.blobs.scrub.next_pass = Some(self.now);
+        }
+    }
+
     pub(super) fn advance_scrub(&mut self) {
         // Until then, the first merges need the disk.
         if self.blobs.scrub.next_pass.is_none() && !self.has_published_initial_pools() {
