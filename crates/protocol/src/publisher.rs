@@ -524,6 +524,7 @@ impl Core {
             // A blocked publisher may be waiting for the disk space that this blob occupies.
             let is_blocked = publisher.running_job.is_none()
                 && (publisher.published.is_some() && publisher.is_blocked()
+                    || publisher.requires_upgrade
                     || publisher.missing_base.is_some()
                     || publisher.get_persistent_failure().is_some());
             !is_blocked

@@ -69,8 +69,9 @@ impl Core {
             }
         }
         if self.blobs.retention.is_check_due(now) {
+            self.update_changed_retentions();
             let max_size = self.config.retention.max_size;
-            let is_evictable = |hash: &Hash| self.is_evictable(hash);
+            let is_evictable = |hash: &Hash| !self.is_in_use(hash);
             self.evict_blobs(self.blobs.retention.select_excess(now, max_size, is_evictable));
             self.blobs.retention.schedule_check(max_size, now + RECHECK_INTERVAL);
         }
@@ -80,8 +81,13 @@ impl Core {
         self.is_leased(hash) || self.is_offered(hash) || self.is_needed_by_merge(hash)
     }
 
-    fn is_evictable(&self, hash: &Hash) -> bool {
-        matches!(self.pools.get_blob_use(hash), BlobUse::Retained { .. }) && !self.is_in_use(hash)
+    /// Another pool may have used a blob since its entry was made, whose expiry is then too early.
+    fn update_changed_retentions(&mut self) {
+        let uses = self.blobs.retention.iter_uses();
+        let changed = uses.filter(|(hash, blob_use)| self.pools.get_blob_use(hash) != *blob_use);
+        for hash in changed.map(|(hash, _)| hash).collect::<Vec<_>>() {
+            self.update_retention(hash, false);
+        }
     }
 
     /// Returns whether the records keep the blob. The period of one that `was_restored` from the
@@ -109,7 +115,8 @@ impl Core {
     }
 
     pub(crate) fn evict_retained_blobs(&mut self, size: u64) {
-        let hashes = self.blobs.retention.select_for_space(size, |hash| self.is_evictable(hash));
+        self.update_changed_retentions();
+        let hashes = self.blobs.retention.select_for_space(size, |hash| !self.is_in_use(hash));
         self.evict_blobs(hashes);
     }
 

@@ -176,9 +176,11 @@ impl Core {
     pub fn count_missing_files(&self, pool_id: &Hash) -> usize {
         let Some(pool) = self.pools.get_pool(pool_id) else { return 0 };
         let base = pool.get_definition().map(|definition| definition.base.hash);
-        let bundle = pool.get_files().map(|(_, files)| files.bundle.hash);
-        let is_pool_file =
-            |hash: &&Hash| [base, bundle].contains(&Some(**hash)) || pool.pins.is_referenced(hash);
+        let is_pool_file = |hash: &&Hash| {
+            base == Some(**hash)
+                || pool.iter_files().any(|(_, files)| files.bundle.hash == **hash)
+                || pool.pins.is_referenced(hash)
+        };
         self.blobs.transfers.keys().filter(is_pool_file).count()
     }
 

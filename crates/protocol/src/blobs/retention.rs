@@ -48,6 +48,10 @@ impl Retention {
         self.entries.remove(hash);
     }
 
+    pub fn iter_uses(&self) -> impl Iterator<Item = (Hash, BlobUse)> {
+        self.entries.iter().map(|(hash, entry)| (*hash, entry.blob_use))
+    }
+
     pub fn get_size(&self) -> u64 {
         self.entries.values().map(|entry| entry.size).sum()
     }
