@@ -8,7 +8,7 @@ use mergemesh_protocol::{
 };
 use mergemesh_types::BlobRef;
 
-use crate::world::World;
+use crate::{Defect, world::World};
 
 /// One try of a request through one node.
 #[derive(Clone)]
@@ -70,7 +70,18 @@ impl World {
         if let WriteRequest::Push { label, .. } = &mut attempt.request {
             *label = Some(request_id.to_string());
         }
-        let (request, upload_time) = (attempt.request.clone(), self.now - attempt.first_byte_time);
+        let (mut request, upload_time) =
+            (attempt.request.clone(), self.now - attempt.first_byte_time);
+        match (self.scenario.defect, &mut request) {
+            (
+                Some(Defect::GrantAdminRights),
+                WriteRequest::Retract { requester, .. } | WriteRequest::Push { requester, .. },
+            ) => requester.is_admin = true,
+            (Some(Defect::RebindDeletion), WriteRequest::SoftDeletePool { pool_id, revision }) => {
+                *revision = self.hosts[node].disk.log.ledger.get_lifecycle(pool_id).get_revision();
+            }
+            _ => {}
+        }
         self.observe_write(request_id, attempt);
         self.deliver_event(node, Event::Write { request_id, request, upload_time });
     }
@@ -83,12 +94,28 @@ impl World {
                 self.workload.record_ack(&attempt, &ack, self.now);
                 self.inject_fault_after_ack(&ack);
             }
+            Err(WriteError::PayloadsGone(gone)) => {
+                let mut attempt = attempt;
+                if let WriteRequest::RestorePool { skipped_blobs, .. } = &mut attempt.request {
+                    skipped_blobs.extend(gone.0.iter().map(|(hash, _)| *hash));
+                }
+                self.retry_attempt(attempt);
+            }
+            // Clients notice only gradually, so that some write to a pool after its deletion.
+            Err(WriteError::PoolNotFound | WriteError::RequiresUpgrade)
+                if attempt.retry_count == 0 =>
+            {
+                if let WriteRequest::Push { pool_id, .. } = attempt.request {
+                    self.workload.pool_ids.retain(|id| *id != pool_id);
+                }
+            }
             Err(
                 WriteError::Retracted { .. }
                 | WriteError::WeightConflict { .. }
                 | WriteError::RecipeConflict { .. }
                 | WriteError::FilesConflict
-                | WriteError::Forbidden { .. },
+                | WriteError::Forbidden { .. }
+                | WriteError::ResubmissionForbidden { .. },
             ) => {}
             Err(_) => self.retry_attempt(attempt),
         }

@@ -41,6 +41,7 @@ pub struct Report {
     pub unknown_outcome_count: u64,
     pub version_count: u64,
     pub withdrawal_count: u64,
+    pub eviction_count: u64,
     pub dial_count: u64,
     pub fault_counts: BTreeMap<Fault, u64>,
     pub max_link_count: usize,

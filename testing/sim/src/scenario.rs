@@ -2,6 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
+use mergemesh_protocol::RetentionConfig;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
 
 use crate::Fault;
@@ -33,6 +34,7 @@ pub struct Scenario {
     pub is_merge_incremental: bool,
     pub checkpoint_delay: Duration,
     pub scrub_interval: Duration,
+    pub retention: RetentionConfig,
 
     /// Records of a deleted pool that the first three nodes start with.
     pub history_size: usize,
@@ -73,6 +75,16 @@ pub enum Defect {
     SkipStartCheck,
     IgnoreCancellation,
     IgnoreWithdrawal,
+    /// Does not tell the state machine that records found the disk full.
+    HideFullDisk,
+    /// Gives the state machine a retention period of 0.
+    EvictAtOnce,
+    /// Gives the state machine a retention period and a size without limit.
+    NeverEvict,
+    /// Replaces the revision of a pool's deletion with the one that its entry node has.
+    RebindDeletion,
+    /// Lets every team act as an admin.
+    GrantAdminRights,
 }
 
 impl Scenario {
@@ -115,6 +127,13 @@ impl Scenario {
             odd_upload_probability: choose_option(rng, &[0.0, 0.03, 0.2]),
             faults: Fault::list_all().filter(|_| rng.random_bool(fault_probability)).collect(),
             mean_fault_gap: Duration::from_millis(choose_option(rng, &[1000, 4000, 4000, 15_000])),
+            retention: RetentionConfig {
+                deleted_pool_period: Duration::from_secs(choose_option(
+                    rng,
+                    &[5, 30, 604_800, 604_800],
+                )),
+                max_size: choose_option(rng, &[2_000_000, u64::MAX, u64::MAX]),
+            },
             is_scale_test: false,
             defect: None,
         }
@@ -143,6 +162,7 @@ impl Scenario {
             odd_upload_probability: 0.0,
             faults: Vec::new(),
             mean_fault_gap: Duration::from_secs(10),
+            retention: RetentionConfig::default(),
             is_scale_test: true,
             defect: None,
         }

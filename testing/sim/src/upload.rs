@@ -26,7 +26,7 @@ struct Upload {
 impl World {
     pub fn start_upload(&mut self, attempt: Attempt, blob: BlobRef) {
         let file = BlobFile { blob, file_id: self.rng.random() };
-        if !self.hosts[attempt.node].disk.create_file(file.file_id, blob.size, Name::Upload) {
+        if !self.allocate_file(attempt.node, file, Name::Upload) {
             return self.retry_attempt(attempt);
         }
         let probability =

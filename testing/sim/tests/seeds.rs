@@ -86,13 +86,20 @@ fn the_oracle_reports_each_deliberate_defect() {
         (Defect::SkipLabel, Check::KillLosesNothing, vec![Fault::Kill]),
         (Defect::SkipStartCheck, Check::PublishedWithPayload, vec![Fault::TruncatedFiles]),
         (Defect::IgnoreCancellation, Check::PromptRetraction, vec![]),
+        (Defect::IgnoreWithdrawal, Check::PromptRetraction, vec![Fault::FailingMerges]),
+        (Defect::HideFullDisk, Check::Readiness, vec![Fault::ExhaustedReserve]),
+        (Defect::EvictAtOnce, Check::NoLostWrite, vec![]),
+        (Defect::NeverEvict, Check::NoLeak, vec![]),
+        (Defect::RebindDeletion, Check::DelayedRequest, vec![]),
+        (Defect::GrantAdminRights, Check::TeamRights, vec![]),
     ];
-    for (defect, expected_check, faults) in cases {
-        let is_reported = |seed| {
+    let is_unreported = |(defect, expected_check, faults): &(Defect, Check, Vec<Fault>)| {
+        !(0..20).any(|seed| {
             let scenario = create_small_scenario(seed, faults.clone());
-            let result = run_scenario(Scenario { defect: Some(defect), ..scenario }, None);
-            result.is_err_and(|violation| violation.check == expected_check)
-        };
-        assert!((0..10).any(is_reported), "no seed reports {defect:?} as {expected_check:?}");
-    }
+            let result = run_scenario(Scenario { defect: Some(*defect), ..scenario }, None);
+            result.is_err_and(|violation| violation.check == *expected_check)
+        })
+    };
+    let unreported: Vec<_> = cases.into_par_iter().filter(is_unreported).collect();
+    assert_eq!(unreported, []);
 }

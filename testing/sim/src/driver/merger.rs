@@ -7,7 +7,7 @@ use mergemesh_protocol::{Event, MergeFailure, MergeJob, MergeOutput};
 use mergemesh_types::{Contribution, Hash};
 use rand::RngExt;
 
-use crate::{Defect, world::World};
+use crate::{Defect, workload::is_recipe_supported, world::World};
 
 #[derive(Default)]
 pub(crate) struct PoolState {
@@ -15,6 +15,8 @@ pub(crate) struct PoolState {
     candidate: Option<Version>,
     /// The set of the last successful merge, which an incremental merge starts from.
     cached_set: Option<Arc<[Contribution]>>,
+    /// Differs after a restore, whose job numbers start again.
+    instance_id: u64,
     /// The number of the job that has neither finished nor been cancelled.
     running_job: Option<u64>,
     /// The set of that job, until the state machine asks for its cancellation.
@@ -23,6 +25,8 @@ pub(crate) struct PoolState {
     pub is_withdrawn: bool,
     pub is_model_corrupt: bool,
     pub version_count: u64,
+    /// How many merges in a row have found the disk full.
+    pub full_disk_count: u32,
 }
 
 #[derive(Clone)]
@@ -44,26 +48,40 @@ impl World {
         self.get_process(node)?.pools.get_mut(pool_id)
     }
 
+    fn get_instance(&mut self, node: usize, pool_id: &Hash, id: u64) -> Option<&mut PoolState> {
+        self.get_pool(node, pool_id).filter(|pool| pool.instance_id == id)
+    }
+
+    pub(super) fn remove_pool(&mut self, node: usize, pool_id: Hash) {
+        self.get_process(node).map(|process| process.pools.remove(&pool_id));
+        self.hosts[node].disk.checkpoints.remove(&pool_id);
+        self.observe_pool_removal(node, pool_id);
+    }
+
     pub(super) fn start_merge(&mut self, node: usize, job: MergeJob) {
         self.observe_merge(node, &job);
+        let instance_id = self.allocate_id();
         let checkpoint = self.hosts[node].disk.checkpoints.get(&job.pool_id).cloned();
         let Some(process) = self.get_process(node) else { return };
         process.has_corrupt_cache &= !job.must_rebuild;
-        let restore_pool = || PoolState { cached_set: checkpoint, ..PoolState::default() };
+        let restore_pool =
+            || PoolState { instance_id, cached_set: checkpoint, ..PoolState::default() };
         let pool = process.pools.entry(job.pool_id).or_insert_with(restore_pool);
         pool.uncancelled_set = Some(job.contributions.to_vec());
         (pool.candidate, pool.running_job) = (None, Some(job.number));
         pool.cached_set.take_if(|_| job.must_rebuild);
-        let (pool_id, job_number) = (job.pool_id, job.number);
+        let (pool_id, job_number, instance_id) = (job.pool_id, job.number, pool.instance_id);
         let typical = self.scenario.merge_time + self.faults.get_condition(node).merge_delay;
         let duration = typical.mul_f64(self.rng.random_range(0.5..1.5));
         let merge = move |world: &mut Self| world.compute_version(node, &job);
         self.run_disk_work(node, duration, merge, move |world, result| {
-            let Some(pool) = world.get_pool(node, &pool_id) else { return };
+            let Some(pool) = world.get_instance(node, &pool_id, instance_id) else { return };
             if pool.running_job.take_if(|number| *number == job_number).is_none() {
                 return;
             }
             pool.uncancelled_set = None;
+            let is_disk_full = matches!(result, Err(MergeFailure::DiskFull));
+            pool.full_disk_count = if is_disk_full { pool.full_disk_count + 1 } else { 0 };
             let result = result.map(|version: Version| {
                 pool.cached_set = Some(version.contributions.clone());
                 pool.candidate.insert(version).output
@@ -72,6 +90,9 @@ impl World {
             world.deliver_event(node, Event::MergeFinished { pool_id, result });
             let delay: Duration = world.scenario.checkpoint_delay.mul_f64(world.rng.random());
             world.schedule_work(node, delay, move |world| {
+                if world.get_instance(node, &pool_id, instance_id).is_none() {
+                    return;
+                }
                 world.hosts[node].disk.checkpoints.extend(checkpoint);
                 world.deliver_event(node, Event::MergeCheckpointed { pool_id, job_number });
             });
@@ -82,11 +103,11 @@ impl World {
     pub(super) fn cancel_merge(&mut self, node: usize, pool_id: Hash) {
         let is_ignored = self.scenario.defect == Some(Defect::IgnoreCancellation);
         let Some(pool) = self.get_pool(node, &pool_id).filter(|_| !is_ignored) else { return };
-        let job_number = pool.running_job;
+        let (job_number, instance_id) = (pool.running_job, pool.instance_id);
         pool.uncancelled_set = None;
         let delay = self.scenario.merge_time.mul_f64(self.rng.random_range(0.0..0.2));
         self.schedule_work(node, delay, move |world| {
-            let Some(pool) = world.get_pool(node, &pool_id) else { return };
+            let Some(pool) = world.get_instance(node, &pool_id, instance_id) else { return };
             if pool.running_job.take_if(|number| Some(*number) == job_number).is_some() {
                 let result = Err(MergeFailure::Cancelled);
                 world.deliver_event(node, Event::MergeFinished { pool_id, result });
@@ -102,7 +123,11 @@ impl World {
     }
 
     fn compute_version(&mut self, node: usize, job: &MergeJob) -> Result<Version, MergeFailure> {
-        if self.draw_bool(self.faults.get_condition(node).merge_error_probability) {
+        if !is_recipe_supported(&job.definition) {
+            return Err(MergeFailure::UnsupportedRecipe);
+        } else if self.faults.get_condition(node).lacks_model_space {
+            return Err(MergeFailure::DiskFull);
+        } else if self.draw_bool(self.faults.get_condition(node).merge_error_probability) {
             return Err(MergeFailure::Other);
         }
         let is_incremental = self.scenario.is_merge_incremental;

@@ -11,7 +11,7 @@ use std::{
 };
 
 use mergemesh_crdt::{Operation, Record};
-use mergemesh_protocol::{Config, Core, Effect, Event, LinkId, Now};
+use mergemesh_protocol::{Config, Core, Effect, Event, LinkId, Now, RetentionConfig};
 use mergemesh_types::Hash;
 use rand::RngExt;
 
@@ -71,6 +71,17 @@ impl World {
         Now { elapsed: self.now - start_time, unix_ms }
     }
 
+    fn get_retention_config(&self) -> RetentionConfig {
+        let config = self.scenario.retention;
+        match self.scenario.defect {
+            Some(Defect::EvictAtOnce) => {
+                RetentionConfig { deleted_pool_period: Duration::ZERO, ..config }
+            }
+            Some(Defect::NeverEvict) => RetentionConfig::default(),
+            _ => config,
+        }
+    }
+
     /// Does nothing if the node runs or was destroyed.
     pub fn start_process(&mut self, node: usize) {
         if self.hosts[node].process.is_some() || self.hosts[node].is_destroyed {
@@ -83,7 +94,7 @@ impl World {
             seeds: seeds.map(|host| host.address.clone()).collect(),
             random_seed: self.rng.random(),
             scrub_interval: self.scenario.scrub_interval,
-            retention: Default::default(),
+            retention: self.get_retention_config(),
         };
         let node_id = config.identity.node_id;
         if self.scenario.defect == Some(Defect::DisguiseClone)
@@ -171,6 +182,11 @@ impl World {
                 !matches!(record.decode_operation(), Some(Operation::Retract { .. }))
             });
         }
+        if self.scenario.defect == Some(Defect::HideFullDisk)
+            && matches!(event, Event::NoSpaceForRecords(_))
+        {
+            return;
+        }
         let now = self.read_clocks(node, start_time);
         if let Some(process) = self.get_process(node) {
             process.core.handle_event(now, event);
@@ -213,9 +229,7 @@ impl World {
             Effect::CancelMerge { pool_id } => self.cancel_merge(node, pool_id),
             Effect::Publish { pool_id } => self.publish_candidate(node, pool_id),
             Effect::Withdraw { pool_id } => self.withdraw_pool(node, pool_id),
-            Effect::RemovePool { pool_id } => {
-                self.get_process(node).map(|process| process.pools.remove(&pool_id));
-            }
+            Effect::RemovePool { pool_id } => self.remove_pool(node, pool_id),
             Effect::AnswerQuery { query_id, question } => {
                 let (delay, value) = (self.draw_access_time(node, 0), Some(question));
                 self.schedule_work(node, delay, move |world| {

@@ -92,8 +92,9 @@ impl World {
             return;
         };
         process.record_queue = Some(Vec::new());
-        let is_writable =
-            (!process.has_log_failed || self.rewrite_log(node)) && !self.draw_io_error(node);
+        let has_log_failed = process.has_log_failed;
+        let (records, rejected_records) = self.partition_by_space(node, records);
+        let is_writable = (!has_log_failed || self.rewrite_log(node)) && !self.draw_io_error(node);
         if is_writable {
             self.hosts[node].disk.log.write_records(&records);
         }
@@ -110,9 +111,24 @@ impl World {
             process.has_log_failed = !is_stored;
             let create_event =
                 if is_stored { Event::RecordsStored } else { Event::RecordsNotStored };
-            world.deliver_event(node, create_event(records));
+            if !records.is_empty() {
+                world.deliver_event(node, create_event(records));
+            }
+            if !rejected_records.is_empty() {
+                world.deliver_event(node, Event::NoSpaceForRecords(rejected_records));
+            }
             world.append_records(node);
         });
+    }
+
+    /// Returns the records that fit on the disk, and the others.
+    fn partition_by_space(&self, node: usize, records: Vec<Record>) -> (Vec<Record>, Vec<Record>) {
+        let condition = self.faults.get_condition(node);
+        match self.hosts[node].process.as_ref().filter(|_| condition.lacks_record_space) {
+            None => (records, Vec::new()),
+            Some(_) if condition.lacks_removal_space => (Vec::new(), records),
+            Some(process) => process.core.partition_removals(records),
+        }
     }
 
     /// Replaces the log with the state machine's records, and returns whether that succeeded.
@@ -148,12 +164,25 @@ impl World {
         });
     }
 
+    /// Returns false if the disk is full. The process may then have crashed.
+    pub fn allocate_file(&mut self, node: usize, file: BlobFile, name: Name) -> bool {
+        let disk = &mut self.hosts[node].disk;
+        let is_created = disk.create_file(file.file_id, file.blob.size, name);
+        if !is_created {
+            let size = (disk.get_used_size() + file.blob.size).saturating_sub(disk.capacity);
+            self.deliver_event(node, Event::SpaceNeeded { size });
+        }
+        is_created
+    }
+
     pub(super) fn create_file(&mut self, node: usize, file: BlobFile) {
         self.access_file(node, 0, move |world| {
             let name = Name::Partial(file.blob.hash);
+            let must_yield =
+                world.get_process(node).is_some_and(|process| process.core.must_yield_space(file));
             if world.draw_io_error(node) {
                 Event::FileUnwritable(file)
-            } else if world.hosts[node].disk.create_file(file.file_id, file.blob.size, name) {
+            } else if !must_yield && world.allocate_file(node, file, name) {
                 Event::FileCreated(file)
             } else {
                 Event::NoSpaceForFile(file)
@@ -261,6 +290,7 @@ impl World {
         if self.scenario.defect == Some(Defect::SkipDeletion) {
             return;
         }
+        self.observe_file_deletion(node, file.blob.hash);
         let delay = self.draw_access_time(node, 0);
         self.schedule_work(node, delay, move |world| {
             world.hosts[node].disk.delete_file(file.file_id);

@@ -2,12 +2,23 @@
 
 use std::time::Duration;
 
+use mergemesh_crdt::Record;
 use mergemesh_protocol::{Event, REPLICA_COUNT, WriteAck};
 use mergemesh_types::{Hash, count_chunks};
-use rand::{RngExt, seq::IteratorRandom};
+use rand::{
+    RngExt,
+    seq::{IndexedRandom, IteratorRandom},
+};
 
 use super::{Condition, Fault};
-use crate::{disk::Disk, driver::Crash, world::World};
+use crate::{
+    disk::Disk,
+    driver::Crash,
+    world::{START_UNIX_MS, World},
+};
+
+/// Far above every kind that a release has.
+const UNKNOWN_RECORD_KIND: u32 = 1000;
 
 impl World {
     pub(super) fn inject_disk_fault(&mut self, fault: Fault, node: usize, duration: Duration) {
@@ -41,6 +52,17 @@ impl World {
                     world.observe_impairment(node);
                 });
             }
+            Fault::ExhaustedReserve => {
+                let lacks_record_space = self.draw_bool(0.7);
+                let condition = Condition {
+                    lacks_record_space,
+                    lacks_removal_space: self.rng.random(),
+                    lacks_model_space: !lacks_record_space || self.rng.random(),
+                    ..healthy
+                };
+                self.inject_disk_fault(Fault::FullDisk, node, duration);
+                self.impair_node(node, duration, condition);
+            }
             Fault::SlowDisk => {
                 let disk_delay = self.draw_duration(0.05..3.0);
                 self.impair_node(node, duration, Condition { disk_delay, ..healthy });
@@ -63,6 +85,7 @@ impl World {
                 );
             }
             Fault::CorruptChunk => self.damage_disk(node, |world| world.corrupt_chunk(node)),
+            Fault::UnknownRecord => self.write_unknown_record(node, duration / 4),
             Fault::LostBlob => self.destroy_blob(node),
             Fault::TruncatedFiles => self.truncate_files(node, duration / 4),
             Fault::CorruptRecord => {
@@ -119,6 +142,16 @@ impl World {
             });
         }
         self.observe_destruction(hash);
+    }
+
+    fn write_unknown_record(&mut self, node: usize, downtime: Duration) {
+        let Some(&pool_id) = self.workload.pool_ids.choose(&mut self.rng) else { return };
+        self.crash_process(node, Crash { is_power_loss: false, downtime });
+        let timestamp_ms = START_UNIX_MS + self.now.as_millis() as u64;
+        let bytes = postcard::to_stdvec(&(timestamp_ms, UNKNOWN_RECORD_KIND, pool_id));
+        let records = [Record::from_bytes(&bytes.expect("a tuple is serializable"))];
+        self.observe_history(&records);
+        self.hosts[node].disk.log.write_records(&records);
     }
 
     fn truncate_files(&mut self, node: usize, downtime: Duration) {

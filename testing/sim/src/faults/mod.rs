@@ -47,6 +47,8 @@ pub enum Fault {
     OldDisk,
     ClonedDirectory,
     FullDisk,
+    /// The disk is so full that records, or also removals, or models find no space.
+    ExhaustedReserve,
     SlowDisk,
     SyncErrors,
     IoErrors,
@@ -57,6 +59,8 @@ pub enum Fault {
     TruncatedFiles,
     CorruptRecord,
     CorruptModel,
+    /// A node restarts with a record that a newer release has written for a pool.
+    UnknownRecord,
     SlowMerges,
     FailingMerges,
     /// A node's models are wrong until it rebuilds.
@@ -99,6 +103,10 @@ pub(crate) struct Condition {
     pub sync_error_probability: f64,
     pub io_error_probability: f64,
     pub merge_error_probability: f64,
+    pub lacks_record_space: bool,
+    /// Whether even the records that free space do not fit.
+    pub lacks_removal_space: bool,
+    pub lacks_model_space: bool,
 }
 
 impl Faults {
@@ -194,6 +202,7 @@ impl World {
                 self.hosts[node].clock_offset_ms = if self.rng.random() { error } else { -error };
             }
             Fault::Pause => {
+                self.observe_slowdown(node, duration);
                 self.pause_process(node);
                 self.schedule_step(duration, move |world| world.resume_process(node));
             }
@@ -243,6 +252,9 @@ impl World {
     }
 
     fn impair_node(&mut self, node: usize, duration: Duration, condition: Condition) {
+        if !(condition.disk_delay + condition.merge_delay).is_zero() {
+            self.observe_slowdown(node, duration);
+        }
         if self.faults.conditions.insert(node, condition).is_some() {
             self.observe_impairment(node);
         }

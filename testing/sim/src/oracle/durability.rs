@@ -16,10 +16,12 @@ use crate::{Check, disk::Disk, world::World};
 const VERIFICATION_TIME: Duration = Duration::from_secs(5);
 
 /// What an acknowledgement says is saved.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Subject {
     Pool(Hash),
-    Deletion(Hash),
+    Deletion { pool_id: Hash, revision: u32 },
+    Restore { pool_id: Hash, revision: u32 },
+    Purge(Hash),
     Push(Tag),
     Retraction(Tag),
     Files { pool_id: Hash, bundle_hash: Hash },
@@ -31,7 +33,7 @@ pub(super) enum Subject {
 #[derive(Default)]
 pub(super) struct Durability {
     pub saved_writes: Vec<SavedWrite>,
-    /// The blobs of which a fault has damaged every copy, and that no write has saved again.
+    /// The blobs that were damaged everywhere or evicted, and that no write has saved again.
     pub destroyed_blobs: BTreeSet<Hash>,
     snapshots: Vec<Snapshot>,
 }
@@ -52,22 +54,59 @@ pub(super) struct SavedWrite {
 }
 
 impl Subject {
+    /// Lists the writes that make up the pool now, whether or not it is deleted.
+    pub fn list_content(ledger: &Ledger, pool_id: Hash) -> Vec<Self> {
+        let bundles = ledger.iter_bundles(&pool_id);
+        [Self::Pool(pool_id)]
+            .into_iter()
+            .chain(bundles.map(|bundle_hash| Self::Files { pool_id, bundle_hash }))
+            .chain(ledger.pins.iter_live(pool_id).map(|(tag, _)| Self::Pin(tag)))
+            .chain(ledger.iter_live(pool_id).map(|(tag, _)| Self::Push(tag)))
+            .collect()
+    }
+
+    pub fn get_pool_id(&self) -> Option<Hash> {
+        match *self {
+            Self::Revocation(_) => None,
+            Self::Pool(pool_id)
+            | Self::Deletion { pool_id, .. }
+            | Self::Restore { pool_id, .. }
+            | Self::Purge(pool_id)
+            | Self::Files { pool_id, .. }
+            | Self::Push(Tag { pool_id, .. })
+            | Self::Retraction(Tag { pool_id, .. })
+            | Self::Pin(PinTag { pool_id, .. })
+            | Self::Unpin(PinTag { pool_id, .. }) => Some(pool_id),
+        }
+    }
+
+    pub fn needs_blob(&self, ledger: &Ledger, hash: Hash) -> bool {
+        self.list_blobs(ledger).is_ok_and(|blobs| blobs.contains(&Some(hash)))
+    }
+
     /// Returns the base and the uploaded blobs that the subject needs beside the records of `ledger`,
     /// or the name of the record that is missing.
     pub fn list_blobs(&self, ledger: &Ledger) -> Result<[Option<Hash>; 3], &'static str> {
-        let pool_id = match *self {
-            Self::Revocation(hash) => {
-                return ledger.revocations.contains(&hash).then_some([None; 3]).ok_or("the record");
-            }
-            Self::Pool(pool_id) | Self::Deletion(pool_id) | Self::Files { pool_id, .. } => pool_id,
-            Self::Push(tag) | Self::Retraction(tag) => tag.pool_id,
-            Self::Pin(tag) | Self::Unpin(tag) => tag.pool_id,
+        let Some(pool_id) = self.get_pool_id() else {
+            let is_known =
+                matches!(self, Self::Revocation(hash) if ledger.revocations.contains(hash));
+            return is_known.then_some([None; 3]).ok_or("the record");
         };
-        if ledger.is_pool_deleted(&pool_id) {
+        let lifecycle = ledger.get_lifecycle(&pool_id);
+        if lifecycle.is_purged {
             return Ok([None; 3]);
         }
-        let base_hash = Some(ledger.get_base(&pool_id).ok_or("the pool's record")?.hash);
+        let base_hash = Some(ledger.get_definition(&pool_id).ok_or("the pool's record")?.base.hash);
         let [first, second] = match *self {
+            Self::Deletion { revision, .. } if lifecycle.deleted_revision >= Some(revision) => {
+                return Ok([None; 3]);
+            }
+            // A restore that has overtaken its deletion makes that record irrelevant.
+            Self::Deletion { revision, .. } | Self::Restore { revision, .. }
+                if lifecycle.get_revision() > revision =>
+            {
+                return Ok([None; 3]);
+            }
             Self::Pool(_) => [None; 2],
             Self::Push(tag) if ledger.is_removed(&tag) => [None; 2],
             Self::Push(tag) if ledger.is_live(&tag) => [Some(tag.payload_hash), None],
@@ -75,7 +114,7 @@ impl Subject {
             Self::Files { bundle_hash, .. }
                 if ledger.iter_bundles(&pool_id).any(|hash| hash == bundle_hash) =>
             {
-                [ledger.get_bundle(&pool_id).filter(|hash| *hash == bundle_hash), None]
+                [Some(bundle_hash), None]
             }
             Self::Pin(tag) | Self::Unpin(tag) if ledger.pins.is_removed(tag) => [None; 2],
             Self::Pin(tag) => ledger.pins.get_blobs(tag).ok_or("the record")?.map(Some),
@@ -119,8 +158,29 @@ impl Subject {
 }
 
 impl World {
-    /// Checks the disks of the replicas of a write that started at `start_time`.
-    pub(super) fn check_ack(&mut self, subject: Subject, ack: &WriteAck, start_time: Duration) {
+    /// Iterates over the disks of `node_id`, now and just before recent faults.
+    pub(super) fn iter_recent_disks(
+        &self,
+        node_id: Hash,
+        start_time: Duration,
+    ) -> impl Iterator<Item = &Disk> {
+        let snapshots = self.oracle.durability.snapshots.iter();
+        let recent = snapshots.filter(move |snapshot| snapshot.time >= start_time);
+        let disks = recent.map(|snapshot| &snapshot.disk);
+        disks
+            .chain(self.hosts.iter().map(|host| &host.disk))
+            .filter(move |disk| disk.node_id == node_id)
+    }
+
+    /// Checks the disks of the replicas of a write that started at `start_time`. They read the
+    /// subject's blobs back only if it `has_uploads`.
+    pub(super) fn check_ack(
+        &mut self,
+        subject: Subject,
+        ack: &WriteAck,
+        start_time: Duration,
+        has_uploads: bool,
+    ) {
         if ack.replicas.iter().collect::<BTreeSet<_>>().len() < REPLICA_COUNT {
             let message = format!("{subject:?} has the replicas {:?}", ack.replicas);
             return self.report_violation(Check::ThreeReplicas, message);
@@ -140,7 +200,9 @@ impl World {
                 .chain(named_nodes.iter().map(|node| (*node, &self.hosts[*node].disk)))
                 .filter(|(_, disk)| disk.node_id == node_id)
                 .map(|(node, disk)| {
-                    subject.check_disk(disk, was_damaged(node)).map_err(|part| (node, part))
+                    subject
+                        .check_disk(disk, !has_uploads || was_damaged(node))
+                        .map_err(|part| (node, part))
                 })
                 .collect();
             if !results.iter().any(Result::is_ok) {
@@ -208,6 +270,21 @@ impl World {
         }
     }
 
+    /// Frees the node from keeping the writes that need the blob.
+    pub(super) fn excuse_eviction(&mut self, node: usize, hash: Hash) {
+        let last = self.oracle.durability.snapshots.last().map(|last| (last.node, last.time));
+        if !self.oracle.writes.pending.is_empty() && last != Some((node, self.now)) {
+            self.take_snapshot(node, false);
+        }
+        let ledger = &self.hosts[node].disk.log.ledger;
+        for write in &mut self.oracle.durability.saved_writes {
+            write
+                .replicas
+                .retain(|replica| *replica != node || !write.subject.needs_blob(ledger, hash));
+        }
+        self.observe_destruction(hash);
+    }
+
     pub fn observe_destruction(&mut self, hash: Hash) {
         self.oracle.durability.destroyed_blobs.insert(hash);
     }
@@ -238,11 +315,7 @@ impl World {
         let mut subjects: Vec<_> =
             self.oracle.durability.saved_writes.iter().map(|write| write.subject).collect();
         for (pool_id, _) in ledger.iter_pools() {
-            subjects.push(Subject::Pool(pool_id));
-            subjects.extend(ledger.iter_live(pool_id).map(|(tag, _)| Subject::Push(tag)));
-            subjects.extend(ledger.pins.iter_live(pool_id).map(|(tag, _)| Subject::Pin(tag)));
-            let bundle_hash = ledger.get_bundle(&pool_id);
-            subjects.extend(bundle_hash.map(|bundle_hash| Subject::Files { pool_id, bundle_hash }));
+            subjects.extend(Subject::list_content(ledger, pool_id));
         }
         subjects.iter().all(|subject| {
             let mut others = self.list_nodes().filter(|other| *other != node);

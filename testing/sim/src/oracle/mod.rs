@@ -3,11 +3,14 @@
 //! The oracle follows `docs/promises.md`. It interprets records with its own [`Ledger`], and reads
 //! the state machine's state only to find leaks and to learn that a node has caught up.
 
+mod deletions;
 mod durability;
 mod ledger;
 mod omissions;
+mod readiness;
 mod restarts;
 mod retractions;
+mod rights;
 mod settlement;
 mod state;
 mod versions;
@@ -24,13 +27,15 @@ use mergemesh_types::{Hash, derive_contribution_id};
 
 pub(crate) use self::ledger::Ledger;
 use self::{
+    deletions::Deletions,
     durability::Durability,
     ledger::Tag,
     omissions::Loss,
+    rights::Rights,
     versions::{Contact, Versions},
     writes::Writes,
 };
-use crate::world::World;
+use crate::{driver::Process, world::World};
 
 /// Without faults, requests succeed from this long after the start of the run.
 const WARM_UP_TIME: Duration = Duration::from_secs(15);
@@ -43,6 +48,8 @@ pub enum Check {
     RefusedWriteInvisible,
     PromptRefusal,
     CorrectResponse,
+    TeamRights,
+    DelayedRequest,
     Availability,
     OneModelPerDigest,
     PublishedWithPayload,
@@ -51,6 +58,7 @@ pub enum Check {
     PromptRetraction,
     KillLosesNothing,
     PendingCount,
+    Readiness,
     CatchUpBeforeServing,
     NoStarvation,
     Convergence,
@@ -80,7 +88,11 @@ pub(crate) struct Oracle {
     last_disturbance: Option<Duration>,
     /// The same without flipped bits, which affect no link and no process.
     last_outage: Duration,
+    /// By node, when its last pause, slow disk or slow merges end.
+    slowdown_ends: BTreeMap<usize, Duration>,
     durability: Durability,
+    deletions: Deletions,
+    rights: Rights,
     writes: Writes,
     pub versions: Versions,
     /// While fuzzing, every message sent. Forged messages void every check but `NoStall`.
@@ -109,6 +121,10 @@ pub(crate) struct Observation {
     unreadable_blobs: BTreeSet<Hash>,
     /// By pool id, the payloads that its last merge was allowed to omit.
     omitted_payloads: BTreeMap<Hash, Vec<Hash>>,
+    /// By id, the records that the process has received and failed to store.
+    unstored_records: BTreeMap<Hash, Record>,
+    /// When the driver last reported a lack of disk space.
+    space_request_time: Option<Duration>,
     /// The refreshes and queries that have not been answered.
     requests: BTreeSet<RequestId>,
 }
@@ -156,12 +172,27 @@ impl World {
 
     pub fn observe_event(&mut self, node: usize, event: &Event) {
         self.observe_loss(node, event);
-        if let Event::RecordsStored(records) = event
-            && let Some(process) = self.get_process(node)
-        {
-            for record in records {
-                process.observation.ledger.apply_record(record);
+        let now = self.now;
+        let Some(Process { observation, .. }) = self.get_process(node) else { return };
+        match event {
+            Event::RecordsStored(records) => {
+                for record in records {
+                    observation.ledger.apply_record(record);
+                    observation.unstored_records.remove(record.get_id());
+                }
             }
+            Event::RecordsNotStored(records) | Event::NoSpaceForRecords(records) => {
+                observation.record_storage_failure(records)
+            }
+            Event::SpaceNeeded { .. } => observation.space_request_time = Some(now),
+            _ => {}
+        }
+    }
+
+    /// A restored pool starts like a new one.
+    pub fn observe_pool_removal(&mut self, node: usize, pool_id: Hash) {
+        if let Some(Process { observation, .. }) = self.get_process(node) {
+            observation.initial_tags.retain(|tag| tag.pool_id != pool_id);
         }
     }
 
@@ -225,6 +256,7 @@ impl World {
             self.check_retraction_delay(node);
             self.check_useless_merges(node);
             self.check_pending_count(node);
+            self.check_ready_node(node);
             self.check_link_count(node);
         }
     }

@@ -134,18 +134,23 @@ impl World {
         let Some(process) = &self.hosts[node].process else { return };
         let is_missing = |hash: &Hash| process.core.get_file(hash).is_none();
         let ledger = &process.observation.ledger;
-        let latest = process.pools.get(&pool_id).and_then(|pool| pool.latest.as_ref());
-        let entries = latest.into_iter().flat_map(|latest| latest.contributions.iter());
-        let is_repairing = entries.map(|entry| entry.payload_hash).filter(is_missing).any(|hash| {
-            let loss = process.observation.losses.get(&hash);
-            loss.is_some_and(|loss| self.now < loss.time + NEIGHBOR_WAIT)
-                || self.hosts.iter().any(|host| host.disk.has_intact_copy(hash))
+        let base_hash = ledger.get_base(&pool_id).map(|base| base.hash);
+        let payloads = ledger.iter_live(pool_id).map(|(tag, _)| tag.payload_hash);
+        let is_repairing = payloads.chain(base_hash).any(|hash| {
+            process.observation.losses.get(&hash).is_some_and(|loss| {
+                self.now < loss.time + NEIGHBOR_WAIT
+                    || is_missing(&hash)
+                        && self.hosts.iter().any(|host| host.disk.has_intact_copy(hash))
+            })
         });
+        let recovery_time = RECOVERY_TIME + self.scenario.merge_time * 2;
         let is_stuck = !self.is_node_healthy(node)
-            || self.now < process.observation.last_impairment + RECOVERY_TIME
-            || ledger.get_base(&pool_id).is_some_and(|base| is_missing(&base.hash))
+            || self.now < process.observation.last_impairment + recovery_time
+            || base_hash.as_ref().is_some_and(is_missing)
             || is_repairing;
         let is_justified = self.faults.wrong_node == Some(node)
+            || ledger.requires_upgrade(&pool_id)
+            || process.observation.has_unstored_removal(pool_id)
             || is_stuck && self.has_pending_retraction(process, pool_id);
         if !is_justified {
             let message = format!("node{node} withdrew pool {pool_id:?}, which it can serve");

@@ -46,16 +46,12 @@ impl World {
             return;
         };
         let ledger = &observation.ledger;
-        let absent =
-            ledger.iter_pools().filter(|_| core.is_caught_up()).find_map(|(pool_id, base)| {
-                if core.count_missing_payloads(&pool_id) + core.count_missing_files(&pool_id) > 0 {
-                    return None;
-                }
-                let payloads = ledger.iter_live(pool_id).map(|(tag, _)| tag.payload_hash);
-                let mut hashes =
-                    payloads.chain(ledger.iter_attached_blobs(pool_id)).chain([base.hash]);
-                hashes.find(|hash| !self.is_blob_present(node, *hash))
-            });
+        let absent = ledger.iter_pools().find_map(|(pool_id, _)| {
+            let count = core.count_missing_payloads(&pool_id) + core.count_missing_files(&pool_id);
+            let mut hashes =
+                ledger.iter_blobs(pool_id).filter(|_| core.is_caught_up() && count == 0);
+            hashes.find(|hash| !self.is_blob_present(node, *hash))
+        });
         if let Some(hash) = absent {
             let message = format!("node{node} reports nothing pending, but lacks blob {hash:?}");
             self.report_violation(Check::PendingCount, message);

@@ -1,10 +1,10 @@
-//! A stored retraction takes effect promptly, whatever the node lacks.
+//! A received retraction takes effect promptly, whatever the node lacks.
 
 use std::time::Duration;
 
 use mergemesh_types::{Contribution, Hash};
 
-use super::versions::RECOVERY_TIME;
+use super::versions::{RECOVERY_TIME, contains_id};
 use crate::{Check, driver::Process, world::World};
 
 /// A blocked node withdraws its version at the first tick after 5 s, which is this much later at most.
@@ -24,24 +24,31 @@ impl World {
         })
     }
 
+    /// Notes a pause, a slow disk or slow merges.
+    pub fn observe_slowdown(&mut self, node: usize, duration: Duration) {
+        let end = self.oracle.slowdown_ends.entry(node).or_default();
+        *end = (self.now + duration).max(*end);
+    }
+
     /// Only slowness excuses a delay. After errors, on a full disk or without a blob, a node must
     /// publish a version without the contribution, or withdraw the one that has it.
     pub(super) fn check_retraction_delay(&mut self, node: usize) {
         let Some(process) = &self.hosts[node].process else { return };
-        let condition = self.faults.get_condition(node);
-        let is_slow = process.paused_tasks.is_some()
-            || !(condition.disk_delay + condition.merge_delay).is_zero();
         let mut keys = Vec::new();
-        for (pool_id, pool) in process.pools.iter().filter(|_| !is_slow) {
+        for (pool_id, pool) in &process.pools {
             let set = pool.get_served().map_or(&[][..], |version| &version.contributions);
-            keys.extend(self.iter_removed(process, *pool_id, set).map(|id| (*pool_id, id)));
+            let unstored = process.observation.iter_unstored_retractions(*pool_id);
+            let unstored = unstored.filter(|id| contains_id(set, id));
+            let ids = self.iter_removed(process, *pool_id, set).chain(unstored);
+            keys.extend(ids.map(|id| (*pool_id, id)));
         }
         let (now, timeout) = (self.now, self.get_starvation_timeout() + TICK_INTERVAL);
+        let slowdown_end = self.oracle.slowdown_ends.get(&node);
+        let recovery_end = slowdown_end.map_or(Duration::ZERO, |end| *end + RECOVERY_TIME);
         let Some(Process { observation, .. }) = self.get_process(node) else { return };
         let get_start =
             |key| (key, observation.served_retractions.get(&key).copied().unwrap_or(now));
         observation.served_retractions = keys.into_iter().map(get_start).collect();
-        let recovery_end = observation.last_impairment + RECOVERY_TIME;
         let mut served = observation.served_retractions.iter();
         if let Some((key, start)) =
             served.find(|(_, start)| now > recovery_end.max(**start) + timeout)

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use mergemesh_protocol::PoolProblem;
 use mergemesh_types::{Contribution, Hash};
 
-use super::{Ledger, state::check_reported_state};
+use super::{Ledger, deletions::RetainedBlobs, state::check_reported_state};
 use crate::{Check, disk::Name, driver::Process, world::World};
 
 const MAX_LINKS_PER_NODE: usize = 128;
@@ -17,24 +17,31 @@ struct FinalState {
     blobs: BTreeSet<Hash>,
     /// Blobs whose record has outlived every copy.
     lost_blobs: BTreeSet<Hash>,
+    retained: RetainedBlobs,
 }
 
-/// Fails unless the node names exactly the lost blobs that its pools need and that it does not hold.
+/// Fails unless the node names exactly the lost blobs that its pools need and that it does not hold,
+/// and the pools that require an upgrade.
 fn check_alarms(process: &Process, state: &FinalState) -> Result<(), String> {
     let (core, ledger) = (&process.core, &process.observation.ledger);
     let is_missing = |hash: &Hash| state.lost_blobs.contains(hash) && core.get_file(hash).is_none();
     for (pool_id, base) in ledger.iter_pools() {
-        let payloads = ledger.iter_live(pool_id).map(|(tag, _)| tag.payload_hash);
-        let needed = payloads.chain(ledger.iter_attached_blobs(pool_id)).chain([base.hash]);
-        let needed = needed.chain(ledger.iter_bundles(&pool_id));
         let problems = core.list_pool_problems(&pool_id);
+        if problems.contains(&PoolProblem::UpgradeRequired) && ledger.requires_upgrade(&pool_id) {
+            continue;
+        } else if ledger.requires_upgrade(&pool_id) && !is_missing(&base.hash) {
+            return Err(format!(
+                "reports {problems:?} for pool {pool_id:?}, which requires an upgrade"
+            ));
+        }
         let named = problems.iter().map(|problem| match problem {
             PoolProblem::PayloadUnavailable(hash) | PoolProblem::BaseUnavailable(hash) => {
                 Some(*hash)
             }
             _ => None,
         });
-        let expected: BTreeSet<_> = needed.filter(is_missing).map(Some).collect();
+        let expected: BTreeSet<_> =
+            ledger.iter_blobs(pool_id).filter(is_missing).map(Some).collect();
         if named.collect::<BTreeSet<_>>() != expected {
             return Err(format!(
                 "reports {problems:?} for pool {pool_id:?}, but lacks {expected:?}"
@@ -70,14 +77,14 @@ impl World {
             let live = ledger.iter_live(pool_id).map(|(_, entry)| entry);
             let mut set: Vec<_> = live.filter(|entry| is_available(entry.payload_hash)).collect();
             set.sort_unstable_by_key(|entry| entry.contribution_id);
-            for hash in ledger.iter_attached_blobs(pool_id).chain(ledger.iter_bundles(&pool_id)) {
+            for hash in ledger.iter_blobs(pool_id) {
                 is_available(hash);
             }
-            if is_available(base.hash) {
+            if is_available(base.hash) && !ledger.requires_upgrade(&pool_id) {
                 sets.insert(pool_id, set);
             }
         }
-        FinalState { sets, blobs, lost_blobs }
+        FinalState { sets, blobs, lost_blobs, retained: self.list_retained_blobs(ledger) }
     }
 
     /// Returns the final state if all running nodes have the same records.
@@ -148,8 +155,13 @@ impl World {
                 Some(_) => {}
             }
         }
+        let ledger = &process.observation.ledger;
+        let mut served = process.pools.iter().filter(|(_, pool)| pool.get_served().is_some());
+        if let Some((pool_id, _)) = served.find(|(pool_id, _)| ledger.requires_upgrade(pool_id)) {
+            return Err(format!("serves pool {pool_id:?}, which requires an upgrade"));
+        }
         let mut pool_ids = process.pools.keys();
-        match pool_ids.find(|pool_id| process.observation.ledger.is_pool_deleted(pool_id)) {
+        match pool_ids.find(|pool_id| ledger.is_pool_deleted(pool_id)) {
             Some(pool_id) => Err(format!("serves the deleted pool {pool_id:?}")),
             None => Ok(()),
         }
@@ -209,13 +221,23 @@ impl World {
         let disk = &self.hosts[node].disk;
         // Corruption that nothing reads stays until the next scrub.
         let is_scrubbed = self.scenario.scrub_interval.as_secs() <= 60;
+        let mut evictable_size = 0;
         for (file_id, file) in &disk.files {
             let (Name::Partial(hash) | Name::Final(hash)) = file.name else {
                 return Err(format!("keeps the upload {file_id}"));
             };
             let hash = file.content_hash.unwrap_or(hash);
             let is_needed = state.blobs.contains(&hash);
-            if !is_needed && !state.lost_blobs.contains(&hash) || disk.iter_copies(hash).count() > 1
+            let is_kept = is_needed
+                || state.lost_blobs.contains(&hash)
+                || state.retained.kept.contains(&hash);
+            evictable_size += if is_kept { 0 } else { file.size };
+            if evictable_size > self.scenario.retention.max_size {
+                return Err(format!(
+                    "retains at least {evictable_size} bytes, which exceeds its limit"
+                ));
+            } else if !is_kept && !state.retained.evictable.contains(&hash)
+                || disk.iter_copies(hash).count() > 1
             {
                 return Err(format!("keeps the unneeded file {file_id} of blob {hash:?}"));
             } else if is_needed && (!file.is_durable() || is_scrubbed && !file.is_intact()) {
@@ -238,11 +260,17 @@ impl World {
                 .as_ref()
                 .is_some_and(|process| process.links.contains_key(link))
         };
+        let retained = state.retained.kept.union(&state.retained.evictable);
+        let damaged = retained.filter(|hash| {
+            core.get_transfer_idle_time(hash).is_some()
+                && !self.hosts.iter().any(|host| host.disk.has_intact_copy(**hash))
+        });
+        let lost_count = damaged.chain(&state.lost_blobs).collect::<BTreeSet<_>>().len();
         let counts = [
             ("writes", core.count_writes()),
             ("leases", core.count_leases()),
             ("unanswered refreshes or queries", process.observation.requests.len()),
-            ("transfers", core.count_blobs().1.saturating_sub(state.lost_blobs.len())),
+            ("transfers", core.count_blobs().1.saturating_sub(lost_count)),
             (
                 "links that only the driver or the core knows",
                 core.count_links().abs_diff(process.links.len()),
@@ -258,7 +286,7 @@ impl World {
             ),
         ];
         // The search for a lost blob opens temporary links forever.
-        let checked_count = if state.lost_blobs.is_empty() { counts.len() } else { 5 };
+        let checked_count = if lost_count == 0 { counts.len() } else { 5 };
         match counts[..checked_count].iter().find(|(_, count)| *count > 0) {
             Some((name, count)) => Err(format!("has {count} {name}")),
             None => Ok(()),

@@ -23,7 +23,10 @@ pub(super) fn check_reported_state(process: &Process) -> Result<(), String> {
         if !ledger.pins.iter_live(*pool_id).map(|(tag, _)| tag).eq(pins.iter().copied()) {
             return Err(format!("reports the pins {pins:?}, unlike its records"));
         }
-        if pool.get_files().map(|(_, files)| files.bundle.hash) != ledger.get_bundle(pool_id) {
+        // Concurrent bundles are all listed, in the same order everywhere.
+        let mut seen_hashes = BTreeSet::new();
+        let bundles = ledger.iter_bundles(pool_id).filter(|hash| seen_hashes.insert(*hash));
+        if !pool.iter_files().map(|(_, files)| files.bundle.hash).eq(bundles) {
             return Err(format!("reports other files of pool {pool_id:?} than its records have"));
         }
     }

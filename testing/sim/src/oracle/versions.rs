@@ -42,7 +42,7 @@ fn subtract_sets<'a>(
     set.iter().filter(|entry| !contains_id(other, &entry.contribution_id))
 }
 
-fn contains_id(set: &[Contribution], contribution_id: &Hash) -> bool {
+pub(super) fn contains_id(set: &[Contribution], contribution_id: &Hash) -> bool {
     set.binary_search_by_key(contribution_id, |entry| entry.contribution_id).is_ok()
 }
 
@@ -204,6 +204,12 @@ impl World {
         }
         if !ledger.get_base(&pool_id).is_some_and(|base| self.is_blob_present(node, base.hash)) {
             return Err((Check::PublishedWithPayload, "without its record or base".to_owned()));
+        }
+        if ledger.requires_upgrade(&pool_id) {
+            return Err((
+                Check::RetractionIsFinal,
+                "with a record that it cannot interpret".to_owned(),
+            ));
         }
         for entry in set {
             if !get_tag(entry).is_some_and(|tag| ledger.is_live(&tag)) {

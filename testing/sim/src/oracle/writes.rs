@@ -10,6 +10,8 @@ use mergemesh_protocol::{REPLICA_COUNT, RequestId, WriteAck, WriteError, WriteRe
 use mergemesh_types::{Hash, derive_contribution_id};
 
 use super::{
+    Oracle,
+    deletions::StartState,
     durability::Subject,
     ledger::{PinTag, Tag, hash_tokens},
 };
@@ -39,6 +41,7 @@ struct QuorumLoss {
 pub(super) struct PendingWrite {
     attempt: Attempt,
     start_time: Duration,
+    start_state: StartState,
     quorum_loss: Option<QuorumLoss>,
     /// Whether its node has reached fewer than three nodes for longer than a refusal may take.
     is_refusal_overdue: bool,
@@ -90,12 +93,17 @@ fn is_origin(request: &WriteRequest, operation: &Operation) -> bool {
                 && *contribution_id == derive_contribution_id(payload_hash, *revision)
         }
         (
-            WriteRequest::Retract { pool_id, contribution_id, requester },
+            WriteRequest::Retract { pool_id, contribution_id, .. },
             Operation::RestrictResubmission { pool_id: record_pool_id, payload_hash, revision },
         ) => {
-            requester.is_admin
-                && pool_id == record_pool_id
+            pool_id == record_pool_id
                 && *contribution_id == derive_contribution_id(payload_hash, *revision)
+        }
+        (WriteRequest::SoftDeletePool { pool_id, .. }, Operation::SoftDeletePool(deletion)) => {
+            *pool_id == deletion.pool_id
+        }
+        (&WriteRequest::RestorePool { pool_id, revision, .. }, Operation::RestorePool { .. }) => {
+            *operation == Operation::RestorePool { pool_id, revision }
         }
         (WriteRequest::SetFiles(files), Operation::SetFiles(stored)) => files == stored,
         (WriteRequest::Revoke(revocation), Operation::Revoke(stored)) => revocation == stored,
@@ -110,6 +118,7 @@ fn is_origin(request: &WriteRequest, operation: &Operation) -> bool {
 impl World {
     pub fn observe_write(&mut self, request_id: RequestId, attempt: Attempt) {
         let write = PendingWrite {
+            start_state: self.read_start_state(attempt.node, &attempt.request),
             attempt,
             start_time: self.now,
             quorum_loss: None,
@@ -140,7 +149,33 @@ impl World {
             let message = format!("node{node} created {record:?} without a pending write");
             return self.report_violation(Check::RefusedWriteInvisible, message);
         }
+        if let Some(operation) = operation {
+            self.check_new_operation(node, &origins, &operation);
+        }
         self.oracle.writes.unconfirmed_records.push((record.clone(), origins));
+    }
+
+    fn check_new_operation(
+        &mut self,
+        node: usize,
+        origins: &BTreeSet<RequestId>,
+        operation: &Operation,
+    ) {
+        if let Operation::SoftDeletePool(deletion) = operation {
+            self.observe_deletion(node, deletion.pool_id, deletion.revision);
+        }
+        let Some(process) = &self.hosts[node].process else { return };
+        let Oracle { writes, rights, .. } = &mut self.oracle;
+        let results = origins.iter().map(|request_id| {
+            let request = &writes.pending[request_id].attempt.request;
+            rights.check_operation(&process.observation.ledger, request, operation)
+        });
+        if let Some(Err((check, reason))) = results.reduce(Result::or) {
+            self.report_violation(
+                check,
+                format!("node{node} created {operation:?}, although {reason}"),
+            );
+        }
     }
 
     /// Returns the attempt that `result` answers.
@@ -200,16 +235,19 @@ impl World {
         let subject = match write.attempt.request {
             WriteRequest::CreatePool { base, .. } => {
                 let ledger = &self.oracle.ledger;
-                let is_known = ledger.get_base(&ack.subject_id) == Some(base)
-                    || ledger.is_pool_deleted(&ack.subject_id);
+                let is_known =
+                    ledger.get_definition(&ack.subject_id).is_some_and(|it| it.base == base);
                 is_known.then_some(Subject::Pool(ack.subject_id))
             }
             WriteRequest::SetFiles(ref files) => {
                 Some(Subject::Files { pool_id: files.pool_id, bundle_hash: files.bundle.hash })
             }
-            WriteRequest::PurgePool { pool_id, .. } => Some(Subject::Deletion(pool_id)),
-            WriteRequest::SoftDeletePool { .. } | WriteRequest::RestorePool { .. } => {
-                unreachable!("the workload only purges pools")
+            WriteRequest::PurgePool { pool_id, .. } => Some(Subject::Purge(pool_id)),
+            WriteRequest::SoftDeletePool { pool_id, revision } => {
+                Some(Subject::Deletion { pool_id, revision })
+            }
+            WriteRequest::RestorePool { pool_id, revision, .. } => {
+                Some(Subject::Restore { pool_id, revision })
             }
             WriteRequest::Revoke(ref revocation) => {
                 Some(Subject::Revocation(hash_tokens(&revocation.tokens)))
@@ -236,7 +274,16 @@ impl World {
             let message = format!("{:?} got {ack:?}", write.attempt.request);
             return self.report_violation(Check::CorrectResponse, message);
         };
-        self.check_ack(subject, ack, write.attempt.first_byte_time);
+        let Attempt { node, ref request, first_byte_time, .. } = write.attempt;
+        self.check_ack(subject, ack, first_byte_time, true);
+        for restored in self.list_restored_content(node, request, &write.start_state) {
+            self.check_ack(restored, ack, first_byte_time, false);
+        }
+        if let Some(pool_id) = subject.get_pool_id()
+            && !matches!(subject, Subject::Deletion { .. } | Subject::Purge(_))
+        {
+            self.check_namesakes(pool_id, &write.start_state, ack);
+        }
         let replicas = self.hosts.iter().filter(|host| ack.replicas.contains(&host.disk.node_id));
         let region_count = replicas.map(|host| &host.region).collect::<BTreeSet<_>>().len();
         if self.is_fault_free_since(write.start_time)
@@ -272,6 +319,12 @@ impl World {
                 self.report.late_refusal_count += u64::from(duration > REFUSAL_TIMEOUT);
             }
             (WriteError::OutcomeUnknown { .. }, _) => self.report.unknown_outcome_count += 1,
+            (WriteError::PayloadsGone(gone), _) if self.is_fault_free_since(write.start_time) => {
+                let is_held = |hash| self.hosts.iter().any(|host| host.disk.has_intact_copy(hash));
+                if gone.0.iter().any(|(hash, _)| is_held(*hash)) {
+                    self.report_violation(Check::CorrectResponse, message);
+                }
+            }
             (WriteError::Retracted { contribution_id, .. }, WriteRequest::Push { pool_id, .. }) => {
                 let tag = self.oracle.get_tag(*pool_id, contribution_id);
                 if !tag.is_some_and(|tag| self.oracle.ledger.is_removed(&tag)) {

@@ -1,18 +1,21 @@
 //! What the clients ask for.
 
 mod admin;
+mod pools;
 
 use std::time::Duration;
 
-use mergemesh_crdt::{Pin, PoolDefinition};
+use mergemesh_crdt::Pin;
 use mergemesh_protocol::{Requester, WriteAck, WriteRequest};
 use mergemesh_types::{BlobRef, Hash, Weight, derive_contribution_id};
 use rand::{RngExt, seq::IndexedRandom};
 
+pub(crate) use self::pools::is_recipe_supported;
 use crate::{clients::Attempt, world::World};
 
 const RETRY_COUNT: u32 = 3;
 const TEAM_COUNT: u32 = 3;
+const ADMIN_TEAM: u32 = 0;
 /// Convergence is promised only while the missing bytes fit through a link, so all payloads
 /// together take this long on the slowest one.
 const TOTAL_TRANSFER_SECONDS: f64 = 5.0;
@@ -47,7 +50,7 @@ pub(crate) struct Push {
 }
 
 fn create_requester(team: u32) -> Requester {
-    Requester { team: format!("team{team}"), is_admin: team == 0 }
+    Requester { team: format!("team{team}"), is_admin: team == ADMIN_TEAM }
 }
 
 impl Push {
@@ -67,8 +70,8 @@ impl Push {
 impl Workload {
     pub fn record_ack(&mut self, attempt: &Attempt, ack: &WriteAck, time: Duration) {
         match attempt.request {
-            WriteRequest::CreatePool { .. } if !self.pool_ids.contains(&ack.subject_id) => {
-                self.pool_ids.push(ack.subject_id);
+            WriteRequest::CreatePool { .. } | WriteRequest::RestorePool { .. } => {
+                self.add_pool(ack.subject_id)
             }
             WriteRequest::PurgePool { pool_id, .. } => self.pool_ids.retain(|id| *id != pool_id),
             _ => {}
@@ -78,6 +81,12 @@ impl Workload {
             subject_id: ack.subject_id,
             time,
         });
+    }
+
+    fn add_pool(&mut self, pool_id: Hash) {
+        if !self.pool_ids.contains(&pool_id) {
+            self.pool_ids.push(pool_id);
+        }
     }
 
     pub fn get_latest_payload(&self) -> Option<Hash> {
@@ -156,9 +165,7 @@ impl World {
             }
             (35..45, Some(push)) => self.resubmit_payload(push),
             (45..47, _) => self.create_pools(),
-            (47, _) if self.draw_bool(0.5) => {
-                self.send_with_duplicates(WriteRequest::PurgePool { pool_id, revision: None });
-            }
+            (47 | 65 | 66, _) => self.delete_pool(pool_id),
             (48..50, _) => {
                 let (node, is_query) = (self.draw_node(), self.rng.random());
                 self.send_lookup(node, is_query);
@@ -171,23 +178,6 @@ impl World {
             (52, _) if !self.scenario.is_scale_test => self.start_retraction_stream(pool_id),
             (53..65, _) => self.draw_admin_request(pool_id),
             _ => drop(self.push_new_payload(pool_id)),
-        }
-    }
-
-    /// Creates a pool, or several at once whose names and recipes may collide.
-    fn create_pools(&mut self) {
-        for _ in 0..self.rng.random_range(1..=2) {
-            let name = format!("pool{}", self.rng.random_range(0..3));
-            let base = self.workload.bases[self.rng.random_range(0..2)];
-            let recipe = base.hash.0.to_vec();
-            let definition = PoolDefinition { name, recipe, base, generation: 0 };
-            // A client may use a pool whose creation had an unknown outcome.
-            let pool_id = definition.compute_pool_id();
-            if self.draw_bool(0.1) && !self.workload.pool_ids.contains(&pool_id) {
-                self.workload.pool_ids.push(pool_id);
-            }
-            let PoolDefinition { name, recipe, .. } = definition;
-            self.send_with_duplicates(WriteRequest::CreatePool { name, recipe, base });
         }
     }
 
@@ -214,8 +204,10 @@ impl World {
     }
 
     fn resubmit_payload(&mut self, push: Push) {
-        self.send_with_duplicates(push.create_retraction());
-        let next = Push { revision: push.revision + 1, weight: self.draw_weight(), ..push };
+        let team = if self.draw_bool(0.8) { push.team } else { ADMIN_TEAM };
+        self.send_with_duplicates(Push { team, ..push }.create_retraction());
+        let team = if self.draw_bool(0.7) { push.team } else { self.draw_team() };
+        let next = Push { revision: push.revision + 1, weight: self.draw_weight(), team, ..push };
         self.workload.pushes.push(next);
         let revision = self.draw_bool(0.7).then_some(next.revision);
         let delay = self.draw_duration(0.01..5.0);
@@ -227,7 +219,8 @@ impl World {
         let gap = self.scenario.merge_time.mul_f64(self.rng.random_range(0.2..0.5));
         for index in 0..self.rng.random_range(20..60) {
             let payload = BlobRef { hash: Hash(self.rng.random()), size: SMALL_PAYLOAD_SIZE };
-            let push = Push { pool_id, payload, revision: 0, weight: Weight::ONE, team: 0 };
+            let push =
+                Push { pool_id, payload, revision: 0, weight: Weight::ONE, team: ADMIN_TEAM };
             self.send_later(Duration::ZERO, push.create_request(Some(0)), RETRY_COUNT);
             self.send_later(
                 Duration::from_secs(5) + gap * index,

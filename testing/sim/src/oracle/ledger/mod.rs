@@ -1,14 +1,19 @@
 //! What a set of records means, implemented independently of `mergemesh-crdt`'s fold.
 
+mod lifecycle;
 mod pins;
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashSet},
+    sync::Arc,
+};
 
-use mergemesh_crdt::{Operation, Record, RevokedTokens};
+use mergemesh_crdt::{Add, Operation, Pin, PoolDefinition, PoolFiles, Record, RevokedTokens};
 use mergemesh_types::{BlobRef, Contribution, Hash, Weight, derive_contribution_id};
 
-use self::pins::PinLedger;
 pub(crate) use self::pins::PinTag;
+use self::{lifecycle::Lifecycle, pins::PinLedger};
+use crate::workload::is_recipe_supported;
 
 #[derive(Clone, Default)]
 pub(crate) struct Ledger {
@@ -21,8 +26,10 @@ pub(crate) struct Ledger {
 
 #[derive(Clone, Default)]
 struct PoolEntry {
-    base: Option<BlobRef>,
-    is_deleted: bool,
+    definition: Option<Arc<PoolDefinition>>,
+    lifecycle: Lifecycle,
+    /// How many pushes, pins, files and removals of those the pool has.
+    content_record_count: usize,
     elements: BTreeMap<Hash, Element>,
     /// The hashes of the bundles of config files, by their records' sort keys.
     bundles: BTreeMap<(u64, Hash), Hash>,
@@ -33,6 +40,8 @@ struct Element {
     /// The prevailing add of the highest revision.
     add: Option<AddEntry>,
     retracted_revision: Option<u32>,
+    /// The highest revision that an admin has retracted.
+    restricted_revision: Option<u32>,
 }
 
 #[derive(Clone, Copy)]
@@ -61,13 +70,30 @@ impl Ledger {
         if !self.record_ids.insert(record.get_id().get_prefix()) {
             return false;
         }
-        match record.decode_operation() {
-            Some(Operation::CreatePool(definition)) => {
-                self.pools.entry(definition.compute_pool_id()).or_default().base =
-                    Some(definition.base);
-            }
+        let operation = record.decode_operation();
+        if let Some(
+            Operation::Add(Add { pool_id, .. })
+            | Operation::Retract { pool_id, .. }
+            | Operation::SetFiles(PoolFiles { pool_id, .. })
+            | Operation::Pin(Pin { pool_id, .. })
+            | Operation::Unpin { pool_id, .. },
+        ) = &operation
+        {
+            self.pools.entry(*pool_id).or_default().content_record_count += 1;
+        }
+        match operation {
+            Some(Operation::CreatePool(definition)) => self.apply_creation(definition),
             Some(Operation::PurgePool { pool_id }) => {
-                self.pools.entry(pool_id).or_default().is_deleted = true;
+                self.get_lifecycle_mut(pool_id).is_purged = true
+            }
+            Some(Operation::SoftDeletePool(deletion)) => {
+                let lifecycle = self.get_lifecycle_mut(deletion.pool_id);
+                lifecycle.deleted_revision =
+                    lifecycle.deleted_revision.max(Some(deletion.revision));
+            }
+            Some(Operation::RestorePool { pool_id, revision }) => {
+                let lifecycle = self.get_lifecycle_mut(pool_id);
+                lifecycle.restored_revision = lifecycle.restored_revision.max(Some(revision));
             }
             Some(Operation::Add(add)) => {
                 let (revision, sort_key) = (add.revision, record.get_sort_key());
@@ -81,6 +107,10 @@ impl Ledger {
                     element.add =
                         Some(AddEntry { revision, sort_key, contribution_id, weight: add.weight });
                 }
+            }
+            Some(Operation::RestrictResubmission { pool_id, payload_hash, revision }) => {
+                let element = self.get_element_mut(pool_id, payload_hash);
+                element.restricted_revision = element.restricted_revision.max(Some(revision));
             }
             Some(Operation::Retract { pool_id, payload_hash, revision, .. }) => {
                 let element = self.get_element_mut(pool_id, payload_hash);
@@ -97,9 +127,34 @@ impl Ledger {
             Some(Operation::Unpin { pool_id, name, set_digest, revision }) => {
                 self.pins.apply_unpin(PinTag::new(pool_id, &name, set_digest, revision));
             }
-            _ => {}
+            None => {
+                // A timestamp, a kind and a pool id start every record of a newer release.
+                if let Ok((_, _, pool_id)) =
+                    postcard::from_bytes::<(u64, u32, Hash)>(record.as_bytes())
+                {
+                    self.get_lifecycle_mut(pool_id).has_unknown_record = true;
+                }
+            }
         }
         true
+    }
+
+    fn apply_creation(&mut self, definition: PoolDefinition) {
+        let (pool_id, mut is_superseded) = (definition.compute_pool_id(), false);
+        for pool in self.pools.values_mut() {
+            if let Some(other) = &pool.definition
+                && (&other.name, &other.recipe) == (&definition.name, &definition.recipe)
+            {
+                pool.lifecycle.is_superseded |= other.generation < definition.generation;
+                is_superseded |= other.generation > definition.generation;
+            }
+        }
+        let pool = self.pools.entry(pool_id).or_default();
+        (pool.definition, pool.lifecycle.is_superseded) = (Some(definition.into()), is_superseded);
+    }
+
+    fn get_lifecycle_mut(&mut self, pool_id: Hash) -> &mut Lifecycle {
+        &mut self.pools.entry(pool_id).or_default().lifecycle
     }
 
     fn get_element_mut(&mut self, pool_id: Hash, payload_hash: Hash) -> &mut Element {
@@ -110,17 +165,51 @@ impl Ledger {
         self.pools.get(&tag.pool_id)?.elements.get(&tag.payload_hash)
     }
 
+    pub fn has_record(&self, record: &Record) -> bool {
+        self.record_ids.contains(&record.get_id().get_prefix())
+    }
+
     pub fn has_same_records(&self, other: &Self) -> bool {
         self.record_ids == other.record_ids
     }
 
+    pub fn get_lifecycle(&self, pool_id: &Hash) -> Lifecycle {
+        self.pools.get(pool_id).map(|pool| pool.lifecycle).unwrap_or_default()
+    }
+
     pub fn is_pool_deleted(&self, pool_id: &Hash) -> bool {
-        self.pools.get(pool_id).is_some_and(|pool| pool.is_deleted)
+        self.get_lifecycle(pool_id).is_deleted()
+    }
+
+    /// Returns whether the pool has a recipe or a record of a newer release.
+    pub fn requires_upgrade(&self, pool_id: &Hash) -> bool {
+        self.get_lifecycle(pool_id).has_unknown_record
+            || !self.get_definition(pool_id).is_none_or(is_recipe_supported)
+    }
+
+    pub fn count_content_records(&self, pool_id: &Hash) -> usize {
+        self.pools.get(pool_id).map_or(0, |pool| pool.content_record_count)
+    }
+
+    /// Returns the definition also if the pool is deleted.
+    pub fn get_definition(&self, pool_id: &Hash) -> Option<&PoolDefinition> {
+        self.pools.get(pool_id)?.definition.as_deref()
+    }
+
+    pub fn iter_definitions(&self) -> impl Iterator<Item = (Hash, &PoolDefinition)> {
+        self.pools
+            .iter()
+            .filter_map(|(pool_id, pool)| Some((*pool_id, pool.definition.as_deref()?)))
     }
 
     /// Returns `None` if the pool is unknown or deleted.
     pub fn get_base(&self, pool_id: &Hash) -> Option<BlobRef> {
-        self.pools.get(pool_id).filter(|pool| !pool.is_deleted)?.base
+        Some(self.get_definition(pool_id).filter(|_| !self.is_pool_deleted(pool_id))?.base)
+    }
+
+    /// Iterates over the pool ids that some record names, and none purges.
+    pub fn iter_unpurged_pools(&self) -> impl Iterator<Item = Hash> {
+        self.pools.iter().filter(|(_, pool)| !pool.lifecycle.is_purged).map(|(pool_id, _)| *pool_id)
     }
 
     /// Iterates over the id and the base of each pool that exists.
@@ -133,18 +222,27 @@ impl Ledger {
         self.pools.get(pool_id).into_iter().flat_map(|pool| pool.bundles.values().copied())
     }
 
-    pub fn get_bundle(&self, pool_id: &Hash) -> Option<Hash> {
-        self.iter_bundles(pool_id).next()
-    }
-
-    /// Iterates over the hashes of the pool's bundle, and of its pins' manifests and models.
-    pub fn iter_attached_blobs(&self, pool_id: Hash) -> impl Iterator<Item = Hash> {
-        self.pins.iter_live(pool_id).flat_map(|(_, blobs)| blobs).chain(self.get_bundle(&pool_id))
+    /// Iterates over the hashes of the pool's base, bundles, live pins and live payloads.
+    pub fn iter_blobs(&self, pool_id: Hash) -> impl Iterator<Item = Hash> {
+        let base = self.get_definition(&pool_id).map(|definition| definition.base.hash);
+        (base.into_iter().chain(self.iter_bundles(&pool_id)))
+            .chain(self.pins.iter_live(pool_id).flat_map(|(_, blobs)| blobs))
+            .chain(self.iter_live(pool_id).map(|(tag, _)| tag.payload_hash))
     }
 
     pub fn is_retracted(&self, tag: &Tag) -> bool {
         self.get_element(tag)
             .is_some_and(|element| element.retracted_revision >= Some(tag.revision))
+    }
+
+    pub fn is_retracted_by_admin(&self, tag: &Tag) -> bool {
+        self.get_element(tag)
+            .is_some_and(|element| element.restricted_revision >= Some(tag.revision))
+    }
+
+    /// Returns whether the tag is the highest revision that was pushed, retracted or not.
+    pub fn has_add(&self, tag: &Tag) -> bool {
+        self.get_added_revision(tag) == Some(tag.revision)
     }
 
     /// Returns whether the tag is retracted, or superseded by a resubmission.
@@ -153,7 +251,7 @@ impl Ledger {
     }
 
     pub fn is_live(&self, tag: &Tag) -> bool {
-        self.get_added_revision(tag) == Some(tag.revision) && !self.is_retracted(tag)
+        self.has_add(tag) && !self.is_retracted(tag)
     }
 
     fn get_added_revision(&self, tag: &Tag) -> Option<u32> {

@@ -1,0 +1,63 @@
+//! A node that cannot store records or write models is not ready.
+
+use mergemesh_crdt::{Operation, Record};
+use mergemesh_types::{Hash, derive_contribution_id};
+
+use super::Observation;
+use crate::{Check, world::World};
+
+/// Fewer failures in a row may be a shortage of space that a deletion is about to end.
+const MAX_FULL_DISK_MERGES: u32 = 3;
+
+impl Observation {
+    pub(super) fn record_storage_failure(&mut self, records: &[Record]) {
+        let missing = records.iter().filter(|record| !self.ledger.has_record(record));
+        self.unstored_records.extend(missing.map(|record| (*record.get_id(), record.clone())));
+    }
+
+    /// Iterates over the pool's contribution ids whose retraction the node has failed to store.
+    pub(super) fn iter_unstored_retractions(&self, pool_id: Hash) -> impl Iterator<Item = Hash> {
+        self.unstored_records.values().filter_map(move |record| {
+            match record.decode_operation()? {
+                Operation::Retract { pool_id: id, payload_hash, revision, .. } if id == pool_id => {
+                    Some(derive_contribution_id(&payload_hash, revision))
+                }
+                _ => None,
+            }
+        })
+    }
+
+    /// Returns whether the node has failed to store a record that may remove something from the pool.
+    pub(super) fn has_unstored_removal(&self, pool_id: Hash) -> bool {
+        self.unstored_records.values().any(|record| match record.decode_operation() {
+            Some(Operation::Retract { pool_id: id, .. } | Operation::PurgePool { pool_id: id }) => {
+                id == pool_id
+            }
+            Some(Operation::SoftDeletePool(deletion)) => deletion.pool_id == pool_id,
+            Some(Operation::Add(add)) => add.pool_id == pool_id && add.revision > 0,
+            Some(_) => false,
+            None => true,
+        })
+    }
+}
+
+impl World {
+    pub(super) fn check_ready_node(&mut self, node: usize) {
+        let process = self.hosts[node].process.as_ref();
+        let Some(process) = process.filter(|process| process.core.is_ready()) else { return };
+        let (core, ledger) = (&process.core, &process.observation.ledger);
+        // A pool that has stopped for another reason would not be published on an empty disk either.
+        let lacks_model_space = process.pools.iter().any(|(pool_id, pool)| {
+            pool.full_disk_count >= MAX_FULL_DISK_MERGES
+                && !ledger.requires_upgrade(pool_id)
+                && ledger.get_base(pool_id).is_some_and(|base| core.get_file(&base.hash).is_some())
+        });
+        let unstored_count = process.observation.unstored_records.len();
+        if lacks_model_space || unstored_count > 0 {
+            let message = format!(
+                "node{node} is ready; unstored_count: {unstored_count}, lacks_model_space: {lacks_model_space}"
+            );
+            self.report_violation(Check::Readiness, message);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! What a request may destroy or take over, by what its entry node had stored.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use mergemesh_crdt::Operation;
+use mergemesh_protocol::WriteRequest;
+
+use super::{Ledger, ledger::Tag};
+use crate::Check;
+
+#[derive(Default)]
+pub(super) struct Rights {
+    /// The teams that pushed each tag through a node that knew of no earlier push.
+    owners: BTreeMap<Tag, BTreeSet<String>>,
+}
+
+impl Rights {
+    /// Checks a new record of `request`. `ledger` has the records of its entry node.
+    pub fn check_operation(
+        &mut self,
+        ledger: &Ledger,
+        request: &WriteRequest,
+        operation: &Operation,
+    ) -> Result<(), (Check, &'static str)> {
+        let is_owner = |owners: &BTreeMap<_, BTreeSet<_>>, tag: Tag, team: &String| {
+            owners.get(&tag).is_some_and(|teams| teams.contains(team))
+        };
+        match (request, operation) {
+            (WriteRequest::Push { requester, .. }, Operation::Add(add)) => {
+                let (pool_id, payload_hash) = (add.pool_id, add.payload.hash);
+                let tag = Tag { pool_id, payload_hash, revision: add.revision };
+                if ledger.is_live(&tag) {
+                    return Ok(());
+                }
+                self.owners.entry(tag).or_default().insert(add.team.clone());
+                let previous = add.revision.checked_sub(1).map(|revision| Tag { revision, ..tag });
+                let Some(previous) = previous else { return Ok(()) };
+                if !requester.is_admin && ledger.is_retracted_by_admin(&previous) {
+                    return Err((Check::TeamRights, "an admin has retracted these bytes"));
+                } else if requester.is_admin
+                    && ledger.has_add(&previous)
+                    && !is_owner(&self.owners, previous, &add.team)
+                {
+                    return Err((Check::TeamRights, "it takes the entry from its team"));
+                }
+            }
+            (
+                WriteRequest::Retract { requester, .. },
+                &Operation::Retract { pool_id, payload_hash, revision, .. },
+            ) => {
+                let tag = Tag { pool_id, payload_hash, revision };
+                if !requester.is_admin && !is_owner(&self.owners, tag, &requester.team) {
+                    return Err((Check::TeamRights, "another team pushed these bytes first"));
+                }
+            }
+            (WriteRequest::Retract { requester, .. }, _) if !requester.is_admin => {
+                return Err((Check::TeamRights, "only an admin restricts resubmissions"));
+            }
+            (
+                WriteRequest::SoftDeletePool { pool_id, revision }
+                | WriteRequest::PurgePool { pool_id, revision: Some(revision) },
+                _,
+            ) if ledger.get_lifecycle(pool_id).get_revision() != *revision => {
+                return Err((Check::DelayedRequest, "the pool has been restored since"));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}

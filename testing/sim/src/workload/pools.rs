@@ -1,0 +1,74 @@
+//! Requests that create, delete, restore and purge pools.
+
+use std::collections::BTreeSet;
+
+use mergemesh_crdt::PoolDefinition;
+use mergemesh_protocol::WriteRequest;
+use mergemesh_types::Hash;
+use rand::RngExt;
+
+use crate::world::World;
+
+/// Ends the recipes that only a newer release can merge.
+const NEWER_RECIPE_SUFFIX: &[u8] = b"newer release";
+
+pub(crate) fn is_recipe_supported(definition: &PoolDefinition) -> bool {
+    !definition.recipe.ends_with(NEWER_RECIPE_SUFFIX)
+}
+
+impl World {
+    /// Creates a pool, or several at once whose names and recipes may collide.
+    pub(super) fn create_pools(&mut self) {
+        for _ in 0..self.rng.random_range(1..=2) {
+            let name = format!("pool{}", self.rng.random_range(0..3));
+            let base = self.workload.bases[self.rng.random_range(0..2)];
+            let mut recipe = base.hash.0.to_vec();
+            if self.draw_bool(0.05) {
+                recipe.extend(NEWER_RECIPE_SUFFIX);
+            }
+            let definition = PoolDefinition { name, recipe, base, generation: 0 };
+            // A client may use a pool whose creation had an unknown outcome.
+            if self.draw_bool(0.1) {
+                self.workload.add_pool(definition.compute_pool_id());
+            }
+            self.send_creation(definition);
+        }
+    }
+
+    fn send_creation(&mut self, PoolDefinition { name, recipe, base, .. }: PoolDefinition) {
+        self.send_with_duplicates(WriteRequest::CreatePool { name, recipe, base });
+    }
+
+    /// Deletes the pool at the revision that a random node reports. Later, the client may restore
+    /// it, purge it, or create a pool of that name, while duplicates of the deletion still arrive.
+    pub(super) fn delete_pool(&mut self, pool_id: Hash) {
+        let node = self.draw_node();
+        let ledger = &self.hosts[node].disk.log.ledger;
+        let Some(mut definition) = ledger.get_definition(&pool_id).cloned() else { return };
+        let revision = ledger.get_lifecycle(&pool_id).get_revision();
+        let purge = WriteRequest::PurgePool { pool_id, revision: Some(revision) };
+        if self.draw_bool(0.2) {
+            self.send_with_duplicates(purge.clone());
+        } else {
+            self.send_with_duplicates(WriteRequest::SoftDeletePool { pool_id, revision });
+        }
+        for _ in 0..self.rng.random_range(0..=2) {
+            let delay = self.draw_duration(0.2..40.0);
+            let request = match self.rng.random_range(0..10) {
+                0 => purge.clone(),
+                kind @ 1..4 => {
+                    if kind == 1 {
+                        definition.base = self.workload.bases[self.rng.random_range(0..2)];
+                        definition.recipe = definition.base.hash.0.to_vec();
+                    }
+                    let PoolDefinition { name, recipe, base, .. } = definition.clone();
+                    WriteRequest::CreatePool { name, recipe, base }
+                }
+                _ => {
+                    WriteRequest::RestorePool { pool_id, revision, skipped_blobs: BTreeSet::new() }
+                }
+            };
+            self.schedule_task(delay, move |world| world.send_with_duplicates(request));
+        }
+    }
+}
