@@ -38,7 +38,7 @@ unpin's pin, and a duplicate's prevailing add. Independently, a generation impli
 directories that are already in that state.
 
 A restore reuses the pool id, which the first design missed: a merge from before the deletion could finish after the restore and be
-published in place of the new job's result. Job numbers are now unique in a process, and the driver drops such a result.
+published in place of the new job's result. The driver now drops a result that is not from the pool's current merger.
 
 ## Config files
 
