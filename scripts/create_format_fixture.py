@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Archives a small data directory that a released binary wrote, with that binary's responses.
 
-The system test `upgrade` opens each archive in crates/cli/tests/fixtures with the current build, and
-requires the same responses. It needs the packages in python/requirements-dev.txt.
+The system test `upgrade` opens each archive in crates/cli/tests/fixtures with the current build,
+and requires the same responses. It needs the packages in python/requirements-dev.txt.
 """
 
 import argparse
