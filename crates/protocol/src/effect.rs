@@ -91,7 +91,7 @@ pub enum Effect {
 #[derive(Clone, Debug)]
 pub struct MergeJob {
     pub pool_id: Hash,
-    /// Counts the pool's jobs since the start of the process.
+    /// Counts the jobs of all pools, so that a restored pool never reuses a number.
     pub number: u64,
     pub definition: PoolDefinition,
     /// [`Core::get_file`](crate::Core::get_file) locates the payloads.

@@ -107,6 +107,7 @@ pub struct Core {
     pub(crate) leases: BTreeMap<(LinkId, u64), Lease>,
     pub(crate) blobs: Blobs,
     pub(crate) publishers: BTreeMap<Hash, Publisher>,
+    pub(crate) last_job_number: u64,
 }
 
 impl Core {
@@ -135,6 +136,7 @@ impl Core {
             leases: BTreeMap::new(),
             blobs: Blobs::default(),
             publishers: BTreeMap::new(),
+            last_job_number: 0,
             config,
         };
         core.restore_records(&restored.records);

@@ -302,6 +302,7 @@ impl Core {
                 self.blobs.is_unavailable(hash)
                     || publisher.retraction_time.is_some()
                         && self.is_transfer_idle(hash, RETRACTION_FETCH_TIMEOUT)
+                        && !self.has_holder(hash)
             };
             let omitted: Vec<_> =
                 publisher.awaited_blobs.iter().filter(is_given_up).copied().collect();
@@ -391,7 +392,8 @@ impl Core {
                 is_obsolete: false,
                 is_cancelled: false,
             });
-            publisher.job_number += 1;
+            self.last_job_number += 1;
+            publisher.job_number = self.last_job_number;
             let has_removal = publisher.changes.values().any(Option::is_none);
             publisher.apply_changes();
             self.effects.push_back(Effect::Merge(MergeJob {

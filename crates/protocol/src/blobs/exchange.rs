@@ -40,6 +40,14 @@ impl Core {
         (!present.is_empty()).then(|| Availability::Partial(present.clone()))
     }
 
+    /// Returns whether a peer has announced a chunk of the blob that this node lacks.
+    pub(crate) fn has_holder(&self, hash: &Hash) -> bool {
+        self.blobs.transfers.get(hash).is_some_and(|transfer| {
+            let missing = transfer.get_all_chunks() - &transfer.present;
+            transfer.holders.values().any(|holder| !holder.select_chunks(&missing).is_empty())
+        })
+    }
+
     /// Tells the peers for which `filter(link, is_remote_region)` holds.
     pub(super) fn broadcast_availability(
         &mut self,
