@@ -29,6 +29,7 @@ Feature flags would have put the defects into the product's source. They are sub
 file beside the data directory switches each on, so that the cluster is set up correctly first. With `skip-fsync` active
 from the start, the pool itself would be lost, and the run would fail for that reason instead of by `no-lost-write`.
 The wrong models overwrite the finished model file. That anchor survived the replacement of the merge engine unchanged.
+The substitutions were later [replaced by injection points](injected-defects.md).
 
 ## Bugs found
 
@@ -122,7 +123,7 @@ The product was unchanged. [The second review](#second-independent-review) judge
 
 | Case | Cause | Change |
 |---|---|---|
-| `withheld-payload` | The machine stalled: pushes took up to 20 s on both sides of the partition, and in two other clusters without faults. The scenario then killed the third replica, and the 4 pending writes were refused 0.3 to 3.3 s later. Promise 6 held, but the check counted from the upload. The stalled resource was not identified | `prompt-refusal` counts from the fault that leaves fewer than 3 nodes, if that comes during the write, and otherwise from the upload. This is looser in that one case, and is what the promise states |
+| `withheld-payload` | The machine stalled: pushes took up to 20 s on both sides of the partition, and in two other clusters without faults. The scenario then killed the third replica, and the 4 pending writes were refused 0.3 to 3.3 s later. Promise 6 held, but the check counted from the upload. The stalled resource was [later found to be the CPU](stalls-under-load.md) | `prompt-refusal` counts from the fault that leaves fewer than 3 nodes, if that comes during the write, and otherwise from the upload. This is looser in that one case, and is what the promise states |
 | `checkpoints` | The engine reads no sums if it lacks a payload to subtract, or if a rebuild reads fewer deltas. Unread damage is not counted. One log shows the first. The second is inferred for the heavy case, where 5 s of writes equal the set's size | A node that reads the checkpoint must count the damage. If it reads none, the flip is repeated on a new checkpoint, so each node must still detect one |
 | `steady-writes` | A retraction overtook the retries of its push. The error then canceled requests in flight, which are missing from the history. That probably explains the heavy case's 104 `refused-write-invisible` violations: the 5 that were traced were saved 2.7 s after the cancellation | A retraction waits for its push, and an error cancels no other request |
 
