@@ -53,6 +53,10 @@ fn classify_record(record: &Record) -> Option<Removal> {
     match operation {
         Operation::PurgePool { pool_id } => Some(Removal::Pool(pool_id)),
         Operation::SoftDeletePool(deletion) => Some(Removal::Pool(deletion.pool_id)),
+        // It accompanies a retraction, and is as urgent.
+        Operation::RestrictResubmission { pool_id, payload_hash, revision } => {
+            Some(Removal::Contribution { pool_id, payload_hash, revision })
+        }
         Operation::Unpin { .. } | Operation::Revoke(_) => Some(Removal::Access),
         _ => None,
     }
