@@ -150,7 +150,13 @@ impl Core {
         } else if publisher.is_withdrawn && publisher.unstored_removal_time.is_some() {
             return Some(PoolProblem::RemovalNotStored);
         } else if let Some(hash) = publisher.missing_base {
-            return self.blobs.is_unavailable(&hash).then_some(PoolProblem::BaseUnavailable(hash));
+            let lacks_space = self.lacks_space_for_blob(&hash);
+            let cause = if lacks_space {
+                PoolProblem::DiskFull
+            } else {
+                PoolProblem::BaseUnavailable(hash)
+            };
+            return self.blobs.is_unavailable(&hash).then_some(cause);
         }
         publisher.get_persistent_failure().map(|failure| match failure {
             MergeFailure::DiskFull => PoolProblem::DiskFull,

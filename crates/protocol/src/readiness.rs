@@ -35,7 +35,7 @@ pub enum NotReady {
 pub enum PoolProblem {
     #[error("the pool has a recipe or a record from a newer release; upgrade this node")]
     UpgradeRequired,
-    #[error("merges keep failing because the disk is full")]
+    #[error("the disk is full, so the base or the next model does not fit")]
     DiskFull,
     #[error("the node cannot store a retraction or a deletion that it has received")]
     RemovalNotStored,
@@ -82,7 +82,10 @@ impl Core {
                 || pool.pins.is_referenced(hash)
                 || pool.iter_files().any(|(_, files)| files.bundle.hash == *hash)
         };
-        let payloads = self.blobs.iter_unavailable().filter(is_in_pool);
+        let payloads = self
+            .blobs
+            .iter_unavailable()
+            .filter(|hash| is_in_pool(hash) && !self.lacks_space_for_blob(hash));
         let stop_cause = self.get_stop_cause(pool_id);
         stop_cause.into_iter().chain(payloads.map(PoolProblem::PayloadUnavailable)).collect()
     }

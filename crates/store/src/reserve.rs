@@ -167,12 +167,15 @@ impl Reserve {
     /// Returns the most that `purpose` may take from the record share and from the model share.
     fn get_allowance(&self, purpose: Purpose) -> (u64, u64) {
         let (records, models) = (self.record_share.load(Relaxed), self.model_share.load(Relaxed));
+        let other_records = records.saturating_sub(REMOVAL_SIZE);
+        let first_models = models.saturating_sub(self.next_model_size.load(Relaxed));
         match purpose {
             Purpose::Payload => (0, 0),
-            Purpose::Record => (records.saturating_sub(REMOVAL_SIZE), 0),
+            Purpose::Record => (other_records, 0),
             Purpose::Removal => (records, models),
-            Purpose::FirstModel => (0, models.saturating_sub(self.next_model_size.load(Relaxed))),
-            Purpose::NextModel => (records.saturating_sub(REMOVAL_SIZE), models),
+            // The records' share may have been refilled from what was set aside for this model.
+            Purpose::FirstModel => (other_records, first_models),
+            Purpose::NextModel => (other_records, models),
         }
     }
 

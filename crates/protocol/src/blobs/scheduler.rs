@@ -26,6 +26,7 @@ pub(super) struct Scheduler {
     /// Blobs to ask the neighbors about.
     pub new_wants: Vec<Hash>,
     pub is_dirty: bool,
+    pub shortage: super::space::Shortage,
 }
 
 #[derive(Default)]

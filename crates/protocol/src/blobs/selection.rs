@@ -89,6 +89,7 @@ impl Core {
     /// Returns whether the transfer stays in the queue.
     fn advance_transfer(&mut self, hash: Hash, pass: &mut Pass) -> bool {
         let is_offered = self.is_offered(&hash);
+        self.delay_transfer_during_shortage(hash);
         let Some(transfer) = self.blobs.transfers.get_mut(&hash) else { return false };
         match transfer.phase {
             _ if self.now < transfer.suspended_until => false,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use mergemesh_crdt::BlobUse;
 use mergemesh_types::{BlobFile, Hash};
 
-use super::transfer::{Phase, Transfer};
+use super::transfer::{Phase, SUSPENSION, Transfer};
 use crate::{Core, Effect};
 
 /// Covers a short merge, which borrows space.
@@ -19,18 +19,27 @@ const MIN_SPACE_WAIT: Duration = Duration::from_millis(500);
 /// to answer within 5 s.
 pub const MAX_SPACE_WAIT: Duration = Duration::from_secs(3);
 
-impl Transfer {
-    fn lacks_space(&self) -> bool {
-        self.has_failed && matches!(self.phase, Phase::Unallocated | Phase::Creating)
+/// The smallest blob that has recently found the disk full.
+#[derive(Default)]
+pub(super) struct Shortage {
+    size: u64,
+    expiry: Duration,
+}
+
+impl Shortage {
+    fn includes_size(&self, size: u64, now: Duration) -> bool {
+        now < self.expiry && size >= self.size
     }
 }
 
 impl Core {
+    pub(crate) fn lacks_space_for_blob(&self, hash: &Hash) -> bool {
+        self.blobs.transfers.get(hash).is_some_and(|transfer| transfer.lacks_space)
+    }
+
     /// Returns whether this node is a replica of a write whose blob has found the disk full.
     pub fn is_write_waiting_for_space(&self) -> bool {
-        let mut transfers =
-            self.iter_leased_hashes().filter_map(|hash| self.blobs.transfers.get(&hash));
-        transfers.any(Transfer::lacks_space)
+        self.iter_leased_hashes().any(|hash| self.lacks_space_for_blob(&hash))
     }
 
     /// Returns whether the blob is only offered, and must leave free space to a waiting write.
@@ -66,17 +75,40 @@ impl Core {
             return;
         }
         self.restart_transfer(hash, None);
-        self.delay_transfer(hash);
+        self.delay_transfer_without_space(hash);
+        let shortage = &mut self.blobs.scheduler.shortage;
+        if !shortage.includes_size(file.blob.size, self.now) {
+            *shortage = Shortage { size: file.blob.size, expiry: self.now + SUSPENSION };
+        }
         if self.is_leased(&hash) {
             let timeout = if self.expects_space(&hash) { MAX_SPACE_WAIT } else { MIN_SPACE_WAIT };
             self.fail_leases_without_space(&hash, timeout);
         }
     }
 
+    fn delay_transfer_without_space(&mut self, hash: Hash) {
+        self.delay_transfer(hash);
+        self.blobs.transfers.entry(hash).and_modify(|transfer| transfer.lacks_space = true);
+    }
+
+    /// One attempt stands for all blobs that are at least as large. With thousands of missing blobs,
+    /// attempts would otherwise keep the disk busy, and most would never get their turn to fail.
+    pub(super) fn delay_transfer_during_shortage(&mut self, hash: Hash) {
+        let is_affected = self.blobs.transfers.get(&hash).is_some_and(|transfer| {
+            transfer.phase == Phase::Unallocated
+                && self.now >= transfer.suspended_until
+                && !transfer.holders.is_empty()
+                && self.blobs.scheduler.shortage.includes_size(transfer.blob.size, self.now)
+        });
+        if is_affected && !self.is_leased(&hash) {
+            self.delay_transfer_without_space(hash);
+        }
+    }
+
     /// Ends the pause of a transfer that has found the disk full.
     pub(crate) fn retry_allocation(&mut self, hash: &Hash) {
         if let Some(transfer) =
-            self.blobs.transfers.get_mut(hash).filter(|transfer| transfer.lacks_space())
+            self.blobs.transfers.get_mut(hash).filter(|transfer| transfer.lacks_space)
         {
             transfer.suspended_until = self.now;
             self.blobs.scheduler.enqueue(transfer);

@@ -13,7 +13,7 @@ use crate::{
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
 /// How long a transfer pauses after the disk refused it.
-const SUSPENSION: Duration = Duration::from_secs(1);
+pub(super) const SUSPENSION: Duration = Duration::from_secs(1);
 /// After this long without progress, a transfer looks for holders beyond the node's neighbors.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A blob that no node has supplied for this long is unavailable, and versions omit it. It outlasts
@@ -55,6 +55,8 @@ pub(super) struct Transfer {
     /// Whether a request or the disk has failed since the last progress.
     pub has_failed: bool,
     pub suspended_until: Duration,
+    /// Whether it has no file because the disk is full.
+    pub lacks_space: bool,
     /// Whether the alarm was raised since the last progress.
     pub is_unavailable: bool,
     retry_delay: Duration,
@@ -97,6 +99,7 @@ impl Transfer {
             last_progress: now,
             has_failed: false,
             suspended_until: now,
+            lacks_space: false,
             is_unavailable: false,
             retry_delay: MIN_RETRY_DELAY,
             next_retry: now + MIN_RETRY_DELAY,
@@ -256,7 +259,7 @@ impl Core {
         let Some(transfer) = self.blobs.get_transfer(file) else {
             return self.emit(Effect::DeleteFile(file));
         };
-        transfer.phase = Phase::Receiving;
+        (transfer.phase, transfer.lacks_space) = (Phase::Receiving, false);
         self.blobs.scheduler.is_dirty = true;
     }
 
@@ -375,7 +378,9 @@ impl Core {
                 && self.pools.is_referenced(hash)
         });
         for hash in transfers.map(|(hash, _)| *hash).collect::<Vec<_>>() {
-            tracing::error!(payload_hash = %hash, "no reachable node supplies a payload");
+            if !self.lacks_space_for_blob(&hash) {
+                tracing::error!(payload_hash = %hash, "no reachable node supplies a payload");
+            }
             self.blobs.transfers.entry(hash).and_modify(|transfer| transfer.is_unavailable = true);
         }
     }
