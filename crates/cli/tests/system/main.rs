@@ -7,6 +7,7 @@ mod commands;
 mod downloads;
 mod http_api;
 mod limits;
+mod many_pools;
 mod node;
 mod pools;
 mod rights;
