@@ -101,7 +101,7 @@ pub enum Event {
         result: Result<MergeOutput, MergeFailure>,
     },
     /// The merge no longer needs payloads that left the set before job `job_number` started.
-    MergeCheckpointed {
+    SnapshotUpdated {
         pool_id: Hash,
         job_number: u64,
     },

@@ -227,8 +227,8 @@ impl Core {
                 self.handle_file_uploaded(file, is_durable, upload_key)
             }
             Event::MergeFinished { pool_id, result } => self.handle_merge_finished(pool_id, result),
-            Event::MergeCheckpointed { pool_id, job_number } => {
-                self.handle_merge_checkpointed(pool_id, job_number);
+            Event::SnapshotUpdated { pool_id, job_number } => {
+                self.handle_snapshot_updated(pool_id, job_number);
             }
             Event::SpaceNeeded { size } => self.evict_retained_blobs(size),
             Event::SyncAllBlobs => self.sync_all_blobs(),

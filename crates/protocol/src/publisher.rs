@@ -41,8 +41,8 @@ const MAX_UNSTORED_REMOVAL_TIME: Duration = Duration::from_millis(750);
 /// Retractions are deferred once cancelled jobs have taken as long as a merge, or this long. Until
 /// then, a burst of retractions is acknowledged at once and shares one merge.
 const MAX_WASTED_TIME: Duration = Duration::from_secs(1);
-/// After a start, retracted payloads are kept at most this long for a checkpoint that may need them.
-const CHECKPOINT_LOAD_TIMEOUT: Duration = Duration::from_secs(120);
+/// After a start, retracted payloads are kept at most this long for a snapshot that may need them.
+const SNAPSHOT_LOAD_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 pub(crate) struct Publisher {
@@ -67,7 +67,7 @@ pub(crate) struct Publisher {
     invalid_payloads: BTreeSet<Hash>,
     /// Payloads that left the set, with the first job that does not include them.
     retired_payloads: BTreeMap<Hash, u64>,
-    has_checkpoint: bool,
+    has_snapshot: bool,
     /// Whether the node is not ready until this pool is published.
     delays_readiness: bool,
     job_number: u64,
@@ -187,7 +187,7 @@ impl Core {
         let Some(base) = pool.get_definition().map(|definition| definition.base) else { return };
         let mut publisher = Publisher {
             must_merge: true,
-            has_checkpoint: !is_catch_up,
+            has_snapshot: !is_catch_up,
             delays_readiness: is_catch_up,
             ..Publisher::default()
         };
@@ -510,9 +510,9 @@ impl Core {
         }
     }
 
-    pub(crate) fn handle_merge_checkpointed(&mut self, pool_id: Hash, job_number: u64) {
+    pub(crate) fn handle_snapshot_updated(&mut self, pool_id: Hash, job_number: u64) {
         if let Some(publisher) = self.publishers.get_mut(&pool_id) {
-            publisher.has_checkpoint = true;
+            publisher.has_snapshot = true;
             publisher.retired_payloads.retain(|_, first_job| *first_job > job_number);
         }
     }
@@ -538,7 +538,7 @@ impl Core {
             !is_blocked
                 && (publisher.retired_payloads.contains_key(hash)
                     || leaving.any(|entry| entry.payload_hash == *hash)
-                    || !publisher.has_checkpoint && self.now < CHECKPOINT_LOAD_TIMEOUT)
+                    || !publisher.has_snapshot && self.now < SNAPSHOT_LOAD_TIMEOUT)
         })
     }
 }

@@ -32,7 +32,7 @@ pub struct Scenario {
     pub merge_time: Duration,
     /// Whether a merge reads only the payloads that its previous result lacks.
     pub is_merge_incremental: bool,
-    pub checkpoint_delay: Duration,
+    pub snapshot_delay: Duration,
     pub scrub_interval: Duration,
     pub retention: RetentionConfig,
 
@@ -118,7 +118,7 @@ impl Scenario {
             disk_stall_probability: choose_option(rng, &[0.0, 0.002, 0.02]),
             merge_time,
             is_merge_incremental: rng.random(),
-            checkpoint_delay: Duration::from_secs(choose_option(rng, &[0, 0, 1, 10])),
+            snapshot_delay: Duration::from_secs(choose_option(rng, &[0, 0, 1, 10])),
             scrub_interval: Duration::from_secs(choose_option(rng, &[10, 40, 3600])),
             history_size: choose_option(rng, &[0, 0, 0, 0, 0, 0, 0, 100, 100, 3000]),
             duration: Duration::from_secs(choose_option(rng, &[20, 60, 60, 150])),
@@ -153,7 +153,7 @@ impl Scenario {
             disk_stall_probability: 0.002,
             merge_time: Duration::from_millis(100),
             is_merge_incremental: true,
-            checkpoint_delay: Duration::from_secs(1),
+            snapshot_delay: Duration::from_secs(1),
             scrub_interval: Duration::from_secs(3600),
             history_size: 0,
             duration: Duration::from_secs(120),

@@ -162,7 +162,7 @@ impl Driver {
                 (merger.pool_id, merger.lock_progress().finished_job_number);
             engine.delete_snapshot();
             if !merger.lock_progress().is_writing_snapshot {
-                self.handle_event(Event::MergeCheckpointed { pool_id, job_number });
+                self.handle_event(Event::SnapshotUpdated { pool_id, job_number });
             }
         }
     }

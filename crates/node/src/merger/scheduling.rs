@@ -138,7 +138,7 @@ impl Driver {
         });
         self.handle_locked_event(&mut state, Event::MergeFinished { pool_id, result });
         if !needs_retired_payloads {
-            self.handle_locked_event(&mut state, Event::MergeCheckpointed { pool_id, job_number });
+            self.handle_locked_event(&mut state, Event::SnapshotUpdated { pool_id, job_number });
         }
         self.schedule_snapshot(merger);
     }

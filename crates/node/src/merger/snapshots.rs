@@ -122,7 +122,7 @@ impl Driver {
     fn report_snapshot(self: &Arc<Self>, merger: &Arc<PoolMerger>, job_number: u64) {
         let (mut state, pool_id) = (self.lock_state(), merger.pool_id);
         if state.pools.get(&pool_id).is_some_and(|pool| merger.is_current(pool)) {
-            self.handle_locked_event(&mut state, Event::MergeCheckpointed { pool_id, job_number });
+            self.handle_locked_event(&mut state, Event::SnapshotUpdated { pool_id, job_number });
         }
     }
 

@@ -30,7 +30,7 @@ pub(crate) struct Disk {
     /// Deleted files that a power loss may bring back, until the directory is fsynced.
     unlinked_files: Vec<(u64, File)>,
     /// By pool id, the set whose sums a restarted merge starts from.
-    pub checkpoints: BTreeMap<Hash, Arc<[Contribution]>>,
+    pub snapshots: BTreeMap<Hash, Arc<[Contribution]>>,
     /// The payload bytes that fit.
     pub capacity: u64,
 }
@@ -231,7 +231,7 @@ impl Disk {
             files: BTreeMap::new(),
             content_index: BTreeSet::new(),
             unlinked_files: Vec::new(),
-            checkpoints: BTreeMap::new(),
+            snapshots: BTreeMap::new(),
             capacity: u64::MAX,
         }
     }

@@ -54,18 +54,18 @@ impl World {
 
     pub(super) fn remove_pool(&mut self, node: usize, pool_id: Hash) {
         self.get_process(node).map(|process| process.pools.remove(&pool_id));
-        self.hosts[node].disk.checkpoints.remove(&pool_id);
+        self.hosts[node].disk.snapshots.remove(&pool_id);
         self.observe_pool_removal(node, pool_id);
     }
 
     pub(super) fn start_merge(&mut self, node: usize, job: MergeJob) {
         self.observe_merge(node, &job);
         let instance_id = self.allocate_id();
-        let checkpoint = self.hosts[node].disk.checkpoints.get(&job.pool_id).cloned();
+        let snapshot = self.hosts[node].disk.snapshots.get(&job.pool_id).cloned();
         let Some(process) = self.get_process(node) else { return };
         process.has_corrupt_cache &= !job.must_rebuild;
         let restore_pool =
-            || PoolState { instance_id, cached_set: checkpoint, ..PoolState::default() };
+            || PoolState { instance_id, cached_set: snapshot, ..PoolState::default() };
         let pool = process.pools.entry(job.pool_id).or_insert_with(restore_pool);
         pool.uncancelled_set = Some(job.contributions.to_vec());
         (pool.candidate, pool.running_job) = (None, Some(job.number));
@@ -86,15 +86,15 @@ impl World {
                 pool.cached_set = Some(version.contributions.clone());
                 pool.candidate.insert(version).output
             });
-            let checkpoint = pool.cached_set.clone().map(|set| (pool_id, set));
+            let snapshot = pool.cached_set.clone().map(|set| (pool_id, set));
             world.deliver_event(node, Event::MergeFinished { pool_id, result });
-            let delay: Duration = world.scenario.checkpoint_delay.mul_f64(world.rng.random());
+            let delay: Duration = world.scenario.snapshot_delay.mul_f64(world.rng.random());
             world.schedule_work(node, delay, move |world| {
                 if world.get_instance(node, &pool_id, instance_id).is_none() {
                     return;
                 }
-                world.hosts[node].disk.checkpoints.extend(checkpoint);
-                world.deliver_event(node, Event::MergeCheckpointed { pool_id, job_number });
+                world.hosts[node].disk.snapshots.extend(snapshot);
+                world.deliver_event(node, Event::SnapshotUpdated { pool_id, job_number });
             });
         });
     }
