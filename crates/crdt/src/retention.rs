@@ -25,6 +25,19 @@ pub enum BlobUse {
     Required,
 }
 
+impl BlobUse {
+    /// A blob of two deleted pools is retained from the later deletion, whichever pool has pinned it.
+    fn combine_uses(self, other: Self) -> Self {
+        match (self.max(other), self.min(other)) {
+            (
+                Self::Retained { is_pinned, is_base, removed_at_ms },
+                Self::Retained { removed_at_ms: other_ms, .. },
+            ) => Self::Retained { is_pinned, is_base, removed_at_ms: removed_at_ms.max(other_ms) },
+            (higher, _) => higher,
+        }
+    }
+}
+
 impl Pool {
     /// Iterates over the records of the writes that have a blob and are still in effect.
     pub fn iter_blob_records(&self) -> impl Iterator<Item = &Record> {
@@ -94,7 +107,7 @@ impl Pools {
     /// Takes time in proportion to the pool count, and for a deleted pool's base to its writes.
     pub fn get_blob_use(&self, blob_hash: &Hash) -> BlobUse {
         let uses = self.iter_all().map(|(_, pool)| pool.get_blob_use(blob_hash));
-        uses.max().unwrap_or(BlobUse::Unused)
+        uses.fold(BlobUse::Unused, BlobUse::combine_uses)
     }
 
     /// Returns whether the blob is [`BlobUse::Required`].

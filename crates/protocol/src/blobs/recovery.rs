@@ -35,7 +35,9 @@ impl Core {
 
     pub(super) fn drop_unavailable_recovery_blobs(&mut self) {
         let mut pending_blobs = std::mem::take(&mut self.blobs.recovery.pending_blobs);
-        pending_blobs.retain(|hash| !self.blobs.is_unavailable(hash));
+        // No alarm ends the wait for a blob whose pool has been deleted since.
+        pending_blobs
+            .retain(|hash| !self.blobs.is_unavailable(hash) && self.pools.is_referenced(hash));
         self.blobs.recovery.pending_blobs = pending_blobs;
     }
 }
