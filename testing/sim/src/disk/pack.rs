@@ -31,7 +31,11 @@ impl Disk {
 
     /// Ends an fsync of the pack, which covers every written or erased slot.
     pub fn sync_pack(&mut self, is_success: bool) {
-        self.iter_packed().for_each(|file| file.sync_chunks(is_success));
+        for file in self.iter_packed() {
+            // After a failure, only the process's memory has the blob.
+            file.was_damaged |= !is_success && !file.dirty.is_empty();
+            file.sync_chunks(is_success);
+        }
         self.unlinked_files.retain(|(_, file)| !(is_success && file.is_packed()));
     }
 

@@ -134,7 +134,7 @@ impl World {
     ) -> Result<(), String> {
         let is_wrong_forever = self.faults.is_wrong_forever && self.faults.wrong_node == Some(node);
         if !process.core.is_caught_up() || !process.core.is_ready() && !is_wrong_forever {
-            return Err("is not ready".to_owned());
+            return Err(format!("is not ready: {:?}", process.core.check_readiness()));
         }
         for (pool_id, set) in &state.sets {
             let pool = process.pools.get(pool_id);
