@@ -12,45 +12,82 @@ pub const MAX_FILE_COUNT: usize = 64;
 /// The limit on the archive of a pool's files, in bytes. Large tokenizers have about 40 MB.
 pub const MAX_ARCHIVE_SIZE: usize = 128 << 20;
 
-const FILE_NAMES: [&str; 19] = [
+/// A router of sentence-transformers nests modules 2 deep, and a module may have subdirectories.
+const MAX_DIRECTORY_DEPTH: usize = 4;
+
+/// What `transformers` and sentence-transformers read, besides `NAME_config.json` and templates.
+const FILE_NAMES: &[&str] = &[
     "added_tokens.json",
     "bpe.codes",
-    "chat_template.jinja",
+    "byte_maps.json",
     "chat_template.json",
     "config.json",
+    "config_sentence_transformers.json",
+    "dict.txt",
+    "emoji.json",
+    "entity_vocab.json",
     "merges.txt",
+    "modules.json",
     "normalizer.json",
+    "prophetnet.tokenizer",
     "sentencepiece.bpe.model",
+    "sentencepiece.model",
     "source.spm",
     "special_tokens_map.json",
     "spiece.model",
     "spm.model",
+    "spm_char.model",
     "target.spm",
+    "target_vocab.json",
     "tekken.json",
     "tiktoken.model",
     "tokenizer.json",
     "tokenizer.model",
+    "vocab-src.json",
+    "vocab-tgt.json",
     "vocab.json",
     "vocab.txt",
+    "word_pronunciation.json",
+    "word_shape.json",
 ];
 
-/// Accepts only the names of config and tokenizer files, which excludes code, weights and paths.
+/// Accepts what needs no escaping in a path or a URL, and is neither hidden, `.` nor `..`.
+fn is_valid_segment(segment: &str) -> bool {
+    (1..=MAX_NAME_LENGTH).contains(&segment.len())
+        && !segment.starts_with(['.', '-'])
+        && segment.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte))
+}
+
+/// Returns whether `path` can name a subdirectory of a model directory.
+pub fn is_valid_directory(path: &str) -> bool {
+    // A directory with the name of a file could not be created beside that file.
+    let is_directory_name =
+        |name| is_valid_segment(name) && name != MODEL_FILE_NAME && !is_model_file_name(name);
+    path.split('/').count() <= MAX_DIRECTORY_DEPTH && path.split('/').all(is_directory_name)
+}
+
+fn is_model_file_name(name: &str) -> bool {
+    // With `adapter_config.json`, `transformers` would load the pool as an adapter.
+    let has_known_suffix = name != "adapter_config.json"
+        && ["_config.json", ".jinja", ".tiktoken"].iter().any(|suffix| name.ends_with(suffix));
+    has_known_suffix && is_valid_segment(name) || FILE_NAMES.contains(&name)
+}
+
+/// Accepts only relative paths of config and tokenizer files, which excludes code and weights.
 pub fn validate_file_name(name: &str) -> Result<(), ApiError> {
-    let is_config = name.strip_suffix("_config.json").is_some_and(|stem| {
-        // With `adapter_config.json`, `transformers` would load the pool as an adapter.
-        !["", "adapter"].contains(&stem)
-            && name.len() <= MAX_NAME_LENGTH
-            && stem.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
-    });
-    if is_config || FILE_NAMES.contains(&name) {
-        return Ok(());
-    }
-    let message = format!(
-        "{} is not a config or tokenizer file; expected NAME_config.json or one of {}",
-        quote_text(name),
-        FILE_NAMES.join(", ")
-    );
-    Err(ApiError::new(ErrorCode::InvalidPayload, message))
+    let cause = match name.rsplit_once('/') {
+        Some((directory, _)) if !is_valid_directory(directory) => format!(
+            "has an invalid directory; expected up to {MAX_DIRECTORY_DEPTH} names of letters, \
+             digits, '_', '-' and '.' that start with neither '.' nor '-'"
+        ),
+        parts if is_model_file_name(parts.map_or(name, |(_, last)| last)) => return Ok(()),
+        _ => format!(
+            "is not a config or tokenizer file; expected NAME_config.json, NAME.jinja, \
+             NAME.tiktoken or one of {}",
+            FILE_NAMES.join(", ")
+        ),
+    };
+    Err(ApiError::new(ErrorCode::InvalidPayload, format!("{} {cause}", quote_text(name))))
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -98,7 +135,13 @@ mod tests {
 
     #[test]
     fn accepts_only_config_and_tokenizer_files() {
-        for name in ["config.json", "generation_config.json", "tokenizer.model"] {
+        for name in [
+            "config.json",
+            "generation_config.json",
+            "tokenizer.model",
+            "1_Pooling/config.json",
+            "additional_chat_templates/tool_use.jinja",
+        ] {
             assert_eq!(validate_file_name(name), Ok(()));
         }
         for name in [
@@ -110,6 +153,15 @@ mod tests {
             "adapter_config.json",
             "../a_config.json",
             "/config.json",
+            "a/../../config.json",
+            "a//config.json",
+            "a\\b/config.json",
+            ".git/config.json",
+            "a%2f/config.json",
+            "a/b/c/d/e/config.json",
+            "config.json/config.json",
+            "model.safetensors/config.json",
+            "2_Dense/model.safetensors",
             "a\n_config.json",
         ] {
             assert!(validate_file_name(name).is_err(), "{name:?}");

@@ -16,7 +16,7 @@ mod wait;
 
 pub use base::{
     BaseSample, FileEntry, FileList, FilesStored, MAX_ARCHIVE_SIZE, MAX_FILE_COUNT,
-    MODEL_FILE_NAME, TensorSample, validate_file_name,
+    MODEL_FILE_NAME, TensorSample, is_valid_directory, validate_file_name,
 };
 pub use contribution::{
     ContributionEntry, ContributionPage, ContributionState, DEFAULT_PAGE_LIMIT, MAX_PAGE_LIMIT,

@@ -8,6 +8,7 @@ mod adapter;
 mod adapter_config;
 mod conversion;
 mod error;
+mod module_file;
 mod names;
 mod sample;
 mod source;
@@ -16,5 +17,6 @@ mod writer;
 
 pub use conversion::{Conversion, ConversionReport};
 pub use error::CheckpointError;
+pub use module_file::{ModuleFile, list_module_files};
 pub use sample::{check_delta, sample_base};
 pub use source::{Source, read_json_file};

@@ -1,6 +1,6 @@
 //! Responses that can be large. Each holds a permit until it has been sent.
 
-use std::ops::Range;
+use std::{io, ops::Range};
 
 use axum::{
     body::Body,
@@ -12,12 +12,12 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use headers::{ContentLength, ContentRange, ETag, HeaderMapExt};
 use mergemesh_api::{ApiError, ErrorCode};
-use mergemesh_node::OpenBlob;
+use mergemesh_node::{BlobPart, ModuleFile, OpenBlob};
 use mergemesh_quota::Permit;
-use mergemesh_types::BlobRef;
+use mergemesh_types::{BlobRef, Hash};
 use serde::Serialize;
 
 use crate::{
@@ -45,17 +45,49 @@ pub(crate) fn create_part_response(
     offset: u64,
     blob: BlobRef,
 ) -> HttpResult<Response> {
+    create_range_response(state, request, blob, |range| {
+        state.node.read_blob(file, offset + range.start..offset + range.end)
+    })
+}
+
+/// Returns a hash that identifies the bytes of `module` in the model with `model_hash`.
+pub(crate) fn derive_module_tag(module: &ModuleFile, model_hash: Hash) -> Hash {
+    Hash::hash_parts(&[&model_hash.0, module.name.as_bytes()])
+}
+
+/// Answers a GET or HEAD `request` for the file `module` of `model`.
+pub(crate) fn create_module_response(
+    state: &RequestState,
+    request: &Parts,
+    model: OpenBlob,
+    module: &ModuleFile,
+) -> HttpResult<Response> {
+    let blob =
+        BlobRef { hash: derive_module_tag(module, model.get_blob().hash), size: module.size };
+    create_range_response(state, request, blob, |range| {
+        let (header, ranges) = module.locate_range(range, model.get_blob().size);
+        let header = BlobPart { bytes: Bytes::copy_from_slice(header), segment: None };
+        let node = state.node.clone();
+        let data = stream::iter(ranges).flat_map(move |range| node.read_blob(model.clone(), range));
+        stream::iter([Ok(header)]).chain(data)
+    })
+}
+
+fn create_range_response<S: Stream<Item = io::Result<BlobPart>> + Send + 'static>(
+    state: &RequestState,
+    request: &Parts,
+    blob: BlobRef,
+    read_range: impl FnOnce(Range<u64>) -> S,
+) -> HttpResult<Response> {
     let create_body_response = |status: StatusCode, range: Range<u64>| {
         let content_length = ContentLength(range.end - range.start);
         let body = if request.method == Method::HEAD {
             Body::empty()
         } else {
             let permit = state.acquire_permit(&state.download_limit)?;
-            let range = offset + range.start..offset + range.end;
             let segments: ConnectionSegments =
                 request.extensions.get().cloned().unwrap_or_default();
-            let parts =
-                state.node.read_blob(file, range).map_ok(move |part| segments.announce_part(part));
+            let parts = read_range(range).map_ok(move |part| segments.announce_part(part));
             // An error aborts the connection, so the client sees a truncated body.
             Body::from_stream(parts.inspect_err(move |error| {
                 let _permit = &permit;

@@ -20,6 +20,7 @@ pub use archive::{DEFAULT_VERSION_CACHE_SIZE, ResolvedVersion, VersionDescriptio
 pub use fleet::{FleetAnswers, NodeReport, PoolReport, ServedReport};
 pub use memory::limit_allocator_arenas;
 use mergemesh_auth::ClusterKey;
+pub use mergemesh_checkpoint::ModuleFile;
 pub use mergemesh_protocol::{Counters, LATENCY_BOUNDS, LatencyHistogram, NotReady, PoolProblem};
 use mergemesh_protocol::{Identity, RestoredState};
 use mergemesh_quota::Account;

@@ -176,11 +176,23 @@ impl VersionLog {
 
     /// Returns the latest segment that lists the digest. It reads each segment at most once.
     pub fn find_segment(&mut self, set_digest: &Hash) -> io::Result<Option<u64>> {
+        self.find_segment_by_prefix(set_digest.get_prefix())
+    }
+
+    /// Returns the latest published digest whose [`Hash::get_prefix`] is `prefix`.
+    pub fn find_digest(&mut self, prefix: u64) -> io::Result<Option<Hash>> {
+        let Some(segment) = self.find_segment_by_prefix(prefix)? else { return Ok(None) };
+        let (frames, _) = self.read_segment(segment)?;
+        let mut digests = frames.iter().map(|frame| frame.entry.publication.set_digest);
+        Ok(digests.rfind(|set_digest| set_digest.get_prefix() == prefix))
+    }
+
+    fn find_segment_by_prefix(&mut self, prefix: u64) -> io::Result<Option<u64>> {
         for segment in self.segments.keys().rev().copied().collect::<Vec<_>>() {
             if self.segments[&segment].is_none() {
                 self.read_segment(segment)?;
             }
-            if self.segments[&segment].iter().flatten().any(|id| *id == set_digest.get_prefix()) {
+            if self.segments[&segment].iter().flatten().any(|id| *id == prefix) {
                 return Ok(Some(segment));
             }
         }

@@ -109,7 +109,7 @@ fn stores_files_once_and_only_under_safe_names() {
     let archive = create_archive("config.json", CONFIG);
     for (body, expected_text) in [
         (create_archive("modeling.py", ""), "modeling.py"),
-        (create_archive("nested/config.json", ""), "nested/config.json"),
+        (create_archive(".git/config.json", "{}"), "invalid directory"),
         (create_archive("spiece.model", "version https://git-lfs.github.com"), "LFS pointer"),
         (create_archive("config.json", "{\"a\": 1,}"), "config.json is not valid JSON"),
         (archive[..520].to_vec(), "config.json is truncated"),
@@ -141,7 +141,9 @@ fn answers_hub_requests_with_commits_and_error_codes() {
     let cluster = start_with_model_directory();
     let version = cluster.get_json(0, "/v1/pools/chat/version");
     let digest = get_text(&version["set_digest"]);
-    assert_eq!(cluster.get_json(1, "/api/models/mergemesh/chat")["sha"], digest);
+    let model = cluster.get_json(1, "/api/models/mergemesh/chat");
+    let commit = get_text(&model["sha"]);
+    assert_eq!((commit.len(), &commit[..16]), (40, &digest[..16]));
     let tree =
         cluster.get_json(2, &format!("/api/models/mergemesh/chat/tree/{digest}?expand=False"));
     assert_eq!(
@@ -151,8 +153,8 @@ fn answers_hub_requests_with_commits_and_error_codes() {
 
     let send_head = |path| cluster.build_request(0, &format!("HEAD {path}")).send().unwrap();
     let response = send_head("/mergemesh/chat/resolve/main/config.json");
-    assert!(response.url().path().contains(digest), "{}", response.url());
-    assert_eq!(response.headers()["x-repo-commit"], digest);
+    assert!(response.url().path().contains(commit), "{}", response.url());
+    assert_eq!(response.headers()["x-repo-commit"], commit);
     assert_eq!(response.headers()["content-length"], CONFIG.len().to_string());
     for (path, expected_code) in [
         ("/mergemesh/absent/resolve/main/config.json", "RepoNotFound"),

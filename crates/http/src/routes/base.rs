@@ -6,6 +6,7 @@ use axum::{
 };
 use mergemesh_api::{BaseSample, FileList, FilesStored, PoolAddress, Principal, Role};
 use mergemesh_node::OpenPoolFile;
+use serde::Deserialize;
 use utoipa::ToSchema;
 
 use super::get_creation_status;
@@ -93,6 +94,18 @@ pub async fn list_files(
     Ok(Json(FileList { files: state.node.list_files(&pool).await? }))
 }
 
+#[derive(Deserialize)]
+pub struct FilePath {
+    pool: String,
+    name: String,
+    /// The segments of the file's path after the first.
+    rest: Option<String>,
+}
+
+pub(super) fn join_segments(first: Option<String>, rest: Option<String>) -> String {
+    Vec::from_iter(first.into_iter().chain(rest)).join("/")
+}
+
 /// Download a config or tokenizer file
 ///
 /// Supports `HEAD`, `Range`, `If-Range`, `If-Match` and `If-None-Match`.
@@ -109,11 +122,11 @@ pub async fn list_files(
 )]
 pub async fn get_file(
     state: RequestState,
-    PathParameters((pool, name)): PathParameters<(String, String)>,
+    PathParameters(FilePath { pool, name, rest }): PathParameters<FilePath>,
     _: EmptyQuery,
     request: Parts,
 ) -> HttpResult<Response> {
-    create_file_response(&state, &request, &pool.parse()?, &name).await
+    create_file_response(&state, &request, &pool.parse()?, &join_segments(Some(name), rest)).await
 }
 
 pub(super) async fn create_file_response(

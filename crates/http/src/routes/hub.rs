@@ -1,9 +1,10 @@
-//! The download protocol of the Hugging Face Hub. A pool is the repository `mergemesh/POOL`, and a
-//! set digest is a commit.
+//! The download protocol of the Hugging Face Hub. A pool is the repository `mergemesh/POOL`.
+
+use std::collections::BTreeSet;
 
 use axum::{
     Json,
-    extract::FromRequestParts,
+    extract::{FromRequestParts, RawQuery},
     http::{HeaderValue, request::Parts},
     response::{IntoResponse, Redirect, Response},
 };
@@ -17,11 +18,15 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{
-    base::{BinaryFile, create_file_response},
+    base::{BinaryFile, create_file_response, join_segments},
+    hub_commit::Commit,
     versions::create_version_headers,
 };
 use crate::{
-    download::create_blob_response, error::HttpError, extract::PathParameters, state::RequestState,
+    download::{create_blob_response, create_module_response, derive_module_tag},
+    error::HttpError,
+    extract::PathParameters,
+    state::RequestState,
 };
 
 /// An API error, with the headers from which Hub clients choose an exception and its message.
@@ -61,6 +66,8 @@ struct RawPath {
     pool: String,
     revision: Option<String>,
     path: Option<String>,
+    /// The segments of the path after the first.
+    rest: Option<String>,
 }
 
 pub struct HubPath {
@@ -74,35 +81,77 @@ impl<S: Send + Sync> FromRequestParts<S> for HubPath {
     type Rejection = HubError;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, HubError> {
-        let PathParameters(RawPath { pool, revision, path }) =
+        let PathParameters(RawPath { pool, revision, path, rest }) =
             PathParameters::from_request_parts(parts, state).await?;
         let revision = revision.filter(|revision| revision != "main");
-        Ok(Self { pool: pool.parse()?, revision, path: path.unwrap_or_default() })
+        Ok(Self { pool: pool.parse()?, revision, path: join_segments(path, rest) })
     }
 }
 
+fn select_version(version: Option<String>) -> VersionParameters {
+    VersionParameters { version, ..Default::default() }
+}
+
+/// A version with the pool's config and tokenizer files.
+struct Snapshot {
+    set_digest: Hash,
+    commit: Commit,
+    files: Vec<FileEntry>,
+}
+
 impl HubPath {
-    fn get_parameters(&self) -> VersionParameters {
-        VersionParameters { version: self.revision.clone(), ..Default::default() }
-    }
-
-    async fn resolve_commit(&self, node: &Node) -> Result<Hash, HubError> {
+    async fn resolve_digest(&self, node: &Node) -> Result<Hash, ApiError> {
+        let parameters = select_version(self.revision.clone());
         if self.revision.is_none() {
-            // This caches the model file, which the client then requests by its digest.
-            return Ok(self.resolve_version(node).await?.description.set_digest);
+            // This caches the model file, which the client then requests by its commit.
+            let version = node.resolve_version(&self.pool, &parameters, Access::Resumed).await?;
+            return Ok(version.description.set_digest);
         }
-        Ok(node.describe_version(&self.pool, &self.get_parameters()).await?.set_digest)
+        Ok(node.describe_version(&self.pool, &parameters).await?.set_digest)
     }
 
-    async fn resolve_version(&self, node: &Node) -> Result<ResolvedVersion, HubError> {
-        Ok(node.resolve_version(&self.pool, &self.get_parameters(), Access::Resumed).await?)
+    async fn resolve_snapshot(&self, node: &Node) -> Result<Snapshot, ApiError> {
+        let (set_digest, requested_commit) = match self.revision.as_deref().and_then(Commit::parse)
+        {
+            None => (self.resolve_digest(node).await?, None),
+            Some(commit) => match node.find_digest(&self.pool, commit.get_digest_prefix()).await {
+                Ok(set_digest) => (set_digest, Some(commit)),
+                // A pin may be named after a Git commit.
+                Err(error) => (self.resolve_digest(node).await.map_err(|_| error)?, None),
+            },
+        };
+        let files = node.list_files(&self.pool).await?;
+        let commit = Commit::new(set_digest, &files);
+        if let Some(requested_commit) = requested_commit.filter(|requested| *requested != commit) {
+            let message = format!(
+                "commit {requested_commit} has other config or tokenizer files than pool {}; \
+                 the same weights with the pool's files are commit {commit}",
+                self.pool
+            );
+            return Err(ApiError::new(ErrorCode::VersionNotFound, message));
+        }
+        Ok(Snapshot { set_digest, commit, files })
+    }
+
+    async fn open_version(
+        &self,
+        node: &Node,
+        set_digest: Hash,
+    ) -> Result<ResolvedVersion, ApiError> {
+        let parameters = select_version(Some(set_digest.to_string()));
+        node.resolve_version(&self.pool, &parameters, Access::Resumed).await
+    }
+
+    fn describe_absence(&self, kind: &str) -> HubError {
+        let message = format!("pool {} has no {kind} {}", self.pool, quote_text(&self.path));
+        ApiError::new(ErrorCode::NotFound, message).into()
     }
 }
 
 #[derive(Serialize, ToSchema)]
 pub struct HubModel {
     id: String,
-    /// The set digest.
+    /// The commit, which covers the set digest and the pool's files.
     sha: String,
     private: bool,
     siblings: Vec<HubSibling>,
@@ -118,11 +167,11 @@ pub struct HubFile {
     r#type: &'static str,
     path: String,
     size: u64,
-    /// The file's BLAKE3 hash.
+    /// A file's `ETag`.
     oid: String,
 }
 
-/// Hub protocol: resolve `main`, a set digest or a pin to a commit
+/// Hub protocol: resolve `main`, a commit, a set digest or a pin to a commit
 #[utoipa::path(
     get, path = "/api/models/mergemesh/{pool}/revision/{revision}",
     params(("pool" = String, Path), ("revision" = String, Path)),
@@ -132,9 +181,12 @@ pub async fn get_hub_revision(
     state: RequestState,
     path: HubPath,
 ) -> Result<Json<HubModel>, HubError> {
-    let sha = path.resolve_commit(&state.node).await?.to_string();
-    let names = state.node.list_files(&path.pool).await?.into_iter().map(|file| file.name);
-    let names = names.chain([MODEL_FILE_NAME.to_owned()]);
+    let Snapshot { commit, files, .. } = path.resolve_snapshot(&state.node).await?;
+    let modules = state.node.list_module_files(&path.pool).await?;
+    let names = (files.into_iter().map(|file| file.name))
+        .chain([MODEL_FILE_NAME.to_owned()])
+        .chain(modules.into_iter().map(|module| module.name));
+    let sha = commit.to_string();
     let siblings = names.map(|rfilename| HubSibling { rfilename }).collect();
     Ok(Json(HubModel { id: format!("mergemesh/{}", path.pool), sha, private: true, siblings }))
 }
@@ -157,24 +209,44 @@ pub async fn get_hub_model(state: RequestState, path: HubPath) -> Result<Json<Hu
 pub async fn list_hub_files(
     state: RequestState,
     path: HubPath,
+    RawQuery(query): RawQuery,
 ) -> Result<Json<Vec<HubFile>>, HubError> {
-    let model = path.resolve_version(&state.node).await?.model.get_blob();
-    let mut files = state.node.list_files(&path.pool).await?;
+    let Snapshot { set_digest, mut files, .. } = path.resolve_snapshot(&state.node).await?;
+    let model = path.open_version(&state.node, set_digest).await?.model.get_blob();
     files.push(FileEntry { name: MODEL_FILE_NAME.to_owned(), size: model.size, hash: model.hash });
-    let create_hub_file = |FileEntry { name, size, hash }| HubFile {
-        r#type: "file",
-        path: name,
+    for module in state.node.list_module_files(&path.pool).await? {
+        let hash = derive_module_tag(&module, model.hash);
+        files.push(FileEntry { name: module.name, size: module.size, hash });
+    }
+    let is_recursive =
+        form_urlencoded::parse(query.unwrap_or_default().as_bytes()).any(|(name, value)| {
+            name == "recursive" && ["true", "1"].contains(&&*value.to_lowercase())
+        });
+    let entries = list_directory(&files, &path.path, is_recursive);
+    // Clients probe for some directories, and expect `EntryNotFound`.
+    if entries.is_empty() { Err(path.describe_absence("directory")) } else { Ok(Json(entries)) }
+}
+
+/// Returns the files and the subdirectories in `directory`, which is empty for the root.
+fn list_directory(files: &[FileEntry], directory: &str, is_recursive: bool) -> Vec<HubFile> {
+    let prefix = if directory.is_empty() { String::new() } else { format!("{directory}/") };
+    let subdirectories: BTreeSet<&str> = (files.iter())
+        .flat_map(|file| file.name.match_indices('/').map(|(index, _)| &file.name[..index]))
+        .collect();
+    let create_entry = |r#type, path: &str, size, hash: Hash| HubFile {
+        r#type,
+        path: path.to_owned(),
         size,
         oid: hash.to_string(),
     };
-    Ok(Json(files.into_iter().map(create_hub_file).collect()))
-}
-
-/// A pool has no subdirectories. Clients probe for some, and expect `EntryNotFound`.
-pub async fn reject_hub_directory(path: HubPath) -> HubError {
-    let message =
-        format!("pool {} has no subdirectory, so no {}", path.pool, quote_text(&path.path));
-    ApiError::new(ErrorCode::NotFound, message).into()
+    let subdirectories = (subdirectories.into_iter())
+        .map(|path| create_entry("directory", path, 0, Hash::hash_bytes(path.as_bytes())));
+    (files.iter().map(|file| create_entry("file", &file.name, file.size, file.hash)))
+        .chain(subdirectories)
+        .filter(|entry| {
+            entry.path.strip_prefix(&prefix).is_some_and(|rest| is_recursive || !rest.contains('/'))
+        })
+        .collect()
 }
 
 /// Hub protocol: download a file of a version
@@ -189,7 +261,7 @@ pub async fn reject_hub_directory(path: HubPath) -> HubError {
             content_type = "application/octet-stream",
             headers(("X-Repo-Commit" = String), ("ETag" = String)),
         ),
-        (status = 307, description = "`revision` is not a set digest; `Location` has the digest"),
+        (status = 307, description = "`revision` is a name; `Location` has its commit"),
     ),
 )]
 pub async fn get_hub_file(
@@ -197,18 +269,32 @@ pub async fn get_hub_file(
     path: HubPath,
     request: Parts,
 ) -> Result<Response, HubError> {
-    let commit = path.resolve_commit(&state.node).await?.to_string();
+    // Clients take a set digest for a commit, and look for its files in a directory of that name.
+    let (set_digest, commit) = match path.revision.as_deref().map(str::parse::<Hash>) {
+        Some(Ok(set_digest)) => (path.resolve_digest(&state.node).await?, set_digest.to_string()),
+        _ => {
+            let snapshot = path.resolve_snapshot(&state.node).await?;
+            (snapshot.set_digest, snapshot.commit.to_string())
+        }
+    };
     // Clients send HEAD and then GET to the final URL, and cache the body under the first
-    // response's commit. Only a URL with the digest gives the same version to both requests.
+    // response's commit. Only a URL with the commit gives the same version to both requests.
     if path.revision.as_ref() != Some(&commit) {
         let name = utf8_percent_encode(&path.path, NON_ALPHANUMERIC);
         let location = format!("/mergemesh/{}/resolve/{commit}/{name}", path.pool);
         return Ok(Redirect::temporary(&location).into_response());
     }
     let response = if path.path == MODEL_FILE_NAME {
-        let ResolvedVersion { description, model } = path.resolve_version(&state.node).await?;
+        let ResolvedVersion { description, model } =
+            path.open_version(&state.node, set_digest).await?;
         (create_version_headers(&description), create_blob_response(&state, &request, model)?)
             .into_response()
+    } else if path.path.ends_with(MODEL_FILE_NAME) {
+        let modules = state.node.list_module_files(&path.pool).await?;
+        let module = modules.iter().find(|module| module.name == path.path);
+        let module = module.ok_or_else(|| path.describe_absence("file"))?;
+        let model = path.open_version(&state.node, set_digest).await?.model;
+        create_module_response(&state, &request, model, module)?
     } else {
         // A 404 has no commit, so clients do not cache the absence of files that are stored later.
         create_file_response(&state, &request, &path.pool, &path.path).await?

@@ -7,6 +7,7 @@ mod events;
 mod fleet;
 mod history;
 mod hub;
+mod hub_commit;
 mod pins;
 mod pools;
 mod revocations;
@@ -49,14 +50,10 @@ fn define_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(hub::get_hub_revision))
         .routes(routes!(hub::list_hub_files))
         .routes(routes!(hub::get_hub_file))
-        .route(
-            "/api/models/mergemesh/{pool}/tree/{revision}/{*path}",
-            get(hub::reject_hub_directory),
-        )
-        .route(
-            "/mergemesh/{pool}/resolve/{revision}/{path}/{*rest}",
-            get(hub::reject_hub_directory),
-        )
+        // An OpenAPI path parameter is one segment, but a file's path may have several.
+        .route("/api/models/mergemesh/{pool}/tree/{revision}/{*path}", get(hub::list_hub_files))
+        .route("/mergemesh/{pool}/resolve/{revision}/{path}/{*rest}", get(hub::get_hub_file))
+        .route("/v1/pools/{pool}/files/{name}/{*rest}", get(base::get_file))
         .routes(routes!(history::list_versions))
         .routes(routes!(history::diff_versions))
         .routes(routes!(history::wait_for_write))

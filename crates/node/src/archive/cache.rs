@@ -71,6 +71,13 @@ impl VersionCache {
         Some(entry)
     }
 
+    pub fn find_digest(&self, pool_id: Hash, prefix: u64) -> Option<Hash> {
+        let state = self.lock_state();
+        (state.entries.iter().map(|entry| &entry.description))
+            .find(|version| version.pool_id == pool_id && version.set_digest.get_prefix() == prefix)
+            .map(|version| version.set_digest)
+    }
+
     /// Blocks while it deletes files.
     pub fn retain_entries(&self, filter: impl Fn(&CacheEntry) -> bool) {
         let mut state = self.lock_state();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use mergemesh_api::{ApiError, ErrorCode};
-use mergemesh_protocol::QueryScope;
+use mergemesh_protocol::{QueryResult, QueryScope};
 use mergemesh_types::{Contribution, Hash, Weight};
 use serde::{Deserialize, Serialize};
 
@@ -48,24 +48,35 @@ impl Node {
         set_digest: Hash,
     ) -> Result<VersionDescription, ApiError> {
         let question = Question::HasManifest { pool_id, set_digest };
+        self.search_histories(&question, &set_digest.to_string(), |result| {
+            self.download_description(pool_id, set_digest, result.route)
+        })
+        .await
+    }
+
+    /// Asks `question` about `version` until `use_answer` returns a value.
+    pub(super) async fn search_histories<T, F: Future<Output = Result<Option<T>, ApiError>>>(
+        &self,
+        question: &Question,
+        version: &str,
+        use_answer: impl Fn(QueryResult) -> F,
+    ) -> Result<T, ApiError> {
         // Most digests are published by many nodes, so the peers are asked before the fleet.
         for scope in [QueryScope::AnyPeer, QueryScope::AnyNode, QueryScope::AnyNode] {
             let is_flood = scope == QueryScope::AnyNode;
-            let result = self.query_fleet(scope, &question, SEARCH_TIMEOUT).await;
+            let result = self.query_fleet(scope, question, SEARCH_TIMEOUT).await;
             if !result.rows.is_empty() {
-                let download = self.download_description(pool_id, set_digest, result.route);
-                if let Some(description) = download.await? {
-                    return Ok(description);
+                if let Some(value) = use_answer(result).await? {
+                    return Ok(value);
                 }
             } else if is_flood && !result.is_partial {
-                let message = format!(
-                    "no reachable node has version {set_digest} of this pool in its history"
-                );
+                let message =
+                    format!("no reachable node has version {version} of this pool in its history");
                 return Err(ApiError::new(ErrorCode::VersionNotFound, message));
             }
         }
         let message = format!(
-            "the search for version {set_digest} was cut short by a rate limit or a node failure"
+            "the search for version {version} was cut short by a rate limit or a node failure"
         );
         Err(ApiError::new(ErrorCode::Overloaded, message))
     }

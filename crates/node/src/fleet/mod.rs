@@ -1,5 +1,6 @@
 //! The questions that a node asks the fleet, and its answers to them.
 
+mod digest_search;
 mod manifest;
 mod report;
 mod settled;
@@ -38,6 +39,10 @@ enum Question {
         pool_id: Hash,
         set_digest: Hash,
         first_index: usize,
+    },
+    FindDigest {
+        pool_id: Hash,
+        prefix: u64,
     },
 }
 
@@ -92,6 +97,9 @@ impl Node {
             }
             Question::HasManifest { pool_id, set_digest } => {
                 self.has_manifest(pool_id, set_digest).await.then(Vec::new)?
+            }
+            Question::FindDigest { pool_id, prefix } => {
+                encode_value(&self.find_local_digest(pool_id, prefix).await?)
             }
             Question::ManifestPage { pool_id, set_digest, first_index } => {
                 encode_value(&self.read_manifest_page(pool_id, set_digest, first_index).await?)

@@ -13,7 +13,7 @@ use mergemesh_api::{
     ApiError, BaseSample, ErrorCode, FileEntry, FilesStored, MAX_ARCHIVE_SIZE, MAX_FILE_COUNT,
     PoolAddress, quote_text, validate_file_name,
 };
-use mergemesh_checkpoint::sample_base;
+use mergemesh_checkpoint::{ModuleFile, list_module_files, sample_base};
 use mergemesh_crdt::{BundledFile, PoolFiles};
 use mergemesh_protocol::WriteRequest;
 use mergemesh_tensor::{Dtype, Ingest, IngestLimits, Layout, TensorSpec};
@@ -49,8 +49,9 @@ fn parse_archive(archive: &[u8]) -> Result<BTreeMap<String, Bytes>, ApiError> {
         let path = String::from_utf8_lossy(&entry.path_bytes()).into_owned();
         let name = path.strip_prefix("./").unwrap_or(&path);
         let entry_type = entry.header().entry_type();
-        // `tar -C DIR .` lists the directory, and macOS adds `._NAME` for extended attributes.
-        if name.is_empty() || name.starts_with("._") || entry_type.is_pax_global_extensions() {
+        // `tar -C DIR .` lists each directory, and macOS adds `._NAME` for extended attributes.
+        let has_attributes = name.rsplit('/').next().is_some_and(|last| last.starts_with("._"));
+        if entry_type.is_dir() || has_attributes || entry_type.is_pax_global_extensions() {
             continue;
         }
         validate_file_name(name)?;
@@ -189,6 +190,15 @@ impl Node {
         })?;
         let bundle = self.wait_for_blob(bundle.hash, "files", address).await?;
         Ok(OpenPoolFile { bundle, offset, content })
+    }
+
+    /// Returns the weight files that every model of the pool has in subdirectories.
+    pub async fn list_module_files(
+        &self,
+        address: &PoolAddress,
+    ) -> Result<Vec<ModuleFile>, ApiError> {
+        let layout = self.load_base_layout(address, self.resolve_pool(address).await?).await?;
+        list_module_files(&layout).map_err(|error| ApiError::new(ErrorCode::InvalidPayload, error))
     }
 
     pub async fn open_base(&self, address: &PoolAddress) -> Result<OpenBlob, ApiError> {

@@ -1,0 +1,78 @@
+//! The weights of a model's modules, such as a sentence-transformers `Dense` layer.
+//!
+//! A pool merges one set of tensors, so a module's tensor is named `DIRECTORY/model.safetensors:NAME`
+//! in the base, in deltas and in the model. A module's own file is a view of those tensors.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use mergemesh_api::{MODEL_FILE_NAME, is_valid_directory};
+use mergemesh_tensor::{Layout, PayloadError, TensorSpec};
+
+/// A safetensors file that consists of `header` and of byte ranges of a model file.
+#[derive(Clone, Debug)]
+pub struct ModuleFile {
+    /// The path in the model directory.
+    pub name: String,
+    pub size: u64,
+    header: Vec<u8>,
+    /// Distances from the end of the model file, which do not depend on its header's metadata.
+    tensor_ranges: Vec<Range<u64>>,
+}
+
+/// Splits the name of a module's tensor into its file's name and its name in that file.
+pub(crate) fn split_tensor_name(name: &str) -> Option<(&str, &str)> {
+    let (file_name, tensor_name) = name.split_once(':')?;
+    let directory = file_name.strip_suffix(MODEL_FILE_NAME)?.strip_suffix('/')?;
+    // The name comes from an upload, and becomes a path.
+    is_valid_directory(directory).then_some((file_name, tensor_name))
+}
+
+/// Returns the module files of a base or a model with `layout`, ordered by name.
+pub fn list_module_files(layout: &Layout) -> Result<Vec<ModuleFile>, PayloadError> {
+    let mut specs = BTreeMap::<&str, Vec<TensorSpec>>::new();
+    for tensor in layout.get_tensors() {
+        if let Some((file_name, name)) = split_tensor_name(&tensor.name) {
+            let (name, dtype, shape) = (name.to_owned(), tensor.dtype, tensor.shape.clone());
+            specs.entry(file_name).or_default().push(TensorSpec { name, dtype, shape });
+        }
+    }
+    let create_file = |(file_name, specs): (&str, _)| {
+        let module = Layout::new(specs)?.with_metadata(&[("format", "pt")].into())?;
+        let tensor_ranges = module.get_tensors().iter().map(|tensor| {
+            let source = layout.find_tensor(&format!("{file_name}:{}", tensor.name));
+            let range = &source.expect("each spec comes from the layout").range;
+            layout.get_size() - range.end..layout.get_size() - range.start
+        });
+        Ok(ModuleFile {
+            name: file_name.to_owned(),
+            size: module.get_size(),
+            header: module.get_header().to_vec(),
+            tensor_ranges: tensor_ranges.collect(),
+        })
+    };
+    specs.into_iter().map(create_file).collect()
+}
+
+impl ModuleFile {
+    /// Returns the bytes of `range`: a part of the header, followed by ranges of a model file that
+    /// has `model_size` bytes.
+    pub fn locate_range(&self, range: Range<u64>, model_size: u64) -> (&[u8], Vec<Range<u64>>) {
+        let mut offset = 0;
+        let mut take_overlap = |size: u64| {
+            let clamp_bound = |bound: u64| bound.saturating_sub(offset).min(size);
+            let overlap = clamp_bound(range.start)..clamp_bound(range.end);
+            offset += size;
+            overlap
+        };
+        let header_range = take_overlap(self.header.len() as u64);
+        let model_ranges = self.tensor_ranges.iter().map(|distances| {
+            let overlap = take_overlap(distances.end - distances.start);
+            let start = model_size - distances.end;
+            start + overlap.start..start + overlap.end
+        });
+        (
+            &self.header[header_range.start as usize..header_range.end as usize],
+            model_ranges.filter(|range| !range.is_empty()).collect(),
+        )
+    }
+}
