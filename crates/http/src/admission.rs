@@ -20,8 +20,11 @@ use crate::{
     state::{RequestState, SharedState},
 };
 
+/// A pool's summary counts too, since a client reads the generation from it before a removal.
 fn is_removal(request: &Request) -> bool {
+    let pool_path = request.uri().path().strip_prefix("/v1/pools/");
     request.method() == Method::DELETE
+        || request.method() == Method::GET && pool_path.is_some_and(|path| !path.contains('/'))
         || request.method() == Method::POST && request.uri().path() == "/v1/revocations"
 }
 
