@@ -25,6 +25,9 @@ small enough to accompany every write to a later pool of the name. A retry reuse
 
 The purge is fe223f3's deletion record, unchanged. Deletions and restores carry a revision, as pins do.
 
+With 25,000 contributions of 16 bytes on 4 local nodes (dev profile, a shared machine, one run), `pool delete` took 0.08 s, and
+`pool restore` 1.35 s, or 1.6 s after a restart. A lease now rechecks all of its blobs only when the last one is secured.
+
 ## Late requests
 
 A query parameter for the generation would need code in every route. The generation is part of the address instead, so one function

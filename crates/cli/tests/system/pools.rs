@@ -182,6 +182,7 @@ fn a_restore_conflicts_with_a_newer_pool_and_loses_against_a_purge() {
         assert_eq!(cluster.run_json(&format!("pool delete {address} --purge"))["purged"], true);
     }
     wait_until_equal(|| list_payload_files(&cluster, &pushed), Vec::new());
+    wait_until_equal(|| fs::read_dir(cluster.get_path("data/node-0/history")).unwrap().count(), 0);
     let restore = format!("POST /v1/pools/chat@{}.0/restore?revision=1", get_text(&recipe_hash));
     assert_error(cluster.build_request(0, &restore), 404, "pool_not_found", "purged");
     assert_eq!(cluster.run_json("pool list --deleted")["pools"], Value::Array(Vec::new()));
