@@ -12,7 +12,7 @@ release build before and a development build after. They show whether something 
 | 15,000 pushes with 1 KB labels and their retractions reach a full node; then 29 deltas are retracted | Still served after 155 s, and ready | Not ready after the small writes. Current and ready at the first check, 5 s after the retractions |
 | A pool of 27 MiB is created with 44 MiB free; then a delta of another pool is retracted | Not served in 120 s | The pool gets `disk_full`; served in 0.03 s |
 | A download of 270 MiB at 2 MB/s, and 7 retractions | The second took 140 s, until the download ended | 0.3 to 1.5 s each |
-| 6 retrying clients and room for 4 deltas, 6 rounds | 2, 3, 3, 3, 2 and 3 pushes saved; 54 answers were `refused` | 4 in each round; every error is `disk_full` |
+| 6 retrying clients and room for 4 deltas, 6 rounds | 2, 3, 3, 3, 2 and 3 pushes saved; 54 answers were `refused` | 4 in each round, and no `refused` |
 | 3 of 5 disks are full | `refused` after 4.1 s | `disk_full` after 1.0 s |
 
 ## Decisions

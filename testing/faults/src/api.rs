@@ -11,7 +11,7 @@ use mergemesh_harness::{
     fleet::{Fleet, Tokens},
     load::wait_until,
 };
-use reqwest::Method;
+use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
 
 use crate::{context::Context, requests::PROGRESS_TIMEOUT};
@@ -75,8 +75,11 @@ pub async fn send_request(
     path: &str,
     body: Bytes,
 ) -> Result<Reply> {
-    let request = fleet.build_request(method, node, path, None).timeout(REQUEST_TIMEOUT);
-    let response = request.body(body).send().await?;
+    read_reply(fleet.build_request(method, node, path, None).body(body)).await
+}
+
+pub async fn read_reply(request: RequestBuilder) -> Result<Reply> {
+    let response = request.timeout(REQUEST_TIMEOUT).send().await?;
     let (status, bytes) = (response.status().as_u16(), response.bytes().await?);
     let body = serde_json::from_slice(&bytes).unwrap_or_default();
     Ok(Reply { status, body, model_value: decode_constant_tensor(&bytes) })

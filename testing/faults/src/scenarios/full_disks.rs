@@ -9,7 +9,7 @@ use reqwest::Method;
 
 use super::Setup;
 use crate::{
-    api::{Reply, encode_tensors, send_request},
+    api::{Reply, encode_tensors, read_reply, send_request},
     context::{Context, sleep_seconds},
 };
 
@@ -182,9 +182,13 @@ pub async fn compete_for_space(context: &Context) -> Result<()> {
         limit_disk(context, node, (DELTA_COUNT as u64 * MODEL_MIB + 4) * MIB).await?;
     }
     let push_repeatedly = |client_index: usize| async move {
+        // Concurrent uploads of one team would exceed its share of the disk, and get `overloaded`.
+        let (fleet, team) = (&context.get_client().fleet, Some(client_index));
+        let path = format!("{POOL_PATH}/contributions");
         for attempt in 0..ATTEMPT_COUNT {
             let delta = encode_large_tensors(1 + client_index * ATTEMPT_COUNT + attempt);
-            let reply = send_push(context, client_index % 3, delta).await?;
+            let request = fleet.build_request(Method::POST, client_index % 3, &path, team);
+            let reply = read_reply(request.body(delta)).await?;
             context.log_step(format!("client {client_index}: {} {}", reply.status, reply.body));
             if reply.is_success() {
                 return Ok(1);
