@@ -13,13 +13,21 @@ mod record;
 mod record_set;
 mod retention;
 mod revocations;
+mod slots;
 
 pub use files::{BundledFile, PoolFiles};
 pub use lifecycle::{Deletion, Lifecycle};
-pub use or_set::{LiveContribution, OrSet, Tag};
+pub use or_set::{
+    ContributionChange, ContributionCounts, LiveContribution, Membership, OrSet, SlotChange,
+    Status, Tag,
+};
 pub use pins::{Pin, PinElement, PinSet};
 pub use pools::{Change, Pool, Pools};
 pub use record::{Add, MAX_RECORD_SIZE, Operation, PoolDefinition, Record};
 pub use record_set::{RecordRoot, RecordSet};
 pub use retention::BlobUse;
 pub use revocations::{Revocation, Revocations, RevokedTokens};
+pub use slots::{
+    AppliedWrite, BatchKey, Keep, Selection, SlotAction, SlotBatchPart, SlotKey, SlotName,
+    SlotOrder, SlotWrite, Stage, split_batch,
+};

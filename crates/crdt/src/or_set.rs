@@ -1,22 +1,55 @@
 mod defects;
+mod planning;
+mod selection;
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     ops::Bound,
+    sync::Arc,
 };
 
 use mergemesh_types::{BlobRef, Contribution, Hash, derive_contribution_id};
 
-use crate::{Add, Operation, Record};
+pub use self::selection::{Membership, Status};
+use crate::{
+    Add, AppliedWrite, Record, Selection, SlotBatchPart, SlotKey, SlotName, SlotOrder, SlotWrite,
+    slots::Slots,
+};
 
 /// One pool's observed-remove set. The element is a payload hash, and its tags are its revisions.
+/// A contribution that is not retracted is **saved**, and one that a slot also selects is **live**.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct OrSet {
     tags: BTreeMap<Hash, Tag>,
     elements: HashMap<Hash, Element>,
     /// For each payload, the restriction of resubmission with the highest revision.
     restrictions: HashMap<Hash, Option<(u32, Record)>>,
-    live_count: usize,
+    slots: Slots,
+    counts: ContributionCounts,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ContributionCounts {
+    pub live: usize,
+    pub inactive: usize,
+    pub replaced: usize,
+    pub retracted: usize,
+}
+
+/// What one record did to the contributions.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ContributionChange {
+    /// The contributions whose status or weight may have changed.
+    pub contribution_ids: BTreeSet<Hash>,
+    /// The slots that have a new head. All heads belong to one batch.
+    pub slots: Vec<SlotChange>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SlotChange {
+    pub previous_selection: Option<Selection>,
+    pub previous_order: SlotOrder,
+    pub head: Arc<AppliedWrite>,
 }
 
 /// One contribution id and the records that added it.
@@ -51,10 +84,9 @@ impl LiveContribution {
 impl Tag {
     /// Iterates over the adds of this tag, the prevailing one first.
     pub fn decode_adds(&self) -> impl Iterator<Item = (&Record, Add)> {
-        self.add_records.iter().filter_map(|record| match record.decode_operation()? {
-            Operation::Add(add) => Some((record, add)),
-            _ => None,
-        })
+        self.add_records
+            .iter()
+            .filter_map(|record| Some((record, record.decode_operation()?.into_add()?)))
     }
 }
 
@@ -65,32 +97,100 @@ impl Element {
             || self.retraction.as_ref().is_some_and(|(retracted, _)| *retracted >= revision)
     }
 
-    fn get_live_revision(&self) -> Option<u32> {
+    fn get_saved_revision(&self) -> Option<u32> {
         self.highest_added_revision.filter(|revision| !self.is_removed(*revision))
     }
 }
 
-impl OrSet {
-    pub(crate) fn apply_add(&mut self, record: &Record, add: &Add) {
-        defects::drop_earlier_retraction(self, record, add.payload.hash);
-        let tag = self.insert_tag(add.payload.hash, add.revision);
-        if !tag.add_records.contains(record) {
-            tag.add_records = tag.add_records.iter().chain([record]).cloned().collect();
-            tag.add_records.sort_by_key(Record::get_sort_key);
+impl ContributionCounts {
+    fn get_count_mut(&mut self, status: Status) -> &mut usize {
+        match status {
+            Status::Live => &mut self.live,
+            Status::Inactive { .. } => &mut self.inactive,
+            Status::Replaced { .. } => &mut self.replaced,
+            Status::Retracted => &mut self.retracted,
         }
-        self.update_element(add.payload.hash, |element| {
+    }
+}
+
+impl OrSet {
+    pub(crate) fn apply_add(&mut self, record: &Record, add: &Add) -> ContributionChange {
+        self.update_payload(add.payload.hash, add.revision, |set| {
+            defects::drop_earlier_retraction(set, record, add.payload.hash);
+            let tag = set.insert_tag(add.payload.hash, add.revision);
+            if !tag.add_records.contains(record) {
+                tag.add_records = tag.add_records.iter().chain([record]).cloned().collect();
+                tag.add_records.sort_by_key(Record::get_sort_key);
+            }
+            let element = set.elements.entry(add.payload.hash).or_default();
             element.highest_added_revision = element.highest_added_revision.max(Some(add.revision));
-        });
+        })
     }
 
-    pub(crate) fn apply_retraction(&mut self, record: &Record, payload_hash: Hash, revision: u32) {
+    pub(crate) fn apply_retraction(
+        &mut self,
+        record: &Record,
+        payload_hash: Hash,
+        revision: u32,
+    ) -> ContributionChange {
         if defects::is_retraction_ignored(self, record, payload_hash, revision) {
-            return;
+            return ContributionChange::default();
         }
-        self.insert_tag(payload_hash, revision);
-        self.update_element(payload_hash, |element| {
+        self.update_payload(payload_hash, revision, |set| {
+            set.insert_tag(payload_hash, revision);
+            let element = set.elements.entry(payload_hash).or_default();
             record.replace_if_prevailing(revision, &mut element.retraction);
+        })
+    }
+
+    pub(crate) fn apply_keep(
+        &mut self,
+        record: &Record,
+        contribution_id: Hash,
+    ) -> ContributionChange {
+        self.update_contributions([contribution_id].into(), |set| {
+            set.slots.apply_keep(record, contribution_id)
+        })
+    }
+
+    pub(crate) fn apply_batch_part(
+        &mut self,
+        record: &Record,
+        part: &SlotBatchPart,
+    ) -> ContributionChange {
+        let writes = self.slots.insert_part(record, part);
+        let (mut contribution_ids, mut previous_values) = (BTreeSet::new(), BTreeMap::new());
+        for write in writes.iter().map(|(applied, _)| &applied.write) {
+            let head = self.slots.get_head(&write.slot);
+            contribution_ids.extend([write.contribution_id].into_iter().chain(write.previous_id));
+            contribution_ids.extend(head.map(|head| head.write.contribution_id));
+            if let SlotName::Implicit(id) = write.slot.name {
+                contribution_ids.insert(id);
+            }
+            let order = head.map_or_else(SlotOrder::default, |head| head.order);
+            previous_values.insert(&write.slot, (self.get_previous_selection(write), order));
+        }
+        let mut change = self.update_contributions(contribution_ids, |set| {
+            writes.iter().for_each(|(write, time_ms)| set.slots.apply_write(write, *time_ms));
         });
+        for (slot, (previous_selection, previous_order)) in previous_values {
+            let head =
+                self.slots.get_head(slot).filter(|head| head.order != previous_order).cloned();
+            change.slots.extend(head.map(|head| SlotChange {
+                previous_selection,
+                previous_order,
+                head,
+            }));
+        }
+        change
+    }
+
+    /// If the write that moved the predecessor to the slot is late, its implicit slot stands in.
+    fn get_previous_selection(&self, write: &SlotWrite) -> Option<Selection> {
+        self.get_selection(&write.slot).or_else(|| {
+            let implicit_slot = SlotKey::for_implicit(write.slot.team.clone(), write.previous_id?);
+            self.get_selection(&implicit_slot).filter(|first| first.order == SlotOrder::default())
+        })
     }
 
     pub(crate) fn apply_restriction(&mut self, record: &Record, payload_hash: Hash, revision: u32) {
@@ -103,11 +203,33 @@ impl OrSet {
         self.tags.entry(contribution_id).or_insert_with(create_tag)
     }
 
-    fn update_element(&mut self, payload_hash: Hash, update: impl FnOnce(&mut Element)) {
-        let element = self.elements.entry(payload_hash).or_default();
-        self.live_count -= usize::from(element.get_live_revision().is_some());
-        update(element);
-        self.live_count += usize::from(element.get_live_revision().is_some());
+    /// Of a payload's tags, only the highest added one can be saved, so no other changes its status.
+    fn update_payload(
+        &mut self,
+        payload_hash: Hash,
+        revision: u32,
+        update: impl FnOnce(&mut Self),
+    ) -> ContributionChange {
+        let highest_revision =
+            self.elements.get(&payload_hash).and_then(|element| element.highest_added_revision);
+        let revisions = highest_revision.into_iter().chain([revision]);
+        let ids = revisions.map(|revision| derive_contribution_id(&payload_hash, revision));
+        self.update_contributions(ids.collect(), update)
+    }
+
+    /// `update` must change the status of no other contribution than `contribution_ids`.
+    fn update_contributions(
+        &mut self,
+        contribution_ids: BTreeSet<Hash>,
+        update: impl FnOnce(&mut Self),
+    ) -> ContributionChange {
+        let list_statuses = |set: &Self| {
+            Vec::from_iter(contribution_ids.iter().filter_map(|id| set.get_status(id)))
+        };
+        list_statuses(self).into_iter().for_each(|status| *self.counts.get_count_mut(status) -= 1);
+        update(self);
+        list_statuses(self).into_iter().for_each(|status| *self.counts.get_count_mut(status) += 1);
+        ContributionChange { contribution_ids, slots: Vec::new() }
     }
 
     pub fn get_tag(&self, contribution_id: &Hash) -> Option<&Tag> {
@@ -144,8 +266,9 @@ impl OrSet {
         })
     }
 
-    pub fn get_live(&self, payload_hash: &Hash) -> Option<LiveContribution> {
-        let revision = self.elements.get(payload_hash)?.get_live_revision()?;
+    /// Returns the payload's contribution that is not retracted, with the weight of its prevailing add.
+    pub fn get_saved(&self, payload_hash: &Hash) -> Option<LiveContribution> {
+        let revision = self.elements.get(payload_hash)?.get_saved_revision()?;
         let contribution_id = derive_contribution_id(payload_hash, revision);
         let (_, add) = self.tags.get(&contribution_id)?.decode_adds().next()?;
         let contribution =
@@ -153,25 +276,55 @@ impl OrSet {
         Some(LiveContribution { contribution, payload_size: add.payload.size })
     }
 
+    /// Returns the contribution unless it is retracted, with the weight of its prevailing add.
+    pub fn get_saved_by_id(&self, contribution_id: &Hash) -> Option<LiveContribution> {
+        let saved = self.get_saved(&self.get_tag(contribution_id)?.payload_hash);
+        saved.filter(|saved| saved.contribution.contribution_id == *contribution_id)
+    }
+
+    pub fn get_payload_status(&self, payload_hash: &Hash) -> Option<Status> {
+        let revision = self.elements.get(payload_hash)?.highest_added_revision?;
+        self.get_status(&derive_contribution_id(payload_hash, revision))
+    }
+
+    /// Returns whether the payload belongs to a live or an inactive contribution.
+    pub fn is_required(&self, payload_hash: &Hash) -> bool {
+        matches!(
+            self.get_payload_status(payload_hash),
+            Some(Status::Live | Status::Inactive { .. })
+        )
+    }
+
+    pub fn get_live(&self, payload_hash: &Hash) -> Option<LiveContribution> {
+        let mut live = self.get_saved(payload_hash)?;
+        live.contribution.weight =
+            self.select_weight(live.contribution.contribution_id, |_| None)?;
+        Some(live)
+    }
+
+    fn iter_saved_tags(&self) -> impl Iterator<Item = &Tag> {
+        self.tags.values().filter(|tag| !self.is_removed(&tag.payload_hash, tag.revision))
+    }
+
     /// Iterates in contribution id order.
     pub fn iter_live(&self) -> impl Iterator<Item = LiveContribution> {
-        let tags = self.tags.values();
-        tags.filter(|tag| !self.is_removed(&tag.payload_hash, tag.revision))
-            .filter_map(|tag| self.get_live(&tag.payload_hash))
+        self.iter_saved_tags().filter_map(|tag| self.get_live(&tag.payload_hash))
     }
 
-    /// Returns the records that added the payload's live revision.
-    pub(crate) fn get_live_records(&self, payload_hash: &Hash) -> &[Record] {
-        let revision = self.elements.get(payload_hash).and_then(Element::get_live_revision);
-        let tag =
-            revision.and_then(|live| self.get_tag(&derive_contribution_id(payload_hash, live)));
-        tag.map_or(&[], |tag| &tag.add_records)
+    /// Iterates in id order over the live and the inactive contributions, as `get_saved` gives them.
+    pub fn iter_required(&self) -> impl Iterator<Item = LiveContribution> {
+        let tags = self.iter_saved_tags().filter(|tag| self.is_required(&tag.payload_hash));
+        tags.filter_map(|tag| self.get_saved(&tag.payload_hash))
     }
 
-    pub(crate) fn iter_live_records(&self) -> impl Iterator<Item = &Record> {
-        let tags =
-            self.tags.values().filter(|tag| !self.is_removed(&tag.payload_hash, tag.revision));
-        tags.flat_map(|tag| &tag.add_records)
+    /// Returns the records of each write that has added the contribution or set its status.
+    pub(crate) fn iter_own_records(
+        &self,
+        saved: LiveContribution,
+    ) -> impl Iterator<Item = &Record> {
+        let id = saved.contribution.contribution_id;
+        let add_records = self.get_tag(&id).into_iter().flat_map(|tag| &tag.add_records);
+        add_records.chain(self.iter_own_slot_records(&id))
     }
 
     pub fn count_tags(&self) -> usize {
@@ -179,6 +332,10 @@ impl OrSet {
     }
 
     pub fn get_live_count(&self) -> usize {
-        self.live_count
+        self.counts.live
+    }
+
+    pub fn get_counts(&self) -> ContributionCounts {
+        self.counts
     }
 }

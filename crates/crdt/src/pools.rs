@@ -4,7 +4,7 @@ use mergemesh_types::{BlobRef, Hash};
 
 use crate::{
     Lifecycle, LiveContribution, Operation, OrSet, PinElement, PinSet, PoolDefinition, PoolFiles,
-    Record,
+    Record, Stage,
 };
 
 /// The state that a set of records describes.
@@ -151,8 +151,12 @@ impl Pool {
                     record.replace_if_prevailing(revision, &mut element.unpin)
                 });
             }
-            Operation::Add(add) => {
-                let update = |set: &mut OrSet| set.apply_add(record, &add);
+            Operation::WriteSlots(part) => drop(self.contributions.apply_batch_part(record, &part)),
+            Operation::Keep(keep) => {
+                drop(self.contributions.apply_keep(record, keep.contribution_id))
+            }
+            Operation::Add(add) | Operation::Stage(Stage { add, .. }) => {
+                let update = |set: &mut OrSet| drop(set.apply_add(record, &add));
                 return self.update_element(add.pool_id, &add.payload.hash, update);
             }
             Operation::Retract { pool_id, payload_hash, revision, .. } => {

@@ -3,7 +3,7 @@ use std::{borrow::Borrow, fmt, hash, sync::Arc};
 use mergemesh_types::{BlobRef, Hash, Weight};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::{Deletion, Pin, PoolFiles};
+use crate::{Deletion, Keep, Pin, PoolFiles, SlotBatchPart, Stage};
 
 /// The largest encoded record that the wire and disk formats carry.
 pub const MAX_RECORD_SIZE: usize = 64 * 1024;
@@ -21,6 +21,7 @@ pub enum Operation {
     PurgePool {
         pool_id: Hash,
     },
+    /// A push without a slot, which selects the contribution in an implicit one.
     Add(Add),
     /// Removes the tag with this `revision` and the element's earlier tags.
     Retract {
@@ -51,15 +52,29 @@ pub enum Operation {
         payload_hash: Hash,
         revision: u32,
     },
+    Stage(Stage),
+    WriteSlots(SlotBatchPart),
+    Keep(Keep),
 }
 
 impl Operation {
+    /// Returns the add of a push, whether or not it selects the contribution.
+    pub fn into_add(self) -> Option<Add> {
+        match self {
+            Self::Add(add) | Self::Stage(Stage { add, .. }) => Some(add),
+            _ => None,
+        }
+    }
+
     pub fn get_pool_id(&self) -> Option<Hash> {
         match self {
             Self::CreatePool(definition) => Some(definition.compute_pool_id()),
             Self::Revoke(_) => None,
             Self::PurgePool { pool_id }
             | Self::Add(Add { pool_id, .. })
+            | Self::Stage(Stage { add: Add { pool_id, .. }, .. })
+            | Self::WriteSlots(SlotBatchPart { pool_id, .. })
+            | Self::Keep(Keep { pool_id, .. })
             | Self::Retract { pool_id, .. }
             | Self::SetFiles(PoolFiles { pool_id, .. })
             | Self::Pin(Pin { pool_id, .. })

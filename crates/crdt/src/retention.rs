@@ -2,20 +2,20 @@
 
 use mergemesh_types::{BlobRef, Hash};
 
-use crate::{Deletion, Pool, Pools, Record};
+use crate::{Deletion, Pool, Pools, Record, Status};
 
 /// The variants are in ascending order of need, and a blob with several uses has the highest.
 /// `Retained` values are in eviction order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum BlobUse {
     Unused,
-    /// Belongs to a deleted pool, whose deletion had observed it. It may be evicted.
+    /// Was replaced, or belongs to a deleted pool whose deletion had observed it. It may be evicted.
     Retained {
         /// Whether it is a pin's model or manifest.
         is_pinned: bool,
         /// Whether it is the base or the config files, without which no payload is of use.
         is_base: bool,
-        /// The wall clock of the node that coordinated the deletion.
+        /// The wall clock of the node that coordinated the removal.
         removed_at_ms: u64,
     },
     /// Belongs to a deleted pool, and to a write that the deletion had not observed, or is the base
@@ -41,9 +41,23 @@ impl BlobUse {
 impl Pool {
     /// Iterates over the records of the writes that have a blob and are still in effect.
     pub fn iter_blob_records(&self) -> impl Iterator<Item = &Record> {
+        let set = &self.contributions;
+        set.iter_required()
+            .flat_map(|saved| set.iter_own_records(saved))
+            .chain(self.iter_file_records())
+    }
+
+    fn iter_file_records(&self) -> impl Iterator<Item = &Record> {
         let pins = self.pins.iter_live_records().map(|(record, _)| record);
-        let files = self.iter_files().map(|(record, _)| record);
-        self.contributions.iter_live_records().chain(pins).chain(files)
+        pins.chain(self.iter_files().map(|(record, _)| record))
+    }
+
+    /// Returns whether the pool's deletion had observed every write that makes it need the payload.
+    fn has_observed_payload(&self, payload_hash: &Hash) -> bool {
+        let set = &self.contributions;
+        let saved = set.get_saved(payload_hash).filter(|_| set.is_required(payload_hash));
+        let mut records = saved.into_iter().flat_map(|saved| set.iter_own_records(saved));
+        records.all(|record| self.lifecycle.has_observed(record))
     }
 
     /// Returns the deletions that observe every write that this pool has now.
@@ -53,7 +67,9 @@ impl Pool {
 
     /// Returns the number of writes with a blob that the pool's deletion had not observed.
     pub fn count_unobserved_writes(&self) -> usize {
-        self.iter_blob_records().filter(|record| !self.lifecycle.has_observed(record)).count()
+        let payloads = self.contributions.iter_required().map(|saved| saved.get_payload());
+        payloads.filter(|payload| !self.has_observed_payload(&payload.hash)).count()
+            + self.iter_file_records().filter(|record| !self.lifecycle.has_observed(record)).count()
     }
 
     /// Iterates over the blobs that the pool needs while it exists, the base first.
@@ -62,7 +78,7 @@ impl Pool {
         base.into_iter()
             .chain(self.iter_files().map(|(_, files)| files.bundle))
             .chain(self.pins.iter_live().flat_map(|pin| pin.get_blobs()))
-            .chain(self.contributions.iter_live().map(|live| live.get_payload()))
+            .chain(self.contributions.iter_required().map(|saved| saved.get_payload()))
     }
 
     fn is_base_or_bundle(&self, blob_hash: &Hash) -> bool {
@@ -72,13 +88,28 @@ impl Pool {
 
     pub(crate) fn has_blob(&self, blob_hash: &Hash) -> bool {
         self.is_base_or_bundle(blob_hash)
-            || self.contributions.get_live(blob_hash).is_some()
+            || self.contributions.is_required(blob_hash)
             || self.pins.is_referenced(blob_hash)
     }
 
+    fn get_replaced_use(&self, payload_hash: &Hash) -> BlobUse {
+        match self.contributions.get_payload_status(payload_hash) {
+            // A record of an unknown kind may have brought the contribution back.
+            Some(Status::Replaced { .. }) if self.requires_upgrade() => BlobUse::Kept,
+            Some(Status::Replaced { replaced_at_ms }) => BlobUse::Retained {
+                is_pinned: false,
+                is_base: false,
+                removed_at_ms: replaced_at_ms,
+            },
+            _ => BlobUse::Unused,
+        }
+    }
+
     fn get_blob_use(&self, blob_hash: &Hash) -> BlobUse {
-        if self.lifecycle.is_purged() || !self.has_blob(blob_hash) {
+        if self.lifecycle.is_purged() {
             return BlobUse::Unused;
+        } else if !self.has_blob(blob_hash) {
+            return self.get_replaced_use(blob_hash);
         } else if !self.is_deleted() {
             return self.get_definition().map_or(BlobUse::Unused, |_| BlobUse::Required);
         }
@@ -90,7 +121,7 @@ impl Pool {
         } else {
             let mut pins = (self.pins.iter_live_records())
                 .filter(|(_, pin)| pin.get_blobs().iter().any(|blob| blob.hash == *blob_hash));
-            self.contributions.get_live_records(blob_hash).iter().all(is_observed)
+            self.has_observed_payload(blob_hash)
                 && (!is_pinned || pins.all(|(record, _)| is_observed(record)))
         };
         match self.lifecycle.get_deletion_time_ms() {

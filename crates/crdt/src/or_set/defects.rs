@@ -12,9 +12,8 @@ const TOMBSTONE_LIFETIME: Duration = Duration::from_secs(3);
 
 pub fn drop_earlier_retraction(set: &mut OrSet, add_record: &Record, payload_hash: Hash) {
     if Defect::RandomTags.is_active() {
-        set.update_element(payload_hash, |element| {
-            element.retraction.take_if(|other| other.1.get_sort_key() < add_record.get_sort_key());
-        });
+        let element = set.elements.entry(payload_hash).or_default();
+        element.retraction.take_if(|other| other.1.get_sort_key() < add_record.get_sort_key());
     }
 }
 

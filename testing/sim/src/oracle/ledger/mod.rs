@@ -82,6 +82,9 @@ impl Ledger {
             self.pools.entry(*pool_id).or_default().content_record_count += 1;
         }
         match operation {
+            Some(Operation::Stage(_) | Operation::WriteSlots(_) | Operation::Keep(_)) => {
+                unreachable!("the workload writes to no slot")
+            }
             Some(Operation::CreatePool(definition)) => self.apply_creation(definition),
             Some(Operation::PurgePool { pool_id }) => {
                 self.get_lifecycle_mut(pool_id).is_purged = true

@@ -1,0 +1,232 @@
+//! Which of the set's contributions the slots select, and the status of the others.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use mergemesh_types::{Hash, Weight};
+
+use super::OrSet;
+use crate::{
+    AppliedWrite, BatchKey, Operation, Record, Selection, SlotAction, SlotKey, SlotName, SlotOrder,
+};
+
+/// The variants are in ascending precedence: a contribution has the highest of its slots' statuses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Status {
+    /// A write that had observed it selected another contribution.
+    Replaced {
+        replaced_at_ms: u64,
+    },
+    /// Staged, deactivated or, with `is_conflict`, beaten by a write that had not observed it.
+    Inactive {
+        is_conflict: bool,
+    },
+    Live,
+    Retracted,
+}
+
+/// A contribution's relation to one of its slots.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Membership {
+    pub slot: SlotKey,
+    pub status: Status,
+    /// The weight of the slot's last write to the contribution, or of its add.
+    pub weight: Weight,
+    /// The order of that write. `None` if the contribution was only staged.
+    pub order: Option<SlotOrder>,
+}
+
+const INACTIVE: Status = Status::Inactive { is_conflict: false };
+
+impl Membership {
+    pub fn is_live(&self) -> bool {
+        self.status == Status::Live
+    }
+
+    /// Returns the head that the slot had after its last write to the contribution.
+    pub fn compute_own_head(&self) -> Hash {
+        let order = self.order.filter(|order| *order != SlotOrder::default());
+        order.map_or_else(|| self.slot.compute_initial_head(), |order| order.id)
+    }
+
+    fn get_selection(&self, contribution_id: Hash) -> Option<Selection> {
+        let order = self.order.filter(|_| self.is_live())?;
+        Some(Selection { contribution_id, weight: self.weight, order })
+    }
+}
+
+impl OrSet {
+    /// Lists the slots of the contribution's adds, the prevailing one's first, as if no slot had a write.
+    fn list_added_memberships(&self, contribution_id: &Hash) -> Vec<Membership> {
+        let mut memberships = Vec::<Membership>::new();
+        for record in self.get_tag(contribution_id).into_iter().flat_map(|tag| &tag.add_records) {
+            let (add, name, status, order) = match record.decode_operation() {
+                Some(Operation::Add(add)) => {
+                    let name = SlotName::Implicit(*contribution_id);
+                    (add, name, Status::Live, Some(SlotOrder::default()))
+                }
+                Some(Operation::Stage(stage)) => (stage.add, stage.slot, INACTIVE, None),
+                _ => continue,
+            };
+            let slot = SlotKey { team: add.team, name };
+            memberships.retain(|other| other.slot != slot || other.status >= status);
+            if memberships.iter().all(|other| other.slot != slot) {
+                memberships.push(Membership { slot, status, weight: add.weight, order });
+            }
+        }
+        memberships
+    }
+
+    /// Lists the slots that the contribution belongs to, whether or not it is retracted.
+    pub fn list_memberships(&self, contribution_id: &Hash) -> Vec<Membership> {
+        let mut memberships = self.list_added_memberships(contribution_id);
+        let history = self.slots.get_history(contribution_id);
+        let own_name = SlotName::Implicit(*contribution_id);
+        let written_slots = history.map_or(&[][..], |history| &history.slots);
+        // Any other slot of a team absorbs its implicit one, until that has a write of its own.
+        memberships.retain(|membership| {
+            let SlotKey { team, name } = &membership.slot;
+            *name != own_name
+                || !written_slots
+                    .iter()
+                    .any(|(slot, _)| slot.team == *team && slot.name != own_name)
+        });
+        for (slot, last_write) in written_slots {
+            let Some(AppliedWrite { order, write, .. }) = last_write.as_deref() else { continue };
+            memberships.retain(|other| other.slot != *slot);
+            let status = match write.action {
+                SlotAction::Select => Status::Live,
+                SlotAction::Deselect => INACTIVE,
+                SlotAction::Vacate => continue,
+            };
+            let (slot, weight, order) = (slot.clone(), write.weight, Some(*order));
+            memberships.push(Membership { slot, status, weight, order });
+        }
+        for membership in memberships.iter_mut().filter(|membership| membership.is_live()) {
+            let head = self.slots.get_head(&membership.slot);
+            if head.is_none_or(|head| Some(head.order) == membership.order) {
+                continue;
+            }
+            let own_head = membership.compute_own_head();
+            let time_ms = history.and_then(|history| history.get_replacement_time_ms(&own_head));
+            membership.status = match time_ms {
+                _ if history.is_some_and(|history| history.is_kept(&own_head)) => INACTIVE,
+                Some(replaced_at_ms) => Status::Replaced { replaced_at_ms },
+                None => Status::Inactive { is_conflict: true },
+            };
+        }
+        memberships
+    }
+
+    /// Returns `None` while neither an add nor a retraction of the contribution has arrived.
+    pub fn get_status(&self, contribution_id: &Hash) -> Option<Status> {
+        let tag = self.get_tag(contribution_id)?;
+        if self.is_removed(&tag.payload_hash, tag.revision) {
+            return Some(Status::Retracted);
+        }
+        let memberships = self.list_memberships(contribution_id);
+        Some(memberships.iter().map(|membership| membership.status).max().unwrap_or(INACTIVE))
+    }
+
+    /// Returns the weight of the highest-ordered write that selects the contribution, ignoring
+    /// retractions. `get_override` may return what a slot selects instead of its head.
+    pub fn select_weight(
+        &self,
+        contribution_id: Hash,
+        get_override: impl Fn(&SlotKey) -> Option<Option<Selection>>,
+    ) -> Option<Weight> {
+        let memberships = self.list_memberships(&contribution_id);
+        let history = self.slots.get_history(&contribution_id);
+        let written_slots = history.into_iter().flat_map(|history| &history.slots);
+        (memberships.iter())
+            .map(|membership| (&membership.slot, membership.get_selection(contribution_id)))
+            .chain(written_slots.map(|(slot, _)| (slot, None)))
+            .filter_map(|(slot, selection)| get_override(slot).unwrap_or(selection))
+            .filter(|selection| selection.contribution_id == contribution_id)
+            // Of plain pushes, whose orders are equal, the prevailing add decides.
+            .rev()
+            .max_by_key(|selection| selection.order)
+            .map(|selection| selection.weight)
+    }
+
+    /// Returns the slot's highest-ordered write.
+    pub fn get_head_write(&self, slot: &SlotKey) -> Option<&Arc<AppliedWrite>> {
+        self.slots.get_head(slot)
+    }
+
+    /// Returns the contribution of the slot's head and its weight, also if it is inactive or retracted.
+    pub fn get_occupant(&self, slot: &SlotKey) -> Option<(Hash, Weight)> {
+        match self.slots.get_head(slot).map(|head| &head.write) {
+            Some(write) if write.action == SlotAction::Vacate => None,
+            Some(write) => Some((write.contribution_id, write.weight)),
+            None => self.get_selection(slot).map(|first| (first.contribution_id, first.weight)),
+        }
+    }
+
+    /// Returns what the slot selects, ignoring retractions.
+    pub fn get_selection(&self, slot: &SlotKey) -> Option<Selection> {
+        match (self.slots.get_head(slot), &slot.name) {
+            (Some(head), _) => head.get_selection(),
+            (None, SlotName::Named(_)) => None,
+            (None, SlotName::Implicit(id)) => {
+                let memberships = self.list_memberships(id);
+                memberships.iter().find(|membership| membership.slot == *slot)?.get_selection(*id)
+            }
+        }
+    }
+
+    /// Returns the head that a write to `slot` names.
+    pub fn get_slot_head(&self, slot: &SlotKey) -> Hash {
+        self.slots.get_head(slot).map_or_else(|| slot.compute_initial_head(), |head| head.order.id)
+    }
+
+    /// Returns the head that a write to a contribution names. It covers all the contribution's slots.
+    pub fn get_contribution_head(&self, contribution_id: &Hash) -> Hash {
+        let memberships = self.list_memberships(contribution_id);
+        let heads: BTreeSet<_> =
+            memberships.iter().map(|membership| self.get_slot_head(&membership.slot)).collect();
+        match heads.first() {
+            Some(head) if heads.len() == 1 => *head,
+            _ => Hash::hash_parts(&Vec::from_iter(heads.iter().map(|head| &head.0[..]))),
+        }
+    }
+
+    /// Returns the complete batch of the request `write_id`.
+    pub fn find_batch(&self, write_id: Hash) -> Option<BatchKey> {
+        self.slots.iter_batches(write_id).next()
+    }
+
+    pub fn iter_batch_writes(&self, batch: BatchKey) -> impl Iterator<Item = Arc<AppliedWrite>> {
+        self.slots.iter_batch_writes(batch)
+    }
+
+    pub fn iter_batch_records(&self, batch: BatchKey) -> impl Iterator<Item = &Record> {
+        self.slots.iter_batch_records(batch)
+    }
+
+    /// Returns the batches that have a slot's head.
+    pub fn list_head_batches(&self) -> BTreeSet<BatchKey> {
+        self.slots.iter_heads().map(|head| head.batch).collect()
+    }
+
+    /// Lists the slot records from which another node derives the contribution's status.
+    pub fn list_deciding_records(&self, contribution_id: &Hash) -> Vec<&Record> {
+        let Some(history) = self.slots.get_history(contribution_id) else { return Vec::new() };
+        let writes = (history.slots.iter())
+            .flat_map(|(slot, last_write)| self.slots.get_head(slot).into_iter().chain(last_write));
+        let batches: BTreeSet<_> = writes.map(|write| write.batch).collect();
+        let records = batches.into_iter().flat_map(|batch| self.slots.iter_batch_records(batch));
+        records.chain(&history.keep_records).collect()
+    }
+
+    /// Iterates over one record of each write that has brought the contribution to its status.
+    pub(crate) fn iter_own_slot_records(
+        &self,
+        id: &Hash,
+    ) -> impl Iterator<Item = &Record> + use<'_> {
+        self.slots.get_history(id).into_iter().flat_map(|history| {
+            let writes = history.slots.iter().filter_map(|(_, last_write)| last_write.as_ref());
+            let records = writes.filter_map(|write| self.iter_batch_records(write.batch).next());
+            records.chain(&history.keep_records)
+        })
+    }
+}

@@ -1,0 +1,140 @@
+//! The content of the records that concern slots.
+
+use mergemesh_types::{Hash, Weight};
+use serde::{Deserialize, Serialize};
+
+use crate::{Add, MAX_RECORD_SIZE};
+
+/// Leaves room for a part's timestamp, ids and counts, which take at most 125 bytes.
+const MAX_PART_SIZE: usize = MAX_RECORD_SIZE - 256;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SlotName {
+    Named(String),
+    /// The slot that a push without one has. It carries that contribution's id.
+    Implicit(Hash),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SlotKey {
+    pub team: String,
+    pub name: SlotName,
+}
+
+/// Adds a contribution without selecting it. An activation selects it in `slot` of `add.team`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stage {
+    pub add: Add,
+    pub slot: SlotName,
+}
+
+/// Makes a contribution inactive in the slots where it was replaced, or lost a conflict.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keep {
+    pub pool_id: Hash,
+    pub contribution_id: Hash,
+    /// The former heads that selected it. A later selection and replacement is not affected.
+    pub heads: Vec<Hash>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SlotAction {
+    Select,
+    /// Empties the slot, and keeps the contribution as inactive.
+    Deselect,
+    /// Empties an implicit slot whose contribution has moved to another slot.
+    Vacate,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotWrite {
+    pub slot: SlotKey,
+    pub observed_head: Hash,
+    /// The contribution of `observed_head`, unless it has none or the same one.
+    pub previous_id: Option<Hash>,
+    /// Raised by a push or an activation, so that they beat a write that raises only `minor`.
+    pub major: u64,
+    pub minor: u64,
+    pub action: SlotAction,
+    pub contribution_id: Hash,
+    pub weight: Weight,
+}
+
+/// The total order of a slot's writes. The default precedes every write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SlotOrder {
+    pub major: u64,
+    pub minor: u64,
+    /// What clients name as the slot's head. Every attempt of a request gives the same id.
+    pub id: Hash,
+}
+
+/// One record of a batch of writes, which takes effect once every part has arrived.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotBatchPart {
+    pub pool_id: Hash,
+    /// Identifies the client's request.
+    pub write_id: Hash,
+    /// The hash of all the batch's writes.
+    pub batch_id: Hash,
+    pub part_index: u32,
+    pub part_count: u32,
+    pub writes: Vec<SlotWrite>,
+}
+
+fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("slot records are serializable")
+}
+
+impl SlotKey {
+    pub fn for_implicit(team: String, contribution_id: Hash) -> Self {
+        Self { team, name: SlotName::Implicit(contribution_id) }
+    }
+
+    /// Returns the head that the slot has before its first write.
+    pub fn compute_initial_head(&self) -> Hash {
+        Hash::hash_parts(&[b"mergemesh slot v1\0", &encode_value(self)])
+    }
+
+    pub fn get_name(&self) -> Option<&str> {
+        match &self.name {
+            SlotName::Named(name) => Some(name),
+            SlotName::Implicit(_) => None,
+        }
+    }
+}
+
+impl SlotWrite {
+    pub fn compute_order(&self, write_id: &Hash) -> SlotOrder {
+        let id =
+            Hash::hash_parts(&[b"mergemesh slot write v1\0", &write_id.0, &encode_value(self)]);
+        SlotOrder { major: self.major, minor: self.minor, id }
+    }
+}
+
+/// Divides `writes` into the parts that each fit in one record.
+pub fn split_batch(pool_id: Hash, write_id: Hash, writes: Vec<SlotWrite>) -> Vec<SlotBatchPart> {
+    let batch_id = Hash::hash_bytes(&encode_value(&writes));
+    let (mut groups, mut size) = (Vec::<Vec<_>>::new(), 0);
+    for write in writes {
+        let write_size = encode_value(&write).len();
+        size += write_size;
+        match groups.last_mut() {
+            Some(group) if size <= MAX_PART_SIZE => group.push(write),
+            _ => {
+                groups.push(vec![write]);
+                size = write_size;
+            }
+        }
+    }
+    let part_count = groups.len() as u32;
+    let create_part = |(part_index, writes)| SlotBatchPart {
+        pool_id,
+        write_id,
+        batch_id,
+        part_index,
+        part_count,
+        writes,
+    };
+    (0..).zip(groups).map(create_part).collect()
+}
