@@ -15,7 +15,7 @@ pub(crate) struct PoolState {
     candidate: Option<Version>,
     /// The set of the last successful merge, which an incremental merge starts from.
     cached_set: Option<Arc<[Contribution]>>,
-    /// Differs after a restore, whose job numbers start again.
+    /// Differs after a restore, so that no merge from before the deletion is reported.
     instance_id: u64,
     /// The number of the job that has neither finished nor been cancelled.
     running_job: Option<u64>,

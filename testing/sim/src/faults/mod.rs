@@ -77,6 +77,23 @@ impl Fault {
     pub fn list_all() -> impl Iterator<Item = Self> {
         Self::value_variants().iter().copied()
     }
+
+    /// Returns whether the fault leaves every process and link running.
+    fn is_local(self) -> bool {
+        use Fault::*;
+        matches!(
+            self,
+            FullDisk
+                | ExhaustedReserve
+                | SlowDisk
+                | SyncErrors
+                | IoErrors
+                | CorruptChunk
+                | LostBlob
+                | SlowMerges
+                | FailingMerges
+        )
+    }
 }
 
 /// The faults that are active.
@@ -146,7 +163,7 @@ impl World {
     fn schedule_step(&mut self, delay: Duration, step: impl FnOnce(&mut Self) + 'static) {
         self.schedule_task(delay, |world| {
             if !world.faults.has_ended {
-                world.observe_disturbance();
+                world.observe_local_fault();
                 step(world);
             }
         });
@@ -155,8 +172,8 @@ impl World {
     fn count_fault(&mut self, fault: Fault, node: usize, duration: Duration) {
         self.write_trace(None, format_args!("fault {fault:?}, node{node}, {duration:?}"));
         *self.report.fault_counts.entry(fault).or_default() += 1;
-        if matches!(fault, Fault::CorruptChunk | Fault::LostBlob) {
-            self.observe_corruption();
+        if fault.is_local() {
+            self.observe_local_fault();
         } else {
             self.observe_disturbance();
         }

@@ -86,7 +86,7 @@ pub(crate) struct Oracle {
     revisions: HashMap<Hash, (Hash, u32)>,
     /// When a fault last began, changed or ended.
     last_disturbance: Option<Duration>,
-    /// The same without flipped bits, which affect no link and no process.
+    /// When a fault last affected the network, or stopped or paused a process.
     last_outage: Duration,
     /// By node, when its last pause, slow disk or slow merges end.
     slowdown_ends: BTreeMap<usize, Duration>,
@@ -155,10 +155,11 @@ impl World {
 
     pub fn observe_disturbance(&mut self) {
         self.oracle.last_outage = self.now;
-        self.observe_corruption();
+        self.observe_local_fault();
     }
 
-    pub fn observe_corruption(&mut self) {
+    /// Notes a step of a fault that affects only a disk or merges, or ends an outage.
+    pub fn observe_local_fault(&mut self) {
         self.oracle.last_disturbance = Some(self.now);
         self.observe_quorums();
     }
@@ -248,8 +249,17 @@ impl World {
         self.oracle.last_disturbance.is_none() && time >= WARM_UP_TIME
     }
 
+    fn observe_outage(&mut self) {
+        let is_any_paused =
+            self.iter_processes().any(|(_, process)| process.paused_tasks.is_some());
+        if is_any_paused || !self.is_network_healthy() || self.faults.withheld_blob.is_some() {
+            self.oracle.last_outage = self.now;
+        }
+    }
+
     /// Runs the checks that depend on time.
     pub fn check_progress(&mut self) {
+        self.observe_outage();
         self.check_pending_writes();
         for node in self.list_nodes() {
             self.check_publisher(node);

@@ -29,6 +29,12 @@ impl World {
             && host.disk.iter_copies(hash).all(|file| file.is_intact() && !file.was_damaged)
     }
 
+    fn is_healthy_since(&self, node: usize, time: Duration) -> bool {
+        let process = self.hosts[node].process.as_ref();
+        self.is_node_healthy(node)
+            && process.is_some_and(|process| process.observation.last_impairment <= time)
+    }
+
     pub(super) fn record_loss(&mut self, node: usize, hash: Hash) {
         let others = self.list_nodes().filter(|other| *other != node);
         let suppliers = others.filter(|other| self.can_supply(*other, hash)).collect();
@@ -111,13 +117,15 @@ impl World {
             return Err(format!("it has waited only since {:?}", loss.time));
         }
         // Before a retraction, there is time to ask only the neighbors, over links that have settled.
-        let settling_time = if has_waited { Duration::ZERO } else { RECOVERY_TIME };
-        let is_undisturbed = self.oracle.last_outage + settling_time <= loss.time
-            && self.is_network_healthy()
-            && self.is_node_healthy(node)
-            && self.faults.withheld_blob != Some(hash);
+        // The node's own faults are no excuse then, since it can withdraw its version instead.
+        let is_undisturbed = if has_waited {
+            self.oracle.last_outage <= loss.time && self.is_healthy_since(node, loss.time)
+        } else {
+            self.oracle.last_outage + RECOVERY_TIME <= loss.time
+        };
         let supplier = loss.suppliers.iter().find(|supplier| {
             self.can_supply(**supplier, hash)
+                && self.is_healthy_since(**supplier, loss.time)
                 && (has_waited || process.links.values().any(|end| end.peer == **supplier))
         });
         match supplier.filter(|_| is_undisturbed) {
