@@ -107,8 +107,8 @@ fn print_summary(reports: &[Report]) {
     if let Some(time) = join_time.filter(|time| !time.is_zero()) {
         println!("longest join: {time:?}");
     }
-    let mut times: Vec<_> =
-        reports.iter().map(|report| (report.convergence_time, report.seed)).collect();
+    let reports = reports.iter().filter(|report| !report.has_long_merges);
+    let mut times: Vec<_> = reports.map(|report| (report.convergence_time, report.seed)).collect();
     times.sort_unstable();
     let percentiles = [50, 99, 100].map(|percent| get_percentile(&times, percent));
     if let [Some((p50, _)), Some((p99, _)), Some((max, seed))] = percentiles {

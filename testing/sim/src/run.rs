@@ -49,6 +49,8 @@ pub struct Report {
     pub join_time: Duration,
     /// From the end of the faults and writes.
     pub convergence_time: Duration,
+    /// Whether merges took so long that they dominate that time.
+    pub has_long_merges: bool,
     /// The mean over the nodes.
     pub idle_bytes_per_second: u64,
 }
@@ -101,11 +103,15 @@ impl World {
 
     /// Convergence in 60 s is promised only if the merges fit into that time.
     fn get_convergence_timeout(&self) -> Duration {
-        let has_long_merges = self.scenario.merge_time >= LONG_MERGE_TIME;
-        if has_long_merges { self.get_starvation_timeout() } else { CONVERGENCE_TIMEOUT }
+        if self.report.has_long_merges {
+            self.get_starvation_timeout()
+        } else {
+            CONVERGENCE_TIMEOUT
+        }
     }
 
     fn run_phases(&mut self) -> Result<(), Violation> {
+        self.report.has_long_merges = self.scenario.merge_time >= LONG_MERGE_TIME;
         self.store_history();
         if self.scenario.is_scale_test {
             self.start_scale_test()?;
@@ -213,6 +219,7 @@ impl World {
         self.run_for(QUIET_TIME)?;
         loop {
             let (start_count, flip_count) = (count_sent_bytes(self), self.count_flipped_chunks());
+            let unreadable_count = self.count_unreadable_blobs();
             self.run_for(IDLE_TIME)?;
             let node_seconds = IDLE_TIME.as_secs() * self.iter_processes().count() as u64;
             let sent_bytes = count_sent_bytes(self) - start_count;
@@ -221,9 +228,15 @@ impl World {
             if rate <= MAX_IDLE_BYTES_PER_SECOND {
                 return Ok(());
             }
+            self.run_for(QUIET_TIME)?;
+            // Nodes that find the damage of a lost blob try each other's copies, once.
+            if self.report.fault_counts.contains_key(&Fault::LostBlob)
+                && self.count_unreadable_blobs() > unreadable_count
+            {
+                continue;
+            }
             // A node that repairs an old flip is not idle. Each flip excuses one chunk, and the
             // measurement is repeated.
-            self.run_for(QUIET_TIME)?;
             let repair_count = flip_count.saturating_sub(self.count_flipped_chunks());
             let other_bytes = sent_bytes.saturating_sub(repair_count * CHUNK_SIZE as u64);
             if other_bytes / node_seconds > MAX_IDLE_BYTES_PER_SECOND {

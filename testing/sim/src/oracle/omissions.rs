@@ -64,6 +64,11 @@ impl World {
         }
     }
 
+    /// Counts, for each running process, the blobs in which it has found damage.
+    pub fn count_unreadable_blobs(&self) -> usize {
+        self.iter_processes().map(|(_, process)| process.observation.unreadable_blobs.len()).sum()
+    }
+
     /// Returns whether the pool's last version has a contribution whose retraction is stored.
     fn has_pending_retraction(&self, process: &Process, pool_id: Hash) -> bool {
         let latest = process.pools.get(&pool_id).and_then(|pool| pool.latest.as_ref());
@@ -136,7 +141,7 @@ impl World {
 
     /// A node stops serving a wrong model, which a single wrong peer does not prove, or a version
     /// with a retracted contribution that a fault keeps it from replacing. A payload that no node
-    /// can supply is such a fault only while the node asks its neighbors for it.
+    /// can supply is such a fault only while the node asks its neighbors for it, or one offers it.
     pub fn check_withdrawal(&mut self, node: usize, pool_id: Hash) {
         self.report.withdrawal_count += 1;
         let Some(process) = &self.hosts[node].process else { return };
@@ -144,12 +149,21 @@ impl World {
         let ledger = &process.observation.ledger;
         let base_hash = ledger.get_base(&pool_id).map(|base| base.hash);
         let payloads = ledger.iter_live(pool_id).map(|(tag, _)| tag.payload_hash);
+        let was_lost_recently = |process: &Process, hash: &Hash| {
+            let loss = process.observation.losses.get(hash);
+            loss.is_some_and(|loss| self.now < loss.time + NEIGHBOR_WAIT)
+        };
+        // A peer offers a corrupt copy until it is asked for the damaged chunk.
+        let is_offered = |hash: &Hash| {
+            let mut peers = self.iter_processes().map(|(_, peer)| peer);
+            peers.any(|peer| peer.core.get_file(hash).is_some() || was_lost_recently(peer, hash))
+                || self.hosts.iter().any(|host| host.disk.has_intact_copy(*hash))
+        };
         let is_repairing = payloads.chain(base_hash).any(|hash| {
-            process.observation.losses.get(&hash).is_some_and(|loss| {
-                self.now < loss.time + NEIGHBOR_WAIT
-                    || is_missing(&hash)
-                        && self.hosts.iter().any(|host| host.disk.has_intact_copy(hash))
-            })
+            was_lost_recently(process, &hash)
+                || process.observation.losses.contains_key(&hash)
+                    && is_missing(&hash)
+                    && is_offered(&hash)
         });
         let recovery_time = RECOVERY_TIME + self.scenario.merge_time * 2;
         let is_stuck = !self.is_node_healthy(node)
