@@ -61,6 +61,21 @@ fn the_time_before_a_catch_up_does_not_count_as_a_stall() {
     }
 }
 
+/// A replica stores a deferred retraction only after its merge, which outlasts a write's timeouts.
+#[test]
+fn long_merges_fail_no_write_in_a_healthy_fleet() {
+    (0..8).into_par_iter().for_each(|seed| {
+        let scenario = Scenario {
+            node_count: 3,
+            region_count: 2,
+            merge_time: Duration::from_secs(40),
+            duration: Duration::from_secs(200),
+            ..create_small_scenario(seed, Vec::new())
+        };
+        run_scenario(scenario, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    });
+}
+
 #[test]
 fn two_runs_of_a_seed_have_identical_traces() {
     let traces = [0, 1, 2].map(record_trace);

@@ -133,6 +133,14 @@ impl World {
     pub(super) fn send_message(&mut self, node: usize, link: LinkId, mut message: Message) {
         let Some(peer) = self.get_link(node, link).map(|end| end.peer) else { return };
         self.observe_message(node, &message);
+        if self.faults.uninformed_node == Some(peer)
+            && matches!(
+                message,
+                Message::Records(_) | Message::SyncResponse { .. } | Message::TailResponse { .. }
+            )
+        {
+            return;
+        }
         let size = if self.scenario.is_decoding {
             let mut bytes = Vec::with_capacity(128);
             message.encode(&mut bytes);

@@ -36,6 +36,8 @@ pub enum Fault {
     /// Lasts longer than every timeout, and extends the run.
     LongPartition,
     WithheldPayload,
+    /// A node gets records only as a replica, so it has just what each write carries.
+    WithheldRecords,
     ClockJump,
     Pause,
     Kill,
@@ -106,6 +108,7 @@ pub(crate) struct Faults {
     pub duplication_probability: f64,
     pub reordering_probability: f64,
     pub withheld_blob: Option<Hash>,
+    pub uninformed_node: Option<usize>,
     /// The one node that has computed wrong models, and whether it always will.
     pub wrong_node: Option<usize>,
     pub is_wrong_forever: bool,

@@ -54,6 +54,10 @@ impl World {
                 self.faults.withheld_blob = self.workload.get_latest_payload();
                 self.schedule_step(duration * 2, |world| world.faults.withheld_blob = None);
             }
+            Fault::WithheldRecords => {
+                self.faults.uninformed_node = Some(node);
+                self.schedule_step(duration * 2, |world| world.faults.uninformed_node = None);
+            }
             _ => {}
         }
     }

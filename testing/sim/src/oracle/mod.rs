@@ -282,6 +282,7 @@ impl World {
     /// Returns whether every message and chunk arrives in order.
     fn is_network_healthy(&self) -> bool {
         self.network.partitions.is_empty()
+            && self.faults.uninformed_node.is_none()
             && self.faults.loss_probability + self.faults.reordering_probability == 0.0
     }
 }
