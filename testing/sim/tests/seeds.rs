@@ -55,7 +55,7 @@ fn the_first_seeds_keep_every_promise() {
 /// In these seeds a node resumes a transfer, and reaches no peer for longer than the stall timeout.
 #[test]
 fn the_time_before_a_catch_up_does_not_count_as_a_stall() {
-    for seed in [73, 113, 468] {
+    for seed in [24, 153, 166] {
         run_scenario(Scenario::draw(seed), None)
             .unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }
