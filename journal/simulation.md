@@ -108,8 +108,70 @@ at a time.
 A twelfth, not probing down members, passed the first 228 seeds, presumably because the seeds of the cluster are
 probed as well. That run then stopped at an unrelated false alarm.
 
+## The faults that 10,000 seeds had missed
+
+An independent checker found 17 faults in a release on which every seed passed. For those in the state machine, the cause was
+always one of three: the workload lacked the request (pins, files, revocations, anything but a purge), the injector skipped the
+fault (the last copy of a blob, a full log), or the oracle excused the state (a pool that lacked a blob "cannot advance"). The
+checks below were written by another model than the one that wrote the fixes.
+
+| Choice | Alternative | Why |
+|---|---|---|
+| The oracle times a loss from the event that told the node | Ask the state machine for the transfer's idle time | The first version did that, and shared the product's timeout constant, so a wrong timeout or clock would have passed. It also allowed any omission beside a retraction, even if a neighbor had the payload. |
+| An eviction is excused when the oracle's own rules allow it, and otherwise is a lost write | A separate check of evictions | `NoLostWrite` already knows each replica's duties. |
+| What a deletion observed is read from its entry node's ledger | Decode the record's id prefixes | A wrong list of prefixes is then a violation. |
+| A fault that withholds all gossip from one node | Wait for partitions to do that | Without it, a replica that lacked an earlier deletion never occurred in two runs of 45 s. With it alone, seed 4 finds one. |
+| Merges of 40 s in 2% of seeds, and a test with only those | Shorter write timeouts in the simulation | The product's constants stay what is tested. The draw alone did not find the unknown outcome in 45 s. |
+
+Each fix was then undone in the state machine, one at a time. Seeds are of the build at that time, and use the default mix
+unless a fault is named.
+
+| Edit | Reported as | First failing seed |
+|---|---|---|
+| A deletion ignores its revision | `DelayedRequest` | 12 |
+| A write carries no earlier deletions of its pool's name | `ThreeReplicas` | 4, `withheld-records` |
+| Wait forever for a published payload | `Availability`, `Convergence` | 66 |
+| Wait 5 s instead of 20 s | `RemovalNeedsRetraction` | 0 |
+| Omit a payload for a retraction although a peer offers it | `RemovalNeedsRetraction` | 3, disk faults |
+| Pins do not count as pending | `PendingCount` | 4 |
+| A deletion observes every write | `NoLostWrite` | 11 |
+| A restore leases no pins | `ThreeReplicas` | 11 |
+| Any pusher may retract; anyone may resubmit; an admin's resubmission takes the entry | `TeamRights` | 11; 2; 0 |
+| Retry a newer recipe forever | `NoLeak` | 4 |
+| Ignore a record of an unknown kind | `RetractionIsFinal` | 1 |
+| Keep only the prevailing config files | `NoLostWrite` | 5 |
+| Stay ready without space for records; for models | `Readiness` | 8; 11 |
+| Keep serving when a retraction cannot be stored | `PromptRetraction` | 4, `exhausted-reserve` |
+| Never cancel a merge | `PromptRetraction` | 2 |
+| A deferral is no progress | `Availability` | The test of long merges |
+| Do not restore revocations at a start | `Convergence` | 3 |
+
+One edit was not reported: acknowledging a pin of a revision that was unpinned. Its record has no effect, and no check compares
+that answer with the records.
+
+The new checks found these bugs in the fixes:
+
+| # | Failure | Cause | Fix |
+|---|---|---|---|
+| 19 | A retraction was acknowledged in one region | A remote replica that deferred it counted as stuck | Wait for it |
+| 20 | A retracted contribution stayed served under read errors | Each merge failed, but each file passed its scan, so nothing counted as blocked | Withdraw after 5 s |
+| 21 | Convergence took over 60 s | A merge stops at its first bad file, so each lost payload cost its own 20 s | Such a merge starts a scrub |
+| 22 | Lost config files raised no alarm, and conflicting ones were not pending | Both lists omitted them | Add them |
+| 23 | A blob was evicted 0.25 s after its pool's deletion | It kept the expiry from an earlier pool that had the same blob | Update changed entries before an eviction |
+| 24 | A base was evicted early after a start | Of two deleted pools, the pinned one gave the time | Use the later deletion |
+| 25 | A pool that required an upgrade kept retracted payloads | They waited for a merge that never came | Such a pool needs none |
+| 26 | A node never became ready | It waited for a lost blob of a pool that was then deleted | End the wait |
+| 27 | A retraction waited 5 s for a lost payload, and the pool was withdrawn | Peers that had found their copies damaged did not say so | Announce the remaining chunks |
+
+The oracle was wrong four more times. It blamed a kill for a slot that a failed fsync had dropped. It took the first discovery of
+a lost blob for idle traffic. It forbade a withdrawal while peers still offered corrupt copies. And it forgot an eviction when another
+pool got the same bytes.
+
 ## Seen and left
 
+- Nodes search for lost blobs without end, so idle traffic grows with their count. With only `lost-blob` and three other faults, 1 of 300
+  seeds exceeded 2 KB/s. So did a seed with only `withheld-records`, in which nodes wanted dozens of blobs that all had deleted.
+- A node whose own disk refuses a payload for 20 s omits it, although its peers have it. The oracle allows that.
 - Under a non-transitive partition, members are marked down and refute that without end. One run of 45 nodes sent about
   90 directory messages per node and second until the heal. This was before the changes in [membership.md](membership.md),
   and was not measured again.

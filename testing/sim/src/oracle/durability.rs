@@ -51,6 +51,8 @@ pub(super) struct SavedWrite {
     pub time: Duration,
     /// The named replicas whose copies no fault has damaged.
     replicas: Vec<usize>,
+    /// Whether one of its blobs has since been evicted, or damaged everywhere.
+    pub is_excused: bool,
 }
 
 impl Subject {
@@ -230,6 +232,7 @@ impl World {
                 subject,
                 time: self.now,
                 replicas,
+                is_excused: false,
             });
         }
     }
@@ -287,6 +290,9 @@ impl World {
 
     pub fn observe_destruction(&mut self, hash: Hash) {
         self.oracle.durability.destroyed_blobs.insert(hash);
+        for write in &mut self.oracle.durability.saved_writes {
+            write.is_excused |= write.subject.needs_blob(&self.oracle.ledger, hash);
+        }
     }
 
     /// A start drops the corrupt frames and slots, which a replica may have counted when it answered.

@@ -108,13 +108,14 @@ impl World {
             return Err(format!("write {request_id} is not answered"));
         }
         let (ledger, state) = self.find_final_state()?;
-        for subject in self.oracle.durability.saved_writes.iter().map(|write| write.subject) {
+        for write in &self.oracle.durability.saved_writes {
+            let subject = write.subject;
             let blobs =
                 subject.list_blobs(ledger).map_err(|part| format!("{subject:?} lost {part}"))?;
             let destroyed_blobs = &self.oracle.durability.destroyed_blobs;
             let is_lost =
                 |hash: &&Hash| state.lost_blobs.contains(hash) && !destroyed_blobs.contains(hash);
-            if let Some(hash) = blobs.iter().flatten().find(is_lost) {
+            if let Some(hash) = blobs.iter().flatten().find(is_lost).filter(|_| !write.is_excused) {
                 return Err(format!("{subject:?} lost blob {hash:?}"));
             }
         }
