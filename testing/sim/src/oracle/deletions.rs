@@ -90,7 +90,7 @@ impl World {
         let has_wrong_clock = self.hosts.iter().any(|host| host.clock_offset_ms != 0);
         deletion_time.is_some_and(|time| {
             self.now >= time + config.deleted_pool_period
-                || has_wrong_clock && observation.catch_up_time > Some(time)
+                || has_wrong_clock && process.start_time > time
                 || retained_size > config.max_size
                 || observation.space_request_time == Some(self.now)
         })
