@@ -5,10 +5,7 @@ use std::{
     time::Duration,
 };
 
-use crate::{
-    NodeConfig,
-    driver::{Driver, run_and_wait},
-};
+use crate::{config::NodeConfig, threads::run_and_wait, transport::Transport};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(4);
 /// An interval with less traffic between nodes than this is quiet.
@@ -40,11 +37,11 @@ fn release_free_memory() {
     }
 }
 
-pub(crate) async fn release_memory_after_bursts(driver: Arc<Driver>) {
+pub(crate) async fn release_memory_after_bursts(transport: Arc<Transport>) {
     let (mut previous_total, mut released_total) = (0, 0);
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
-        let lanes = [&driver.transport.control_traffic, &driver.transport.bulk_traffic];
+        let lanes = [&transport.control_traffic, &transport.bulk_traffic];
         let counters = lanes.into_iter().flat_map(|lane| [&lane.sent, &lane.received]);
         let total: u64 = counters.map(|counter| counter.load(Ordering::Relaxed)).sum();
         if total - previous_total < MAX_QUIET_SIZE && total - released_total > MIN_BURST_SIZE {

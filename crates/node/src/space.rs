@@ -7,12 +7,12 @@ use std::{
 };
 
 use mergemesh_protocol::{Event, NotReady};
-use mergemesh_store::is_disk_full;
+use mergemesh_store::{Reserve, is_disk_full};
 use tokio_util::task::TaskTracker;
 
 use crate::{
-    driver::{Driver, State, run_and_wait},
-    merger::ReplacedModels,
+    events::EventSink,
+    threads::{Tasks, run_and_wait},
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -20,83 +20,89 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const DELETION_TIMEOUT: Duration = Duration::from_secs(3);
 const REFILL_INTERVAL: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
+pub(crate) trait SpaceHost: EventSink {
+    fn update_reserve_target(&self);
+    fn get_unready_reason(&self) -> Option<NotReady>;
+    /// Returns the bytes of payloads that `Event::SpaceNeeded` can evict.
+    fn get_retained_size(&self) -> u64;
+    /// Deletes cached and spare models. It blocks.
+    fn delete_unused_models(&self);
+    /// It blocks.
+    fn delete_snapshots(&self);
+}
+
 pub(crate) struct Space {
+    reserve: Arc<Reserve>,
+    tasks: Tasks,
+    host: Box<dyn SpaceHost>,
     deletions: TaskTracker,
-    pub replaced_models: ReplacedModels,
 }
 
 pub(crate) fn lacks_space<T>(result: &io::Result<T>) -> bool {
     result.as_ref().is_err_and(is_disk_full)
 }
 
-/// Takes back what the reserve has lent, before another process can use that space.
-pub(crate) async fn maintain_reserve(driver: Arc<Driver>) {
-    loop {
-        let readiness = {
-            let state = driver.lock_state();
-            driver.update_reserve_target(&state);
-            state.core.check_readiness()
-        };
-        if !driver.disk.reserve.is_whole() {
-            let driver = driver.clone();
-            let refill = move || {
-                if let Err(reason @ NotReady::NoSpaceForRecords { .. }) = readiness {
-                    tracing::warn!("{reason}");
-                    driver.delete_snapshots();
-                }
-                driver.refill_reserve();
-            };
-            run_and_wait(refill).await;
+impl Space {
+    pub fn new(reserve: Arc<Reserve>, tasks: Tasks, host: Box<dyn SpaceHost>) -> Arc<Self> {
+        Arc::new(Self { reserve, tasks, host, deletions: TaskTracker::new() })
+    }
+
+    /// Takes back what the reserve has lent, before another process can use that space.
+    pub async fn maintain_reserve(self: Arc<Self>) {
+        loop {
+            self.update_reserve_target();
+            if !self.reserve.is_whole() {
+                let (space, reason) = (self.clone(), self.host.get_unready_reason());
+                let refill = move || {
+                    if let Some(reason @ NotReady::NoSpaceForRecords { .. }) = reason {
+                        tracing::warn!("{reason}");
+                        space.host.delete_snapshots();
+                    }
+                    space.refill_reserve();
+                };
+                run_and_wait(refill).await;
+            }
+            tokio::time::sleep(REFILL_INTERVAL).await;
         }
-        tokio::time::sleep(REFILL_INTERVAL).await;
-    }
-}
-
-impl Driver {
-    /// A pool counts once its base is held, so one that is too large for this disk blocks no other.
-    pub fn update_reserve_target(&self, state: &State) {
-        let pools = state.core.get_pools().iter_existing();
-        self.disk.reserve.set_models(pools.filter_map(|(pool_id, definition, _)| {
-            let has_file = state.pools.get(pool_id).is_some_and(|pool| {
-                pool.latest.is_some()
-                    || pool.merger.as_ref().is_some_and(|pool| pool.has_model_file())
-            });
-            let is_counted = has_file || state.core.get_file(&definition.base.hash).is_some();
-            is_counted.then_some((definition.base.size, has_file))
-        }));
     }
 
-    /// Runs `delete` on a thread that may block. Writes that lack space wait for it.
-    pub fn run_deletion(self: &Arc<Self>, delete: impl FnOnce(&Arc<Self>) + Send + 'static) {
-        let token = self.space.deletions.token();
-        self.run_blocking(move |driver| {
-            delete(driver);
+    pub fn update_reserve_target(&self) {
+        self.host.update_reserve_target();
+    }
+
+    /// Calls `delete` with `owner` on a thread that may block. Writes that lack space wait for it.
+    pub fn run_deletion<T: Send + Sync + 'static>(
+        &self,
+        owner: &Arc<T>,
+        delete: impl FnOnce(&Arc<T>) + Send + 'static,
+    ) {
+        let token = self.deletions.token();
+        self.tasks.run_blocking(owner, move |owner| {
+            delete(owner);
             drop(token);
         });
     }
 
     /// It blocks.
-    pub fn refill_reserve(self: &Arc<Self>) {
-        if self.disk.reserve.refill().is_ok() && !self.disk.reserve.is_whole() {
+    pub fn refill_reserve(&self) {
+        if self.reserve.refill().is_ok() && !self.reserve.is_whole() {
             self.evict_caches(0);
-            let _ = self.disk.reserve.refill();
+            let _ = self.reserve.refill();
         }
     }
 
     /// Deletes cached and spare models. If a payload of `size` bytes still does not fit beside the
     /// reserve, it starts the eviction of retained payloads. It blocks.
-    pub fn evict_caches(self: &Arc<Self>, size: u64) {
-        self.update_reserve_target(&self.lock_state());
-        self.archive.cache.retain_entries(|_| false);
-        self.delete_spare_models();
-        let mut shortfall = self.disk.reserve.read_shortfall(size);
+    fn evict_caches(&self, size: u64) {
+        self.update_reserve_target();
+        self.host.delete_unused_models();
+        let mut shortfall = self.reserve.read_shortfall(size);
         if size == 0 {
             // The reserve can use any part of what it lacks.
-            shortfall = shortfall.min(self.lock_state().core.get_retained_size());
+            shortfall = shortfall.min(self.host.get_retained_size());
         }
         if shortfall > 0 {
-            self.handle_event(Event::SpaceNeeded { size: shortfall });
+            self.host.send_event(Event::SpaceNeeded { size: shortfall });
         }
     }
 
@@ -108,7 +114,7 @@ impl Driver {
     ) -> io::Result<T> {
         let start = Instant::now();
         loop {
-            let timeout = if self.space.deletions.is_empty() { min_wait } else { DELETION_TIMEOUT };
+            let timeout = if self.deletions.is_empty() { min_wait } else { DELETION_TIMEOUT };
             let result = allocate();
             if !lacks_space(&result) || start.elapsed() >= timeout {
                 return result;
@@ -119,7 +125,7 @@ impl Driver {
 
     /// Runs `allocate`, which needs `size` bytes. On a full disk it evicts caches and retries.
     pub fn allocate_with_eviction<T>(
-        self: &Arc<Self>,
+        &self,
         size: u64,
         min_wait: Duration,
         mut allocate: impl FnMut() -> io::Result<T>,

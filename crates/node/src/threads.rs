@@ -1,10 +1,11 @@
-//! Starts threads at the intended priority. A thread inherits the niceness of its creator, and an
-//! unprivileged process cannot lower that again.
+//! Starts tasks, and threads at the intended priority. A thread inherits the niceness of its
+//! creator, and an unprivileged process cannot lower that again.
 
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 use tokio::runtime::Handle;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 /// On Linux the process id names the main thread, and `None` only the calling one.
 fn get_process_niceness() -> i32 {
@@ -20,7 +21,7 @@ fn start_at_normal_priority(runtime: &Handle, start: impl FnOnce(&Handle) + Send
     }
 }
 
-pub(crate) fn spawn_blocking(runtime: &Handle, work: impl FnOnce() + Send + 'static) {
+fn spawn_blocking(runtime: &Handle, work: impl FnOnce() + Send + 'static) {
     start_at_normal_priority(runtime, |runtime| drop(runtime.spawn_blocking(work)));
 }
 
@@ -44,6 +45,66 @@ pub(crate) fn spawn_thread(
             runtime.spawn_blocking(work);
         }
     });
+}
+
+/// Runs blocking work off the runtime's threads, and returns its result.
+pub(crate) async fn run_and_wait<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+        Ok(value) => value,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and is about to drop this task.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}
+
+/// Starts the background work of one node.
+#[derive(Clone)]
+pub(crate) struct Tasks {
+    pub runtime: Handle,
+    tracker: TaskTracker,
+    shutdown: CancellationToken,
+}
+
+impl Tasks {
+    pub fn new(runtime: Handle) -> Self {
+        Self { runtime, tracker: TaskTracker::new(), shutdown: CancellationToken::new() }
+    }
+
+    /// Spawns a task that ends at shutdown.
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.spawn_on(&self.runtime, task);
+    }
+
+    pub fn spawn_on(&self, runtime: &Handle, task: impl Future<Output = ()> + Send + 'static) {
+        self.tracker.spawn_on(self.shutdown.clone().run_until_cancelled_owned(task), runtime);
+    }
+
+    /// Calls `work` with `owner` on a thread that may block.
+    pub fn run_blocking<T: Send + Sync + 'static>(
+        &self,
+        owner: &Arc<T>,
+        work: impl FnOnce(&Arc<T>) + Send + 'static,
+    ) {
+        let owner = owner.clone();
+        spawn_blocking(&self.runtime, move || work(&owner));
+    }
+
+    pub async fn run_until_shutdown<T>(&self, future: impl Future<Output = T>) -> Option<T> {
+        self.shutdown.run_until_cancelled(future).await
+    }
+
+    pub fn is_shut_down(&self) -> bool {
+        self.shutdown.is_cancelled()
+    }
+
+    /// Cancels the spawned tasks, and waits for their end.
+    pub async fn shut_down(&self) {
+        self.shutdown.cancel();
+        self.tracker.close();
+        self.tracker.wait().await;
+    }
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ use mergemesh_tensor::Layout;
 use mergemesh_types::{Contribution, ContributionSet, Hash, SetDifference};
 use tokio::sync::broadcast;
 
-use crate::{OpenBlob, merger::PoolMerger};
+use crate::blob::OpenBlob;
 
 /// A subscriber that falls this many versions behind is disconnected.
 const EVENT_BACKLOG: usize = 256;
@@ -78,21 +78,12 @@ pub(crate) struct PoolVersions {
     pub is_withdrawn: bool,
     pub events: broadcast::Sender<Arc<VersionEvent>>,
     pub base_layout: Option<Arc<Layout>>,
-    /// Created by the first merge.
-    pub merger: Option<Arc<PoolMerger>>,
 }
 
 impl Default for PoolVersions {
     fn default() -> Self {
         let events = broadcast::Sender::new(EVENT_BACKLOG);
-        Self {
-            candidate: None,
-            latest: None,
-            is_withdrawn: false,
-            events,
-            base_layout: None,
-            merger: None,
-        }
+        Self { candidate: None, latest: None, is_withdrawn: false, events, base_layout: None }
     }
 }
 
@@ -102,7 +93,7 @@ impl PoolVersions {
     }
 
     /// Serves the candidate, and returns the version that it replaces.
-    pub fn publish(&mut self) -> Option<Arc<PublishedVersion>> {
+    pub fn publish_candidate(&mut self) -> Option<Arc<PublishedVersion>> {
         let Candidate { version, event } = self.candidate.take()?;
         self.is_withdrawn = false;
         if let Some(event) = event {
@@ -112,7 +103,7 @@ impl PoolVersions {
     }
 
     /// Also ends every subscription.
-    pub fn withdraw(&mut self) {
+    pub fn withdraw_version(&mut self) {
         self.is_withdrawn = true;
         self.events = broadcast::Sender::new(EVENT_BACKLOG);
     }

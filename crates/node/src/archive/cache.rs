@@ -2,17 +2,14 @@
 
 use std::{
     collections::VecDeque,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{Mutex, MutexGuard, PoisonError},
     time::{Duration, Instant},
 };
 
 use mergemesh_types::Hash;
 
-use super::VersionDescription;
-use crate::{
-    OpenBlob,
-    driver::{Driver, run_and_wait},
-};
+use super::{Archive, VersionDescription};
+use crate::{blob::OpenBlob, threads::run_and_wait};
 
 const MAX_ENTRY_COUNT: usize = 8;
 const RETENTION: Duration = Duration::from_secs(600);
@@ -59,12 +56,12 @@ impl VersionCache {
         Self { max_size, state: Mutex::default() }
     }
 
-    fn lock_state(&self) -> MutexGuard<'_, CacheState> {
+    fn lock_entries(&self) -> MutexGuard<'_, CacheState> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn get_entry(&self, pool_id: Hash, set_digest: Hash) -> Option<CacheEntry> {
-        let state = self.lock_state();
+        let state = self.lock_entries();
         let mut entry =
             state.entries.iter().find(|entry| entry.has_key(pool_id, set_digest))?.clone();
         entry.model.take_if(|model| model.is_corrupt());
@@ -72,15 +69,15 @@ impl VersionCache {
     }
 
     pub fn find_digest(&self, pool_id: Hash, prefix: u64) -> Option<Hash> {
-        let state = self.lock_state();
+        let state = self.lock_entries();
         (state.entries.iter().map(|entry| &entry.description))
             .find(|version| version.pool_id == pool_id && version.set_digest.get_prefix() == prefix)
             .map(|version| version.set_digest)
     }
 
     /// Blocks while it deletes files.
-    pub fn retain_entries(&self, filter: impl Fn(&CacheEntry) -> bool) {
-        let mut state = self.lock_state();
+    pub(super) fn retain_entries(&self, filter: impl Fn(&CacheEntry) -> bool) {
+        let mut state = self.lock_entries();
         let evicted: VecDeque<_>;
         (state.entries, evicted) = state.entries.drain(..).partition(filter);
         drop(state);
@@ -90,7 +87,7 @@ impl VersionCache {
     /// Returns the files that no longer fit.
     fn insert_entry(&self, mut entry: CacheEntry) -> Vec<OpenBlob> {
         let VersionDescription { pool_id, set_digest, .. } = entry.description;
-        let entries = &mut self.lock_state().entries;
+        let entries = &mut self.lock_entries().entries;
         let index = entries.iter().position(|other| other.has_key(pool_id, set_digest));
         let mut replaced = index.and_then(|index| entries.remove(index)?.model);
         entry.model = entry.model.or_else(|| replaced.take());
@@ -115,29 +112,25 @@ impl VersionCache {
             entry.is_in_grace_period()
                 || entry.last_use.elapsed() < RETENTION && entry.get_size() <= self.max_size
         });
-        let mut state = self.lock_state();
+        let mut state = self.lock_entries();
         state.has_expiry_task = !state.entries.is_empty();
         state.has_expiry_task
     }
 }
 
-impl Driver {
-    pub fn cache_version(
-        self: &Arc<Self>,
-        description: &VersionDescription,
-        model: Option<&OpenBlob>,
-    ) {
+impl Archive {
+    pub fn cache_version(&self, description: &VersionDescription, model: Option<&OpenBlob>) {
         let (description, model) = (description.clone(), model.cloned());
-        let cache = self.archive.cache.clone();
+        let cache = self.cache.clone();
         let evicted =
             cache.insert_entry(CacheEntry { description, model, last_use: Instant::now() });
         if !evicted.is_empty() {
-            self.run_blocking(move |_| drop(evicted));
+            self.tasks.run_blocking(&cache, move |_| drop(evicted));
         }
-        if std::mem::replace(&mut cache.lock_state().has_expiry_task, true) {
+        if std::mem::replace(&mut cache.lock_entries().has_expiry_task, true) {
             return;
         }
-        self.spawn(async move {
+        self.tasks.spawn_task(async move {
             loop {
                 tokio::time::sleep(EXPIRY_INTERVAL).await;
                 let cache = cache.clone();

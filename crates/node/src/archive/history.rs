@@ -5,18 +5,16 @@ use std::{
     fs, io,
     path::PathBuf,
     sync::{Arc, Mutex, PoisonError},
-    time::{Duration, SystemTime},
+    time::SystemTime,
 };
 
 use mergemesh_api::{ApiError, ErrorCode};
-use mergemesh_quota::FairQueue;
+use mergemesh_quota::{Account, FairQueue};
 use mergemesh_store::{Publication, Purpose, Reserve, VersionLog};
 use mergemesh_types::{Contribution, ContributionSet, Hash};
 
-use crate::{
-    Node, PublishedVersion,
-    driver::{Driver, run_and_wait},
-};
+use super::Archive;
+use crate::{threads::run_and_wait, versions::PublishedVersion};
 
 /// While the disk is stalled, older publications than these are left out of the history.
 const MAX_QUEUED_COUNT: usize = 64;
@@ -78,16 +76,7 @@ impl History {
         read(&mut logs)
     }
 
-    pub fn append_queued_versions(&self) {
-        self.read_logs(|_| ());
-    }
-
-    /// Returns the last sequence number that an earlier process stored, or 0. It blocks.
-    pub fn read_last_sequence(&self, pool_id: Hash) -> u64 {
-        self.read_logs(|logs| self.open_log(logs, pool_id).map_or(0, |log| log.get_last_sequence()))
-    }
-
-    pub fn remove_pool(&self, pool_id: Hash) {
+    fn remove_pool(&self, pool_id: Hash) {
         self.read_logs(|logs| {
             logs.remove(&pool_id);
             let _ = fs::remove_dir_all(self.directory.join(pool_id.to_string()));
@@ -95,7 +84,7 @@ impl History {
     }
 }
 
-impl Driver {
+impl Archive {
     /// Takes constant time, and does no I/O.
     pub fn record_publication(self: &Arc<Self>, pool_id: Hash, version: &PublishedVersion) {
         let publication = Publication {
@@ -104,49 +93,54 @@ impl Driver {
             set_digest: version.set_digest,
             model_hash: version.get_model_hash(),
         };
-        let mut queue = self.archive.history.queue.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut queue = self.history.queue.lock().unwrap_or_else(PoisonError::into_inner);
         if queue.is_empty() {
-            self.run_blocking(|driver| driver.archive.history.append_queued_versions());
+            self.tasks.run_blocking(self, |archive| archive.flush_history());
         } else if queue.len() == MAX_QUEUED_COUNT {
             queue.pop_front();
         }
         let contributions = version.contributions.clone();
         queue.push_back(QueuedVersion { pool_id, publication, contributions });
-        self.archive.publication.notify_waiters();
     }
-}
 
-impl Node {
-    pub(crate) async fn read_history<T: Send + 'static>(
-        &self,
+    pub async fn read_history<T: Send + 'static>(
+        self: &Arc<Self>,
+        account: &Account,
         pool_id: Hash,
         read: impl FnOnce(&mut VersionLog) -> io::Result<T> + Send + 'static,
     ) -> Result<T, ApiError> {
-        let permit = self.0.archive.history.readers.wait_for_permit(self.get_account()).await;
-        let driver = self.0.clone();
+        let permit = self.history.readers.wait_for_permit(account).await;
+        let archive = self.clone();
         let result = run_and_wait(move || {
-            let (history, _permit) = (&driver.archive.history, permit);
+            let (history, _permit) = (&archive.history, permit);
             history.read_logs(|logs| read(history.open_log(logs, pool_id)?))
         });
         result.await.map_err(|error| {
             ApiError::new(ErrorCode::Internal, format!("cannot read the version history: {error}"))
         })
     }
-}
 
-/// Removes the histories of pools that were purged while this node was down.
-pub(crate) async fn remove_deleted_histories(driver: Arc<Driver>) {
-    while !driver.lock_state().core.is_caught_up() {
-        tokio::time::sleep(Duration::from_secs(1)).await;
+    /// Appends the queued versions. It blocks.
+    pub fn flush_history(&self) {
+        self.history.read_logs(|_| ());
     }
-    driver.run_blocking(|driver| {
-        for entry in fs::read_dir(&driver.archive.history.directory).into_iter().flatten().flatten()
-        {
-            let Ok(pool_id) = entry.file_name().to_string_lossy().parse() else { continue };
-            let is_purged = driver.lock_state().core.get_pools().is_purged(&pool_id);
-            if is_purged {
-                driver.archive.history.remove_pool(pool_id);
-            }
-        }
-    });
+
+    /// Returns the last sequence number that an earlier process stored, or 0. It blocks.
+    pub fn read_last_sequence(&self, pool_id: Hash) -> u64 {
+        let history = &self.history;
+        history.read_logs(|logs| {
+            history.open_log(logs, pool_id).map_or(0, |log| log.get_last_sequence())
+        })
+    }
+
+    pub fn remove_history(self: &Arc<Self>, pool_id: Hash) {
+        self.tasks.run_blocking(self, move |archive| archive.history.remove_pool(pool_id));
+    }
+
+    /// It blocks.
+    pub fn remove_purged_histories(&self, is_purged: impl Fn(&Hash) -> bool) {
+        let entries = fs::read_dir(&self.history.directory).into_iter().flatten().flatten();
+        let pool_ids = entries.filter_map(|entry| entry.file_name().to_string_lossy().parse().ok());
+        pool_ids.filter(is_purged).for_each(|pool_id| self.history.remove_pool(pool_id));
+    }
 }

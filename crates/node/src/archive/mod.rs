@@ -8,21 +8,19 @@ mod single_flight;
 
 use std::sync::Arc;
 
-use mergemesh_api::Manifest;
-use mergemesh_crdt::OrSet;
-use mergemesh_merge::{Recipe, hash_set};
-use mergemesh_protocol::Core;
+use mergemesh_api::{ApiError, Manifest};
+use mergemesh_merge::Recipe;
+use mergemesh_quota::Account;
 use mergemesh_types::{ContributionSet, Hash};
-use tokio::sync::Notify;
 
-pub(crate) use self::history::remove_deleted_histories;
 use self::{cache::VersionCache, derive::Deriver, history::History, single_flight::SingleFlight};
-use crate::{Disk, OpenBlob, PublishedVersion, driver::Driver};
+use crate::{
+    blob::OpenBlob, config::NodeConfig, disk::Disk, merger::Merger, space::Space, storage::Storage,
+    threads::Tasks, versions::PublishedVersion,
+};
 
 pub const DEFAULT_VERSION_CACHE_SIZE: u64 = 256 << 20;
 const MAX_CONCURRENT_SEARCHES: usize = 16;
-/// How many contributions a request looks up before it lets the publisher take the lock.
-const LOOKUP_BATCH_SIZE: usize = 256;
 
 /// Everything about a version but its model file.
 #[derive(Clone)]
@@ -70,87 +68,62 @@ impl ResolvedVersion {
 }
 
 pub(crate) struct Archive {
-    pub history: History,
+    disk: Arc<Disk>,
+    space: Arc<Space>,
+    storage: Arc<Storage>,
+    merger: Arc<Merger>,
+    tasks: Tasks,
+    history: History,
     pub cache: Arc<VersionCache>,
-    pub searches: SingleFlight<VersionDescription>,
+    searches: SingleFlight<VersionDescription>,
     deriver: Deriver,
-    /// Wakes its waiters after every publication.
-    pub publication: Notify,
 }
 
 impl Archive {
-    pub fn new(disk: &Disk, cache_size: u64, merge_thread_count: usize) -> Self {
-        Self {
+    pub fn new(
+        config: &NodeConfig,
+        disk: Arc<Disk>,
+        space: Arc<Space>,
+        storage: Arc<Storage>,
+        merger: Arc<Merger>,
+        tasks: Tasks,
+    ) -> Arc<Self> {
+        Arc::new(Self {
             history: History::new(disk.directory.get_path("history"), disk.reserve.clone()),
-            cache: Arc::new(VersionCache::new(cache_size)),
+            cache: Arc::new(VersionCache::new(config.version_cache_size)),
             searches: SingleFlight::new(MAX_CONCURRENT_SEARCHES, "searches for a manifest"),
-            deriver: Deriver::new(merge_thread_count),
-            publication: Notify::new(),
-        }
-    }
-}
-
-impl Driver {
-    /// Returns `None` unless `contributions` are the set of `set_digest`.
-    pub fn verify_description(
-        &self,
-        pool_id: Hash,
-        set_digest: Hash,
-        model_hash: Hash,
-        contributions: ContributionSet,
-    ) -> Option<VersionDescription> {
-        let recipe = {
-            let state = self.lock_state();
-            let definition = state.core.get_pools().get_pool(&pool_id)?.get_definition()?;
-            Recipe::from_bytes(&definition.recipe).ok()?
-        };
-        let is_valid = hash_set(&recipe.compute_hash(), &contributions) == set_digest;
-        let retracted = Vec::new();
-        is_valid.then_some(VersionDescription {
-            pool_id,
-            set_digest,
-            model_hash,
-            recipe,
-            contributions,
-            retracted,
+            deriver: Deriver::new(config.merge_threads),
+            disk,
+            space,
+            storage,
+            merger,
+            tasks,
         })
     }
 
-    /// Collects the results of `look_up` for `items`, without holding the lock or a thread for long.
-    pub async fn map_in_batches<I, T>(
-        &self,
+    /// Runs `search` unless one for the same version is running, and caches its result.
+    pub async fn run_search(
+        self: &Arc<Self>,
+        account: &Account,
         pool_id: Hash,
-        items: &[I],
-        look_up: impl Fn(&Core, &OrSet, &I) -> Option<T>,
-    ) -> Vec<T> {
-        let mut results = Vec::new();
-        for (index, batch) in items.chunks(LOOKUP_BATCH_SIZE).enumerate() {
-            if index > 0 {
-                tokio::task::yield_now().await;
-            }
-            let core = &self.lock_state().core;
-            let Some(pool) = core.get_pools().get_pool(&pool_id) else { break };
-            results
-                .extend(batch.iter().filter_map(|item| look_up(core, &pool.contributions, item)));
-        }
-        results
+        set_digest: Hash,
+        search: impl Future<Output = Result<VersionDescription, ApiError>> + Send + 'static,
+    ) -> Result<VersionDescription, ApiError> {
+        let archive = self.clone();
+        let task = async move {
+            search.await.inspect(|description| archive.cache_version(description, None))
+        };
+        self.searches.run_task(&self.tasks, account, (pool_id, set_digest), task).await
     }
 
-    pub async fn list_retracted(&self, description: &VersionDescription) -> Vec<Hash> {
-        self.map_in_batches(
-            description.pool_id,
-            &description.contributions.to_vec(),
-            |_, set, entry| {
-                let tag = set.get_tag(&entry.contribution_id)?;
-                set.is_removed(&tag.payload_hash, tag.revision).then_some(entry.contribution_id)
-            },
-        )
-        .await
+    /// Blocks while it deletes files.
+    pub fn clear_cache(&self) {
+        self.cache.retain_entries(|_| false);
     }
 
-    pub fn evict_pool(self: &Arc<Self>, pool_id: Hash) {
-        self.run_blocking(move |driver| {
-            driver.archive.cache.retain_entries(|entry| entry.description.pool_id != pool_id);
+    pub fn evict_pool(&self, pool_id: Hash) {
+        self.tasks.run_blocking(&self.cache, move |cache| {
+            cache.retain_entries(|entry| entry.description.pool_id != pool_id);
         });
     }
 }

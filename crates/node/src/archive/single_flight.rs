@@ -4,11 +4,11 @@ use std::{
 };
 
 use mergemesh_api::{ApiError, ErrorCode};
-use mergemesh_quota::FairLimit;
+use mergemesh_quota::{Account, FairLimit};
 use mergemesh_types::Hash;
 use tokio::sync::watch;
 
-use crate::Node;
+use crate::threads::Tasks;
 
 /// A pool id and a set digest.
 type Key = (Hash, Hash);
@@ -30,7 +30,8 @@ impl<T: Clone + Send + Sync + 'static> SingleFlight<T> {
 
     pub async fn run_task(
         &self,
-        node: &Node,
+        spawner: &Tasks,
+        account: &Account,
         key: Key,
         task: impl Future<Output = Result<T, ApiError>> + Send + 'static,
     ) -> Result<T, ApiError> {
@@ -40,10 +41,10 @@ impl<T: Clone + Send + Sync + 'static> SingleFlight<T> {
             // A task that has panicked has dropped its sender.
             tasks.retain(|_, outcome| outcome.has_changed().is_ok());
             if !tasks.contains_key(&key) {
-                let permit = self.limit.acquire_permit(node.get_account())?;
+                let permit = self.limit.acquire_permit(account)?;
                 let ((sender, outcome), all_tasks) = (watch::channel(None), self.tasks.clone());
                 tasks.insert(key, outcome);
-                node.0.spawn(async move {
+                spawner.spawn_task(async move {
                     let result = task.await;
                     drop(permit);
                     all_tasks.lock().unwrap_or_else(PoisonError::into_inner).remove(&key);

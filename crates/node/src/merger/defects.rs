@@ -7,18 +7,20 @@ use mergemesh_store::{BlobReader, BlobWriter};
 use mergemesh_tensor::ChunkSource;
 use mergemesh_types::{Contribution, Hash, count_chunks, defects::Defect};
 
-use crate::driver::Driver;
+use super::Merger;
 
 type PayloadOpener<'a> = &'a dyn Fn(&Hash) -> io::Result<BlobReader>;
 
 /// Returns `hash`, or with the defect the first pool's base if the node lacks that payload.
-pub fn replace_missing_payload(driver: &Driver, hash: Hash) -> Hash {
+pub fn replace_missing_payload(merger: &Merger, hash: Hash) -> Hash {
     if !Defect::PublishUnverified.is_active() {
         return hash;
     }
-    let core = &driver.lock_state().core;
-    let base_hash = core.get_pools().iter_existing().map(|pool| pool.1.base.hash).next();
-    base_hash.filter(|_| core.get_file(&hash).is_none()).unwrap_or(hash)
+    merger
+        .host
+        .get_first_base_hash()
+        .filter(|_| !merger.storage.is_blob_held(&hash))
+        .unwrap_or(hash)
 }
 
 /// With a defect, overwrites the finished model and returns its new hash.

@@ -7,6 +7,7 @@ mod scheduling;
 mod snapshots;
 
 use std::{
+    collections::HashMap,
     io,
     sync::{Arc, Mutex, MutexGuard, PoisonError, atomic::AtomicU64},
     time::Duration,
@@ -20,17 +21,17 @@ use mergemesh_store::{BlobReader, BlobStore, is_disk_full};
 use mergemesh_types::Hash;
 use tokio::sync::Semaphore;
 
-use self::{
-    model_files::SpareModel, queue::MergeQueue, scheduling::MergeTask, snapshots::get_snapshot_path,
-};
-pub(crate) use self::{
-    model_files::{ModelFile, ReplacedModels},
-    snapshots::{delete_incomplete_snapshots, maintain_snapshots},
-};
+pub(crate) use self::snapshots::delete_incomplete_snapshots;
+use self::{queue::MergeQueue, scheduling::MergeTask, snapshots::get_snapshot_path};
 use crate::{
-    NodeConfig, OpenBlob, PublishedVersion,
-    driver::Driver,
-    versions::{Candidate, PoolVersions},
+    blob::{OpenBlob, ReplacedModels, SpareModel},
+    config::NodeConfig,
+    disk::Disk,
+    events::EventSink,
+    space::Space,
+    storage::Storage,
+    threads::Tasks,
+    versions::{Candidate, PoolVersions, PublishedVersion},
 };
 
 /// Snapshots are limited by the disk. A second writer lets small ones pass a large one.
@@ -49,9 +50,35 @@ pub struct MergeCounters {
     pub damaged_snapshots: u64,
 }
 
+pub(crate) struct MergeReport {
+    pub result: Result<Candidate, MergeFailure>,
+    /// The job's number, if no snapshot needs the payloads that left the set with it.
+    pub snapshot_job_number: Option<u64>,
+}
+
+pub(crate) trait MergerHost: EventSink {
+    /// Calls `take_report` while no effect is dispatched, and delivers its result.
+    fn finish_merge(&self, pool_id: Hash, take_report: &mut dyn FnMut() -> Option<MergeReport>);
+    /// Blocks until the blobs that are held now are durable. Returns false at shutdown.
+    fn sync_held_blobs(&self) -> bool;
+    /// Returns the last sequence number in the pool's history, or 0. It blocks.
+    fn read_last_sequence(&self, pool_id: Hash) -> u64;
+    fn get_served_model(&self, pool_id: &Hash) -> Option<OpenBlob>;
+    /// Only an injected defect calls it.
+    fn get_first_base_hash(&self) -> Option<Hash>;
+}
+
 pub(crate) struct Merger {
+    disk: Arc<Disk>,
+    space: Arc<Space>,
+    storage: Arc<Storage>,
+    tasks: Tasks,
+    host: Box<dyn MergerHost>,
+    /// Only the dispatch of an effect adds or removes a pool.
+    pools: Mutex<HashMap<Hash, Arc<PoolMerger>>>,
+    replaced_models: ReplacedModels,
     thread_count: usize,
-    pub memory_budget: Arc<MemoryBudget>,
+    memory_budget: Arc<MemoryBudget>,
     snapshot_interval: Duration,
     snapshot_permits: Semaphore,
     queue: Mutex<MergeQueue<MergeTask>>,
@@ -61,8 +88,22 @@ pub(crate) struct Merger {
 }
 
 impl Merger {
-    pub fn new(config: &NodeConfig) -> Self {
-        Self {
+    pub fn new(
+        config: &NodeConfig,
+        disk: Arc<Disk>,
+        space: Arc<Space>,
+        storage: Arc<Storage>,
+        tasks: Tasks,
+        host: Box<dyn MergerHost>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            disk,
+            space,
+            storage,
+            tasks,
+            host,
+            pools: Mutex::default(),
+            replaced_models: ReplacedModels::default(),
             thread_count: config.merge_threads,
             memory_budget: MemoryBudget::new(config.merge_memory),
             snapshot_interval: config.snapshot_interval,
@@ -70,20 +111,33 @@ impl Merger {
             queue: Mutex::default(),
             model_count: AtomicU64::new(0),
             counters: Mutex::default(),
-        }
+        })
+    }
+
+    pub fn get_counters(&self) -> MergeCounters {
+        *self.lock_counters()
+    }
+
+    /// Returns the bytes of accumulators in memory.
+    pub fn get_accumulator_size(&self) -> usize {
+        self.memory_budget.get_used_size()
+    }
+
+    fn lock_pools(&self) -> MutexGuard<'_, HashMap<Hash, Arc<PoolMerger>>> {
+        self.pools.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn lock_queue(&self) -> MutexGuard<'_, MergeQueue<MergeTask>> {
         self.queue.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub fn lock_counters(&self) -> MutexGuard<'_, MergeCounters> {
+    fn lock_counters(&self) -> MutexGuard<'_, MergeCounters> {
         self.counters.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 /// What the merges of one pool keep from one job to the next.
-pub(crate) struct PoolMerger {
+struct PoolMerger {
     pool_id: Hash,
     spare_model: Arc<SpareModel>,
     progress: Mutex<Progress>,
@@ -117,12 +171,7 @@ impl PoolMerger {
         self.progress.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Returns false once the pool has been deleted, even if it is restored under the same id.
-    fn is_current(self: &Arc<Self>, pool: &PoolVersions) -> bool {
-        pool.merger.as_ref().is_some_and(|current| Arc::ptr_eq(current, self))
-    }
-
-    pub fn get_engine(&self) -> Option<Arc<Engine>> {
+    fn get_engine(&self) -> Option<Arc<Engine>> {
         self.lock_progress().engine.clone()
     }
 }
@@ -138,47 +187,67 @@ fn describe_disk_failure(error: io::Error) -> MergeFailure {
     if is_full { MergeFailure::DiskFull } else { failure }
 }
 
-impl Driver {
-    /// Ends the merges of a deleted pool.
-    pub fn drop_engine(self: &Arc<Self>, merger: &Arc<PoolMerger>) {
-        self.cancel_merge(merger);
-        self.reset_engine(merger);
+impl Merger {
+    /// Returns false once the pool has been deleted, even if it is restored under the same id.
+    fn is_current(&self, pool: &Arc<PoolMerger>) -> bool {
+        self.lock_pools().get(&pool.pool_id).is_some_and(|current| Arc::ptr_eq(current, pool))
+    }
+
+    pub fn get_engine(&self, pool_id: &Hash) -> Option<Arc<Engine>> {
+        self.lock_pools().get(pool_id).cloned()?.get_engine()
+    }
+
+    /// Ends the merges of a deleted pool, and drops its `versions` on another thread.
+    pub fn remove_pool(self: &Arc<Self>, pool_id: &Hash, versions: Option<PoolVersions>) {
+        let pool = self.lock_pools().remove(pool_id);
+        pool.as_ref().inspect(|pool| self.cancel_job(pool));
+        self.tasks.run_blocking(self, move |merger| {
+            drop(versions);
+            pool.inspect(|pool| merger.reset_engine(pool));
+        });
+    }
+
+    /// Keeps the snapshots for the next start.
+    pub fn clear_pools(&self) {
+        let _pools = std::mem::take(&mut *self.lock_pools());
     }
 
     /// Drops the pool's accumulators, in memory and on disk.
-    fn reset_engine(&self, merger: &PoolMerger) {
-        let engine = merger.lock_progress().engine.take();
+    fn reset_engine(&self, pool: &PoolMerger) {
+        let engine = pool.lock_progress().engine.take();
         engine.inspect(|engine| engine.close_snapshot());
-        let _ = std::fs::remove_file(get_snapshot_path(&self.disk.directory, &merger.pool_id));
+        let _ = std::fs::remove_file(get_snapshot_path(&self.disk.directory, &pool.pool_id));
     }
 
     /// Frees the disk space of every snapshot, and of the retracted payloads that it needed.
     pub fn delete_snapshots(self: &Arc<Self>) {
-        for merger in self.list_pool_mergers() {
-            let Some(engine) = merger.get_engine().filter(|engine| engine.has_snapshot()) else {
+        for pool in self.list_pool_mergers() {
+            let Some(engine) = pool.get_engine().filter(|engine| engine.has_snapshot()) else {
                 continue;
             };
-            let (pool_id, job_number) =
-                (merger.pool_id, merger.lock_progress().finished_job_number);
+            let (pool_id, job_number) = (pool.pool_id, pool.lock_progress().finished_job_number);
             engine.delete_snapshot();
-            if !merger.lock_progress().is_writing_snapshot {
-                self.handle_event(Event::SnapshotUpdated { pool_id, job_number });
+            if !pool.lock_progress().is_writing_snapshot {
+                self.host.send_event(Event::SnapshotUpdated { pool_id, job_number });
             }
         }
     }
 
     fn list_pool_mergers(&self) -> Vec<Arc<PoolMerger>> {
-        self.lock_state().pools.values().filter_map(|pool| pool.merger.clone()).collect()
+        self.lock_pools().values().cloned().collect()
     }
 
-    fn count_damaged_snapshots(&self, merger: &PoolMerger) {
-        let count = merger.get_engine().map_or(0, |engine| engine.take_damaged_snapshot_count());
-        self.merger.lock_counters().damaged_snapshots += count;
+    fn count_damaged_snapshots(&self, pool: &PoolMerger) {
+        let count = pool.get_engine().map_or(0, |engine| engine.take_damaged_snapshot_count());
+        self.lock_counters().damaged_snapshots += count;
     }
 
-    pub fn open_blob(&self, hash: &Hash) -> io::Result<BlobReader> {
+    fn open_blob(&self, hash: &Hash) -> io::Result<BlobReader> {
         let hash = &defects::replace_missing_payload(self, *hash);
-        self.open_held_file(hash, BlobStore::open_lazy_reader).ok_or(io::ErrorKind::NotFound)?.1
+        self.storage
+            .open_held_file(hash, BlobStore::open_lazy_reader)
+            .ok_or(io::ErrorKind::NotFound)?
+            .1
     }
 
     /// Every merge opens its payloads here.
@@ -186,24 +255,24 @@ impl Driver {
         Ok(Arc::new(self.open_blob(hash)?))
     }
 
-    fn open_engine(&self, merger: &PoolMerger, recipe: &Recipe) -> Result<Arc<Engine>, MergeError> {
-        if let Some(engine) = merger.get_engine() {
+    fn open_engine(&self, pool: &PoolMerger, recipe: &Recipe) -> Result<Arc<Engine>, MergeError> {
+        if let Some(engine) = pool.get_engine() {
             return Ok(engine);
         }
         let options = EngineOptions {
-            thread_count: self.merger.thread_count,
-            memory_budget: self.merger.memory_budget.clone(),
-            snapshot_path: Some(get_snapshot_path(&self.disk.directory, &merger.pool_id)),
+            thread_count: self.thread_count,
+            memory_budget: self.memory_budget.clone(),
+            snapshot_path: Some(get_snapshot_path(&self.disk.directory, &pool.pool_id)),
             ..EngineOptions::default()
         };
         let engine = Arc::new(Engine::open(recipe, &|hash| self.open_payload(hash), options)?);
-        Ok(merger.lock_progress().engine.insert(engine).clone())
+        Ok(pool.lock_progress().engine.insert(engine).clone())
     }
 
     fn run_merge(
         self: &Arc<Self>,
         job: &MergeJob,
-        merger: &PoolMerger,
+        pool: &PoolMerger,
         previous: Option<Arc<PublishedVersion>>,
     ) -> Result<Candidate, MergeFailure> {
         let recipe = Recipe::from_bytes(&job.definition.recipe).map_err(|error| {
@@ -226,14 +295,14 @@ impl Driver {
             failure
         };
         if job.must_rebuild {
-            self.reset_engine(merger);
+            self.reset_engine(pool);
         }
-        self.replace_unusable_snapshot(merger);
-        let engine = self.open_engine(merger, &recipe).map_err(convert_error)?;
+        self.replace_unusable_snapshot(pool);
+        let engine = self.open_engine(pool, &recipe).map_err(convert_error)?;
         let (writer, model_file) = self
-            .create_model(job, &merger.spare_model, engine.get_model_size(), previous.as_deref())
+            .create_model(job, &pool.spare_model, engine.get_model_size(), previous.as_deref())
             .map_err(describe_disk_failure)?;
-        let cancellation = merger.lock_progress().cancellation.clone();
+        let cancellation = pool.lock_progress().cancellation.clone();
         let merged = engine
             .advance_to_set(
                 &job.contributions,
@@ -247,13 +316,13 @@ impl Driver {
             engine.delete_snapshot();
         }
         {
-            let mut progress = merger.lock_progress();
+            let mut progress = pool.lock_progress();
             progress.is_snapshot_unusable |= is_snapshot_unusable;
             progress.repeated_delta_count =
                 Some(if merged.is_repeated { merged.delta_count } else { 0 });
         }
         {
-            let mut counters = self.merger.lock_counters();
+            let mut counters = self.lock_counters();
             counters.merged_deltas += merged.delta_count as u64;
             counters.snapshot_reads += u64::from(merged.is_restored);
         }
@@ -269,7 +338,7 @@ impl Driver {
         let version = PublishedVersion {
             set_digest: merged.set_digest,
             sequence: previous.as_ref().map_or_else(
-                || self.archive.history.read_last_sequence(job.pool_id),
+                || self.host.read_last_sequence(job.pool_id),
                 |previous| previous.sequence,
             ) + u64::from(!is_repair),
             recipe,

@@ -7,14 +7,13 @@ use std::{
     time::Instant,
 };
 
-use mergemesh_protocol::{Event, MergeFailure, MergeJob, MergeOutput};
+use mergemesh_protocol::{MergeFailure, MergeJob};
+use mergemesh_types::Hash;
 
-use super::{PoolMerger, queue::Slot};
+use super::{MergeReport, Merger, PoolMerger, queue::Slot};
 use crate::{
-    PublishedVersion,
-    driver::{Driver, State},
     threads::spawn_thread,
-    versions::Candidate,
+    versions::{Candidate, PublishedVersion},
 };
 
 /// An update of a model up to this size takes tens of milliseconds, and is the last step of a write.
@@ -28,7 +27,7 @@ const MODEL_TRAFFIC_FACTOR: usize = 3;
 
 pub(super) struct MergeTask {
     job: MergeJob,
-    merger: Arc<PoolMerger>,
+    pool: Arc<PoolMerger>,
     previous: Option<Arc<PublishedVersion>>,
     /// The last job's result, if it was not published. Dropping it may delete a large file.
     discarded: Option<Candidate>,
@@ -38,7 +37,7 @@ impl MergeTask {
     fn estimate_traffic_size(&self) -> u64 {
         let MergeJob { contributions, definition, must_rebuild, .. } = &self.job;
         let repeated_count =
-            self.merger.lock_progress().repeated_delta_count.filter(|_| !must_rebuild);
+            self.pool.lock_progress().repeated_delta_count.filter(|_| !must_rebuild);
         let delta_count = self.previous.as_ref().zip(repeated_count).map_or(
             contributions.len(),
             |(previous, repeated_count)| {
@@ -51,95 +50,101 @@ impl MergeTask {
     }
 }
 
-impl Driver {
-    pub fn start_merge(self: &Arc<Self>, state: &mut State, job: MergeJob) {
-        self.update_reserve_target(state);
-        let pool = state.pools.entry(job.pool_id).or_default();
-        let merger = pool.merger.get_or_insert_with(|| PoolMerger::new(job.pool_id)).clone();
-        merger.lock_progress().cancellation = Arc::default();
-        let task = MergeTask {
-            job,
-            merger,
-            previous: pool.latest.clone(),
-            discarded: pool.candidate.take(),
-        };
+impl Merger {
+    /// `previous` is the pool's last published version, and `discarded` an unpublished result.
+    pub fn start_merge(
+        self: &Arc<Self>,
+        job: MergeJob,
+        previous: Option<Arc<PublishedVersion>>,
+        discarded: Option<Candidate>,
+    ) {
+        let pool = self
+            .lock_pools()
+            .entry(job.pool_id)
+            .or_insert_with(|| PoolMerger::new(job.pool_id))
+            .clone();
+        pool.lock_progress().cancellation = Arc::default();
+        let task = MergeTask { job, pool, previous, discarded };
         let (traffic_size, has_removal) = (task.estimate_traffic_size(), task.job.has_removal);
-        let started = self.merger.lock_queue().submit_job(task, traffic_size, has_removal);
+        let started = self.lock_queue().submit_job(task, traffic_size, has_removal);
         started.into_iter().for_each(|(task, slot)| self.spawn_merge(task, slot));
     }
 
     /// Ends the pool's job soon, with [`MergeFailure::Cancelled`] unless it is about to finish.
-    pub fn cancel_merge(self: &Arc<Self>, merger: &Arc<PoolMerger>) {
-        merger.lock_progress().cancellation.cancel_merge();
-        let waiting = self.merger.lock_queue().remove_job(|task| Arc::ptr_eq(&task.merger, merger));
+    pub fn cancel_merge(self: &Arc<Self>, pool_id: &Hash) {
+        let pool = self.lock_pools().get(pool_id).cloned();
+        pool.inspect(|pool| self.cancel_job(pool));
+    }
+
+    pub(super) fn cancel_job(self: &Arc<Self>, pool: &Arc<PoolMerger>) {
+        pool.lock_progress().cancellation.cancel_merge();
+        let waiting = self.lock_queue().remove_job(|task| Arc::ptr_eq(&task.pool, pool));
         if let Some(task) = waiting {
-            self.run_blocking(move |driver| {
-                driver.finish_merge(&task.job, &task.merger, Err(MergeFailure::Cancelled));
+            self.tasks.run_blocking(self, move |merger| {
+                merger.finish_merge(&task.job, &task.pool, Err(MergeFailure::Cancelled));
             });
         }
     }
 
     fn spawn_merge(self: &Arc<Self>, task: MergeTask, slot: Slot) {
-        let MergeTask { job, merger, previous, discarded } = task;
-        let (driver, start) = (self.clone(), Instant::now());
+        let MergeTask { job, pool, previous, discarded } = task;
+        let (merger, start) = (self.clone(), Instant::now());
         let is_urgent = previous.is_some()
             && !job.must_rebuild
             && (job.has_removal || job.definition.base.size <= MAX_SHORT_MERGE_SIZE);
         let niceness = if is_urgent { 0 } else { LONG_MERGE_NICENESS };
-        spawn_thread(&self.runtime, "merge", niceness, move || {
+        spawn_thread(&self.tasks.runtime, "merge", niceness, move || {
             drop(discarded);
-            let result =
-                catch_unwind(AssertUnwindSafe(|| driver.run_merge(&job, &merger, previous)));
-            let next = driver.merger.lock_queue().release_slot(slot);
-            if let Some((task, slot)) = next.filter(|_| !driver.shutdown.is_cancelled()) {
-                driver.spawn_merge(task, slot);
+            let result = catch_unwind(AssertUnwindSafe(|| merger.run_merge(&job, &pool, previous)));
+            let next = merger.lock_queue().release_slot(slot);
+            if let Some((task, slot)) = next.filter(|_| !merger.tasks.is_shut_down()) {
+                merger.spawn_merge(task, slot);
             }
-            driver.count_damaged_snapshots(&merger);
+            merger.count_damaged_snapshots(&pool);
             {
-                let mut counters = driver.merger.lock_counters();
+                let mut counters = merger.lock_counters();
                 counters.merges += 1;
                 counters.merge_time += start.elapsed();
             }
             let result = result.unwrap_or(Err(MergeFailure::Other));
             if is_urgent {
-                return driver.finish_merge(&job, &merger, result);
+                return merger.finish_merge(&job, &pool, result);
             }
             // Publishing holds the state's lock, which a low-priority thread could hold for long.
-            driver.clone().spawn(async move { driver.finish_merge(&job, &merger, result) });
+            merger
+                .tasks
+                .clone()
+                .spawn_task(async move { merger.finish_merge(&job, &pool, result) });
         });
     }
 
     fn finish_merge(
         self: &Arc<Self>,
         job: &MergeJob,
-        merger: &Arc<PoolMerger>,
+        pool: &Arc<PoolMerger>,
         result: Result<Candidate, MergeFailure>,
     ) {
-        let (pool_id, job_number) = (job.pool_id, job.number);
-        let mut state = self.lock_state();
-        let Some(pool) = state.pools.get_mut(&pool_id).filter(|pool| merger.is_current(pool))
-        else {
-            if !self.shutdown.is_cancelled() {
-                let merger = merger.clone();
-                self.run_blocking(move |driver| driver.reset_engine(&merger));
-            }
-            return;
-        };
-        // The tiles that a cancelled job did not reach still hold the payloads that left the set.
-        let needs_retired_payloads = matches!(result, Err(MergeFailure::Cancelled)) || {
-            let mut progress = merger.lock_progress();
-            progress.finished_job_number = job_number;
-            progress.is_writing_snapshot
-                || progress.engine.as_ref().is_some_and(|engine| engine.has_snapshot())
-        };
-        let result = result.map(|candidate| {
-            let version = &pool.candidate.insert(candidate).version;
-            MergeOutput { set_digest: version.set_digest, model_hash: version.get_model_hash() }
+        let mut result = Some(result);
+        self.host.finish_merge(job.pool_id, &mut || {
+            let result = result.take_if(|_| self.is_current(pool))?;
+            // The tiles that a cancelled job did not reach still hold the payloads that left the set.
+            let needs_retired_payloads = matches!(result, Err(MergeFailure::Cancelled)) || {
+                let mut progress = pool.lock_progress();
+                progress.finished_job_number = job.number;
+                progress.is_writing_snapshot
+                    || progress.engine.as_ref().is_some_and(|engine| engine.has_snapshot())
+            };
+            Some(MergeReport {
+                result,
+                snapshot_job_number: (!needs_retired_payloads).then_some(job.number),
+            })
         });
-        self.handle_locked_event(&mut state, Event::MergeFinished { pool_id, result });
-        if !needs_retired_payloads {
-            self.handle_locked_event(&mut state, Event::SnapshotUpdated { pool_id, job_number });
+        let is_delivered = result.is_none();
+        if is_delivered {
+            self.schedule_snapshot(pool);
+        } else if !self.tasks.is_shut_down() {
+            let pool = pool.clone();
+            self.tasks.run_blocking(self, move |merger| merger.reset_engine(&pool));
         }
-        self.schedule_snapshot(merger);
     }
 }

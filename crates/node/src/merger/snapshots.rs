@@ -15,16 +15,13 @@ use mergemesh_store::{DataDirectory, evict_stale_pages};
 use mergemesh_types::Hash;
 use tokio::{sync::oneshot, time::sleep};
 
-use super::PoolMerger;
-use crate::driver::{Driver, run_and_wait};
-use crate::threads::spawn_thread;
+use super::{Merger, PoolMerger};
+use crate::threads::{run_and_wait, spawn_thread};
 
 /// The delay from a merge to its snapshot, as a share of the interval. It varies so that the
 /// nodes of a machine or a fleet don't all write at once.
 const DELAY_SHARES: Range<f64> = 0.5..1.0;
 const SNAPSHOT_THREAD_NICENESS: i32 = 10;
-const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(10);
-const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) fn get_snapshot_path(directory: &DataDirectory, pool_id: &Hash) -> PathBuf {
     directory.get_path(&format!("pools/{pool_id}"))
@@ -46,66 +43,58 @@ pub fn delete_incomplete_snapshots(directory: &DataDirectory) -> io::Result<()> 
     delete_files(directory, |name| name.ends_with(TEMPORARY_SNAPSHOT_SUFFIX))
 }
 
-/// Deletes the snapshots of pools that were deleted while this node was down, and then verifies
-/// the others every `scrub_interval`.
-pub async fn maintain_snapshots(driver: Arc<Driver>, scrub_interval: Duration) {
-    while !driver.lock_state().core.is_caught_up() {
-        sleep(CATCH_UP_POLL_INTERVAL).await;
-    }
-    let sweeper = driver.clone();
-    let is_orphan = move |name: &str| {
-        name.parse().is_ok_and(|pool_id: Hash| {
-            !sweeper.lock_state().core.get_pools().iter_existing().any(|pool| *pool.0 == pool_id)
-        })
-    };
-    driver.run_blocking(move |driver| {
-        if let Err(error) = delete_files(&driver.disk.directory, is_orphan) {
+impl Merger {
+    /// It blocks.
+    pub fn delete_orphan_snapshots(&self, is_existing_pool: impl Fn(&Hash) -> bool) {
+        let is_orphan = |name: &str| name.parse().is_ok_and(|pool_id| !is_existing_pool(&pool_id));
+        if let Err(error) = delete_files(&self.disk.directory, is_orphan) {
             tracing::warn!(%error, "cannot delete the snapshots of deleted pools");
         }
-    });
-    loop {
-        sleep(scrub_interval).await;
-        for pool in driver.list_pool_mergers() {
-            let Some(engine) = pool.get_engine() else { continue };
-            let path = get_snapshot_path(&driver.disk.directory, &pool.pool_id);
-            let is_damaged = run_and_wait(move || {
-                if let Ok(file) = fs::File::open(path) {
-                    evict_stale_pages(&file, 0..u64::MAX);
+    }
+
+    pub async fn scrub_snapshots(self: &Arc<Self>, scrub_interval: Duration) {
+        loop {
+            sleep(scrub_interval).await;
+            for pool in self.list_pool_mergers() {
+                let Some(engine) = pool.get_engine() else { continue };
+                let path = get_snapshot_path(&self.disk.directory, &pool.pool_id);
+                let is_damaged = run_and_wait(move || {
+                    if let Ok(file) = fs::File::open(path) {
+                        evict_stale_pages(&file, 0..u64::MAX);
+                    }
+                    !engine.verify_snapshot()
+                })
+                .await;
+                self.count_damaged_snapshots(&pool);
+                if is_damaged {
+                    self.schedule_snapshot(&pool);
                 }
-                !engine.verify_snapshot()
-            })
-            .await;
-            driver.count_damaged_snapshots(&pool);
-            if is_damaged {
-                driver.schedule_snapshot(&pool);
             }
         }
     }
-}
 
-impl Driver {
     /// Starts the pool's timer, unless it is running. An idle pool has none.
     pub(super) fn schedule_snapshot(self: &Arc<Self>, pool: &Arc<PoolMerger>) {
         let mut progress = pool.lock_progress();
         progress.is_snapshot_due = true;
         if !std::mem::replace(&mut progress.has_timer, true) {
-            self.spawn(self.clone().run_snapshots(pool.clone()));
+            self.tasks.spawn_task(self.clone().run_snapshots(pool.clone()));
         }
     }
 
     async fn run_snapshots(self: Arc<Self>, pool: Arc<PoolMerger>) {
         loop {
-            sleep(self.merger.snapshot_interval.mul_f64(rand::random_range(DELAY_SHARES))).await;
-            let permit = self.merger.snapshot_permits.acquire().await;
+            sleep(self.snapshot_interval.mul_f64(rand::random_range(DELAY_SHARES))).await;
+            let permit = self.snapshot_permits.acquire().await;
             let job_number = {
                 let mut progress = pool.lock_progress();
                 (progress.is_snapshot_due, progress.is_writing_snapshot) = (false, true);
                 progress.finished_job_number
             };
-            let (driver, thread_pool, (sender, thread_end)) =
+            let (merger, thread_pool, (sender, thread_end)) =
                 (self.clone(), pool.clone(), oneshot::channel::<()>());
-            spawn_thread(&self.runtime, "snapshot", SNAPSHOT_THREAD_NICENESS, move || {
-                driver.write_snapshot(&thread_pool);
+            spawn_thread(&self.tasks.runtime, "snapshot", SNAPSHOT_THREAD_NICENESS, move || {
+                merger.write_snapshot(&thread_pool);
                 drop(sender);
             });
             let _ = thread_end.await;
@@ -119,26 +108,14 @@ impl Driver {
         }
     }
 
-    fn report_snapshot(self: &Arc<Self>, merger: &Arc<PoolMerger>, job_number: u64) {
-        let (mut state, pool_id) = (self.lock_state(), merger.pool_id);
-        if state.pools.get(&pool_id).is_some_and(|pool| merger.is_current(pool)) {
-            self.handle_locked_event(&mut state, Event::SnapshotUpdated { pool_id, job_number });
-        }
+    fn report_snapshot(self: &Arc<Self>, pool: &Arc<PoolMerger>, job_number: u64) {
+        let event = Event::SnapshotUpdated { pool_id: pool.pool_id, job_number };
+        self.host.send_events(&mut std::iter::once(event).filter(|_| self.is_current(pool)));
     }
 
     /// A restart cannot subtract a payload that it has lost, nor fetch it once it is retracted.
-    fn sync_held_blobs(self: &Arc<Self>) -> io::Result<()> {
-        let mut hashes = self.lock_state().core.list_unsynced_blobs();
-        self.handle_event(Event::SyncAllBlobs);
-        while !hashes.is_empty() {
-            if self.shutdown.is_cancelled() {
-                return Err(io::ErrorKind::Interrupted.into());
-            }
-            std::thread::sleep(SYNC_POLL_INTERVAL);
-            let state = self.lock_state();
-            hashes.retain(|hash| state.core.is_blob_unsynced(hash));
-        }
-        Ok(())
+    fn sync_held_blobs(&self) -> io::Result<()> {
+        self.host.sync_held_blobs().then_some(()).ok_or_else(|| io::ErrorKind::Interrupted.into())
     }
 
     /// Call it before a merge. Sums that don't fit in memory would otherwise be rebuilt by every
@@ -158,7 +135,7 @@ impl Driver {
         let had_snapshot = engine.has_snapshot();
         let before_commit = || self.sync_held_blobs();
         match engine.update_snapshot(&|hash| self.open_payload(hash), admit_size, before_commit) {
-            Ok(is_written) => self.merger.lock_counters().snapshots += u64::from(is_written),
+            Ok(is_written) => self.lock_counters().snapshots += u64::from(is_written),
             Err(error) => {
                 tracing::warn!(%error, pool = %pool.pool_id, "cannot write a snapshot");
                 // The old one, which is deleted now, may have needed a missing or corrupt payload.

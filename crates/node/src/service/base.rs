@@ -1,109 +1,21 @@
 //! A pool's base, and its config and tokenizer files.
 
-use std::{
-    collections::BTreeMap,
-    io::{self, Read},
-    pin::pin,
-    time::Duration,
-};
+use std::{io, pin::pin};
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt, stream};
 use mergemesh_api::{
-    ApiError, BaseSample, ErrorCode, FileEntry, FilesStored, MAX_ARCHIVE_SIZE, MAX_FILE_COUNT,
-    PoolAddress, quote_text, validate_file_name,
+    ApiError, BaseSample, ErrorCode, FileEntry, FilesStored, MAX_ARCHIVE_SIZE, PoolAddress,
+    quote_text,
 };
 use mergemesh_checkpoint::{ModuleFile, list_module_files, sample_base};
 use mergemesh_crdt::{BundledFile, PoolFiles};
 use mergemesh_protocol::WriteRequest;
-use mergemesh_tensor::{Dtype, Ingest, IngestLimits, Layout, TensorSpec};
+use mergemesh_tensor::{Ingest, IngestLimits};
 use mergemesh_types::{BlobRef, Hash};
-use serde::de::IgnoredAny;
 
-use super::{OpenBlob, POLL_INTERVAL, describe_missing_pool};
-use crate::{Node, driver::run_and_wait};
-
-/// A read waits for a blob only while its transfer has progressed within this time.
-const STALL_TIMEOUT: Duration = Duration::from_secs(4);
-
-fn describe_invalid_archive(cause: impl ToString) -> ApiError {
-    let cause = quote_text(&cause.to_string());
-    ApiError::new(ErrorCode::InvalidPayload, format!("the tar archive is invalid: {cause}"))
-}
-
-/// A pool's files never change, so one that `transformers` cannot parse must not be stored. Python
-/// refuses a byte order mark, and reads and writes `NaN` and `Infinity`.
-fn normalize_json(content: Vec<u8>) -> anyhow::Result<Vec<u8>> {
-    let text = String::from_utf8(content)?;
-    let text = text.trim_start_matches('\u{feff}');
-    serde_json::from_str::<IgnoredAny>(
-        &text.replace("NaN", "0.0").replace("Infinity", "0.000000"),
-    )?;
-    Ok(text.into())
-}
-
-fn parse_archive(archive: &[u8]) -> Result<BTreeMap<String, Bytes>, ApiError> {
-    let mut files = BTreeMap::new();
-    for entry in tar::Archive::new(archive).entries().map_err(describe_invalid_archive)? {
-        let mut entry = entry.map_err(describe_invalid_archive)?;
-        let path = String::from_utf8_lossy(&entry.path_bytes()).into_owned();
-        let name = path.strip_prefix("./").unwrap_or(&path);
-        let entry_type = entry.header().entry_type();
-        // `tar -C DIR .` lists each directory, and macOS adds `._NAME` for extended attributes.
-        let has_attributes = name.rsplit('/').next().is_some_and(|last| last.starts_with("._"));
-        if entry_type.is_dir() || has_attributes || entry_type.is_pax_global_extensions() {
-            continue;
-        }
-        validate_file_name(name)?;
-        let refuse_file = |cause: &str| Err(describe_invalid_archive(format!("{name} {cause}")));
-        if !entry_type.is_file() {
-            return refuse_file("is not a regular file; use tar --dereference");
-        }
-        let mut content = Vec::new();
-        entry.read_to_end(&mut content).map_err(describe_invalid_archive)?;
-        if content.len() as u64 != entry.size() {
-            return refuse_file("is truncated");
-        } else if content.starts_with(b"version https://git-lfs") {
-            return refuse_file("is a Git LFS pointer; run git lfs pull");
-        }
-        if name.ends_with(".json") {
-            content = normalize_json(content).map_err(|cause| {
-                ApiError::new(
-                    ErrorCode::InvalidPayload,
-                    format!("{name} is not valid JSON: {cause}"),
-                )
-            })?;
-        }
-        if files.insert(name.to_owned(), content.into()).is_some() {
-            return refuse_file("occurs twice");
-        }
-    }
-    if !(1..=MAX_FILE_COUNT).contains(&files.len()) {
-        let cause = format!("expected 1 to {MAX_FILE_COUNT} files, got {}", files.len());
-        return Err(describe_invalid_archive(cause));
-    }
-    Ok(files)
-}
-
-/// Returns the bundle's pieces and file table. The bundle is a canonical safetensors file with one
-/// U8 tensor for each file, so it is stored and replicated like any payload.
-fn create_bundle(archive: &[u8]) -> Result<(Vec<Bytes>, Vec<BundledFile>), ApiError> {
-    let contents = parse_archive(archive)?;
-    let specs = contents.iter().map(|(name, content)| TensorSpec {
-        name: name.clone(),
-        dtype: Dtype::U8,
-        shape: vec![content.len() as u64],
-    });
-    let layout = Layout::new(specs.collect()).map_err(describe_invalid_archive)?;
-    let (mut pieces, mut files) = (vec![Bytes::copy_from_slice(layout.get_header())], Vec::new());
-    for tensor in layout.get_tensors() {
-        let bytes = contents[&tensor.name].clone();
-        let content = BlobRef { hash: Hash::hash_bytes(&bytes), size: bytes.len() as u64 };
-        files.push(BundledFile { name: tensor.name.clone(), offset: tensor.range.start, content });
-        pieces.push(bytes);
-    }
-    Ok((pieces, files))
-}
+use super::{bundle::create_bundle, describe_missing_pool};
+use crate::{Node, OpenBlob, driver::StateCondition, threads::run_and_wait};
 
 pub(super) fn list_entries(files: &[BundledFile]) -> Vec<FileEntry> {
     let create_entry = |BundledFile { name, content, .. }: &BundledFile| FileEntry {
@@ -156,11 +68,11 @@ impl Node {
     async fn find_files(&self, address: &PoolAddress) -> Result<Option<PoolFiles>, ApiError> {
         let pool_id = self.resolve_pool(address).await?;
         let get_files = || {
-            let state = self.0.lock_state();
+            let state = self.read_state();
             Some(state.core.get_pools().get_pool(&pool_id)?.get_files()?.1.clone())
         };
         if get_files().is_none() {
-            self.refresh_records().await;
+            self.0.driver.refresh_records().await;
         }
         Ok(get_files())
     }
@@ -203,7 +115,7 @@ impl Node {
 
     pub async fn open_base(&self, address: &PoolAddress) -> Result<OpenBlob, ApiError> {
         let pool_id = self.resolve_pool(address).await?;
-        let base = (self.0.lock_state().core.get_pools().get_pool(&pool_id))
+        let base = (self.read_state().core.get_pools().get_pool(&pool_id))
             .and_then(|pool| Some(pool.get_definition()?.base))
             .ok_or_else(|| describe_missing_pool(address))?;
         self.wait_for_blob(base.hash, "base", address).await
@@ -211,10 +123,10 @@ impl Node {
 
     pub async fn sample_base(&self, address: &PoolAddress) -> Result<BaseSample, ApiError> {
         let layout = self.load_base_layout(address, self.resolve_pool(address).await?).await?;
-        let (base, driver) = (self.open_base(address).await?, self.0.clone());
+        let (base, driver) = (self.open_base(address).await?, self.0.driver.clone());
         let read_sample = move || {
             sample_base(base.get_reader(), &layout)
-                .inspect_err(|error| base.report_read_error(&driver, error))
+                .inspect_err(|error| base.report_read_error(&*driver, error))
         };
         run_and_wait(read_sample).await.map_err(|error: io::Error| {
             let message = format!("this node is repairing the base of pool {address}: {error}");
@@ -229,19 +141,10 @@ impl Node {
         part: &str,
         address: &PoolAddress,
     ) -> Result<OpenBlob, ApiError> {
-        loop {
-            let idle_time = self.0.lock_state().core.get_transfer_idle_time(&hash);
-            match self.open_payload(hash).await {
-                Ok(blob) => return Ok(blob),
-                Err(_) if idle_time.is_some_and(|time| time < STALL_TIMEOUT) => {
-                    tokio::time::sleep(POLL_INTERVAL).await;
-                }
-                Err(_) => {
-                    let message =
-                        format!("this node does not hold the {part} of pool {address} yet");
-                    return Err(ApiError::new(ErrorCode::CatchingUp, message));
-                }
-            }
-        }
+        self.0.driver.wait_until(StateCondition::BlobHeldOrStalled(hash)).await;
+        self.open_payload(hash).await.map_err(|_| {
+            let message = format!("this node does not hold the {part} of pool {address} yet");
+            ApiError::new(ErrorCode::CatchingUp, message)
+        })
     }
 }

@@ -116,9 +116,12 @@ fn get_pool<'a>(core: &'a Core, address: &PoolAddress) -> Result<(Hash, &'a Pool
 
 impl Node {
     pub fn get_status(&self) -> NodeStatus {
-        let (control, bulk) = (&self.0.transport.control_traffic, &self.0.transport.bulk_traffic);
+        let (control, bulk) = (
+            &self.0.components.transport.control_traffic,
+            &self.0.components.transport.bulk_traffic,
+        );
         let [remote_sent, remote_received] = self.get_cross_region_bytes();
-        let core = &self.0.lock_state().core;
+        let core = &self.read_state().core;
         NodeStatus {
             node_id: self.0.identity.node_id,
             region: self.0.identity.region.to_string(),
@@ -139,19 +142,20 @@ impl Node {
 
     /// Returns the payload bytes sent to and received from other regions.
     pub fn get_cross_region_bytes(&self) -> [u64; 2] {
-        let traffic = &self.0.transport.remote_bulk_traffic;
+        let traffic = &self.0.components.transport.remote_bulk_traffic;
         [&traffic.sent, &traffic.received].map(|count| count.load(Ordering::Relaxed))
     }
 
     pub fn get_metrics(&self) -> NodeMetrics {
-        let core = &self.0.lock_state().core;
+        let core = &self.read_state().core;
         let (held_blob_count, transfer_count) = core.count_blobs();
-        let (mut counters, merge_counters) = (core.get_counters(), *self.0.merger.lock_counters());
+        let (mut counters, merge_counters) =
+            (core.get_counters(), self.0.components.merger.get_counters());
         counters.corrupt_files += merge_counters.damaged_snapshots;
         NodeMetrics {
             counters,
             merge_counters,
-            accumulator_size: self.0.merger.memory_budget.get_used_size(),
+            accumulator_size: self.0.components.merger.get_accumulator_size(),
             link_count: core.count_links(),
             held_blob_count,
             transfer_count,
@@ -161,15 +165,15 @@ impl Node {
     }
 
     pub fn list_pools(&self) -> Vec<PoolSummary> {
-        list_summaries(&self.0.lock_state().core, |pool| !pool.is_deleted())
+        list_summaries(&self.read_state().core, |pool| !pool.is_deleted())
     }
 
     /// Asks the peers first, since the client may have just deleted a pool through another node.
     pub async fn list_deleted_pools(&self) -> Result<Vec<PoolSummary>, ApiError> {
-        check_caught_up(&self.0.lock_state().core)?;
-        self.refresh_records().await;
+        check_caught_up(&self.read_state().core)?;
+        self.0.driver.refresh_records().await;
         let is_restorable = |pool: &Pool| pool.is_deleted() && !pool.lifecycle.is_purged();
-        Ok(list_summaries(&self.0.lock_state().core, is_restorable))
+        Ok(list_summaries(&self.read_state().core, is_restorable))
     }
 
     pub async fn get_pool(&self, address: &PoolAddress) -> Result<PoolSummary, ApiError> {

@@ -60,13 +60,12 @@ impl Node {
         let SetDifference { added, removed } =
             from.contributions.compute_difference(&to.contributions);
         let describe_entries = async |contributions: Vec<Contribution>| {
-            self.0
-                .map_in_batches(to.pool_id, &contributions, |core, set, contribution| {
-                    let id = &contribution.contribution_id;
-                    let entry = create_entry(core, set, id, set.get_tag(id)?)?;
-                    Some(ContributionEntry { weight: contribution.weight, ..entry })
-                })
-                .await
+            self.map_in_batches(to.pool_id, &contributions, |core, set, contribution| {
+                let id = &contribution.contribution_id;
+                let entry = create_entry(core, set, id, set.get_tag(id)?)?;
+                Some(ContributionEntry { weight: contribution.weight, ..entry })
+            })
+            .await
         };
         Ok(VersionDiff {
             from: from.set_digest,

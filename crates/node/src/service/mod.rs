@@ -2,40 +2,36 @@
 
 mod base;
 mod blobs;
+mod bundle;
+mod fleet;
 mod limits;
 mod listing;
 mod log;
 mod monitoring;
+mod node;
 mod pins;
 mod pools;
 mod reads;
 mod resolve;
 mod revocations;
-mod shared_memory;
 mod upload;
+mod versions;
 mod writes;
 
-use std::time::Duration;
+use std::ops::Deref;
 
 pub use base::OpenPoolFile;
-pub(crate) use blobs::WeakBlob;
-pub use blobs::{BlobPart, OpenBlob};
-pub(crate) use limits::ServiceLimits;
+pub use fleet::{FleetAnswers, NodeReport, PoolReport, ServedReport};
 pub use listing::NodeMetrics;
 use mergemesh_api::{ApiError, ErrorCode, PoolAddress};
-use mergemesh_protocol::{Core, Event, PinError, PoolError, WriteError};
+use mergemesh_protocol::{Core, PinError, PoolError, WriteError};
 use mergemesh_types::Hash;
-pub(crate) use monitoring::describe_pool_problems;
-use pools::find_pool;
-pub(crate) use pools::list_pool_addresses;
+use monitoring::describe_pool_problems;
+pub use node::Node;
+use pools::{find_pool, list_pool_addresses};
 pub use resolve::Access;
-pub use shared_memory::SegmentRef;
-use tokio::sync::oneshot;
 
-use crate::Node;
-
-/// The period at which a request checks a condition that is rarely false.
-const POLL_INTERVAL: Duration = Duration::from_millis(5);
+use crate::driver::State;
 
 fn convert_write_error(error: WriteError) -> ApiError {
     let code = match error {
@@ -73,16 +69,8 @@ fn describe_missing_pool(address: &PoolAddress) -> ApiError {
 }
 
 impl Node {
-    /// Fetches the records that the peers have and this node lacks.
-    pub(crate) async fn refresh_records(&self) {
-        let (sender, receiver) = oneshot::channel();
-        {
-            let mut state = self.0.lock_state();
-            let request_id = state.allocate_id();
-            state.refresh_waiters.insert(request_id, sender);
-            self.0.handle_locked_event(&mut state, Event::Refresh { request_id });
-        }
-        let _ = receiver.await;
+    fn read_state(&self) -> impl Deref<Target = State> {
+        self.0.driver.read_state()
     }
 
     /// Runs `look_up`, and again after a refresh if it finds nothing, since the client may have
@@ -91,7 +79,7 @@ impl Node {
         &self,
         look_up: impl Fn(&Core) -> Result<T, ApiError>,
     ) -> Result<T, ApiError> {
-        let result = look_up(&self.0.lock_state().core);
+        let result = look_up(&self.read_state().core);
         if !result.as_ref().is_err_and(|error| {
             matches!(
                 error.code,
@@ -100,8 +88,8 @@ impl Node {
         }) {
             return result;
         }
-        self.refresh_records().await;
-        look_up(&self.0.lock_state().core)
+        self.0.driver.refresh_records().await;
+        look_up(&self.read_state().core)
     }
 
     pub(crate) async fn resolve_pool(&self, address: &PoolAddress) -> Result<Hash, ApiError> {

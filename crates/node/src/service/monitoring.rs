@@ -25,11 +25,11 @@ pub(crate) fn describe_pool_problems(core: &Core, pool_id: &Hash) -> Vec<String>
 
 impl Node {
     pub fn check_readiness(&self) -> Result<(), NotReady> {
-        self.0.lock_state().core.check_readiness()
+        self.read_state().core.check_readiness()
     }
 
     pub fn get_pool_metrics(&self) -> Vec<PoolMetrics> {
-        let state = self.0.lock_state();
+        let state = self.read_state();
         let create_metrics = |(address, pool_id)| {
             let served = state.pools.get(&pool_id).and_then(|versions| versions.get_served());
             let set_digest = served.map(|version| version.set_digest);
@@ -46,6 +46,6 @@ impl Node {
 
     /// Returns the available and the total bytes of the data directory's file system.
     pub fn get_disk_space(&self) -> io::Result<(u64, u64)> {
-        self.0.disk.get_space()
+        self.0.components.disk.get_space()
     }
 }

@@ -1,22 +1,22 @@
 //! Writing, listing and reading pins. A pin's manifest blob is its contributions, in postcard.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, time::Duration};
 
 use mergemesh_api::{
     ApiError, ErrorCode, PinCreated, PinDeleted, PinEntry, PinList, PinParameters, PinState,
     PoolAddress, Principal, UnpinParameters, VersionParameters, VersionSelector, validate_pin_name,
 };
 use mergemesh_crdt::{Pin, PinElement, PinSet};
-use mergemesh_protocol::{Core, Event, WriteRequest};
+use mergemesh_protocol::{Core, WriteRequest};
 use mergemesh_store::TemporaryPath;
 use mergemesh_tensor::{ChunkSink, ChunkSource, chunk::hash_chunk};
 use mergemesh_types::{BlobFile, BlobRef, Contribution, Hash, count_chunks};
 use tokio::time::Instant;
 
-use super::{Access, POLL_INTERVAL, upload::convert_disk_error, writes::wait_for_ack};
+use super::{Access, upload::convert_disk_error, writes::wait_for_ack};
 use crate::{
-    Node, OpenBlob, ResolvedVersion, VersionDescription,
-    driver::{Driver, run_and_wait},
+    Node, OpenBlob, ResolvedVersion, VersionDescription, driver::StateCondition,
+    threads::run_and_wait,
 };
 
 /// How long a read waits for a pin's file that this node is still fetching.
@@ -49,17 +49,17 @@ fn create_entry(core: &Core, pins: &PinSet, element: &PinElement) -> Option<PinE
 
 /// Copies `source` into the payload store, durably, since it may replace a replica's file.
 fn stage_blob(
-    driver: &Arc<Driver>,
+    node: &Node,
     blob: BlobRef,
     source: &dyn ChunkSource,
 ) -> io::Result<(BlobFile, TemporaryPath)> {
-    let (upload, mut buffer) = (driver.create_upload(blob.size)?, Vec::new());
+    let (upload, mut buffer) = (node.0.components.storage.create_upload(blob.size)?, Vec::new());
     for index in 0..count_chunks(blob.size) {
         let chunk = source.read_chunk(index, &mut buffer)?;
         upload.write_chunk(index, chunk, &hash_chunk(blob.size, index, chunk))?;
     }
     let (file, path) = upload.finish(blob)?;
-    Ok((file, driver.disk.blobs.sync_upload(file, path)?))
+    Ok((file, node.0.components.disk.blobs.sync_upload(file, path)?))
 }
 
 fn read_contributions(manifest: &OpenBlob) -> io::Result<Vec<Contribution>> {
@@ -85,17 +85,17 @@ impl Node {
         let ResolvedVersion { description, model } =
             self.resolve_version(address, &version, Access::New).await?;
         let VersionDescription { pool_id, set_digest, model_hash, contributions, .. } = description;
-        let driver = self.0.clone();
+        let node = self.clone();
         let stage_files = move || {
             let bytes = postcard::to_stdvec(&contributions).map_err(io::Error::other)?;
             let manifest = BlobRef { hash: Hash::hash_bytes(&bytes), size: bytes.len() as u64 };
-            let staged_model = stage_blob(&driver, model.get_blob(), model.get_reader())
+            let staged_model = stage_blob(&node, model.get_blob(), model.get_reader())
                 .inspect_err(|error| {
                     if error.kind() == io::ErrorKind::InvalidData {
-                        model.report_read_error(&driver, error);
+                        model.report_read_error(&*node.0.driver, error);
                     }
                 })?;
-            Ok([stage_blob(&driver, manifest, &bytes)?, staged_model])
+            Ok([stage_blob(&node, manifest, &bytes)?, staged_model])
         };
         let uploads = run_and_wait(stage_files).await.map_err(convert_disk_error)?;
         let pin = Pin {
@@ -108,19 +108,12 @@ impl Node {
             team: principal.team.clone(),
         };
         let result = {
-            let mut state = self.0.lock_state();
+            let mut write = self.0.driver.prepare_write();
             for (file, path) in uploads {
                 path.keep_file();
-                self.0.handle_locked_event(
-                    &mut state,
-                    Event::FileUploaded { file, is_durable: true, upload_key: None },
-                );
+                write.add_upload(file, true, None);
             }
-            self.start_write(
-                &mut state,
-                WriteRequest::Pin { pin, is_digest_explicit },
-                Duration::ZERO,
-            )
+            write.start_write(WriteRequest::Pin { pin, is_digest_explicit }, Duration::ZERO)
         };
         let ack = wait_for_ack(result).await?;
         Ok(PinCreated {
@@ -149,7 +142,7 @@ impl Node {
 
     pub async fn list_pins(&self, address: &PoolAddress) -> Result<PinList, ApiError> {
         let pool_id = self.resolve_pool(address).await?;
-        let core = &self.0.lock_state().core;
+        let core = &self.read_state().core;
         let entries = get_pins(core, pool_id).into_iter().flat_map(|pins| {
             pins.iter_elements().filter_map(move |element| create_entry(core, pins, element))
         });
@@ -185,7 +178,7 @@ impl Node {
     }
 
     pub(super) fn find_pin(&self, pool_id: Hash, set_digest: Hash) -> Option<Pin> {
-        let core = &self.0.lock_state().core;
+        let core = &self.read_state().core;
         get_pins(core, pool_id)?.iter_live().find(|pin| pin.set_digest == set_digest).cloned()
     }
 
@@ -196,7 +189,7 @@ impl Node {
         set_digest: Hash,
     ) -> Option<Pin> {
         if self.find_pin(pool_id, set_digest).is_none() {
-            self.refresh_records().await;
+            self.0.driver.refresh_records().await;
         }
         self.find_pin(pool_id, set_digest)
     }
@@ -207,11 +200,10 @@ impl Node {
         hash: Hash,
     ) -> Result<OpenBlob, ApiError> {
         let deadline = Instant::now() + PIN_FETCH_TIMEOUT;
-        while Instant::now() < deadline {
+        while self.0.driver.wait_with_deadline(StateCondition::BlobHeld(hash), deadline).await {
             if let Ok(blob) = self.open_payload(hash).await {
                 return Ok(blob);
             }
-            tokio::time::sleep(POLL_INTERVAL).await;
         }
         let message = format!("this node is still fetching the files of pin {}", pin.name);
         Err(ApiError::new(ErrorCode::CatchingUp, message))
@@ -224,12 +216,13 @@ impl Node {
         set_digest: Hash,
     ) -> Option<VersionDescription> {
         let pin = self.find_pin(pool_id, set_digest)?;
-        let (driver, manifest) = (self.0.clone(), self.open_payload(pin.manifest.hash).await.ok()?);
+        let (node, manifest) = (self.clone(), self.open_payload(pin.manifest.hash).await.ok()?);
         run_and_wait(move || {
             let read = read_contributions(&manifest);
-            let contributions =
-                read.inspect_err(|error| manifest.report_read_error(&driver, error)).ok()?;
-            driver.verify_description(
+            let contributions = read
+                .inspect_err(|error| manifest.report_read_error(&*node.0.driver, error))
+                .ok()?;
+            node.verify_description(
                 pool_id,
                 set_digest,
                 pin.model.hash,

@@ -92,7 +92,7 @@ fn require_generation(address: &PoolAddress, action: &str) -> Result<(), ApiErro
 
 impl Node {
     pub(super) fn get_generation(&self, pool_id: &Hash) -> u32 {
-        let core = &self.0.lock_state().core;
+        let core = &self.read_state().core;
         let creation = core.get_pools().get_pool(pool_id).and_then(|pool| pool.get_any_creation());
         creation.map_or(0, |(_, definition)| definition.generation)
     }
@@ -113,7 +113,7 @@ impl Node {
             WriteRequest::SoftDeletePool { pool_id, revision: revision.unwrap_or(pool.revision) }
         };
         let replicas = self.write(request).await?.replicas.to_vec();
-        let purged = (self.0.lock_state().core.get_pools().get_pool(&pool_id))
+        let purged = (self.read_state().core.get_pools().get_pool(&pool_id))
             .is_some_and(|pool| purge || pool.lifecycle.is_purged());
         tracing::info!(pool = address.name, %recipe_hash, generation, purged, "deleted a pool");
         Ok(PoolDeleted { pool: address.name.clone(), recipe_hash, generation, purged, replicas })
@@ -134,7 +134,7 @@ impl Node {
                 revision,
                 skipped_blobs: skipped_blobs.clone(),
             };
-            let result = self.start_write(&mut self.0.lock_state(), request, Duration::ZERO);
+            let result = self.0.driver.prepare_write().start_write(request, Duration::ZERO);
             match wait_for_result(result).await {
                 Ok(ack) => break ack,
                 Err(WriteError::PayloadsGone(gone)) if allow_missing => {

@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use mergemesh_api::{ApiError, ErrorCode, PoolAddress, VersionInfo};
 use tokio::time::Instant;
 
-use super::{POLL_INTERVAL, describe_missing_pool};
-use crate::{Node, PublishedVersion, Subscription, versions::PoolVersions};
+use super::describe_missing_pool;
+use crate::{Node, PublishedVersion, Subscription, driver::StateCondition, versions::PoolVersions};
 
 /// A read waits this long for the first version of a new pool, or for the repair of a model file.
 const VERSION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -21,9 +21,10 @@ impl Node {
     ) -> Result<T, ApiError> {
         let pool_id = self.resolve_pool(address).await?;
         let deadline = Instant::now() + VERSION_TIMEOUT;
+        let (mut may_wait, condition) = (true, StateCondition::PoolServedOrStopped(pool_id));
         loop {
             {
-                let state = self.0.lock_state();
+                let state = self.read_state();
                 let pool =
                     state.core.get_pools().get_pool(&pool_id).filter(|pool| !pool.is_deleted());
                 let live_count = pool
@@ -50,16 +51,12 @@ impl Node {
                     None if is_withdrawn => "its version has a retracted contribution, and the next one needs a file that is being fetched".to_owned(),
                     None => "it is still fetching or merging its first version".to_owned(),
                 };
-                if is_withdrawn
-                    || stop_cause.is_some()
-                    || served.is_none() && !state.core.has_published_initial_pools()
-                    || Instant::now() > deadline
-                {
+                if !may_wait || state.is_condition_met(condition) {
                     let message = format!("this node cannot serve pool {address}: {reason}");
                     return Err(ApiError::new(ErrorCode::CatchingUp, message));
                 }
             }
-            tokio::time::sleep(POLL_INTERVAL).await;
+            may_wait = self.0.driver.wait_with_deadline(condition, deadline).await;
         }
     }
 

@@ -6,7 +6,8 @@ use mergemesh_api::{ApiError, ErrorCode, PoolAddress, VersionParameters, Version
 use mergemesh_types::Hash;
 use tokio::time::Instant;
 
-use crate::{Node, ResolvedVersion, VersionDescription, fleet::Condition};
+use super::fleet::Condition;
+use crate::{Node, ResolvedVersion, VersionDescription};
 
 /// How long a read waits for a version that reflects a write.
 const CONDITION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -89,7 +90,7 @@ impl Node {
     ) -> Result<ResolvedVersion, ApiError> {
         match self.find_target(address, parameters).await? {
             Target::Latest(version) => {
-                self.0.cache_version(&version.description, Some(&version.model));
+                self.0.components.archive.cache_version(&version.description, Some(&version.model));
                 Ok(version)
             }
             Target::Digest { pool_id, set_digest } => {
@@ -99,7 +100,7 @@ impl Node {
     }
 
     fn find_served(&self, pool_id: Hash, set_digest: Hash) -> Option<ResolvedVersion> {
-        let state = self.0.lock_state();
+        let state = self.read_state();
         let version = state.pools.get(&pool_id)?.get_served()?;
         let is_usable = version.set_digest == set_digest && !version.model.is_corrupt();
         is_usable.then(|| ResolvedVersion::for_published(pool_id, version))
@@ -114,12 +115,12 @@ impl Node {
             return Some(version.description);
         } else if let Some(description) = self.read_pinned_description(pool_id, set_digest).await {
             return Some(description);
-        } else if let Some(entry) = self.0.archive.cache.get_entry(pool_id, set_digest) {
+        } else if let Some(entry) = self.0.components.archive.cache.get_entry(pool_id, set_digest) {
             return Some(entry.description);
         }
         let stored = self.read_history(pool_id, move |log| log.read_version(&set_digest)).await;
         let (publication, contributions) = stored.ok()??;
-        self.0.verify_description(pool_id, set_digest, publication.model_hash, contributions)
+        self.verify_description(pool_id, set_digest, publication.model_hash, contributions)
     }
 
     async fn describe_digest(
@@ -131,12 +132,13 @@ impl Node {
             Some(description) => description,
             None => {
                 let node = self.clone();
-                let search = async move {
-                    let description = node.fetch_description(pool_id, set_digest).await?;
-                    node.0.cache_version(&description, None);
-                    Ok(description)
-                };
-                let result = self.0.archive.searches.run_task(self, (pool_id, set_digest), search);
+                let search = async move { node.fetch_description(pool_id, set_digest).await };
+                let result = self.0.components.archive.run_search(
+                    self.get_account(),
+                    pool_id,
+                    set_digest,
+                    search,
+                );
                 match result.await {
                     Ok(description) => description,
                     // The search covers histories only, and a pin outlasts them.
@@ -146,10 +148,7 @@ impl Node {
                 }
             }
         };
-        Ok(VersionDescription {
-            retracted: self.0.list_retracted(&description).await,
-            ..description
-        })
+        Ok(VersionDescription { retracted: self.list_retracted(&description).await, ..description })
     }
 
     async fn resolve_digest(
@@ -160,11 +159,11 @@ impl Node {
         let VersionDescription { pool_id, set_digest, .. } = description;
         let is_pinned = self.find_pin(pool_id, set_digest).is_some();
         let is_withdrawn =
-            self.0.lock_state().pools.get(&pool_id).is_some_and(|pool| pool.is_withdrawn);
+            self.read_state().pools.get(&pool_id).is_some_and(|pool| pool.is_withdrawn);
         let is_complete = description.retracted.is_empty();
         let served = self.find_served(pool_id, set_digest).map(|version| version.model);
         let cached =
-            self.0.archive.cache.get_entry(pool_id, set_digest).filter(|entry| {
+            self.0.components.archive.cache.get_entry(pool_id, set_digest).filter(|entry| {
                 is_complete || access == Access::Resumed && entry.is_in_grace_period()
             });
         let local = served.or(cached.and_then(|entry| entry.model)).filter(|model| {
@@ -172,7 +171,7 @@ impl Node {
         });
         if let Some(model) = local {
             if is_complete {
-                self.0.cache_version(&description, Some(&model));
+                self.0.components.archive.cache_version(&description, Some(&model));
             }
             return Ok(ResolvedVersion { description, model });
         } else if is_withdrawn && !is_pinned {
@@ -180,7 +179,7 @@ impl Node {
             return Err(ApiError::new(ErrorCode::CatchingUp, message));
         } else if is_complete && !is_pinned {
             let result = self.derive_model(&description).await;
-            description.retracted = self.0.list_retracted(&description).await;
+            description.retracted = self.list_retracted(&description).await;
             if description.retracted.is_empty() {
                 return Ok(ResolvedVersion { description, model: result? });
             }

@@ -59,7 +59,7 @@ impl Node {
 
     /// Returns every revocation, oldest first.
     pub fn list_revocations(&self) -> Result<RevocationList, ApiError> {
-        let core = &self.0.lock_state().core;
+        let core = &self.read_state().core;
         check_caught_up(core)?;
         let mut revocations = Vec::new();
         for (tokens, record, revoked_by) in core.get_revocations().iter() {
@@ -87,7 +87,7 @@ impl Node {
     /// node has caught up, and so has recovered any revocation that its disk lost.
     pub fn check_revocation(&self, claims: &TokenClaims) -> Result<bool, ApiError> {
         let TokenClaims { principal: Principal { team, .. }, token_id, issued_at_ms, .. } = claims;
-        let core = &self.0.lock_state().core;
+        let core = &self.read_state().core;
         if core.get_revocations().is_revoked(token_id, team, *issued_at_ms) {
             let message = format!("token {token_id} of team {team} has been revoked");
             return Err(ApiError::new(ErrorCode::Unauthenticated, message));
@@ -97,7 +97,7 @@ impl Node {
 
     /// Returns the error of `check_revocation` as soon as there is one.
     pub async fn wait_for_revocation(&self, claims: &TokenClaims) -> ApiError {
-        let mut revocation_count = self.0.lock_state().revocation_count.subscribe();
+        let mut revocation_count = self.0.driver.watch_revocation_count();
         loop {
             if let Err(error) = self.check_revocation(claims) {
                 return error;

@@ -3,34 +3,27 @@
 use std::{
     io,
     pin::pin,
-    sync::Arc,
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use mergemesh_api::{ApiError, ErrorCode};
-use mergemesh_protocol::{Event, MAX_SPACE_WAIT, WriteError};
+use mergemesh_protocol::{Event, WriteError};
 use mergemesh_quota::Permit;
-use mergemesh_store::{MAX_PACKED_SIZE, TemporaryPath, Upload, is_disk_full};
+use mergemesh_store::{TemporaryPath, Upload, is_disk_full};
 use mergemesh_tensor::{Ingest, IngestError, MAX_HEADER_SIZE, PayloadWriter, TemporarySpill};
 use mergemesh_types::{BlobFile, Hash};
 use tokio::sync::mpsc;
 
-use super::{POLL_INTERVAL, convert_write_error};
-use crate::{
-    Node,
-    driver::{Driver, run_and_wait},
-    storage,
-};
+use super::convert_write_error;
+use crate::{Node, events::EventSink, storage, threads::run_and_wait};
 
 /// The body is processed in batches of at least this size.
 const BATCH_SIZE: usize = 512 * 1024;
 /// Bounds an upload's memory: one batch arrives, one waits, and one is processed.
 const BATCH_COUNT: usize = 3;
 const REPLICA_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// On a full disk, an upload waits this long for a merge to return the space that it has borrowed.
-const SPACE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A complete upload that the state machine does not know yet. Dropping it removes the file.
 pub(super) struct UploadedFile {
@@ -41,7 +34,7 @@ pub(super) struct UploadedFile {
 
 /// Reports an upload's chunks, so that they spread before it ends. Dropping it reports an abort.
 pub(super) struct Progress {
-    driver: Arc<Driver>,
+    node: Node,
     upload_key: Option<Hash>,
     pub start_time: Instant,
 }
@@ -52,17 +45,17 @@ impl Progress {
         let Some((_, first_hash)) = chunks.first() else { return };
         let upload_key = *self.upload_key.get_or_insert_with(|| {
             let key = Hash(rand::random());
-            self.driver.handle_event(Event::UploadStarted {
+            self.node.0.driver.send_event(Event::UploadStarted {
                 file: upload.get_file(key),
                 fingerprint: first_hash.get_prefix(),
             });
             key
         });
         if chunks.iter().any(|(index, _)| storage::is_writeback_due(*index)) {
-            storage::start_writeback(&self.driver, upload.get_file(upload_key));
+            self.node.0.components.storage.start_writeback(upload.get_file(upload_key));
         }
         let indexes = chunks.iter().map(|(index, _)| *index).collect();
-        self.driver.handle_event(Event::UploadProgress { upload_key, indexes });
+        self.node.0.driver.send_event(Event::UploadProgress { upload_key, indexes });
     }
 
     /// Returns the upload's key, if it was reported, and reports no abort.
@@ -74,7 +67,7 @@ impl Progress {
 impl Drop for Progress {
     fn drop(&mut self) {
         if let Some(upload_key) = self.upload_key {
-            self.driver.handle_event(Event::UploadAborted { upload_key });
+            self.node.0.driver.send_event(Event::UploadAborted { upload_key });
         }
     }
 }
@@ -110,7 +103,7 @@ impl BatchWriter {
                 let permit = reserve_disk_space(&self.node, size);
                 self.space_permit = Some(permit.map_err(io::Error::other)?);
             }
-            self.node.0.create_upload(size)
+            self.node.0.components.storage.create_upload(size)
         })
     }
 
@@ -203,17 +196,17 @@ async fn write_body(
     ingest: Ingest,
     body: impl Stream<Item = Result<Bytes, ApiError>>,
 ) -> Result<UploadedFile, ApiError> {
-    let (driver, mut body, mut batch) = (&node.0, pin!(body), Vec::new());
-    let spill = TemporarySpill::new(driver.disk.directory.get_path("models"));
+    let (disk, mut body, mut batch) = (&node.0.components.disk, pin!(body), Vec::new());
+    let spill = TemporarySpill::new(disk.directory.get_path("models"));
     let mut output = BatchWriter {
         node: node.clone(),
         space_permit: None,
-        progress: Progress { driver: driver.clone(), upload_key: None, start_time: Instant::now() },
+        progress: Progress { node: node.clone(), upload_key: None, start_time: Instant::now() },
         writer: PayloadWriter::new(ingest, spill),
     };
     let result = if read_batch(&mut body, &mut batch).await? {
         // A packed upload stays in memory, and takes less time than a thread switch.
-        let is_packed = driver.disk.blobs.can_pack(batch.len() as u64);
+        let is_packed = disk.blobs.can_pack(batch.len() as u64);
         // An upload of one batch reports no chunks, and is offered under its hash.
         let finish = move || output.write_batch(&batch).and_then(|()| output.finish());
         if is_packed { finish() } else { run_and_wait(finish).await }
@@ -224,32 +217,14 @@ async fn write_body(
     result.map_err(convert_ingest_error)
 }
 
-impl Driver {
-    /// Earlier writes get free space first. It blocks unless the blob can be packed.
-    pub fn create_upload(self: &Arc<Self>, size: u64) -> io::Result<Upload> {
-        let start = Instant::now();
-        while size > MAX_PACKED_SIZE
-            && start.elapsed() < MAX_SPACE_WAIT
-            && self.lock_state().core.is_write_waiting_for_space()
-        {
-            std::thread::sleep(POLL_INTERVAL);
-        }
-        self.allocate_with_eviction(size, SPACE_TIMEOUT, || self.disk.blobs.create_upload(size))
-    }
-}
-
 impl Node {
     /// Fails unless the model of a new pool with a base of `size` bytes, and its successor, fit.
     pub(super) async fn admit_new_pool(&self, name: &str, size: u64) -> Result<(), ApiError> {
-        if self.0.lock_state().core.get_pools().iter_existing().any(|pool| pool.1.name == name) {
+        if self.read_state().core.get_pools().iter_existing().any(|pool| pool.1.name == name) {
             return Ok(());
         }
-        let (driver, size) = (self.0.clone(), 2 * size);
-        let admit_models = move || {
-            let admit = || driver.disk.reserve.admit_payload(size);
-            driver.allocate_with_eviction(size, SPACE_TIMEOUT, admit)
-        };
-        run_and_wait(admit_models).await.map_err(|error| {
+        let storage = self.0.components.storage.clone();
+        run_and_wait(move || storage.admit_size(2 * size)).await.map_err(|error| {
             let error = io::Error::new(
                 error.kind(),
                 format!("a pool needs room for two models, and {error}"),
@@ -274,7 +249,7 @@ impl Node {
         let start_time = Instant::now();
         loop {
             tokio::time::sleep(REPLICA_CHECK_INTERVAL).await;
-            if let Err(error) = self.0.lock_state().core.check_upload(start_time.elapsed()) {
+            if let Err(error) = self.read_state().core.check_upload(start_time.elapsed()) {
                 return error;
             }
         }

@@ -12,21 +12,17 @@ use mergemesh_merge::{Recipe, RecipeOptions};
 use mergemesh_protocol::{Event, Requester, WriteAck, WriteError, WriteRequest};
 use mergemesh_tensor::{Ingest, IngestLimits, Layout};
 use mergemesh_types::{Hash, Weight};
-use tokio::sync::oneshot;
 
 use super::{
-    POLL_INTERVAL, check_caught_up, convert_write_error, describe_missing_pool,
+    check_caught_up, convert_write_error, describe_missing_pool,
     upload::{UploadedFile, convert_disk_error},
 };
 use crate::{
     Node,
-    driver::{State, run_and_wait},
+    driver::{StateCondition, WriteResult},
+    events::EventSink,
+    threads::run_and_wait,
 };
-
-/// A push waits for the pool's base only while its transfer has progressed within this time.
-const BASE_STALL_TIMEOUT: Duration = Duration::from_secs(4);
-
-type WriteResult = oneshot::Receiver<Result<WriteAck, WriteError>>;
 
 fn create_requester(principal: &Principal) -> Requester {
     Requester { team: principal.team.clone(), is_admin: principal.role == Role::Admin }
@@ -42,22 +38,8 @@ pub(super) async fn wait_for_ack(result: WriteResult) -> Result<WriteAck, ApiErr
 }
 
 impl Node {
-    pub(super) fn start_write(
-        &self,
-        state: &mut State,
-        request: WriteRequest,
-        upload_time: Duration,
-    ) -> WriteResult {
-        let (request_id, (sender, receiver)) = (state.allocate_id(), oneshot::channel());
-        if !self.0.shutdown.is_cancelled() {
-            state.write_waiters.insert(request_id, sender);
-        }
-        self.0.handle_locked_event(state, Event::Write { request_id, request, upload_time });
-        receiver
-    }
-
     pub(crate) async fn write(&self, request: WriteRequest) -> Result<WriteAck, ApiError> {
-        let result = self.start_write(&mut self.0.lock_state(), request, Duration::ZERO);
+        let result = self.0.driver.prepare_write().start_write(request, Duration::ZERO);
         wait_for_ack(result).await
     }
 
@@ -69,19 +51,16 @@ impl Node {
         let (UploadedFile { file, mut path, mut progress }, mut is_durable) = (upload, false);
         let result = loop {
             {
-                let mut state = self.0.lock_state();
+                let mut write = self.0.driver.prepare_write();
                 // An existing file may be one of the three copies of an acknowledged write.
-                if is_durable || !state.core.has_any_file(&file.blob.hash) {
+                if is_durable || !write.has_any_file(&file.blob.hash) {
                     path.keep_file();
-                    self.0.handle_locked_event(
-                        &mut state,
-                        Event::FileUploaded { file, is_durable, upload_key: progress.finish() },
-                    );
-                    break self.start_write(&mut state, request, progress.start_time.elapsed());
+                    write.add_upload(file, is_durable, progress.finish());
+                    break write.start_write(request, progress.start_time.elapsed());
                 }
             }
-            let driver = self.0.clone();
-            path = run_and_wait(move || driver.disk.blobs.sync_upload(file, path))
+            let disk = self.0.components.disk.clone();
+            path = run_and_wait(move || disk.blobs.sync_upload(file, path))
                 .await
                 .map_err(convert_disk_error)?;
             is_durable = true;
@@ -99,7 +78,7 @@ impl Node {
         let options = RecipeOptions { strategy, density, lambda, normalize, mask };
         let convert_error = |error| ApiError::new(ErrorCode::InvalidParameter, error);
         options.validate().map_err(convert_error)?;
-        check_caught_up(&self.0.lock_state().core)?;
+        check_caught_up(&self.read_state().core)?;
         let upload = self.receive_upload(Ingest::for_base(IngestLimits::default()), body).await?;
         let base = upload.file.blob;
         self.admit_new_pool(name, base.size).await?;
@@ -171,8 +150,8 @@ impl Node {
             )
         };
         let file = loop {
-            {
-                let state = self.0.lock_state();
+            let condition = {
+                let state = self.read_state();
                 if let Some(layout) =
                     state.pools.get(&pool_id).and_then(|pool| pool.base_layout.clone())
                 {
@@ -187,21 +166,20 @@ impl Node {
                 if let Some(file) = state.core.get_file(&base_hash) {
                     break file;
                 }
-                let idle_time = state.core.get_transfer_idle_time(&base_hash);
-                idle_time.filter(|time| *time < BASE_STALL_TIMEOUT).ok_or_else(describe_absence)?;
+                Some(StateCondition::BlobHeldOrStalled(base_hash))
+                    .filter(|condition| !state.is_condition_met(*condition))
+            };
+            if !self.0.driver.wait_until(condition.ok_or_else(describe_absence)?).await {
+                return Err(describe_absence());
             }
-            tokio::time::sleep(POLL_INTERVAL).await;
         };
-        let driver = self.0.clone();
-        let layout =
-            run_and_wait(move || Layout::read(&driver.disk.blobs.open_reader(file)?)).await;
+        let disk = self.0.components.disk.clone();
+        let layout = run_and_wait(move || Layout::read(&disk.blobs.open_reader(file)?)).await;
         let layout = Arc::new(layout.map_err(|_| {
-            self.0.handle_event(Event::FileUnreadable(file));
+            self.0.driver.send_event(Event::FileUnreadable(file));
             describe_absence()
         })?);
-        if let Some(pool) = self.0.lock_state().pools.get_mut(&pool_id) {
-            pool.base_layout = Some(layout.clone());
-        }
+        self.0.driver.cache_base_layout(&pool_id, &layout);
         Ok(layout)
     }
 }

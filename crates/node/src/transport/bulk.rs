@@ -11,11 +11,10 @@ use mergemesh_types::{BlobFile, CHUNK_SIZE, Hash, get_chunk_range};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    chunk_events,
+    Transport, chunk_events,
     outbox::{Activity, Outbox},
     tls::TlsStream,
 };
-use crate::driver::Driver;
 
 const HEADER_SIZE: usize = 72;
 const MAX_FRAME_SIZE: usize = HEADER_SIZE + CHUNK_SIZE;
@@ -58,13 +57,13 @@ struct ChunkHeader {
 }
 
 pub(super) async fn run_lane(
-    driver: Arc<Driver>,
+    transport: Arc<Transport>,
     link: LinkId,
     mut stream: Box<TlsStream>,
     outbox: Arc<Outbox<OutgoingChunk>>,
 ) -> io::Result<()> {
     stream.move_to_current_runtime()?;
-    store_chunks(&driver, link, stream.get_received())?;
+    store_chunks(&transport, link, stream.get_received())?;
     loop {
         // Only a connection with an incomplete frame holds a buffer.
         let activity = poll_fn(|context| {
@@ -76,7 +75,7 @@ pub(super) async fn run_lane(
             let missing_size = MAX_FRAME_SIZE - received.len();
             let activity = outbox.poll_activity(context, &mut stream, missing_size);
             let received = stream.get_received();
-            let awaited_size = store_chunks(&driver, link, received)?;
+            let awaited_size = store_chunks(&transport, link, received)?;
             if received.is_empty() {
                 release_buffer(std::mem::take(received));
             }
@@ -84,37 +83,37 @@ pub(super) async fn run_lane(
             activity
         });
         match activity.await? {
-            Activity::Item(chunk) => send_chunk(&driver, &mut stream, chunk)?,
+            Activity::Item(chunk) => send_chunk(&transport, &mut stream, chunk)?,
             Activity::Received => {}
             Activity::Closed => return Ok(()),
         }
-        chunk_events::deliver_overdue_events(&driver);
+        chunk_events::deliver_overdue_events(&transport);
     }
 }
 
 fn send_chunk(
-    driver: &Arc<Driver>,
+    transport: &Arc<Transport>,
     stream: &mut TlsStream,
     chunk: OutgoingChunk,
 ) -> io::Result<()> {
     let mut frame = take_buffer();
     // While the chunk was queued, its upload may have ended and its file been renamed.
-    let result = read_frame(driver, chunk, &mut frame).or_else(|_| {
-        let file = driver.lock_state().core.resolve_file(chunk.file);
-        read_frame(driver, OutgoingChunk { file, ..chunk }, &mut frame)
+    let result = read_frame(transport, chunk, &mut frame).or_else(|_| {
+        let file = transport.host.resolve_file(chunk.file);
+        read_frame(transport, OutgoingChunk { file, ..chunk }, &mut frame)
     });
     match result {
         Ok(()) => stream.send(&frame)?,
-        Err(_) => driver.handle_event(Event::FileUnreadable(chunk.file)),
+        Err(_) => transport.host.send_event(Event::FileUnreadable(chunk.file)),
     }
     release_buffer(frame);
     Ok(())
 }
 
-fn read_frame(driver: &Driver, chunk: OutgoingChunk, frame: &mut Vec<u8>) -> io::Result<()> {
+fn read_frame(transport: &Transport, chunk: OutgoingChunk, frame: &mut Vec<u8>) -> io::Result<()> {
     let OutgoingChunk { file, index, requested_hash } = chunk;
     frame.resize(HEADER_SIZE, 0);
-    let chunk_hash = driver.disk.blobs.append_unverified_chunk(file, index, frame)?;
+    let chunk_hash = transport.disk.blobs.append_unverified_chunk(file, index, frame)?;
     let size = (frame.len() - HEADER_SIZE) as u32;
     let header = ChunkHeader { blob_hash: requested_hash, chunk_hash, index, size };
     postcard::to_slice(&header, &mut frame[..HEADER_SIZE]).map(drop).map_err(io::Error::other)
@@ -122,7 +121,11 @@ fn read_frame(driver: &Driver, chunk: OutgoingChunk, frame: &mut Vec<u8>) -> io:
 
 /// Stores the complete frames of `received`, and removes them. Returns how many bytes of the next
 /// chunk are missing, or 0 if its header is incomplete.
-fn store_chunks(driver: &Arc<Driver>, link: LinkId, received: &mut Vec<u8>) -> io::Result<usize> {
+fn store_chunks(
+    transport: &Arc<Transport>,
+    link: LinkId,
+    received: &mut Vec<u8>,
+) -> io::Result<usize> {
     let (mut unread, mut missing_size) = (&received[..], 0);
     while let Some((header, rest)) = unread.split_at_checked(HEADER_SIZE) {
         let header: ChunkHeader = postcard::from_bytes(header).map_err(io::Error::other)?;
@@ -134,16 +137,16 @@ fn store_chunks(driver: &Arc<Driver>, link: LinkId, received: &mut Vec<u8>) -> i
             missing_size = header.size as usize - rest.len();
             break;
         };
-        store_chunk(driver, link, &header, bytes);
+        store_chunk(transport, link, &header, bytes);
         unread = rest;
     }
     received.drain(..received.len() - unread.len());
     Ok(missing_size)
 }
 
-fn store_chunk(driver: &Arc<Driver>, link: LinkId, header: &ChunkHeader, bytes: &[u8]) {
+fn store_chunk(transport: &Arc<Transport>, link: LinkId, header: &ChunkHeader, bytes: &[u8]) {
     let index = header.index;
-    let Some(file) = driver.lock_state().core.get_chunk_target(&header.blob_hash, index) else {
+    let Some(file) = transport.host.get_chunk_target(&header.blob_hash, index) else {
         return;
     };
     let range = get_chunk_range(file.blob.size, index);
@@ -151,12 +154,13 @@ fn store_chunk(driver: &Arc<Driver>, link: LinkId, header: &ChunkHeader, bytes: 
         && hash_chunk(file.blob.size, index, bytes) == header.chunk_hash;
     let event = if !is_valid {
         Event::ChunkCorrupt { link, file, index }
-    } else if let Err(error) = driver.disk.blobs.write_chunk(file, index, bytes, &header.chunk_hash)
+    } else if let Err(error) =
+        transport.disk.blobs.write_chunk(file, index, bytes, &header.chunk_hash)
     {
         tracing::debug!(%error, "cannot write a chunk");
         Event::FileUnwritable(file)
     } else {
         Event::ChunkStored { link, file, index }
     };
-    chunk_events::queue_event(driver, event);
+    chunk_events::queue_event(transport, event);
 }

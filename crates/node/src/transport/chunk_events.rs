@@ -9,7 +9,7 @@ use std::{
 
 use mergemesh_protocol::Event;
 
-use crate::{driver::Driver, storage};
+use super::Transport;
 
 /// A busy thread delivers a batch of this age before it handles the next chunk.
 const MAX_BATCH_AGE: Duration = Duration::from_millis(5);
@@ -22,39 +22,30 @@ struct Batch {
     events: Vec<Event>,
 }
 
-fn lock_batch(driver: &Driver) -> MutexGuard<'_, Option<Batch>> {
-    driver.transport.chunk_events.0.lock().unwrap_or_else(PoisonError::into_inner)
+fn lock_batch(transport: &Transport) -> MutexGuard<'_, Option<Batch>> {
+    transport.chunk_events.0.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// Must be called on the bulk runtime.
-pub(super) fn queue_event(driver: &Arc<Driver>, event: Event) {
+pub(super) fn queue_event(transport: &Arc<Transport>, event: Event) {
     let start_batch = || {
-        let driver = driver.clone();
+        let transport = transport.clone();
         tokio::spawn(async move {
             // The runtime resumes this task after the tasks that are ready.
             tokio::task::yield_now().await;
-            deliver_events(&driver, Duration::ZERO);
+            deliver_events(&transport, Duration::ZERO);
         });
         Batch { start: Instant::now(), events: Vec::new() }
     };
-    lock_batch(driver).get_or_insert_with(start_batch).events.push(event);
+    lock_batch(transport).get_or_insert_with(start_batch).events.push(event);
 }
 
-pub(super) fn deliver_overdue_events(driver: &Arc<Driver>) {
-    deliver_events(driver, MAX_BATCH_AGE);
+pub(super) fn deliver_overdue_events(transport: &Arc<Transport>) {
+    deliver_events(transport, MAX_BATCH_AGE);
 }
 
-fn deliver_events(driver: &Arc<Driver>, min_age: Duration) {
-    let batch = lock_batch(driver).take_if(|batch| batch.start.elapsed() >= min_age);
+fn deliver_events(transport: &Arc<Transport>, min_age: Duration) {
+    let batch = lock_batch(transport).take_if(|batch| batch.start.elapsed() >= min_age);
     let Some(Batch { events, .. }) = batch else { return };
-    let mut state = driver.lock_state();
-    for event in &events {
-        if let Event::ChunkStored { file, index, .. } = *event
-            && storage::is_writeback_due(index)
-            && state.core.is_likely_replica(&file.blob.hash)
-        {
-            storage::start_writeback(driver, file);
-        }
-    }
-    driver.handle_locked_events(&mut state, events);
+    transport.host.send_chunk_events(events);
 }

@@ -20,10 +20,11 @@ use tokio::{
 };
 
 use super::{
+    Transport,
     greeting::{Greeting, encode_greeting, take_greeting},
     tls::{Session, TlsStream},
 };
-use crate::driver::{Driver, run_and_wait};
+use crate::threads::run_and_wait;
 
 const LISTEN_BACKLOG: u32 = 4096;
 const MAX_CONCURRENT_LOOKUPS: usize = 32;
@@ -68,7 +69,7 @@ fn start_listening(socket: TcpSocket, address: SocketAddr) -> io::Result<TcpList
 }
 
 async fn open_connection(
-    driver: &Driver,
+    transport: &Transport,
     socket: TcpStream,
     session: Session,
     lane: Option<(Lane, u64)>,
@@ -76,9 +77,9 @@ async fn open_connection(
     socket.set_nodelay(true)?;
     let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_TIME).with_interval(KEEPALIVE_TIME / 4);
     SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
-    let traffic = driver.transport.control_traffic.clone();
+    let traffic = transport.control_traffic.clone();
     let stream = TlsStream::run_handshake(socket, session, traffic).await?;
-    exchange_greetings(driver, stream, lane).await
+    exchange_greetings(transport, stream, lane).await
 }
 
 /// Must precede the handshake, which sets the initial receive window. From the default of 64 KB, the
@@ -137,25 +138,24 @@ async fn connect_socket(
 }
 
 pub(super) async fn dial(
-    driver: &Driver,
+    transport: &Transport,
     address: &str,
     lane: Lane,
     nonce: u64,
 ) -> io::Result<Connection> {
-    let tls = &driver.transport.tls;
-    let socket =
-        connect_socket(driver.transport.source_ip, &resolve_address(address).await?).await?;
+    let tls = &transport.tls;
+    let socket = connect_socket(transport.source_ip, &resolve_address(address).await?).await?;
     let session = UnbufferedClientConnection::new(tls.client.clone(), tls.server_name.clone());
     let session = Session::Client(session.map_err(io::Error::other)?);
-    open_connection(driver, socket, session, Some((lane, nonce)))
+    open_connection(transport, socket, session, Some((lane, nonce)))
         .await
         .map_err(describe_key_mismatch)
 }
 
-pub(super) async fn accept(driver: &Driver, socket: TcpStream) -> io::Result<Connection> {
-    let session = UnbufferedServerConnection::new(driver.transport.tls.server.clone());
+pub(super) async fn accept(transport: &Transport, socket: TcpStream) -> io::Result<Connection> {
+    let session = UnbufferedServerConnection::new(transport.tls.server.clone());
     let session = Session::Server(session.map_err(io::Error::other)?);
-    open_connection(driver, socket, session, None).await.map_err(describe_key_mismatch)
+    open_connection(transport, socket, session, None).await.map_err(describe_key_mismatch)
 }
 
 fn describe_rejection(message: String) -> io::Error {
@@ -173,11 +173,11 @@ fn describe_key_mismatch(error: io::Error) -> io::Error {
 }
 
 async fn exchange_greetings(
-    driver: &Driver,
+    transport: &Transport,
     mut stream: Box<TlsStream>,
     lane: Option<(Lane, u64)>,
 ) -> io::Result<Connection> {
-    let greeting = Greeting { identity: driver.identity.clone(), lane };
+    let greeting = Greeting { identity: transport.identity.clone(), lane };
     let own_versions = if Defect::OtherProtocolVersion.is_active() {
         PROTOCOL_VERSION + 1..=PROTOCOL_VERSION + 1
     } else {
@@ -195,10 +195,9 @@ async fn exchange_greetings(
     let (lane, nonce) =
         lane.or(answer.lane).ok_or_else(|| io::Error::other("the dialer named no lane"))?;
     if lane == Lane::Bulk {
-        let is_remote_region = answer.identity.region != driver.identity.region;
+        let is_remote_region = answer.identity.region != transport.identity.region;
         // BBR paces a burst at the rate that it has measured, which for a mostly idle link is far too low.
         let _ = SockRef::from(&stream.socket).set_tcp_congestion(b"cubic");
-        let transport = &driver.transport;
         let traffic =
             if is_remote_region { &transport.remote_bulk_traffic } else { &transport.bulk_traffic };
         stream.traffic = traffic.clone();

@@ -6,10 +6,10 @@ use mergemesh_protocol::{Event, LinkId, MAX_MESSAGE_SIZE, Message};
 use tokio::time::{timeout, timeout_at};
 
 use super::{
+    Transport,
     outbox::{Activity, Outbox},
     tls::TlsStream,
 };
-use crate::driver::Driver;
 
 /// Queued messages share one write up to this size, and so do received ones a read.
 const BATCH_SIZE: usize = 64 * 1024;
@@ -19,13 +19,13 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(15);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) async fn run_lane(
-    driver: &Arc<Driver>,
+    transport: &Arc<Transport>,
     link: LinkId,
     mut stream: Box<TlsStream>,
     outbox: &Outbox<Message>,
 ) -> io::Result<()> {
     loop {
-        handle_messages(driver, link, stream.get_received())?;
+        handle_messages(transport, link, stream.get_received())?;
         let blocked_since = stream.get_blocked_since();
         let wait = poll_fn(|context| outbox.poll_activity(context, &mut stream, BATCH_SIZE));
         let activity = match blocked_since {
@@ -36,7 +36,7 @@ pub(super) async fn run_lane(
             Activity::Item(first) => {
                 let result = stream.send(&encode_batch(first, outbox));
                 // A peer that has closed the link fails the write, but its last messages count.
-                handle_messages(driver, link, stream.get_received()).and(result)?;
+                handle_messages(transport, link, stream.get_received()).and(result)?;
             }
             Activity::Received => {}
             Activity::Closed => return timeout(CLOSE_TIMEOUT, stream.close()).await?,
@@ -57,13 +57,17 @@ fn take_message(unread: &mut &[u8]) -> io::Result<Option<Message>> {
 }
 
 /// Delivers the complete frames of `received` under one lock, and removes them.
-fn handle_messages(driver: &Arc<Driver>, link: LinkId, received: &mut Vec<u8>) -> io::Result<()> {
+fn handle_messages(
+    transport: &Arc<Transport>,
+    link: LinkId,
+    received: &mut Vec<u8>,
+) -> io::Result<()> {
     let (mut unread, mut events) = (&received[..], Vec::new());
     let result = iter::from_fn(|| take_message(&mut unread).transpose()).try_for_each(|message| {
         message.map(|message| events.push(Event::Message { link, message }))
     });
     if !events.is_empty() {
-        driver.handle_locked_events(&mut driver.lock_state(), events);
+        transport.host.send_events(&mut events.into_iter());
     }
     let handled_size = received.len() - unread.len();
     if handled_size > 0 {

@@ -24,7 +24,7 @@ pub use connection::bind_listener;
 pub(crate) use connection::bind_peer_listener;
 use mergemesh_auth::{PeerTls, create_peer_tls};
 use mergemesh_protocol::{Event, Identity, LinkId, Message};
-
+use mergemesh_types::{BlobFile, Hash};
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::{Builder, Handle, Runtime},
@@ -39,7 +39,7 @@ use self::{
     outbox::Outbox,
     tls::Traffic,
 };
-use crate::{NodeConfig, driver::Driver};
+use crate::{config::NodeConfig, disk::Disk, events::EventSink, threads::Tasks};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Bounds what unauthenticated connections can hold.
@@ -61,7 +61,28 @@ pub(crate) fn is_bulk_thread() -> bool {
     IS_BULK_THREAD.get()
 }
 
+pub(crate) trait TransportHost: EventSink {
+    /// Reports a link, whose messages and chunks then go to `handle`. `None` once the node is dropped.
+    fn open_link(
+        &self,
+        handle: LinkHandle,
+        peer: Identity,
+        dialed_address: Option<Arc<str>>,
+    ) -> Option<LinkId>;
+    fn close_link(&self, link: LinkId);
+    /// Returns the file that lacks chunk `index` of the blob.
+    fn get_chunk_target(&self, blob_hash: &Hash, index: u32) -> Option<BlobFile>;
+    /// Returns `file` under its blob's hash, if it has the key of an upload that has ended.
+    fn resolve_file(&self, file: BlobFile) -> BlobFile;
+    /// Sends the results of received chunks, and starts the writeback that they make due.
+    fn send_chunk_events(&self, events: Vec<Event>);
+}
+
 pub(crate) struct Transport {
+    identity: Identity,
+    disk: Arc<Disk>,
+    tasks: Tasks,
+    host: Box<dyn TransportHost>,
     tls: PeerTls,
     /// The address to send from, so that firewall rules can tell nodes on one machine apart.
     source_ip: Option<IpAddr>,
@@ -110,18 +131,32 @@ impl Drop for LinkHandle {
     }
 }
 
+pub(crate) fn create_bulk_runtime(thread_count: usize) -> io::Result<Runtime> {
+    Builder::new_multi_thread()
+        .worker_threads(thread_count.clamp(1, MAX_BULK_THREADS))
+        .thread_name("bulk")
+        .on_thread_start(|| {
+            IS_BULK_THREAD.set(true);
+            let _ = rustix::process::nice(BULK_THREAD_NICENESS);
+        })
+        .enable_all()
+        .build()
+}
+
 impl Transport {
-    pub fn new(config: &NodeConfig) -> io::Result<Self> {
-        let bulk_runtime = Builder::new_multi_thread()
-            .worker_threads(config.io_threads.clamp(1, MAX_BULK_THREADS))
-            .thread_name("bulk")
-            .on_thread_start(|| {
-                IS_BULK_THREAD.set(true);
-                let _ = rustix::process::nice(BULK_THREAD_NICENESS);
-            })
-            .enable_all()
-            .build()?;
-        Ok(Self {
+    pub fn new(
+        config: &NodeConfig,
+        identity: &Identity,
+        bulk_runtime: Runtime,
+        disk: Arc<Disk>,
+        tasks: Tasks,
+        host: Box<dyn TransportHost>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            identity: identity.clone(),
+            disk,
+            tasks,
+            host,
             tls: create_peer_tls(&config.cluster_key),
             source_ip: Some(config.listen.ip()).filter(|ip| !ip.is_unspecified()),
             control_traffic: Arc::default(),
@@ -157,34 +192,34 @@ fn create_outdated_peer_event(error: &io::Error) -> Option<Event> {
     Some(Event::PeerOutdated { address: peer.address.clone() })
 }
 
-pub(crate) async fn dial_link(driver: Arc<Driver>, address: Arc<str>) {
+pub(crate) async fn dial_link(transport: Arc<Transport>, address: Arc<str>) {
     let nonce = rand::random();
-    let dial_lane = |lane| connection::dial(&driver, &address, lane, nonce);
+    let dial_lane = |lane| connection::dial(&transport, &address, lane, nonce);
     let dial_both = async { tokio::try_join!(dial_lane(Lane::Control), dial_lane(Lane::Bulk)) };
     match timeout(HANDSHAKE_TIMEOUT, Box::pin(dial_both))
         .await
         .unwrap_or(Err(io::ErrorKind::TimedOut.into()))
     {
-        Ok((control, bulk)) => run_link(&driver, control, bulk, Some(address)).await,
+        Ok((control, bulk)) => run_link(&transport, control, bulk, Some(address)).await,
         Err(error) => {
-            driver.transport.log_handshake_error(&address, &error);
+            transport.log_handshake_error(&address, &error);
             let events = [Some(Event::DialFailed { address }), create_outdated_peer_event(&error)];
-            driver.handle_locked_events(&mut driver.lock_state(), events.into_iter().flatten());
+            transport.host.send_events(&mut events.into_iter().flatten());
         }
     }
 }
 
-pub(crate) async fn accept_links(driver: Arc<Driver>, listener: TcpListener) {
+pub(crate) async fn accept_links(transport: Arc<Transport>, listener: TcpListener) {
     let permits = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
     while let Ok(permit) = permits.clone().acquire_owned().await {
         match listener.accept().await {
             Ok((stream, address)) => {
-                let task_driver = driver.clone();
-                driver.spawn(async move {
-                    let lanes = Box::pin(accept_lane(&task_driver, stream, address)).await;
+                let task_transport = transport.clone();
+                transport.tasks.spawn_task(async move {
+                    let lanes = Box::pin(accept_lane(&task_transport, stream, address)).await;
                     drop(permit);
                     if let Some((control, bulk)) = lanes {
-                        run_link(&task_driver, control, bulk, None).await;
+                        run_link(&task_transport, control, bulk, None).await;
                     }
                 });
             }
@@ -198,15 +233,16 @@ pub(crate) async fn accept_links(driver: Arc<Driver>, listener: TcpListener) {
 
 /// Returns the control and bulk connections to whichever of the two was accepted first.
 async fn accept_lane(
-    driver: &Arc<Driver>,
+    transport: &Arc<Transport>,
     stream: TcpStream,
     address: SocketAddr,
 ) -> Option<(Connection, Connection)> {
-    let transport = &driver.transport;
-    let first = timeout(HANDSHAKE_TIMEOUT, connection::accept(driver, stream)).await.ok()?;
+    let first = timeout(HANDSHAKE_TIMEOUT, connection::accept(transport, stream)).await.ok()?;
     let report_error = |error: &io::Error| {
         transport.log_handshake_error(&address, error);
-        create_outdated_peer_event(error).into_iter().for_each(|event| driver.handle_event(event));
+        create_outdated_peer_event(error)
+            .into_iter()
+            .for_each(|event| transport.host.send_event(event));
     };
     let first = first.inspect_err(report_error).ok()?;
     let lock_half_links = || transport.half_links.lock().unwrap_or_else(PoisonError::into_inner);
@@ -226,7 +262,7 @@ async fn accept_lane(
 }
 
 async fn run_link(
-    driver: &Arc<Driver>,
+    transport: &Arc<Transport>,
     control: Connection,
     bulk: Connection,
     dialed_address: Option<Arc<str>>,
@@ -235,18 +271,12 @@ async fn run_link(
     let chunks = Arc::new(Outbox::new(CHUNK_QUEUE_SIZE));
     let abort = CancellationToken::new();
     let peer: Identity = control.peer.clone();
-    let link = {
-        let mut state = driver.lock_state();
-        let link = LinkId(state.allocate_id());
-        let handle =
-            LinkHandle { messages: messages.clone(), chunks: chunks.clone(), abort: abort.clone() };
-        state.links.insert(link, handle);
-        driver.handle_locked_event(&mut state, Event::LinkOpened { link, peer, dialed_address });
-        link
-    };
-    let bulk_lane = bulk::run_lane(driver.clone(), link, bulk.stream, chunks);
+    let handle =
+        LinkHandle { messages: messages.clone(), chunks: chunks.clone(), abort: abort.clone() };
+    let Some(link) = transport.host.open_link(handle, peer, dialed_address) else { return };
+    let bulk_lane = bulk::run_lane(transport.clone(), link, bulk.stream, chunks);
     let bulk_abort = abort.clone();
-    driver.spawn_on(driver.transport.get_bulk_runtime(), async move {
+    transport.tasks.spawn_on(transport.get_bulk_runtime(), async move {
         if let Some(result) = bulk_abort.run_until_cancelled(bulk_lane).await {
             tracing::debug!(?link, ?result, "bulk connection ended");
             // The control connection may still deliver the peer's last messages.
@@ -254,11 +284,10 @@ async fn run_link(
             bulk_abort.cancel();
         }
     });
-    let result =
-        abort.run_until_cancelled(control::run_lane(driver, link, control.stream, &messages)).await;
+    let result = abort
+        .run_until_cancelled(control::run_lane(transport, link, control.stream, &messages))
+        .await;
     tracing::debug!(?link, ?result, peer = %control.peer.address, "link ended");
     abort.cancel();
-    let mut state = driver.lock_state();
-    state.links.remove(&link);
-    driver.handle_locked_event(&mut state, Event::LinkClosed { link });
+    transport.host.close_link(link);
 }

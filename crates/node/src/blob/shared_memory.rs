@@ -22,9 +22,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::{BlobPart, OpenBlob};
 
 const SEGMENT_CHUNK_COUNT: u32 = 16;
-pub(super) const SEGMENT_SIZE: u64 = SEGMENT_CHUNK_COUNT as u64 * CHUNK_SIZE as u64;
+pub(crate) const SEGMENT_SIZE: u64 = SEGMENT_CHUNK_COUNT as u64 * CHUNK_SIZE as u64;
 
-pub(super) struct Segment {
+pub(crate) struct Segment {
     mapping: Mmap,
     file: Arc<File>,
     _permit: OwnedSemaphorePermit,
@@ -51,7 +51,7 @@ impl AsRef<[u8]> for SegmentOwner {
 }
 
 impl Segment {
-    fn load(
+    fn load_from(
         source: &dyn ChunkSource,
         index: u32,
         permit: OwnedSemaphorePermit,
@@ -79,7 +79,7 @@ type SegmentFuture = Shared<BoxFuture<'static, Option<Arc<Segment>>>>;
 
 /// The segments of one blob, oldest first. Each of its running downloads holds a reference.
 #[derive(Default)]
-pub(super) struct SegmentCache(Mutex<VecDeque<(u32, SegmentFuture)>>);
+pub(crate) struct SegmentCache(Mutex<VecDeque<(u32, SegmentFuture)>>);
 
 impl SegmentCache {
     /// Returns segment `index` if it is cached, or else if `should_load` and `permits` has one left.
@@ -103,7 +103,7 @@ impl SegmentCache {
         let (permit, blob) = (permits.clone().try_acquire_owned().ok()?, blob.clone());
         // A task of its own, so that a slow client cannot delay the others that wait for it.
         let task = tokio::task::spawn_blocking(move || {
-            Segment::load(blob.get_reader(), index, permit).map(Arc::new).ok()
+            Segment::load_from(blob.get_reader(), index, permit).map(Arc::new).ok()
         });
         let segment = task.map(|result| result.ok().flatten()).boxed().shared();
         segments.push_back((index, segment.clone()));
@@ -131,7 +131,7 @@ mod tests {
     fn maps_a_part_of_a_segment_to_its_immutable_file() {
         let blob: Vec<u8> = (0..SEGMENT_SIZE + 1000).map(|offset| (offset % 251) as u8).collect();
         let permits = Arc::new(Semaphore::new(1));
-        let segment = Segment::load(&blob, 1, permits.clone().try_acquire_owned().unwrap());
+        let segment = Segment::load_from(&blob, 1, permits.clone().try_acquire_owned().unwrap());
         let part = Arc::new(segment.unwrap()).create_part(0..1000);
         let segment = part.segment.unwrap();
         assert_eq!(part.bytes, blob[SEGMENT_SIZE as usize..]);

@@ -19,7 +19,7 @@ impl Node {
     /// up. Unlike the root of all records, it is equal on connected nodes while writes flow.
     pub fn compute_settled_root(&self) -> Option<Hash> {
         let cutoff_ms = compute_settled_cutoff_ms(mergemesh_api::get_unix_time_ms());
-        let core = &self.0.lock_state().core;
+        let core = &self.read_state().core;
         core.is_caught_up().then(|| core.get_records().compute_root_before(cutoff_ms))
     }
 }

@@ -9,14 +9,15 @@ use crate::Node;
 impl Node {
     pub(super) async fn find_local_digest(&self, pool_id: Hash, prefix: u64) -> Option<Hash> {
         let find_served_or_pinned = || {
-            let state = self.0.lock_state();
+            let state = self.read_state();
             let served = state.pools.get(&pool_id).and_then(|pool| pool.get_served());
             let pinned = state.core.get_pools().get_pool(&pool_id)?.pins.iter_live();
             (served.map(|version| version.set_digest).into_iter())
                 .chain(pinned.map(|pin| pin.set_digest))
                 .find(|set_digest| set_digest.get_prefix() == prefix)
         };
-        match find_served_or_pinned().or_else(|| self.0.archive.cache.find_digest(pool_id, prefix))
+        match find_served_or_pinned()
+            .or_else(|| self.0.components.archive.cache.find_digest(pool_id, prefix))
         {
             None => self.read_history(pool_id, move |log| log.find_digest(prefix)).await.ok()?,
             set_digest => set_digest,

@@ -43,7 +43,7 @@ impl Node {
         let describe_lag = |reason: &str| {
             ApiError::new(ErrorCode::CatchingUp, format!("this node does not serve {reason} yet"))
         };
-        let state = self.0.lock_state();
+        let state = self.read_state();
         let served = state.pools.get(&pool_id).and_then(|versions| versions.get_served());
         let served = served.filter(|version| !version.model.is_corrupt());
         let (version, pool) = served
@@ -78,7 +78,7 @@ impl Node {
         deadline: Instant,
     ) -> Result<Arc<PublishedVersion>, ApiError> {
         loop {
-            let publication = pin!(self.0.archive.publication.notified());
+            let publication = pin!(self.0.driver.wait_for_publication());
             match self.check_condition(pool_id, condition) {
                 Err(error) if error.code != ErrorCode::Retracted && Instant::now() < deadline => {}
                 result => return result,

@@ -9,7 +9,7 @@ use mergemesh_api::{
 use mergemesh_types::Hash;
 
 use super::{FleetAnswers, NodeReport, PoolReport, ServedReport, wait::convert_identity};
-use crate::{Node, driver::run_and_wait, service::list_pool_addresses};
+use crate::{Node, service::list_pool_addresses, threads::run_and_wait};
 
 const RECENT_PUSH_COUNT: usize = 10;
 /// Tags that are read for each time that the state is locked.
@@ -85,7 +85,7 @@ impl Node {
     }
 
     fn summarize_fleet(&self, fleet: FleetAnswers) -> FleetStatus {
-        let addresses = list_pool_addresses(&self.0.lock_state().core);
+        let addresses = list_pool_addresses(&self.read_state().core);
         let summarize_pool = |(pool, pool_id)| {
             let reports = fleet.answers.iter().filter_map(|node| find_pool_report(node, &pool_id));
             let versions = group_versions(reports.filter_map(|report| report.served));
@@ -105,7 +105,7 @@ impl Node {
         let (mut teams, mut pushes) = (BTreeMap::<_, TeamContributions>::new(), Vec::new());
         let mut cursor = None;
         loop {
-            let state = self.0.lock_state();
+            let state = self.read_state();
             let Some(pool) = state.core.get_pools().get_pool(pool_id) else { break };
             let previous_cursor = cursor;
             for (&contribution_id, tag) in pool.contributions.iter_tags(cursor).take(BATCH_SIZE) {

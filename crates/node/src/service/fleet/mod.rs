@@ -7,19 +7,17 @@ mod settled;
 mod status;
 mod wait;
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use mergemesh_protocol::{
     Event, MAX_QUERY_TIMEOUT, QueryId, QueryRequest, QueryResult, QueryScope,
 };
-use mergemesh_quota::Account;
 use mergemesh_types::Hash;
 pub use report::{FleetAnswers, NodeReport, PoolReport, ServedReport};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::sync::oneshot;
 pub(crate) use wait::Condition;
 
-use crate::{Node, driver::Driver};
+use crate::{Node, events::EventSink};
 
 /// The encoding is positional: append variants.
 #[derive(Serialize, Deserialize)]
@@ -54,18 +52,16 @@ fn decode_rows<T: DeserializeOwned>(result: &QueryResult) -> impl Iterator<Item 
     result.rows.iter().filter_map(|row| Some((row.node_id, postcard::from_bytes(&row.value).ok()?)))
 }
 
-impl Driver {
-    pub fn start_answer(self: &Arc<Self>, query_id: QueryId, question: Vec<u8>) {
-        let node = Node(self.clone(), Account::default());
-        self.spawn(async move {
+impl Node {
+    pub(super) fn start_answer(&self, query_id: QueryId, question: Vec<u8>) {
+        let node = self.clone();
+        self.0.components.tasks.spawn_task(async move {
             let answer = tokio::time::timeout(MAX_QUERY_TIMEOUT, node.answer_question(&question));
             let value = answer.await.ok().flatten();
-            node.0.handle_event(Event::QueryAnswered { query_id, value });
+            node.0.driver.send_event(Event::QueryAnswered { query_id, value });
         });
     }
-}
 
-impl Node {
     async fn query_fleet(
         &self,
         scope: QueryScope,
@@ -78,15 +74,7 @@ impl Node {
             timeout,
             account_id: self.get_account().compute_id(),
         };
-        let (sender, receiver) = oneshot::channel();
-        {
-            let mut state = self.0.lock_state();
-            let request_id = state.allocate_id();
-            state.query_waiters.insert(request_id, sender);
-            self.0.handle_locked_event(&mut state, Event::Query { request_id, request });
-        }
-        let result = self.0.shutdown.run_until_cancelled(receiver).await.and_then(Result::ok);
-        result.unwrap_or(QueryResult { is_partial: true, ..QueryResult::default() })
+        self.0.driver.run_query(request).await
     }
 
     async fn answer_question(&self, question: &[u8]) -> Option<Vec<u8>> {

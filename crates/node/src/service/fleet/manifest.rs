@@ -24,7 +24,7 @@ pub(super) struct ManifestPage {
 
 impl Node {
     pub(super) async fn has_manifest(&self, pool_id: Hash, set_digest: Hash) -> bool {
-        self.0.archive.cache.get_entry(pool_id, set_digest).is_some()
+        self.0.components.archive.cache.get_entry(pool_id, set_digest).is_some()
             || (self.read_history(pool_id, move |log| log.find_segment(&set_digest)).await)
                 .is_ok_and(|segment| segment.is_some())
     }
@@ -100,7 +100,7 @@ impl Node {
             contributions.extend(self.complete_entries(pool_id, &page.entries).await?);
             if page.entries.len() < PAGE_ENTRY_COUNT {
                 let set = contributions.into_iter().collect();
-                return Ok(self.0.verify_description(pool_id, set_digest, page.model_hash, set));
+                return Ok(self.verify_description(pool_id, set_digest, page.model_hash, set));
             }
         }
     }
@@ -112,23 +112,22 @@ impl Node {
         entries: &[(Hash, Weight)],
     ) -> Result<Vec<Contribution>, ApiError> {
         let look_up = || async {
-            self.0
-                .map_in_batches(pool_id, entries, |_, set, &(contribution_id, weight)| {
-                    let tag = set.get_tag(&contribution_id).ok_or(contribution_id);
-                    Some(tag.map(|tag| Contribution {
-                        contribution_id,
-                        payload_hash: tag.payload_hash,
-                        weight,
-                    }))
-                })
-                .await
-                .into_iter()
-                .collect::<Result<Vec<_>, _>>()
+            self.map_in_batches(pool_id, entries, |_, set, &(contribution_id, weight)| {
+                let tag = set.get_tag(&contribution_id).ok_or(contribution_id);
+                Some(tag.map(|tag| Contribution {
+                    contribution_id,
+                    payload_hash: tag.payload_hash,
+                    weight,
+                }))
+            })
+            .await
+            .into_iter()
+            .collect::<Result<Vec<_>, _>>()
         };
         if let Ok(contributions) = look_up().await {
             return Ok(contributions);
         }
-        self.refresh_records().await;
+        self.0.driver.refresh_records().await;
         look_up().await.map_err(|id| {
             let message =
                 format!("this node has not received contribution {id} of the version yet");

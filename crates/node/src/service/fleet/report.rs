@@ -51,7 +51,7 @@ pub struct ServedReport {
 
 impl Node {
     pub(super) fn create_report(&self) -> NodeReport {
-        let state = self.0.lock_state();
+        let state = self.read_state();
         let core = &state.core;
         let create_pool_report = |pool_id: &Hash| {
             let versions = state.pools.get(pool_id);
@@ -87,7 +87,7 @@ impl Node {
 
     /// Returns the known members whose node ids are not in `node_ids`, with whether each is up.
     pub(super) fn list_other_members(&self, node_ids: &HashSet<Hash>) -> Vec<(Identity, bool)> {
-        let state = self.0.lock_state();
+        let state = self.read_state();
         let others =
             state.core.iter_members().filter(|(member, _)| !node_ids.contains(&member.node_id));
         others.map(|(identity, is_live)| (identity.clone(), is_live)).collect()

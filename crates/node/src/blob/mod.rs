@@ -1,0 +1,136 @@
+//! Open payload and model files.
+
+mod model_file;
+mod shared_memory;
+
+use std::{
+    io,
+    ops::Range,
+    sync::{
+        Arc, Mutex, PoisonError, Weak,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use bytes::Bytes;
+use mergemesh_protocol::Event;
+use mergemesh_store::BlobReader;
+use mergemesh_tensor::ChunkSource;
+use mergemesh_types::{BlobFile, BlobRef, Hash, get_chunk_range};
+
+pub use self::shared_memory::SegmentRef;
+pub(crate) use self::{
+    model_file::{CreatedFile, ModelFile, ReplacedModels, SpareModel, share_revoked_file},
+    shared_memory::{SEGMENT_SIZE, SegmentCache},
+};
+use crate::events::EventSink;
+
+/// A payload or model file. It stays readable while any clone exists, unless it is revoked.
+#[derive(Clone)]
+pub struct OpenBlob(Arc<OpenFile>);
+
+pub(crate) struct WeakBlob(Weak<OpenFile>);
+
+impl WeakBlob {
+    pub fn is_open(&self) -> bool {
+        self.0.strong_count() > 0
+    }
+
+    pub fn upgrade(&self) -> Option<OpenBlob> {
+        self.0.upgrade().map(OpenBlob)
+    }
+}
+
+/// Verified bytes of a download.
+pub struct BlobPart {
+    pub bytes: Bytes,
+    /// The shared memory in which `bytes` lie, if any.
+    pub segment: Option<SegmentRef>,
+}
+
+struct OpenFile {
+    reader: BlobReader,
+    origin: Origin,
+    is_corrupt: AtomicBool,
+    segment_cache: Mutex<Weak<SegmentCache>>,
+}
+
+enum Origin {
+    Payload(BlobFile),
+    Model { pool_id: Hash, file: ModelFile },
+}
+
+impl OpenBlob {
+    fn new(reader: BlobReader, origin: Origin) -> Self {
+        Self(Arc::new(OpenFile {
+            reader,
+            origin,
+            is_corrupt: AtomicBool::new(false),
+            segment_cache: Mutex::default(),
+        }))
+    }
+
+    pub(crate) fn for_payload(reader: BlobReader, file: BlobFile) -> Self {
+        Self::new(reader, Origin::Payload(file))
+    }
+
+    pub(crate) fn for_model(reader: BlobReader, pool_id: Hash, file: ModelFile) -> Self {
+        Self::new(reader, Origin::Model { pool_id, file })
+    }
+
+    pub fn get_blob(&self) -> BlobRef {
+        self.0.reader.get_blob()
+    }
+
+    pub(crate) fn get_reader(&self) -> &BlobReader {
+        &self.0.reader
+    }
+
+    pub(crate) fn is_corrupt(&self) -> bool {
+        self.0.is_corrupt.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether another clone exists.
+    pub(crate) fn has_readers(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
+
+    pub(crate) fn downgrade(&self) -> WeakBlob {
+        WeakBlob(Arc::downgrade(&self.0))
+    }
+
+    /// Gives up a model's file. The model then counts as corrupt, but no read starts a repair.
+    pub(crate) fn revoke_model(&self) -> Option<&ModelFile> {
+        let Origin::Model { file, .. } = &self.0.origin else { return None };
+        self.0.is_corrupt.store(true, Ordering::Relaxed);
+        Some(file)
+    }
+
+    /// Starts the repair of the file.
+    pub(crate) fn report_read_error(&self, events: &dyn EventSink, error: &io::Error) {
+        if !self.0.is_corrupt.swap(true, Ordering::Relaxed) {
+            tracing::warn!(%error, "a stored file failed verification; repairing it");
+            events.send_event(match self.0.origin {
+                Origin::Payload(file) => Event::FileUnreadable(file),
+                Origin::Model { pool_id, .. } => Event::ModelCorrupt { pool_id },
+            });
+        }
+    }
+
+    /// Returns the cache of the blob's running downloads.
+    pub(crate) fn join_downloads(&self) -> Arc<SegmentCache> {
+        let mut current = self.0.segment_cache.lock().unwrap_or_else(PoisonError::into_inner);
+        let cache = current.upgrade().unwrap_or_default();
+        *current = Arc::downgrade(&cache);
+        cache
+    }
+
+    /// Returns the part of chunk `index` that lies in `range`.
+    pub(crate) fn read_part(&self, index: u32, range: &Range<u64>) -> io::Result<Bytes> {
+        let mut buffer = Vec::new();
+        self.0.reader.read_chunk(index, &mut buffer)?;
+        let chunk = get_chunk_range(self.get_blob().size, index);
+        let (start, end) = (range.start.max(chunk.start), range.end.min(chunk.end));
+        Ok(Bytes::from(buffer).slice((start - chunk.start) as usize..(end - chunk.start) as usize))
+    }
+}

@@ -1,0 +1,139 @@
+//! The ownership and reuse of model files.
+
+use std::{
+    collections::VecDeque,
+    fs::File,
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError, Weak,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::{Duration, Instant},
+};
+
+use mergemesh_store::{BlobWriter, TemporaryPath};
+
+use super::{OpenBlob, WeakBlob};
+
+/// Linux starts writing a dirty file to disk after 30 s. One that is deleted earlier costs no I/O.
+const MAX_REUSED_AGE: Duration = Duration::from_secs(20);
+/// A larger model is not worth the disk space of a spare.
+const MAX_REUSED_SIZE: u64 = 256 << 20;
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+pub(crate) struct CreatedFile {
+    path: TemporaryPath,
+    creation_time: Instant,
+    /// Whether the reader of a revoked model may have the file open.
+    was_revoked: AtomicBool,
+}
+
+impl CreatedFile {
+    pub fn new(path: TemporaryPath) -> Arc<Self> {
+        Arc::new(Self { path, creation_time: Instant::now(), was_revoked: false.into() })
+    }
+
+    pub fn overwrite_file(self: Arc<Self>, size: u64) -> Option<(BlobWriter, Arc<Self>)> {
+        Some((BlobWriter::overwrite(self.path.get_path()?, size).ok()?, self))
+    }
+}
+
+impl Drop for CreatedFile {
+    fn drop(&mut self) {
+        // Removing the name frees no space while a stalled download has the file open.
+        if let Some(path) = self.path.get_path().filter(|_| *self.was_revoked.get_mut()) {
+            let _ = File::options().write(true).truncate(true).open(path);
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct SpareModel {
+    /// At most one file of a pool's model size that nothing reads any more.
+    file: Mutex<Option<Arc<CreatedFile>>>,
+    last_file: Mutex<Weak<CreatedFile>>,
+}
+
+impl SpareModel {
+    /// Deleting a large file takes longer than a merge, so an old one stays until the next
+    /// publication replaces it.
+    pub fn take_file(&self) -> Option<Arc<CreatedFile>> {
+        lock(&self.file).take_if(|file| file.creation_time.elapsed() < MAX_REUSED_AGE)
+    }
+
+    /// Returns the owner of the pool's next model, which has `size` bytes in `file`.
+    pub fn register_model(self: &Arc<Self>, file: Arc<CreatedFile>, size: u64) -> ModelFile {
+        *lock(&self.last_file) = Arc::downgrade(&file);
+        let spare = if size <= MAX_REUSED_SIZE { Arc::downgrade(self) } else { Weak::new() };
+        ModelFile { file: Mutex::new(Some(file)), spare }
+    }
+
+    pub fn has_model_file(&self) -> bool {
+        lock(&self.last_file).strong_count() > 0
+    }
+
+    pub fn delete_file(&self) {
+        let _file = lock(&self.file).take();
+    }
+}
+
+/// Owns a model's file. Once this is dropped the file is deleted or overwritten, so it must outlive
+/// every read.
+pub(crate) struct ModelFile {
+    /// Shared with the next model only if that overwrites this one.
+    file: Mutex<Option<Arc<CreatedFile>>>,
+    spare: Weak<SpareModel>,
+}
+
+/// A file that is never reused.
+impl From<TemporaryPath> for ModelFile {
+    fn from(path: TemporaryPath) -> Self {
+        Self { file: Mutex::new(Some(CreatedFile::new(path))), spare: Weak::new() }
+    }
+}
+
+impl Drop for ModelFile {
+    fn drop(&mut self) {
+        let file = lock(&self.file).take().filter(|file| Arc::strong_count(file) == 1);
+        if let Some((file, spare)) = file.zip(self.spare.upgrade()) {
+            let _replaced = lock(&spare.file).replace(file);
+        }
+    }
+}
+
+/// Makes `model` unreadable, and returns its file.
+fn revoke_model(model: &OpenBlob) -> Option<MutexGuard<'_, Option<Arc<CreatedFile>>>> {
+    let file = lock(&model.revoke_model()?.file);
+    file.as_ref()?.was_revoked.store(true, Ordering::Relaxed);
+    Some(file)
+}
+
+/// Makes `model` unreadable, and returns its file for the next model to overwrite.
+pub(crate) fn share_revoked_file(model: &OpenBlob) -> Option<Arc<CreatedFile>> {
+    revoke_model(model)?.clone()
+}
+
+/// The models that are no longer served but may have readers, oldest first.
+#[derive(Default)]
+pub(crate) struct ReplacedModels(Mutex<VecDeque<WeakBlob>>);
+
+impl ReplacedModels {
+    pub fn add_model(&self, model: &OpenBlob) {
+        let mut models = lock(&self.0);
+        models.retain(WeakBlob::is_open);
+        models.push_back(model.downgrade());
+    }
+
+    /// Returns whether there was one.
+    pub fn delete_oldest_model(&self) -> bool {
+        let Some(oldest) = lock(&self.0).pop_front() else { return false };
+        if let Some(model) = oldest.upgrade() {
+            let hash = model.get_blob().hash;
+            tracing::warn!(%hash, "the disk is full; ending the downloads of a replaced model");
+            let _file = revoke_model(&model).and_then(|mut file| file.take());
+        }
+        true
+    }
+}

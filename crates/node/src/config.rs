@@ -1,0 +1,38 @@
+//! The options of a node.
+
+use std::{net::SocketAddr, path::PathBuf, time::Duration};
+
+use mergemesh_auth::ClusterKey;
+
+pub const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
+pub const DEFAULT_DELETED_POOL_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
+pub const DEFAULT_RETENTION_PERCENT: u8 = 20;
+pub const DEFAULT_MERGE_MEMORY: usize = 512 << 20;
+pub const DEFAULT_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(45);
+
+pub struct NodeConfig {
+    pub data_directory: PathBuf,
+    pub cluster_key: ClusterKey,
+    pub listen: SocketAddr,
+    /// The `HOST:PORT` that peers dial. It defaults to `listen`, unless that is a wildcard.
+    pub advertise: Option<String>,
+    pub region: String,
+    pub seeds: Vec<String>,
+    /// Whether every node of the fleet is starting now, so none is waited for.
+    pub is_whole_fleet_start: bool,
+    pub merge_threads: usize,
+    /// The most threads that transfer chunks.
+    pub io_threads: usize,
+    /// The most bytes of accumulators that stay in memory, over all pools.
+    pub merge_memory: usize,
+    /// The longest delay from a merge to the start of its snapshot.
+    pub snapshot_interval: Duration,
+    /// The shortest time between two verifications of each stored file.
+    pub scrub_interval: Duration,
+    /// How long the files of a deleted pool are retained.
+    pub deleted_pool_retention: Duration,
+    /// The share of the file system that retained files may take.
+    pub retention_percent: u8,
+    /// The most bytes of model files to keep for versions that clients asked for recently.
+    pub version_cache_size: u64,
+}

@@ -1,0 +1,39 @@
+//! The stores in the data directory, which the components share.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use mergemesh_protocol::RestoredState;
+use mergemesh_store::{BlobStore, DataDirectory, RecordLog, Reserve};
+
+pub(crate) const MEMBERS_FILE: &str = "members";
+
+pub(crate) struct Disk {
+    pub directory: DataDirectory,
+    pub reserve: Arc<Reserve>,
+    pub blobs: BlobStore,
+}
+
+impl Disk {
+    /// Returns the available and the total bytes of the data directory's file system.
+    pub fn get_space(&self) -> std::io::Result<(u64, u64)> {
+        let statistics = rustix::fs::statvfs(self.directory.get_path("."))?;
+        let convert_to_bytes = |blocks: u64| blocks.saturating_mul(statistics.f_frsize);
+        Ok((convert_to_bytes(statistics.f_bavail), convert_to_bytes(statistics.f_blocks)))
+    }
+}
+
+pub(crate) fn open_disk(directory: DataDirectory) -> Result<(Disk, RecordLog, RestoredState)> {
+    let reserve = Arc::new(Reserve::open(&directory.get_path("reserve"))?);
+    let (blobs, files) = BlobStore::open(directory.get_path("payloads"), reserve.clone())?;
+    let (record_log, records) = RecordLog::open(&directory.get_path("records.log"))?;
+    let members = directory.read_checked_file(MEMBERS_FILE)?;
+    let restored = RestoredState {
+        records,
+        members: members.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default(),
+        durable_files: files.durable,
+        damaged_files: files.damaged,
+        partial_files: files.partial,
+    };
+    Ok((Disk { directory, reserve, blobs }, record_log, restored))
+}

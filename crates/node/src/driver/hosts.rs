@@ -1,0 +1,193 @@
+//! Implements the interface that each component declares for what it needs from the rest of the node.
+
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use mergemesh_crdt::Record;
+use mergemesh_protocol::{Core, Event, Identity, LinkId, MergeOutput, NotReady};
+use mergemesh_types::{BlobFile, Hash};
+
+use super::{Driver, StateCondition};
+use crate::{
+    blob::OpenBlob,
+    events::EventSink,
+    merger::{MergeReport, MergerHost},
+    space::SpaceHost,
+    storage::{self, StorageHost},
+    transport::{LinkHandle, TransportHost},
+};
+
+/// The driver owns the components, so their reference to it is weak.
+pub(super) struct DriverHandle(pub Weak<Driver>);
+
+impl DriverHandle {
+    /// Returns the default once the node is dropped.
+    fn call_driver<T: Default>(&self, call: impl FnOnce(&Driver) -> T) -> T {
+        self.0.upgrade().map(|driver| call(&driver)).unwrap_or_default()
+    }
+
+    fn read_core<T: Default>(&self, read: impl FnOnce(&Core) -> T) -> T {
+        self.call_driver(|driver| read(&driver.lock_state().core))
+    }
+}
+
+impl EventSink for Driver {
+    fn send_events(&self, events: &mut dyn Iterator<Item = Event>) {
+        self.lock_state().handle_events(events);
+    }
+}
+
+impl EventSink for DriverHandle {
+    fn send_events(&self, events: &mut dyn Iterator<Item = Event>) {
+        self.call_driver(|driver| driver.send_events(events));
+    }
+}
+
+impl TransportHost for DriverHandle {
+    fn open_link(
+        &self,
+        handle: LinkHandle,
+        peer: Identity,
+        dialed_address: Option<Arc<str>>,
+    ) -> Option<LinkId> {
+        self.call_driver(|driver| {
+            let mut state = driver.lock_state();
+            let link = LinkId(state.allocate_id());
+            state.links.insert(link, handle);
+            state.handle_event(Event::LinkOpened { link, peer, dialed_address });
+            Some(link)
+        })
+    }
+
+    fn close_link(&self, link: LinkId) {
+        self.call_driver(|driver| {
+            let mut state = driver.lock_state();
+            state.links.remove(&link);
+            state.handle_event(Event::LinkClosed { link });
+        });
+    }
+
+    fn get_chunk_target(&self, blob_hash: &Hash, index: u32) -> Option<BlobFile> {
+        self.read_core(|core| core.get_chunk_target(blob_hash, index))
+    }
+
+    fn resolve_file(&self, file: BlobFile) -> BlobFile {
+        self.read_core(|core| Some(core.resolve_file(file))).unwrap_or(file)
+    }
+
+    fn send_chunk_events(&self, events: Vec<Event>) {
+        self.call_driver(|driver| {
+            let mut state = driver.lock_state();
+            for event in &events {
+                if let Event::ChunkStored { file, index, .. } = *event
+                    && storage::is_writeback_due(index)
+                    && state.core.is_likely_replica(&file.blob.hash)
+                {
+                    driver.components.storage.start_writeback(file);
+                }
+            }
+            state.handle_events(events);
+        });
+    }
+}
+
+impl SpaceHost for DriverHandle {
+    fn update_reserve_target(&self) {
+        self.call_driver(|driver| driver.update_reserve_target(&driver.lock_state()));
+    }
+
+    fn get_unready_reason(&self) -> Option<NotReady> {
+        self.read_core(|core| core.check_readiness().err())
+    }
+
+    fn get_retained_size(&self) -> u64 {
+        self.read_core(Core::get_retained_size)
+    }
+
+    fn delete_unused_models(&self) {
+        self.call_driver(|driver| {
+            driver.components.archive.clear_cache();
+            driver.components.merger.delete_spare_models();
+        });
+    }
+
+    fn delete_snapshots(&self) {
+        self.call_driver(|driver| driver.components.merger.delete_snapshots());
+    }
+}
+
+impl StorageHost for DriverHandle {
+    fn get_file(&self, blob_hash: &Hash) -> Option<BlobFile> {
+        self.read_core(|core| core.get_file(blob_hash))
+    }
+
+    fn list_records(&self) -> Option<Vec<Record>> {
+        self.read_core(|core| Some(core.get_records().iter().cloned().collect()))
+    }
+
+    fn partition_removals(&self, records: Vec<Record>) -> (Vec<Record>, Vec<Record>) {
+        self.read_core(|core| core.partition_removals(records))
+    }
+
+    fn admit_file(&self, file: BlobFile) -> bool {
+        self.call_driver(|driver| {
+            let state = driver.lock_state();
+            driver.update_reserve_target(&state);
+            !state.core.must_yield_space(file)
+        })
+    }
+
+    fn wait_for_earlier_writes(&self, timeout: Duration) {
+        self.call_driver(|driver| driver.block_until(StateCondition::NoWriteLacksSpace, timeout));
+    }
+}
+
+impl MergerHost for DriverHandle {
+    fn finish_merge(&self, pool_id: Hash, take_report: &mut dyn FnMut() -> Option<MergeReport>) {
+        self.call_driver(|driver| {
+            let mut state = driver.lock_state();
+            let Some(MergeReport { result, snapshot_job_number }) = take_report() else { return };
+            let result = result.map(|candidate| {
+                let version =
+                    &state.pools.entry(pool_id).or_default().candidate.insert(candidate).version;
+                MergeOutput { set_digest: version.set_digest, model_hash: version.get_model_hash() }
+            });
+            state.handle_event(Event::MergeFinished { pool_id, result });
+            if let Some(job_number) = snapshot_job_number {
+                state.handle_event(Event::SnapshotUpdated { pool_id, job_number });
+            }
+        });
+    }
+
+    fn sync_held_blobs(&self) -> bool {
+        self.call_driver(|driver| {
+            let mut hashes = driver.lock_state().core.list_unsynced_blobs();
+            driver.send_event(Event::SyncAllBlobs);
+            // One condition at a time, since each is evaluated after every batch of events.
+            while let Some(hash) = hashes.pop() {
+                if !driver.block_until(StateCondition::BlobSynced(hash), Duration::MAX) {
+                    return false;
+                }
+                let state = driver.lock_state();
+                hashes.retain(|hash| state.core.is_blob_unsynced(hash));
+            }
+            true
+        })
+    }
+
+    fn read_last_sequence(&self, pool_id: Hash) -> u64 {
+        self.call_driver(|driver| driver.components.archive.read_last_sequence(pool_id))
+    }
+
+    fn get_served_model(&self, pool_id: &Hash) -> Option<OpenBlob> {
+        self.call_driver(|driver| {
+            Some(driver.lock_state().pools.get(pool_id)?.get_served()?.model.clone())
+        })
+    }
+
+    fn get_first_base_hash(&self) -> Option<Hash> {
+        self.read_core(|core| core.get_pools().iter_existing().map(|pool| pool.1.base.hash).next())
+    }
+}

@@ -1,0 +1,89 @@
+//! Converts a tar archive of config and tokenizer files into a bundle.
+
+use std::{collections::BTreeMap, io::Read};
+
+use bytes::Bytes;
+use mergemesh_api::{ApiError, ErrorCode, MAX_FILE_COUNT, quote_text, validate_file_name};
+use mergemesh_crdt::BundledFile;
+use mergemesh_tensor::{Dtype, Layout, TensorSpec};
+use mergemesh_types::{BlobRef, Hash};
+use serde::de::IgnoredAny;
+
+fn describe_invalid_archive(cause: impl ToString) -> ApiError {
+    let cause = quote_text(&cause.to_string());
+    ApiError::new(ErrorCode::InvalidPayload, format!("the tar archive is invalid: {cause}"))
+}
+
+/// A pool's files never change, so one that `transformers` cannot parse must not be stored. Python
+/// refuses a byte order mark, and reads and writes `NaN` and `Infinity`.
+fn normalize_json(content: Vec<u8>) -> anyhow::Result<Vec<u8>> {
+    let text = String::from_utf8(content)?;
+    let text = text.trim_start_matches('\u{feff}');
+    serde_json::from_str::<IgnoredAny>(
+        &text.replace("NaN", "0.0").replace("Infinity", "0.000000"),
+    )?;
+    Ok(text.into())
+}
+
+fn parse_archive(archive: &[u8]) -> Result<BTreeMap<String, Bytes>, ApiError> {
+    let mut files = BTreeMap::new();
+    for entry in tar::Archive::new(archive).entries().map_err(describe_invalid_archive)? {
+        let mut entry = entry.map_err(describe_invalid_archive)?;
+        let path = String::from_utf8_lossy(&entry.path_bytes()).into_owned();
+        let name = path.strip_prefix("./").unwrap_or(&path);
+        let entry_type = entry.header().entry_type();
+        // `tar -C DIR .` lists each directory, and macOS adds `._NAME` for extended attributes.
+        let has_attributes = name.rsplit('/').next().is_some_and(|last| last.starts_with("._"));
+        if entry_type.is_dir() || has_attributes || entry_type.is_pax_global_extensions() {
+            continue;
+        }
+        validate_file_name(name)?;
+        let refuse_file = |cause: &str| Err(describe_invalid_archive(format!("{name} {cause}")));
+        if !entry_type.is_file() {
+            return refuse_file("is not a regular file; use tar --dereference");
+        }
+        let mut content = Vec::new();
+        entry.read_to_end(&mut content).map_err(describe_invalid_archive)?;
+        if content.len() as u64 != entry.size() {
+            return refuse_file("is truncated");
+        } else if content.starts_with(b"version https://git-lfs") {
+            return refuse_file("is a Git LFS pointer; run git lfs pull");
+        }
+        if name.ends_with(".json") {
+            content = normalize_json(content).map_err(|cause| {
+                ApiError::new(
+                    ErrorCode::InvalidPayload,
+                    format!("{name} is not valid JSON: {cause}"),
+                )
+            })?;
+        }
+        if files.insert(name.to_owned(), content.into()).is_some() {
+            return refuse_file("occurs twice");
+        }
+    }
+    if !(1..=MAX_FILE_COUNT).contains(&files.len()) {
+        let cause = format!("expected 1 to {MAX_FILE_COUNT} files, got {}", files.len());
+        return Err(describe_invalid_archive(cause));
+    }
+    Ok(files)
+}
+
+/// Returns the bundle's pieces and file table. The bundle is a canonical safetensors file with one
+/// U8 tensor for each file, so it is stored and replicated like any payload.
+pub(super) fn create_bundle(archive: &[u8]) -> Result<(Vec<Bytes>, Vec<BundledFile>), ApiError> {
+    let contents = parse_archive(archive)?;
+    let specs = contents.iter().map(|(name, content)| TensorSpec {
+        name: name.clone(),
+        dtype: Dtype::U8,
+        shape: vec![content.len() as u64],
+    });
+    let layout = Layout::new(specs.collect()).map_err(describe_invalid_archive)?;
+    let (mut pieces, mut files) = (vec![Bytes::copy_from_slice(layout.get_header())], Vec::new());
+    for tensor in layout.get_tensors() {
+        let bytes = contents[&tensor.name].clone();
+        let content = BlobRef { hash: Hash::hash_bytes(&bytes), size: bytes.len() as u64 };
+        files.push(BundledFile { name: tensor.name.clone(), offset: tensor.range.start, content });
+        pieces.push(bytes);
+    }
+    Ok((pieces, files))
+}

@@ -1,0 +1,85 @@
+//! Starts and stops a node.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use mergemesh_protocol::Identity;
+use mergemesh_quota::Account;
+use mergemesh_store::DataDirectory;
+
+use super::limits::ServiceLimits;
+use crate::{
+    config::NodeConfig,
+    disk::open_disk,
+    driver::{Components, Driver},
+    merger, transport,
+};
+
+/// What the requests of one node share.
+pub(super) struct NodeContext {
+    pub identity: Identity,
+    pub limits: ServiceLimits,
+    pub driver: Arc<Driver>,
+    pub components: Components,
+}
+
+/// A handle to a running node, and the account that its use of the node's limits counts for.
+#[derive(Clone)]
+pub struct Node(pub(super) Arc<NodeContext>, Account);
+
+impl Node {
+    /// Opens the data directory and starts the node on the current runtime. It returns before the
+    /// node has caught up.
+    pub async fn start(config: NodeConfig) -> Result<Self> {
+        let listener = transport::bind_peer_listener(config.listen)
+            .with_context(|| format!("cannot listen on --listen {}", config.listen))?;
+        ensure!(
+            config.advertise.is_some() || !config.listen.ip().is_unspecified(),
+            "--listen {} is a wildcard, so --advertise must give the HOST:PORT that peers dial",
+            config.listen
+        );
+        let address = config.advertise.clone().unwrap_or(listener.local_addr()?.to_string());
+        let open_data_directory = || {
+            let directory = DataDirectory::open(&config.data_directory)?;
+            merger::delete_incomplete_snapshots(&directory)?;
+            open_disk(directory)
+        };
+        let (disk, record_log, restored) = open_data_directory().with_context(|| {
+            format!("cannot open --data-dir {}", config.data_directory.display())
+        })?;
+        let identity = Identity {
+            node_id: disk.directory.get_node_id(),
+            address: address.into(),
+            region: config.region.as_str().into(),
+        };
+        let (driver, record_batches) = Driver::new(&config, &identity, disk, restored)?;
+        let (limits, components) = (ServiceLimits::default(), driver.get_components().clone());
+        let context = Arc::new(NodeContext { identity, limits, driver, components });
+        let weak_context = Arc::downgrade(&context);
+        context.driver.set_query_handler(Box::new(move |query_id, question| {
+            if let Some(context) = weak_context.upgrade() {
+                Self(context, Account::default()).start_answer(query_id, question);
+            }
+        }));
+        context.components.storage.start_record_log(
+            record_log,
+            record_batches,
+            config.scrub_interval,
+        )?;
+        context.driver.start_tasks(listener, config.scrub_interval);
+        Ok(Self(context, Account::default()))
+    }
+
+    pub fn clone_for_account(&self, account: Account) -> Self {
+        Self(self.0.clone(), account)
+    }
+
+    pub fn get_account(&self) -> &Account {
+        &self.1
+    }
+
+    /// Closes all links and event streams. Acknowledged writes are durable already.
+    pub async fn shutdown(&self) {
+        self.0.driver.shut_down().await;
+    }
+}

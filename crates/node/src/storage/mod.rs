@@ -1,0 +1,265 @@
+//! Executes the state machine's disk effects, on threads that may block.
+
+mod records;
+
+use std::{
+    io,
+    sync::{
+        Arc, Mutex, PoisonError,
+        atomic::{AtomicBool, Ordering},
+        mpsc,
+    },
+    time::{Duration, Instant},
+};
+
+use mergemesh_crdt::Record;
+use mergemesh_protocol::{ChunkSet, Event, MAX_SPACE_WAIT, Member};
+use mergemesh_store::{BlobReader, BlobStore, MAX_PACKED_SIZE, Upload};
+use mergemesh_types::{BlobFile, Hash};
+
+use crate::{
+    disk::{Disk, MEMBERS_FILE},
+    events::EventSink,
+    space::{Space, lacks_space},
+    threads::Tasks,
+};
+
+const WRITEBACK_CHUNK_COUNT: u32 = 16;
+const GROUP_COMMIT_INTERVAL: Duration = Duration::from_millis(1);
+/// On a full disk, an upload waits this long for a merge to return the space that it has borrowed.
+const SPACE_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(crate) trait StorageHost: EventSink {
+    /// Returns the file of a held blob.
+    fn get_file(&self, blob_hash: &Hash) -> Option<BlobFile>;
+    /// Returns every stored record, or `None` once the node is dropped.
+    fn list_records(&self) -> Option<Vec<Record>>;
+    /// Returns the records that may use the reserve, and the others.
+    fn partition_removals(&self, records: Vec<Record>) -> (Vec<Record>, Vec<Record>);
+    /// Updates the reserve's target, and returns false if `file` must leave the space to a write.
+    fn admit_file(&self, file: BlobFile) -> bool;
+    /// Blocks while a write waits for disk space, at most for `timeout`.
+    fn wait_for_earlier_writes(&self, timeout: Duration);
+}
+
+pub(crate) struct Storage {
+    disk: Arc<Disk>,
+    space: Arc<Space>,
+    tasks: Tasks,
+    host: Box<dyn StorageHost>,
+    record_queue: mpsc::Sender<Vec<Record>>,
+    /// The work of the pack's next commit, or `None` while no thread is committing.
+    pack_queue: Mutex<Option<PackBatch>>,
+    is_writing_back: AtomicBool,
+}
+
+#[derive(Default)]
+struct PackBatch {
+    is_due: bool,
+    files: Vec<BlobFile>,
+}
+
+/// Logs a failure, and returns whether there was none.
+fn report_result(action: &str, result: io::Result<()>) -> bool {
+    match &result {
+        // A retraction deletes a payload file while other work on it is queued.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            tracing::debug!(%error, "cannot {action}")
+        }
+        Err(error) => tracing::warn!(%error, "cannot {action}"),
+        Ok(()) => {}
+    }
+    result.is_ok()
+}
+
+/// After a commit of several items, lets the next one collect more. Concurrent writes then share
+/// their fsyncs, messages and merges, and a lone writer never waits.
+fn pace_commits(commit_start: Instant, item_count: usize) {
+    if item_count > 1 {
+        std::thread::sleep(GROUP_COMMIT_INTERVAL.saturating_sub(commit_start.elapsed()));
+    }
+}
+
+/// Returns whether the arrival of chunk `index` should start writeback, which is about every 4 MiB.
+pub(crate) fn is_writeback_due(index: u32) -> bool {
+    index % WRITEBACK_CHUNK_COUNT == WRITEBACK_CHUNK_COUNT - 1
+}
+
+impl Storage {
+    /// [`Self::start_record_log`] takes the receiver of `record_queue`.
+    pub fn new(
+        disk: Arc<Disk>,
+        space: Arc<Space>,
+        tasks: Tasks,
+        record_queue: mpsc::Sender<Vec<Record>>,
+        host: Box<dyn StorageHost>,
+    ) -> Arc<Self> {
+        let (pack_queue, is_writing_back) = Default::default();
+        Arc::new(Self { disk, space, tasks, host, record_queue, pack_queue, is_writing_back })
+    }
+
+    /// Runs `work` on a thread that may block, and sends its result.
+    fn spawn_operation(self: &Arc<Self>, work: impl FnOnce(&Self) -> Event + Send + 'static) {
+        self.tasks.run_blocking(self, |storage| storage.host.send_event(work(storage)));
+    }
+
+    pub fn store_records(&self, records: Vec<Record>) {
+        let _ = self.record_queue.send(records);
+    }
+
+    pub fn save_members(&self, members: Vec<Arc<Member>>) {
+        self.tasks.run_blocking(&self.disk, move |disk| {
+            let bytes = postcard::to_stdvec(&members).map_err(io::Error::other);
+            let result =
+                bytes.and_then(|bytes| disk.directory.write_checked_file(MEMBERS_FILE, &bytes));
+            report_result("save the member list", result);
+        });
+    }
+
+    /// Returns the result if it needs no I/O, and otherwise sends it later.
+    pub fn create_file(self: &Arc<Self>, file: BlobFile) -> Option<Event> {
+        if self.disk.blobs.try_create_packed(file) {
+            return Some(Event::FileCreated(file));
+        }
+        self.spawn_operation(move |storage| {
+            let result = if storage.host.admit_file(file) {
+                let allocate = || storage.disk.blobs.create_file(file);
+                storage.space.allocate_with_eviction(file.blob.size, Duration::ZERO, allocate)
+            } else {
+                Err(io::ErrorKind::StorageFull.into())
+            };
+            let create_event =
+                if lacks_space(&result) { Event::NoSpaceForFile } else { Event::FileUnwritable };
+            let is_created = report_result("create a payload file", result);
+            if is_created { Event::FileCreated(file) } else { create_event(file) }
+        });
+        None
+    }
+
+    /// Returns the result if it needs no I/O, and otherwise sends it later.
+    pub fn check_file(self: &Arc<Self>, file: BlobFile) -> Option<Event> {
+        if self.disk.blobs.is_staged(file) {
+            return Some(Event::FileChecked { file, is_valid: true });
+        }
+        self.spawn_operation(move |storage| {
+            let is_valid =
+                report_result("verify a payload file", storage.disk.blobs.check_file(file));
+            Event::FileChecked { file, is_valid }
+        });
+        None
+    }
+
+    pub fn scan_file(self: &Arc<Self>, file: BlobFile) {
+        self.spawn_operation(move |storage| {
+            let valid_chunks = storage.disk.blobs.scan_file(file).map(ChunkSet::from_iter);
+            Event::FileScanned { file, valid_chunks }
+        });
+    }
+
+    pub fn scrub_file(self: &Arc<Self>, file: BlobFile) {
+        self.spawn_operation(move |storage| {
+            let valid_chunks = storage.disk.blobs.scrub_file(file).map(ChunkSet::from_iter);
+            Event::FileScanned { file, valid_chunks }
+        });
+    }
+
+    pub fn sync_file(self: &Arc<Self>, file: BlobFile) {
+        if self.disk.blobs.is_packed(file) {
+            return self.queue_pack_commit(Some(file));
+        }
+        self.spawn_operation(move |storage| {
+            let is_durable =
+                report_result("fsync a payload file", storage.disk.blobs.sync_file(file));
+            Event::FileSynced { file, is_durable }
+        });
+    }
+
+    pub fn delete_file(self: &Arc<Self>, file: BlobFile) {
+        if self.disk.blobs.try_delete_packed(file) {
+            return self.queue_pack_commit(None);
+        }
+        self.space.run_deletion(&self.disk, move |disk| {
+            report_result("delete a payload file", disk.blobs.delete_file(file));
+        });
+    }
+
+    /// Overlaps the disk's work with the transfer. It does nothing while an earlier call is waiting
+    /// for the disk, which is then busy anyway.
+    pub fn start_writeback(self: &Arc<Self>, file: BlobFile) {
+        if !self.is_writing_back.swap(true, Ordering::Relaxed) {
+            self.tasks.run_blocking(self, move |storage| {
+                storage.disk.blobs.start_writeback(file);
+                storage.is_writing_back.store(false, Ordering::Relaxed);
+            });
+        }
+    }
+
+    /// Schedules a commit of the pack, which erases deleted blobs and makes any `file` durable.
+    fn queue_pack_commit(self: &Arc<Self>, file: Option<BlobFile>) {
+        let mut queue = self.pack_queue.lock().unwrap_or_else(PoisonError::into_inner);
+        if queue.is_none() {
+            self.tasks.run_blocking(self, |storage| storage.commit_pack());
+        }
+        let queue = queue.get_or_insert_default();
+        queue.is_due = true;
+        queue.files.extend(file);
+    }
+
+    fn commit_pack(&self) {
+        let take_batch = || {
+            let mut queue = self.pack_queue.lock().unwrap_or_else(PoisonError::into_inner);
+            queue.take_if(|batch| !batch.is_due);
+            queue.as_mut().map(|batch| std::mem::take(batch).files)
+        };
+        while let Some(files) = take_batch() {
+            let (start, file_count) = (Instant::now(), files.len());
+            let blobs = &self.disk.blobs;
+            let is_synced = report_result("fsync small payloads", blobs.commit_pack(&files));
+            let create_event =
+                |file| Event::FileSynced { file, is_durable: is_synced && blobs.is_packed(file) };
+            self.host.send_events(&mut files.into_iter().map(create_event));
+            pace_commits(start, file_count);
+        }
+    }
+
+    /// Earlier writes get free space first. It blocks unless the blob can be packed.
+    pub fn create_upload(&self, size: u64) -> io::Result<Upload> {
+        if size > MAX_PACKED_SIZE {
+            self.host.wait_for_earlier_writes(MAX_SPACE_WAIT);
+        }
+        self.space
+            .allocate_with_eviction(size, SPACE_TIMEOUT, || self.disk.blobs.create_upload(size))
+    }
+
+    /// Fails unless `size` bytes fit beside the reserve, after an eviction if necessary. It blocks.
+    pub fn admit_size(&self, size: u64) -> io::Result<()> {
+        self.space
+            .allocate_with_eviction(size, SPACE_TIMEOUT, || self.disk.reserve.admit_payload(size))
+    }
+
+    pub fn is_blob_held(&self, hash: &Hash) -> bool {
+        self.host.get_file(hash).is_some()
+    }
+
+    /// Opens the file of a held blob, and follows a duplicate upload that replaces it meanwhile.
+    pub fn open_held_file(
+        &self,
+        hash: &Hash,
+        open: fn(&BlobStore, BlobFile) -> io::Result<BlobReader>,
+    ) -> Option<(BlobFile, io::Result<BlobReader>)> {
+        loop {
+            let file = self.host.get_file(hash)?;
+            let reader = open(&self.disk.blobs, file);
+            if reader.is_ok() || self.host.get_file(hash) == Some(file) {
+                return Some((file, reader));
+            }
+        }
+    }
+
+    /// Starts the repair of the blob, if it is held.
+    pub fn report_unreadable_blob(&self, hash: &Hash) {
+        if let Some(file) = self.host.get_file(hash) {
+            self.host.send_event(Event::FileUnreadable(file));
+        }
+    }
+}

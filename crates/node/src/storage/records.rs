@@ -1,0 +1,95 @@
+//! The thread that owns the record log.
+
+use std::{
+    io,
+    sync::{Arc, mpsc::Receiver},
+    time::{Duration, Instant},
+};
+
+use mergemesh_crdt::Record;
+use mergemesh_protocol::Event;
+use mergemesh_store::RecordLog;
+
+use super::{Storage, pace_commits, report_result};
+use crate::space::lacks_space;
+
+impl Storage {
+    pub fn start_record_log(
+        self: &Arc<Self>,
+        log: RecordLog,
+        batches: Receiver<Vec<Record>>,
+        scrub_interval: Duration,
+    ) -> io::Result<()> {
+        let storage = self.clone();
+        let run_log = move || storage.run_record_log(log, &batches, scrub_interval);
+        std::thread::Builder::new().name("record-log".to_owned()).spawn(run_log).map(drop)
+    }
+
+    fn report_append(&self, records: Vec<Record>, result: io::Result<()>) {
+        // The backlog's retries would flood the node's log, and `/readyz` has the cause.
+        let event = if lacks_space(&result) {
+            Event::NoSpaceForRecords(records)
+        } else if report_result("store records", result) {
+            Event::RecordsStored(records)
+        } else {
+            Event::RecordsNotStored(records)
+        };
+        self.host.send_event(event);
+    }
+
+    /// On a full disk, removals are stored without the other records.
+    fn append_records(&self, log: &mut RecordLog, records: Vec<Record>) {
+        let reserve = &self.disk.reserve;
+        let result = log.append(&records, reserve);
+        if !lacks_space(&result) {
+            return self.report_append(records, result);
+        }
+        let (removals, others) = self.host.partition_removals(records);
+        if !removals.is_empty() {
+            let result = log.append_removals(&removals, reserve);
+            self.report_append(removals, result);
+        }
+        if !others.is_empty() {
+            self.report_append(others, result);
+        }
+    }
+
+    /// Appends records with one fsync for all that are waiting, and scrubs the log.
+    fn run_record_log(
+        &self,
+        mut log: RecordLog,
+        batches: &Receiver<Vec<Record>>,
+        scrub_interval: Duration,
+    ) {
+        // This thread also applies the records, so the state machine has every stored one.
+        let rewrite_log = |log: &mut RecordLog| {
+            let Some(records) = self.host.list_records() else { return };
+            report_result("rewrite the record log", log.rewrite(&records, &self.disk.reserve));
+        };
+        if log.is_damaged() {
+            rewrite_log(&mut log);
+        }
+        let mut last_scrub = Instant::now();
+        while !self.tasks.is_shut_down() {
+            let first_batch =
+                batches.recv_timeout(scrub_interval.saturating_sub(last_scrub.elapsed()));
+            let records: Vec<_> =
+                first_batch.into_iter().chain(batches.try_iter()).flatten().collect();
+            if !records.is_empty() {
+                let (start, record_count) = (Instant::now(), records.len());
+                if log.has_failed() {
+                    rewrite_log(&mut log);
+                }
+                self.append_records(&mut log, records);
+                pace_commits(start, record_count);
+            }
+            if last_scrub.elapsed() >= scrub_interval {
+                if !log.verify() || log.has_failed() {
+                    tracing::warn!("the record log is damaged; rewriting it");
+                    rewrite_log(&mut log);
+                }
+                last_scrub = Instant::now();
+            }
+        }
+    }
+}

@@ -1,0 +1,261 @@
+//! Tests of the components with a recording host instead of the driver.
+
+use std::{
+    io,
+    path::Path,
+    sync::{Arc, Mutex, mpsc},
+    time::Duration,
+};
+
+use mergemesh_auth::ClusterKey;
+use mergemesh_crdt::Record;
+use mergemesh_protocol::{Event, Identity, LinkId, NotReady};
+use mergemesh_store::{DataDirectory, MAX_PACKED_SIZE};
+use mergemesh_tensor::chunk::hash_chunk;
+use mergemesh_types::{BlobFile, BlobRef, Hash};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+use crate::{
+    config::NodeConfig,
+    disk::{Disk, open_disk},
+    events::EventSink,
+    space::{Space, SpaceHost},
+    storage::{Storage, StorageHost},
+    threads::Tasks,
+    transport::{self, LinkHandle, OutgoingChunk, Transport, TransportHost},
+};
+
+/// Only a failing test waits this long.
+const EVENT_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Clone)]
+struct RecordingHost {
+    events: mpsc::Sender<Event>,
+    eviction_count: Arc<Mutex<usize>>,
+    link_handle: Arc<Mutex<Option<LinkHandle>>>,
+    chunk_target: Arc<Mutex<Option<BlobFile>>>,
+    is_admitting_files: bool,
+}
+
+impl EventSink for RecordingHost {
+    fn send_events(&self, events: &mut dyn Iterator<Item = Event>) {
+        events.for_each(|event| drop(self.events.send(event)));
+    }
+}
+
+impl SpaceHost for RecordingHost {
+    fn update_reserve_target(&self) {}
+    fn get_unready_reason(&self) -> Option<NotReady> {
+        None
+    }
+    fn get_retained_size(&self) -> u64 {
+        0
+    }
+    fn delete_unused_models(&self) {
+        *self.eviction_count.lock().unwrap() += 1;
+    }
+    fn delete_snapshots(&self) {}
+}
+
+impl StorageHost for RecordingHost {
+    fn get_file(&self, _: &Hash) -> Option<BlobFile> {
+        None
+    }
+    fn list_records(&self) -> Option<Vec<Record>> {
+        None
+    }
+    fn partition_removals(&self, records: Vec<Record>) -> (Vec<Record>, Vec<Record>) {
+        (Vec::new(), records)
+    }
+    fn admit_file(&self, _: BlobFile) -> bool {
+        self.is_admitting_files
+    }
+    fn wait_for_earlier_writes(&self, _: Duration) {}
+}
+
+impl TransportHost for RecordingHost {
+    fn open_link(
+        &self,
+        handle: LinkHandle,
+        peer: Identity,
+        dialed_address: Option<Arc<str>>,
+    ) -> Option<LinkId> {
+        *self.link_handle.lock().unwrap() = Some(handle);
+        self.send_event(Event::LinkOpened { link: LinkId(1), peer, dialed_address });
+        Some(LinkId(1))
+    }
+    fn close_link(&self, link: LinkId) {
+        self.send_event(Event::LinkClosed { link });
+    }
+    fn get_chunk_target(&self, _: &Hash, _: u32) -> Option<BlobFile> {
+        *self.chunk_target.lock().unwrap()
+    }
+    fn resolve_file(&self, file: BlobFile) -> BlobFile {
+        file
+    }
+    fn send_chunk_events(&self, events: Vec<Event>) {
+        self.send_events(&mut events.into_iter());
+    }
+}
+
+struct Fixture {
+    runtime: Runtime,
+    tasks: Tasks,
+    host: RecordingHost,
+    events: mpsc::Receiver<Event>,
+    disk: Arc<Disk>,
+    space: Arc<Space>,
+    storage: Arc<Storage>,
+    directory: TempDir,
+}
+
+impl Fixture {
+    fn new(is_admitting_files: bool) -> Self {
+        let (directory, runtime) = (TempDir::new().unwrap(), Runtime::new().unwrap());
+        let disk = Arc::new(open_disk(DataDirectory::open(directory.path()).unwrap()).unwrap().0);
+        let (tasks, (sender, events)) = (Tasks::new(runtime.handle().clone()), mpsc::channel());
+        let (eviction_count, link_handle, chunk_target) = Default::default();
+        let host = RecordingHost {
+            events: sender,
+            eviction_count,
+            link_handle,
+            chunk_target,
+            is_admitting_files,
+        };
+        let space = Space::new(disk.reserve.clone(), tasks.clone(), Box::new(host.clone()));
+        let storage = Storage::new(
+            disk.clone(),
+            space.clone(),
+            tasks.clone(),
+            mpsc::channel().0,
+            Box::new(host.clone()),
+        );
+        Self { runtime, tasks, host, events, disk, space, storage, directory }
+    }
+
+    fn receive_event(&self) -> Event {
+        self.events.recv_timeout(EVENT_TIMEOUT).unwrap()
+    }
+
+    fn create_transport(&self, node_id: Hash, cluster_key: &ClusterKey) -> Arc<Transport> {
+        let config = create_config(self.directory.path(), cluster_key.clone());
+        let identity = Identity { node_id, address: "node:1".into(), region: "region".into() };
+        let (bulk_runtime, host) =
+            (transport::create_bulk_runtime(1).unwrap(), Box::new(self.host.clone()));
+        Transport::new(
+            &config,
+            &identity,
+            bulk_runtime,
+            self.disk.clone(),
+            self.tasks.clone(),
+            host,
+        )
+    }
+}
+
+fn create_config(data_directory: &Path, cluster_key: ClusterKey) -> NodeConfig {
+    NodeConfig {
+        data_directory: data_directory.to_owned(),
+        cluster_key,
+        listen: "127.0.0.1:0".parse().unwrap(),
+        advertise: None,
+        region: "region".to_owned(),
+        seeds: Vec::new(),
+        is_whole_fleet_start: true,
+        merge_threads: 1,
+        io_threads: 1,
+        merge_memory: crate::DEFAULT_MERGE_MEMORY,
+        snapshot_interval: crate::DEFAULT_SNAPSHOT_INTERVAL,
+        scrub_interval: crate::DEFAULT_SCRUB_INTERVAL,
+        deleted_pool_retention: crate::DEFAULT_DELETED_POOL_RETENTION,
+        retention_percent: crate::DEFAULT_RETENTION_PERCENT,
+        version_cache_size: crate::DEFAULT_VERSION_CACHE_SIZE,
+    }
+}
+
+fn create_blob_file(bytes: &[u8], file_id: u64) -> BlobFile {
+    BlobFile { blob: BlobRef { hash: Hash::hash_bytes(bytes), size: bytes.len() as u64 }, file_id }
+}
+
+fn create_unpacked_bytes() -> Vec<u8> {
+    vec![7; MAX_PACKED_SIZE as usize + 1]
+}
+
+#[test]
+fn storage_returns_the_results_for_a_packed_blob_without_sending_them() {
+    let (fixture, bytes) = (Fixture::new(true), [7; 100]);
+    // The first file allocates the pack's segment, which needs I/O.
+    assert!(fixture.storage.create_file(create_blob_file(&[1; 100], 1)).is_none());
+    assert!(matches!(fixture.receive_event(), Event::FileCreated(_)));
+    let file = create_blob_file(&bytes, 2);
+    assert!(matches!(fixture.storage.create_file(file), Some(Event::FileCreated(_))));
+    fixture.disk.blobs.write_chunk(file, 0, &bytes, &hash_chunk(100, 0, &bytes)).unwrap();
+    assert!(matches!(
+        fixture.storage.check_file(file),
+        Some(Event::FileChecked { is_valid: true, .. })
+    ));
+    fixture.storage.sync_file(file);
+    assert!(matches!(fixture.receive_event(), Event::FileSynced { is_durable: true, .. }));
+}
+
+#[test]
+fn storage_reports_no_space_for_a_file_that_is_not_admitted() {
+    let (fixture, file) = (Fixture::new(false), create_blob_file(&create_unpacked_bytes(), 1));
+    assert!(fixture.storage.create_file(file).is_none());
+    assert!(matches!(fixture.receive_event(), Event::NoSpaceForFile(reported) if reported == file));
+}
+
+#[test]
+fn space_evicts_models_only_on_a_full_disk() {
+    let fixture = Fixture::new(true);
+    for (error_kind, expected_count) in [(io::ErrorKind::Other, 0), (io::ErrorKind::StorageFull, 1)]
+    {
+        let mut results = [Err(error_kind.into()), Ok(())].into_iter();
+        let result =
+            fixture.space.allocate_with_eviction(1, Duration::ZERO, || results.next().unwrap());
+        assert_eq!(result.is_ok(), error_kind == io::ErrorKind::StorageFull);
+        assert_eq!(*fixture.host.eviction_count.lock().unwrap(), expected_count);
+    }
+}
+
+#[test]
+fn transport_stores_a_valid_chunk_and_reports_a_corrupt_one() {
+    let (sender, receiver, key) = (Fixture::new(true), Fixture::new(true), ClusterKey::generate());
+    let listener = receiver
+        .runtime
+        .block_on(async { transport::bind_listener("127.0.0.1:0".parse().unwrap()).unwrap() });
+    let address = listener.local_addr().unwrap().to_string().into();
+    receiver.tasks.spawn_task(transport::accept_links(
+        receiver.create_transport(Hash([2; 32]), &key),
+        listener,
+    ));
+    sender
+        .tasks
+        .spawn_task(transport::dial_link(sender.create_transport(Hash([1; 32]), &key), address));
+    for (fixture, peer_id) in [(&sender, Hash([2; 32])), (&receiver, Hash([1; 32]))] {
+        assert!(
+            matches!(fixture.receive_event(), Event::LinkOpened { peer, .. } if peer.node_id == peer_id)
+        );
+    }
+
+    let bytes = create_unpacked_bytes();
+    let file = create_blob_file(&bytes, 1);
+    sender.disk.blobs.create_file(file).unwrap();
+    receiver.disk.blobs.create_file(file).unwrap();
+    *receiver.host.chunk_target.lock().unwrap() = Some(file);
+    let send_chunk = |chunk_hash: Hash| {
+        sender.disk.blobs.write_chunk(file, 0, &bytes, &chunk_hash).unwrap();
+        let (chunk, mut wakers) =
+            (OutgoingChunk { file, index: 0, requested_hash: file.blob.hash }, Vec::new());
+        sender.host.link_handle.lock().unwrap().as_ref().unwrap().send_chunk(chunk, &mut wakers);
+        wakers.into_iter().for_each(std::task::Waker::wake);
+        receiver.receive_event()
+    };
+    assert!(matches!(send_chunk(Hash([9; 32])), Event::ChunkCorrupt { .. }));
+    assert!(matches!(send_chunk(hash_chunk(file.blob.size, 0, &bytes)), Event::ChunkStored { .. }));
+    assert!(receiver.disk.blobs.check_file(file).is_ok());
+
+    sender.host.link_handle.lock().unwrap().take();
+    assert!(matches!(receiver.receive_event(), Event::LinkClosed { .. }));
+}
