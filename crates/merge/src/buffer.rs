@@ -28,7 +28,7 @@ impl Default for AlignedBuffer {
 impl AlignedBuffer {
     /// Returns the first `length` elements, which are zero where the buffer had to grow.
     #[inline]
-    pub fn grow_to<T: Pod>(&mut self, length: usize) -> &mut [T] {
+    pub fn ensure_length<T: Pod>(&mut self, length: usize) -> &mut [T] {
         let size = length * size_of::<T>();
         if self.as_slice::<u8>().len() < size {
             self.reallocate_bytes(size);
@@ -44,7 +44,7 @@ impl AlignedBuffer {
     pub(crate) fn fill_zeros<T: Pod>(&mut self, length: usize) {
         let size = length * size_of::<T>();
         let used_size = self.as_slice::<u8>().len().min(size);
-        self.grow_to::<u8>(size)[..used_size].fill(0);
+        self.ensure_length::<u8>(size)[..used_size].fill(0);
     }
 
     #[inline]
@@ -68,6 +68,6 @@ impl AlignedBuffer {
         };
         let previous = std::mem::replace(self, Self(allocation));
         let bytes = previous.as_slice::<u8>();
-        self.grow_to(bytes.len()).copy_from_slice(bytes);
+        self.ensure_length(bytes.len()).copy_from_slice(bytes);
     }
 }

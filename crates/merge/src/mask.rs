@@ -37,7 +37,7 @@ impl Prf {
     /// `first_counter` and the following counters of its block. Each is less 2^31, because AVX2 has
     /// only signed comparisons.
     #[inline(always)]
-    pub fn draw_positions<S: Simd>(self, simd: S, first_counter: u32, positions: &mut [i32]) {
+    pub fn generate_positions<S: Simd>(self, simd: S, first_counter: u32, positions: &mut [i32]) {
         let Self(mut keys) = self;
         // The multiplier is odd, so this flips the result's top bit.
         keys[3] ^= TOP_BIT;
@@ -182,7 +182,7 @@ impl BlockMask {
     }
 
     /// Returns [`Self::is_kept`] at `rotation` for the vector at an index of `positions`, which are
-    /// from [`Prf::draw_positions`].
+    /// from [`Prf::generate_positions`].
     #[inline(always)]
     pub fn create_selector<S: Simd>(
         &self,

@@ -144,7 +144,7 @@ impl Pack {
     }
 
     /// Adds a segment, unless a slot is free.
-    pub fn grow(&self) -> io::Result<()> {
+    pub fn add_segment(&self) -> io::Result<()> {
         let _guard = self.write_lock.lock().unwrap_or_else(PoisonError::into_inner);
         let segment = {
             let state = self.lock_state();
@@ -341,7 +341,7 @@ mod tests {
     fn stage_blob(pack: &Pack, file_id: u64) -> BlobFile {
         let bytes = create_bytes(file_id);
         let blob = BlobRef { hash: Hash::hash_bytes(&bytes), size: bytes.len() as u64 };
-        pack.grow().unwrap();
+        pack.add_segment().unwrap();
         assert!(pack.take_slot(file_id));
         pack.stage_blob(file_id, &blob.hash, &bytes).unwrap();
         BlobFile { blob, file_id }
@@ -409,7 +409,7 @@ mod tests {
         let (pack, _) = Pack::open(directory.path().join("packed")).unwrap();
         let file_ids: Vec<_> = (0..MAX_STAGED_COUNT as u64).collect();
         let files: Vec<_> = file_ids.iter().map(|file_id| stage_blob(&pack, *file_id)).collect();
-        pack.grow().unwrap();
+        pack.add_segment().unwrap();
         assert!(!pack.take_slot(u64::MAX), "the staged blobs exceed their memory limit");
         pack.commit_blobs(&file_ids).unwrap();
         let (last, others) = files.split_last().unwrap();

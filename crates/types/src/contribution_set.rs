@@ -164,7 +164,7 @@ mod tests {
     use crate::Weight;
 
     /// One of 300 ids with one of 3 weights.
-    fn draw_contribution(seed: [u32; 2]) -> Contribution {
+    fn generate_contribution(seed: [u32; 2]) -> Contribution {
         let number =
             Hash::hash_parts(&[&seed[0].to_le_bytes(), &seed[1].to_le_bytes()]).get_prefix();
         let id = Hash::hash_bytes(&(number % 300).to_le_bytes());
@@ -178,7 +178,7 @@ mod tests {
         for round in 0..300 {
             let (previous, previous_entries) = (set.clone(), set.to_vec());
             let drawn: Vec<_> =
-                (0..round % 40).map(|index| draw_contribution([round, index])).collect();
+                (0..round % 40).map(|index| generate_contribution([round, index])).collect();
             let (removed, added) = drawn.split_at(drawn.len() / 3);
             set.apply_changes(removed.iter().map(|entry| entry.contribution_id), added.to_vec());
             removed.iter().for_each(|entry| _ = map.remove(&entry.contribution_id));
@@ -206,9 +206,9 @@ mod tests {
     #[test]
     fn a_change_copies_only_its_bucket() {
         let previous: ContributionSet =
-            (0..999).map(|index| draw_contribution([0, index])).collect();
+            (0..999).map(|index| generate_contribution([0, index])).collect();
         let mut set = previous.clone();
-        set.apply_changes([draw_contribution([0, 0]).contribution_id], []);
+        set.apply_changes([generate_contribution([0, 0]).contribution_id], []);
         let pairs = previous.0.entries.iter().zip(&set.0.entries);
         assert_eq!(pairs.filter(|(old, new)| !Arc::ptr_eq(old, new)).count(), 1);
     }

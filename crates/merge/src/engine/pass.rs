@@ -162,7 +162,7 @@ impl<'a> Pass<'a> {
                 .read_elements(&ranges, &base_index.checksums, output)
                 .map_err(describe_error);
         }
-        let bytes = output.grow_to((range.end - range.start) as usize);
+        let bytes = output.ensure_length((range.end - range.start) as usize);
         let (header_bytes, data) = bytes.split_at_mut((data_start - range.start) as usize);
         header_bytes.copy_from_slice(&header[range.start as usize..data_start as usize]);
         data.copy_from_slice(

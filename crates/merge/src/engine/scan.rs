@@ -194,7 +194,7 @@ impl Indexer {
             }
             let is_buffered = buffered_index == Some(tensor_index);
             let Some(density) = self.trim_density.filter(|_| is_buffered) else { return Ok(()) };
-            let buffer = input.grow_to(tensor.get_size() as usize);
+            let buffer = input.ensure_length(tensor.get_size() as usize);
             let offset = first_element as usize * tensor.element_size;
             buffer[offset..][..bytes.len()].copy_from_slice(bytes);
             if offset + bytes.len() == buffer.len() {

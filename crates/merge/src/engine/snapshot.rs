@@ -97,9 +97,17 @@ impl Snapshot {
         Self::read_manifest(&self.file)?;
         let mut buffer = AlignedBuffer::default();
         self.manifest.tiles.iter().try_for_each(|entry| {
-            self.read_part(buffer.grow_to(entry.narrow_size), entry.offset, entry.narrow_checksum)?;
+            self.read_part(
+                buffer.ensure_length(entry.narrow_size),
+                entry.offset,
+                entry.narrow_checksum,
+            )?;
             let Some(checksum) = entry.wide_checksum else { return Ok(()) };
-            self.read_part(buffer.grow_to(2 * entry.narrow_size), entry.get_wide_offset(), checksum)
+            self.read_part(
+                buffer.ensure_length(2 * entry.narrow_size),
+                entry.get_wide_offset(),
+                checksum,
+            )
         })
     }
 

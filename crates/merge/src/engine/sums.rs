@@ -140,7 +140,7 @@ impl TileSums {
     }
 
     pub fn get_narrow_mut(&mut self) -> &mut [i64] {
-        self.narrow.grow_to(self.shape.count_sums())
+        self.narrow.ensure_length(self.shape.count_sums())
     }
 
     /// Returns the i128 parts: none, or as many as the i64 parts.
@@ -153,7 +153,7 @@ impl TileSums {
         if !std::mem::replace(&mut self.is_wide, true) {
             self.wide.fill_zeros::<i128>(self.shape.count_sums());
         }
-        self.wide.grow_to(self.shape.count_sums())
+        self.wide.ensure_length(self.shape.count_sums())
     }
 
     pub fn compute_size(&self) -> usize {
@@ -163,7 +163,7 @@ impl TileSums {
     pub fn copy_from(&mut self, source: &Self) {
         (self.shape, self.is_wide) = (source.shape, source.is_wide);
         self.get_narrow_mut().copy_from_slice(source.get_narrow());
-        self.wide.grow_to(source.get_wide().len()).copy_from_slice(source.get_wide());
+        self.wide.ensure_length(source.get_wide().len()).copy_from_slice(source.get_wide());
     }
 
     /// Prepares for adding or subtracting `weights`, after which the set has `total_weight`.
@@ -188,7 +188,7 @@ impl TileSums {
         self.shape.planes = Planes::SignedTermsAndWeights;
         let (count, length) = (self.shape.count_sums(), self.shape.plane_length);
         let (positives, negatives) =
-            self.narrow.grow_to::<i64>(count)[2 * length..].split_at_mut(length);
+            self.narrow.ensure_length::<i64>(count)[2 * length..].split_at_mut(length);
         for (positive, negative) in positives.iter_mut().zip(negatives) {
             [*positive, *negative] = split_weights(*positive);
         }
@@ -234,7 +234,8 @@ impl TileSums {
             );
         }
         let (shape, length) = (self.shape, values.len());
-        let sums = &mut self.narrow.grow_to(shape.count_sums())[shape.get_sum_index(group, 0, 0)..];
+        let sums =
+            &mut self.narrow.ensure_length(shape.count_sums())[shape.get_sum_index(group, 0, 0)..];
         let factors = (addend.factor, addend.integer_weight);
         match shape.planes {
             Planes::Terms => {

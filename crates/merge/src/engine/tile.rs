@@ -204,8 +204,9 @@ impl Piece<'_> {
                 continue;
             };
             // In the loop of the sums, the PRF's long dependency chain would limit both.
-            let positions = positions.grow_to(values.len().next_multiple_of(POSITION_ALIGNMENT));
-            prf.draw_positions(simd, self.span.get_first_counter() + start as u32, positions);
+            let positions =
+                positions.ensure_length(values.len().next_multiple_of(POSITION_ALIGNMENT));
+            prf.generate_positions(simd, self.span.get_first_counter() + start as u32, positions);
             if sums.shape.group_count == 1 && !rotations.is_empty() {
                 block.subtract_offsets(&rotations[start..], positions);
             }
@@ -245,7 +246,7 @@ fn finalize_span<S: Simd>(
             dtype,
             values,
             bytemuck::cast_slice_mut(batch),
-            rounded.grow_to(length),
+            rounded.ensure_length(length),
         );
     }
 }

@@ -206,7 +206,7 @@ fn search_bracket<E>(
     rank: u64,
     scan: &mut Scan<'_, E>,
 ) -> Result<Option<Threshold>, E> {
-    let sample = draw_sample(length, scan)?;
+    let sample = collect_sample(length, scan)?;
     let (sample_length, fraction) = (sample.len() as f64, rank as f64 / length as f64);
     let margin = BRACKET_DEVIATIONS * (sample_length * fraction * (1.0 - fraction)).sqrt() + 2.0;
     let tolerance = margin / 4.0;
@@ -247,7 +247,7 @@ fn search_bracket<E>(
 }
 
 /// Takes one value from each stride, at a varying offset so that a matrix's columns don't alias.
-fn draw_sample<E>(length: u64, scan: &mut Scan<'_, E>) -> Result<Vec<f32>, E> {
+fn collect_sample<E>(length: u64, scan: &mut Scan<'_, E>) -> Result<Vec<f32>, E> {
     let stride = length / (length.isqrt() * 3).min(MAX_SAMPLE_LENGTH);
     let get_index = |number: u64| {
         let fraction = (number * number).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
@@ -313,7 +313,7 @@ mod tests {
     #[test]
     fn finds_the_threshold_when_the_sample_is_not_representative() {
         let indexes: Vec<f32> = (0..50_000).map(|index| index as f32).collect();
-        let Ok(sample) = draw_sample(50_000, &mut |visit| {
+        let Ok(sample) = collect_sample(50_000, &mut |visit| {
             indexes.chunks(777).for_each(visit);
             Ok::<_, Infallible>(())
         });

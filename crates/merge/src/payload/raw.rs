@@ -73,7 +73,7 @@ impl<S: ChunkSource> PayloadReader for S {
             let last_end = get_byte_range(&run[run.len() - 1]).end;
             let end = last_end.next_multiple_of(BLOCK_SIZE).min(self.get_size()).max(last_end);
             let position = result.end.next_multiple_of(ELEMENT_ALIGNMENT);
-            let bytes = buffer.grow_to(position + (end - start) as usize);
+            let bytes = buffer.ensure_length(position + (end - start) as usize);
             read_blocks(self, start, checksums, &mut bytes[position..])?;
             for range in run {
                 let offset = position + (get_byte_range(range).start - start) as usize;
@@ -85,7 +85,7 @@ impl<S: ChunkSource> PayloadReader for S {
                 result.end += range.get_size();
             }
         }
-        Ok(&mut buffer.grow_to(result.end)[result])
+        Ok(&mut buffer.ensure_length(result.end)[result])
     }
 }
 

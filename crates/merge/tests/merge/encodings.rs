@@ -52,7 +52,7 @@ impl PayloadReader for BytePlanes {
         buffer: &'a mut AlignedBuffer,
     ) -> io::Result<&'a mut [u8]> {
         let bytes: Vec<u8> = ranges.iter().flat_map(|range| self.decode_range(range)).collect();
-        let target = buffer.grow_to(bytes.len());
+        let target = buffer.ensure_length(bytes.len());
         target.copy_from_slice(&bytes);
         Ok(target)
     }

@@ -48,10 +48,10 @@ impl Subject {
     /// Returns a subject with default tuning that has merged `live_count` of 100 deltas.
     fn with_vectors(options: &str, live_count: usize, memory_limit: usize) -> Self {
         let rng = &mut StdRng::seed_from_u64(1);
-        let mut draw_vector =
+        let mut generate_vector =
             || build_vector(&(0..70_000).map(|_| rng.random::<f32>() - 0.5).collect::<Vec<_>>());
-        let mut set = TestSet::new(options, draw_vector());
-        (0..100).for_each(|_| _ = set.add_delta(draw_vector(), 1.0));
+        let mut set = TestSet::new(options, generate_vector());
+        (0..100).for_each(|_| _ = set.add_delta(generate_vector(), 1.0));
         let mut subject = Self::new(set, 2, memory_limit, Tuning::default());
         (0..live_count).for_each(|_| subject.add_contribution());
         subject.merge_checked();

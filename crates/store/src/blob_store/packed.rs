@@ -20,11 +20,13 @@ impl BlobStore {
 
     /// Returns whether the blob got a slot in the pack.
     pub(super) fn create_packed(&self, file_id: u64, size: u64) -> bool {
-        let grow_pack = || {
-            self.reserve.allocate_space(Purpose::Payload, SEGMENT_SIZE as u64, || self.pack.grow())
+        let add_segment = || {
+            self.reserve
+                .allocate_space(Purpose::Payload, SEGMENT_SIZE as u64, || self.pack.add_segment())
         };
         size <= MAX_PACKED_SIZE
-            && (self.pack.take_slot(file_id) || grow_pack().is_ok() && self.pack.take_slot(file_id))
+            && (self.pack.take_slot(file_id)
+                || add_segment().is_ok() && self.pack.take_slot(file_id))
     }
 
     pub fn is_packed(&self, file: BlobFile) -> bool {
