@@ -4,6 +4,7 @@
 //! [`Pools`] folds records into pools and their contributions. Every update in that fold is a
 //! minimum, a maximum or a union, so neither order nor repetition affects the result.
 
+mod channels;
 mod files;
 mod lifecycle;
 mod or_set;
@@ -15,13 +16,14 @@ mod retention;
 mod revocations;
 mod slots;
 
+pub use channels::{Channel, ChannelSet, ChannelVersion, Promotion};
 pub use files::{BundledFile, PoolFiles};
 pub use lifecycle::{Deletion, Lifecycle};
 pub use or_set::{
     ContributionChange, ContributionCounts, LiveContribution, Membership, OrSet, SlotChange,
     Status, Tag,
 };
-pub use pins::{Pin, PinElement, PinSet};
+pub use pins::{Pin, PinElement, PinOwner, PinSet, PinnedVersion};
 pub use pools::{Change, Pool, Pools};
 pub use record::{Add, MAX_RECORD_SIZE, Operation, PoolDefinition, Record};
 pub use record_set::{RecordRoot, RecordSet};

@@ -3,8 +3,8 @@ use std::collections::BTreeMap;
 use mergemesh_types::{BlobRef, Hash};
 
 use crate::{
-    Lifecycle, LiveContribution, Operation, OrSet, PinElement, PinSet, PoolDefinition, PoolFiles,
-    Record, Stage,
+    ChannelSet, Lifecycle, LiveContribution, Operation, OrSet, PinElement, PinSet, PoolDefinition,
+    PoolFiles, Record, Stage,
 };
 
 /// The state that a set of records describes.
@@ -25,6 +25,7 @@ pub struct Pool {
     pub lifecycle: Lifecycle,
     pub contributions: OrSet,
     pub pins: PinSet,
+    pub channels: ChannelSet,
 }
 
 /// What a record changed. `Files`, `Element` and `Pin` concern only pools that exist.
@@ -141,6 +142,7 @@ impl Pool {
                 self.contributions.apply_restriction(record, payload_hash, revision)
             }
             Operation::Revoke(_) => {}
+            Operation::Promote(promotion) => self.channels.apply_promotion(record, promotion),
             Operation::SetFiles(files) => return self.apply_files(record, files),
             Operation::Pin(pin) => {
                 let key = (pin.name.clone(), pin.set_digest);

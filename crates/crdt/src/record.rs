@@ -3,7 +3,7 @@ use std::{borrow::Borrow, fmt, hash, sync::Arc};
 use mergemesh_types::{BlobRef, Hash, Weight};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::{Deletion, Keep, Pin, PoolFiles, SlotBatchPart, Stage};
+use crate::{Deletion, Keep, Pin, PoolFiles, Promotion, SlotBatchPart, Stage};
 
 /// The largest encoded record that the wire and disk formats carry.
 pub const MAX_RECORD_SIZE: usize = 64 * 1024;
@@ -55,6 +55,7 @@ pub enum Operation {
     Stage(Stage),
     WriteSlots(SlotBatchPart),
     Keep(Keep),
+    Promote(Promotion),
 }
 
 impl Operation {
@@ -75,6 +76,7 @@ impl Operation {
             | Self::Stage(Stage { add: Add { pool_id, .. }, .. })
             | Self::WriteSlots(SlotBatchPart { pool_id, .. })
             | Self::Keep(Keep { pool_id, .. })
+            | Self::Promote(Promotion { pool_id, .. })
             | Self::Retract { pool_id, .. }
             | Self::SetFiles(PoolFiles { pool_id, .. })
             | Self::Pin(Pin { pool_id, .. })

@@ -11,7 +11,7 @@ pub enum BlobUse {
     Unused,
     /// Was replaced, or belongs to a deleted pool whose deletion had observed it. It may be evicted.
     Retained {
-        /// Whether it is a pin's model or manifest.
+        /// Whether it is the model or the manifest of a pin or a channel.
         is_pinned: bool,
         /// Whether it is the base or the config files, without which no payload is of use.
         is_base: bool,
@@ -48,8 +48,10 @@ impl Pool {
     }
 
     fn iter_file_records(&self) -> impl Iterator<Item = &Record> {
-        let pins = self.pins.iter_live_records().map(|(record, _)| record);
-        pins.chain(self.iter_files().map(|(record, _)| record))
+        let mut records: Vec<_> = self.iter_pinned().map(|(record, ..)| record).collect();
+        // One promotion pins several versions.
+        records.dedup();
+        records.into_iter().chain(self.iter_files().map(|(record, _)| record))
     }
 
     /// Returns whether the pool's deletion had observed every write that makes it need the payload.
@@ -77,7 +79,7 @@ impl Pool {
         let base = self.get_any_creation().map(|(_, definition)| definition.base);
         base.into_iter()
             .chain(self.iter_files().map(|(_, files)| files.bundle))
-            .chain(self.pins.iter_live().flat_map(|pin| pin.get_blobs()))
+            .chain(self.iter_pinned().flat_map(|(.., version)| version.get_blobs()))
             .chain(self.contributions.iter_required().map(|saved| saved.get_payload()))
     }
 
@@ -89,7 +91,7 @@ impl Pool {
     pub(crate) fn has_blob(&self, blob_hash: &Hash) -> bool {
         self.is_base_or_bundle(blob_hash)
             || self.contributions.is_required(blob_hash)
-            || self.pins.is_referenced(blob_hash)
+            || self.is_pinned(blob_hash)
     }
 
     fn get_replaced_use(&self, payload_hash: &Hash) -> BlobUse {
@@ -114,15 +116,13 @@ impl Pool {
             return self.get_definition().map_or(BlobUse::Unused, |_| BlobUse::Required);
         }
         let is_observed = |record| self.lifecycle.has_observed(record);
-        let (is_base, is_pinned) =
-            (self.is_base_or_bundle(blob_hash), self.pins.is_referenced(blob_hash));
+        let (is_base, is_pinned) = (self.is_base_or_bundle(blob_hash), self.is_pinned(blob_hash));
         let is_evictable = if is_base {
             self.iter_blob_records().all(is_observed)
         } else {
-            let mut pins = (self.pins.iter_live_records())
-                .filter(|(_, pin)| pin.get_blobs().iter().any(|blob| blob.hash == *blob_hash));
+            let mut pins = self.iter_pinned().filter(|(.., version)| version.has_blob(blob_hash));
             self.has_observed_payload(blob_hash)
-                && (!is_pinned || pins.all(|(record, _)| is_observed(record)))
+                && (!is_pinned || pins.all(|(record, ..)| is_observed(record)))
         };
         match self.lifecycle.get_deletion_time_ms() {
             // A record of an unknown kind may have restored the pool.

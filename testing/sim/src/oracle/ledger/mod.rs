@@ -82,7 +82,12 @@ impl Ledger {
             self.pools.entry(*pool_id).or_default().content_record_count += 1;
         }
         match operation {
-            Some(Operation::Stage(_) | Operation::WriteSlots(_) | Operation::Keep(_)) => {
+            Some(
+                Operation::Stage(_)
+                | Operation::WriteSlots(_)
+                | Operation::Keep(_)
+                | Operation::Promote(_),
+            ) => {
                 unreachable!("the workload writes to no slot")
             }
             Some(Operation::CreatePool(definition)) => self.apply_creation(definition),
