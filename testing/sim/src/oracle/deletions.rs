@@ -86,11 +86,11 @@ impl World {
         }
         let files = retained_blobs.iter().flat_map(|hash| host.disk.iter_copies(*hash).take(1));
         let retained_size: u64 = files.map(|file| file.size).sum();
-        // After a start, only the wall clocks tell how long ago the deletion was.
+        // At a catch-up, only the wall clocks tell how long ago the deletion was.
         let has_wrong_clock = self.hosts.iter().any(|host| host.clock_offset_ms != 0);
         deletion_time.is_some_and(|time| {
             self.now >= time + config.deleted_pool_period
-                || has_wrong_clock && process.start_time > time
+                || has_wrong_clock && observation.catch_up_time.is_none_or(|end| end > time)
                 || retained_size > config.max_size
                 || observation.space_request_time == Some(self.now)
         })
