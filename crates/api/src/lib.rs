@@ -46,7 +46,7 @@ pub use token::{
     format_time, get_unix_time_ms, parse_time,
 };
 pub use version::{
-    MODEL_HASH_HEADER, Manifest, RETRACTED_COUNT_HEADER, RETRACTED_HEADER, SET_DIGEST_HEADER,
-    VersionEvent, VersionInfo, VersionParameters, VersionSelector,
+    IdList, MODEL_HASH_HEADER, Manifest, RETRACTED_COUNT_HEADER, RETRACTED_HEADER,
+    SET_DIGEST_HEADER, VersionEvent, VersionInfo, VersionParameters, VersionSelector,
 };
 pub use wait::{MAX_WAIT_SECONDS, NodeIdentity, WaitParameters, WaitResult, WaitScope};

@@ -2,7 +2,7 @@ use mergemesh_types::{Contribution, Hash};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{ApiError, ErrorCode, quote_text, validate_pin_name};
+use crate::{ApiError, ErrorCode, parse_hash, quote_text, validate_pin_name};
 
 pub const SET_DIGEST_HEADER: &str = "x-set-digest";
 pub const MODEL_HASH_HEADER: &str = "x-model-hash";
@@ -14,7 +14,7 @@ pub const RETRACTED_COUNT_HEADER: &str = "x-retracted-count";
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct VersionParameters {
-    /// `latest` (default), a set digest or a pin's name.
+    /// `latest` (default), a set digest, or the name of a pin or a channel.
     pub version: Option<String>,
     /// A contribution id that `latest` must contain. The node waits up to 5 s for that.
     #[param(value_type = Option<String>)]
@@ -22,13 +22,66 @@ pub struct VersionParameters {
     /// A contribution id whose retraction `latest` must reflect. The node waits up to 5 s for that.
     #[param(value_type = Option<String>)]
     pub excludes: Option<Hash>,
+    /// Comma-separated contribution ids to add to the version, each in place of its slot's other one.
+    #[param(value_type = Option<String>)]
+    pub with: Option<IdList>,
+    /// Comma-separated contribution ids to remove from the version.
+    #[param(value_type = Option<String>)]
+    pub without: Option<IdList>,
+}
+
+impl VersionParameters {
+    pub fn for_digest(set_digest: Hash) -> Self {
+        Self { version: Some(set_digest.to_string()), ..Self::default() }
+    }
+}
+
+/// From 1 to [`Self::MAX_LENGTH`] contribution ids, as one query parameter.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct IdList(Vec<Hash>);
+
+impl IdList {
+    /// Two such lists fit in the head of one request.
+    pub const MAX_LENGTH: usize = 100;
+
+    /// Returns `None` for no ids.
+    pub fn new(ids: Vec<Hash>) -> Result<Option<Self>, ApiError> {
+        if ids.len() > Self::MAX_LENGTH {
+            let (limit, length) = (Self::MAX_LENGTH, ids.len());
+            let message = format!("with and without each take at most {limit} ids, got {length}");
+            return Err(ApiError::new(ErrorCode::InvalidParameter, message));
+        }
+        Ok((!ids.is_empty()).then_some(Self(ids)))
+    }
+
+    pub fn get_ids(list: &Option<Self>) -> &[Hash] {
+        list.as_ref().map_or(&[], |list| &list.0)
+    }
+}
+
+impl TryFrom<String> for IdList {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let ids = text.split(',').map(|id| parse_hash("each id", id)).collect::<Result<_, _>>();
+        let list = ids.and_then(Self::new).map_err(|error| error.message)?;
+        Ok(list.expect("a split has at least one part"))
+    }
+}
+
+impl From<IdList> for String {
+    fn from(list: IdList) -> Self {
+        list.0.iter().map(Hash::to_string).collect::<Vec<_>>().join(",")
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum VersionSelector<'a> {
     Latest,
     Digest(Hash),
-    Pin(&'a str),
+    /// A pin or a channel.
+    Name(&'a str),
 }
 
 impl<'a> VersionSelector<'a> {
@@ -39,10 +92,10 @@ impl<'a> VersionSelector<'a> {
         if let Ok(set_digest) = text.parse() {
             return Ok(Self::Digest(set_digest));
         }
-        validate_pin_name(text).map(|()| Self::Pin(text)).map_err(|_| {
+        validate_pin_name(text).map(|()| Self::Name(text)).map_err(|_| {
             let text = quote_text(text);
             let message =
-                format!("version must be latest, a set digest or a pin's name, got {text}");
+                format!("version must be latest, a set digest, a pin or a channel, got {text}");
             ApiError::new(ErrorCode::InvalidParameter, message)
         })
     }

@@ -4,13 +4,13 @@ use std::{path::Path, sync::Mutex};
 
 use mergemesh_api::{
     ErrorCode, MODEL_HASH_HEADER, Manifest, PoolAddress, RETRACTED_COUNT_HEADER, SET_DIGEST_HEADER,
-    VersionParameters,
+    VersionParameters, VersionSelector,
 };
-use mergemesh_types::Hash;
-use reqwest::Method;
+use mergemesh_types::{BlobRef, Hash};
+use reqwest::{Method, StatusCode, header::IF_NONE_MATCH};
 use serde::Serialize;
 
-use crate::{Client, ClientError, endpoint::Endpoint, transfer::Transfer};
+use crate::{Client, ClientError, endpoint::Endpoint, output::hash_file, transfer::Transfer};
 
 /// How often a node may publish a newer version between a manifest's response and the request for
 /// its model.
@@ -24,6 +24,8 @@ pub struct DownloadedModel {
     pub size: u64,
     /// How many of the version's contributions have since been retracted.
     pub retracted_count: u64,
+    /// Whether the output file already had these bytes, so that none were transferred.
+    pub unchanged: bool,
 }
 
 impl Client {
@@ -34,7 +36,7 @@ impl Client {
         parameters: &VersionParameters,
         output_path: &Path,
     ) -> Result<DownloadedModel, ClientError> {
-        let download = &ModelDownload::new(pool, parameters, output_path, false);
+        let download = &ModelDownload::new(pool, parameters, output_path, false).await;
         Ok(self.run_download(output_path, |endpoint| download.run_attempt(endpoint)).await?.0)
     }
 
@@ -45,7 +47,7 @@ impl Client {
         parameters: &VersionParameters,
         output_path: &Path,
     ) -> Result<(DownloadedModel, Manifest), ClientError> {
-        let download = &ModelDownload::new(pool, parameters, output_path, true);
+        let download = &ModelDownload::new(pool, parameters, output_path, true).await;
         let (model, manifest) =
             self.run_download(output_path, |endpoint| download.run_attempt(endpoint)).await?;
         Ok((model, manifest.expect("the manifest was requested")))
@@ -56,6 +58,8 @@ struct ModelDownload<'a> {
     pool: String,
     parameters: &'a VersionParameters,
     output_path: &'a Path,
+    /// The content of the output file before the download.
+    existing_file: Option<BlobRef>,
     needs_manifest: bool,
     /// The version of the last transfer that was cut off. The next attempt continues it, since
     /// `latest` may change more often than one download takes.
@@ -67,14 +71,15 @@ fn is_version_unavailable(error: &ClientError) -> bool {
 }
 
 impl<'a> ModelDownload<'a> {
-    fn new(
+    async fn new(
         pool: &PoolAddress,
         parameters: &'a VersionParameters,
         output_path: &'a Path,
         needs_manifest: bool,
     ) -> Self {
         let (pool, interrupted_version) = (pool.to_string(), Mutex::default());
-        Self { pool, parameters, output_path, needs_manifest, interrupted_version }
+        let existing_file = hash_file(output_path).await;
+        Self { pool, parameters, output_path, existing_file, needs_manifest, interrupted_version }
     }
 
     async fn run_attempt(
@@ -98,9 +103,20 @@ impl<'a> ModelDownload<'a> {
             .get(RETRACTED_COUNT_HEADER)
             .and_then(|value| value.to_str().ok()?.parse().ok())
             .unwrap_or(0);
-        match transfer.save_body(endpoint, model_hash).await {
+        let unchanged = transfer.response.status() == StatusCode::NOT_MODIFIED;
+        let result = match self.existing_file.filter(|_| unchanged) {
+            Some(file) if file.hash == model_hash => Ok(file.size),
+            Some(file) => {
+                let (url, expected, actual) = (endpoint.url.to_string(), model_hash, file.hash);
+                Err(ClientError::HashMismatch { url, expected, actual })
+            }
+            None => transfer.save_body(endpoint, model_hash).await,
+        };
+        match result {
             Ok(size) => {
-                Ok((DownloadedModel { set_digest, model_hash, size, retracted_count }, manifest))
+                let model =
+                    DownloadedModel { set_digest, model_hash, size, retracted_count, unchanged };
+                Ok((model, manifest))
             }
             Err(error) => {
                 *self.interrupted_version.lock().unwrap() = Some((set_digest, manifest));
@@ -128,7 +144,7 @@ impl<'a> ModelDownload<'a> {
             let response = endpoint.send_request(request.query(self.parameters)).await?;
             let manifest: Manifest = endpoint.read_json(response).await?;
             match self.start_transfer(endpoint, &[("version", manifest.set_digest)]).await {
-                Err(error) if is_version_unavailable(&error) && self.is_for_latest() => {}
+                Err(error) if is_version_unavailable(&error) && self.is_for_moving_version() => {}
                 result => return Ok((result?, Some(manifest))),
             }
         }
@@ -137,8 +153,9 @@ impl<'a> ModelDownload<'a> {
         )))
     }
 
-    fn is_for_latest(&self) -> bool {
-        matches!(self.parameters.version.as_deref(), None | Some("latest"))
+    fn is_for_moving_version(&self) -> bool {
+        let selector = VersionSelector::parse(self.parameters.version.as_deref());
+        !matches!(selector, Ok(VersionSelector::Digest(_)))
     }
 
     async fn start_transfer(
@@ -146,7 +163,10 @@ impl<'a> ModelDownload<'a> {
         endpoint: &Endpoint,
         query: &(impl Serialize + ?Sized),
     ) -> Result<Transfer, ClientError> {
-        let request = endpoint.build_request(Method::GET, &["pools", &self.pool, "model"]);
+        let mut request = endpoint.build_request(Method::GET, &["pools", &self.pool, "model"]);
+        if let Some(file) = self.existing_file {
+            request = request.header(IF_NONE_MATCH, format!("\"{}\"", file.hash));
+        }
         Transfer::start(endpoint, request.query(query), self.output_path).await
     }
 }

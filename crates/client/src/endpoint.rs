@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt, future::select_all, stream};
 use mergemesh_api::{ErrorResponse, quote_text};
 use reqwest::{
-    Body, Certificate, Method, RequestBuilder, Response,
+    Body, Certificate, Method, RequestBuilder, Response, StatusCode,
     header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, HeaderValue},
     redirect,
 };
@@ -245,7 +245,7 @@ impl Endpoint {
         result: reqwest::Result<Response>,
     ) -> Result<Response, ClientError> {
         let response = result.map_err(|error| self.convert_error(error))?;
-        if response.status().is_success() {
+        if response.status().is_success() || response.status() == StatusCode::NOT_MODIFIED {
             return Ok(response);
         }
         Err(self.read_json::<ErrorResponse>(response).await?.error.into())

@@ -7,6 +7,20 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use mergemesh_types::{BlobRef, Hash};
+
+/// Returns `None` unless `path` is a readable regular file.
+pub(crate) async fn hash_file(path: &Path) -> Option<BlobRef> {
+    let path = path.to_owned();
+    let compute_hash = move || {
+        let file = File::open(Some(path).filter(|path| path.is_file())?).ok()?;
+        let mut hasher = blake3::Hasher::new();
+        let hash = Hash::from(hasher.update_reader(file).ok()?.finalize());
+        Some(BlobRef { hash, size: hasher.count() })
+    };
+    tokio::task::spawn_blocking(compute_hash).await.ok()?
+}
+
 pub(crate) fn get_output_directory(output_path: &Path) -> io::Result<PathBuf> {
     let path = std::path::absolute(output_path)?;
     Ok(path.parent().unwrap_or(&path).to_owned())

@@ -37,10 +37,12 @@ fn convert_io_error(error: io::Error) -> ApiError {
 
 impl Archive {
     /// Returns the model of `description`, and caches it. The merge starts after `wait_for_payloads`.
+    /// `expected_hash` is `None` for a set that no node is known to have published.
     pub async fn derive_model(
         self: &Arc<Self>,
         account: &Account,
         description: &VersionDescription,
+        expected_hash: Option<Hash>,
         wait_for_payloads: impl Future<Output = Result<(), ApiError>> + Send + 'static,
     ) -> Result<OpenBlob, ApiError> {
         let key = (description.pool_id, description.set_digest);
@@ -52,11 +54,12 @@ impl Archive {
             let (merge_archive, merged) = (archive.clone(), description.clone());
             let (sender, result) = oneshot::channel();
             spawn_thread(&archive.tasks.runtime, "derive", DERIVE_THREAD_NICENESS, move || {
-                let _ = sender.send(merge_archive.merge_description(&merged));
+                let _ = sender.send(merge_archive.merge_description(&merged, expected_hash));
             });
             let describe_panic = |_| ApiError::new(ErrorCode::Internal, "the derivation panicked");
             let model = result.await.map_err(describe_panic)??;
-            archive.cache_version(&description, Some(&model));
+            let model_hash = model.get_blob().hash;
+            archive.cache_version(&VersionDescription { model_hash, ..description }, Some(&model));
             Ok(model)
         };
         self.deriver.queue.run_task(&self.tasks, account, key, task).await
@@ -73,9 +76,9 @@ impl Archive {
     fn merge_description(
         self: &Arc<Self>,
         description: &VersionDescription,
+        expected_hash: Option<Hash>,
     ) -> Result<OpenBlob, ApiError> {
-        let VersionDescription { pool_id, set_digest, model_hash, recipe, contributions, .. } =
-            description;
+        let VersionDescription { pool_id, set_digest, recipe, contributions, .. } = description;
         let open_payload = |hash: &Hash| self.merger.open_payload(hash);
         let open_new_engine = || {
             let thread_count = self.deriver.thread_count;
@@ -100,20 +103,21 @@ impl Archive {
                 .map_err(|error| self.convert_merge_error(error))
         };
         let (start, mut merged) = (Instant::now(), derive_with(engine)?);
-        if merged.model.hash != *model_hash {
+        let model_hash = expected_hash.unwrap_or(merged.model.hash);
+        if merged.model.hash != model_hash {
             tracing::error!(%set_digest, "a derived model has the wrong hash; merging its whole set");
             merged = derive_with(open_new_engine()?)?;
         }
         let (delta_count, duration) = (merged.delta_count, start.elapsed());
         tracing::debug!(%set_digest, delta_count, ?duration, "derived a version");
-        if merged.model.hash != *model_hash {
+        if merged.model.hash != model_hash {
             let message = format!(
                 "version {set_digest} was published with model hash {model_hash}, but this node derived {}",
                 merged.model.hash
             );
             return Err(ApiError::new(ErrorCode::Internal, message));
         }
-        let reader = writer.into_reader(*model_hash).map_err(convert_io_error)?;
+        let reader = writer.into_reader(model_hash).map_err(convert_io_error)?;
         Ok(OpenBlob::for_model(reader, *pool_id, path.into()))
     }
 }

@@ -15,6 +15,7 @@ mod reads;
 mod resolve;
 mod revocations;
 mod upload;
+mod variants;
 mod versions;
 mod writes;
 

@@ -1,8 +1,8 @@
-//! Resolves a request's `version`: `latest`, a set digest or a pin's name.
+//! Resolves a request's `version`: `latest`, a set digest, or the name of a pin or a channel.
 
 use std::time::Duration;
 
-use mergemesh_api::{ApiError, ErrorCode, PoolAddress, VersionParameters, VersionSelector};
+use mergemesh_api::{ApiError, ErrorCode, IdList, PoolAddress, VersionParameters, VersionSelector};
 use mergemesh_types::Hash;
 use tokio::time::Instant;
 
@@ -36,8 +36,33 @@ fn describe_gone(set_digest: Hash, retracted: &[Hash]) -> ApiError {
     ApiError::new(ErrorCode::VersionGone, message)
 }
 
+fn describe_withdrawal() -> ApiError {
+    let message =
+        "this node serves only pinned versions of the pool while its peers contradict its model";
+    ApiError::new(ErrorCode::CatchingUp, message)
+}
+
 impl Node {
     async fn find_target(
+        &self,
+        address: &PoolAddress,
+        parameters: &VersionParameters,
+    ) -> Result<Target, ApiError> {
+        let origin = self.find_origin(address, parameters).await?;
+        let [with, without] = [&parameters.with, &parameters.without].map(IdList::get_ids);
+        if with.is_empty() && without.is_empty() {
+            return Ok(origin);
+        }
+        let origin = self.describe_target(origin).await?;
+        let pool_id = origin.pool_id;
+        Ok(Target::Digest {
+            pool_id,
+            set_digest: self.derive_variant(origin, with, without).await?,
+        })
+    }
+
+    /// Returns the target of `parameters`, apart from `with` and `without`.
+    async fn find_origin(
         &self,
         address: &PoolAddress,
         parameters: &VersionParameters,
@@ -59,7 +84,7 @@ impl Node {
             VersionSelector::Digest(set_digest) => {
                 return Ok(Target::Digest { pool_id, set_digest });
             }
-            VersionSelector::Pin(name) => {
+            VersionSelector::Name(name) => {
                 let set_digest = self.resolve_pin_name(pool_id, name).await?;
                 return Ok(Target::Digest { pool_id, set_digest });
             }
@@ -67,13 +92,17 @@ impl Node {
         Ok(Target::Latest(ResolvedVersion::for_published(pool_id, &version)))
     }
 
-    /// Returns a version's manifest, also if its model is gone. It never merges.
+    /// Returns a version's manifest, also if its model is gone. It merges only a new variant.
     pub async fn describe_version(
         &self,
         address: &PoolAddress,
         parameters: &VersionParameters,
     ) -> Result<VersionDescription, ApiError> {
-        match self.find_target(address, parameters).await? {
+        self.describe_target(self.find_target(address, parameters).await?).await
+    }
+
+    async fn describe_target(&self, target: Target) -> Result<VersionDescription, ApiError> {
+        match target {
             Target::Latest(version) => Ok(version.description),
             Target::Digest { pool_id, set_digest } => {
                 self.describe_digest(pool_id, set_digest).await
@@ -151,6 +180,27 @@ impl Node {
         Ok(VersionDescription { retracted: self.list_retracted(&description).await, ..description })
     }
 
+    fn is_pool_withdrawn(&self, pool_id: Hash) -> bool {
+        self.read_state().pools.get(&pool_id).is_some_and(|pool| pool.is_withdrawn)
+    }
+
+    /// Derives and caches a set whose model hash is unknown, so `description.model_hash` is ignored.
+    pub(super) async fn derive_unpublished(
+        &self,
+        description: VersionDescription,
+    ) -> Result<(), ApiError> {
+        if self.is_pool_withdrawn(description.pool_id) {
+            return Err(describe_withdrawal());
+        }
+        let check_retractions = async || match &self.list_retracted(&description).await[..] {
+            [] => Ok(()),
+            retracted => Err(describe_gone(description.set_digest, retracted)),
+        };
+        check_retractions().await?;
+        let result = self.derive_model(&description, None).await;
+        check_retractions().await.and(result).map(drop)
+    }
+
     async fn resolve_digest(
         &self,
         mut description: VersionDescription,
@@ -158,8 +208,7 @@ impl Node {
     ) -> Result<ResolvedVersion, ApiError> {
         let VersionDescription { pool_id, set_digest, .. } = description;
         let is_pinned = self.find_pin(pool_id, set_digest).is_some();
-        let is_withdrawn =
-            self.read_state().pools.get(&pool_id).is_some_and(|pool| pool.is_withdrawn);
+        let is_withdrawn = self.is_pool_withdrawn(pool_id);
         let is_complete = description.retracted.is_empty();
         let served = self.find_served(pool_id, set_digest).map(|version| version.model);
         let cached =
@@ -175,10 +224,9 @@ impl Node {
             }
             return Ok(ResolvedVersion { description, model });
         } else if is_withdrawn && !is_pinned {
-            let message = "this node serves only pinned versions of the pool while its peers contradict its model";
-            return Err(ApiError::new(ErrorCode::CatchingUp, message));
+            return Err(describe_withdrawal());
         } else if is_complete && !is_pinned {
-            let result = self.derive_model(&description).await;
+            let result = self.derive_model(&description, Some(description.model_hash)).await;
             description.retracted = self.list_retracted(&description).await;
             if description.retracted.is_empty() {
                 return Ok(ResolvedVersion { description, model: result? });

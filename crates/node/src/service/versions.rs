@@ -104,13 +104,14 @@ impl Node {
     pub(super) async fn derive_model(
         &self,
         description: &VersionDescription,
+        expected_hash: Option<Hash>,
     ) -> Result<OpenBlob, ApiError> {
         let (node, awaited) = (self.clone(), description.clone());
         let wait_for_payloads = async move { node.wait_for_payloads(&awaited).await };
         self.0
             .components
             .archive
-            .derive_model(self.get_account(), description, wait_for_payloads)
+            .derive_model(self.get_account(), description, expected_hash, wait_for_payloads)
             .await
     }
 
