@@ -163,14 +163,17 @@ The new checks found these bugs in the fixes:
 | 26 | A node never became ready | It waited for a lost blob of a pool that was then deleted | End the wait |
 | 27 | A retraction waited 5 s for a lost payload, and the pool was withdrawn | Peers that had found their copies damaged did not say so | Announce the remaining chunks |
 
-The oracle was wrong four more times. It blamed a kill for a slot that a failed fsync had dropped. It took the first discovery of
-a lost blob for idle traffic. It forbade a withdrawal while peers still offered corrupt copies. And it forgot an eviction when another
-pool got the same bytes.
+The oracle was wrong five more times. It blamed a kill for a slot that a failed fsync had dropped. It took the first discovery of
+a lost blob for idle traffic. It forbade a withdrawal while peers still offered corrupt copies. It forgot an eviction when another
+pool got the same bytes. And it did not expect a wrong clock to shorten the retention of a deletion from just before a catch-up.
 
 ## Seen and left
 
 - Nodes search for lost blobs without end, so idle traffic grows with their count. With only `lost-blob` and three other faults, 1 of 300
   seeds exceeded 2 KB/s. So did a seed with only `withheld-records`, in which nodes wanted dozens of blobs that all had deleted.
+- With 160 lost blobs, an idle node sent 4,100 B/s, in one seed of the default mix. A longer delay between searches would risk the 60 s
+  of convergence, and was not tried.
+- After a start, a clock that is days ahead ends a deleted pool's retention on that node. The oracle allows that.
 - A node whose own disk refuses a payload for 20 s omits it, although its peers have it. The oracle allows that.
 - Under a non-transitive partition, members are marked down and refute that without end. One run of 45 nodes sent about
   90 directory messages per node and second until the heal. This was before the changes in [membership.md](membership.md),
