@@ -153,7 +153,9 @@ def test_expands_an_adapter_as_peft_merges_it(options, base_path, directory):
     train_model(model, base_path, PROMPT).save_pretrained(directory / "lora")
     output_path = directory / "merged.safetensors"
     flags = (f"--base={base_path}", "--strategy=average", f"--output={output_path}")
-    run_command("merge", *flags, directory / "lora")
+    # PEFT's merge also changes the head that is tied to `wte`, which the adapter did not train.
+    force_flags = ["--force"] if "wte" in options["target_modules"] else []
+    run_command("merge", *flags, *force_flags, directory / "lora")
     expected, merged = get_weights(model.merge_and_unload()), load_file(output_path)
     torch.testing.assert_close({name: merged[name] for name in expected}, expected)
 

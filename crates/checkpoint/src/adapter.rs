@@ -112,6 +112,7 @@ fn transpose_matrix(values: &[f32], column_count: usize) -> Vec<f32> {
 }
 
 /// Row-major matrices whose product has the target's orientation.
+#[derive(PartialEq)]
 pub(crate) struct Factors {
     left: Vec<f32>,
     right: Vec<f32>,

@@ -87,6 +87,8 @@ pub(crate) struct AdapterConfig {
     alpha: ModuleSetting<f64>,
     uses_rslora: bool,
     pub fan_in_fan_out: bool,
+    /// False if the adapted model is known to have no language modeling head.
+    pub has_lm_head: bool,
 }
 
 fn is_enabled(value: &Value) -> bool {
@@ -95,6 +97,23 @@ fn is_enabled(value: &Value) -> bool {
         Value::Array(items) => !items.is_empty(),
         Value::Object(entries) => !entries.is_empty(),
         _ => true,
+    }
+}
+
+/// PEFT saves the task or, without one, the adapted model's class.
+fn has_lm_head(options: &BTreeMap<String, Value>) -> bool {
+    const CLASS_FRAGMENTS: [&str; 3] = ["LM", "Generation", "PreTraining"];
+    let task = options.get("task_type").and_then(Value::as_str);
+    let class = options.get("auto_mapping").and_then(|value| value["base_model_class"].as_str());
+    match (task, class) {
+        (Some(task), _) => task.ends_with("_LM"),
+        // Names such as `XLMRobertaModel` have a fragment, but no head.
+        (_, Some(class)) if class.ends_with("Model") => class.contains("Head"),
+        (_, Some(class)) => {
+            let task = class.rsplit("For").next().unwrap_or(class);
+            CLASS_FRAGMENTS.iter().any(|fragment| task.contains(fragment))
+        }
+        (None, None) => true,
     }
 }
 
@@ -126,6 +145,7 @@ impl AdapterConfig {
             return refuse_adapter(format!("init_lora_weights {method:?} modifies the base"));
         }
         Ok(Self {
+            has_lm_head: has_lm_head(&options.other_options),
             rank: ModuleSetting::new(options.r, options.rank_pattern)?,
             alpha: ModuleSetting::new(options.lora_alpha, options.alpha_pattern)?,
             uses_rslora: options.use_rslora,

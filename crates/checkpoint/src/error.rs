@@ -1,4 +1,7 @@
-use std::{io, path::PathBuf};
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
 
 use mergemesh_tensor::{IngestError, PayloadError};
 
@@ -41,6 +44,14 @@ impl CheckpointError {
     pub fn is_io(&self) -> bool {
         matches!(self, Self::Io(_) | Self::Unreadable { cause: IngestError::Io(_), .. })
     }
+}
+
+pub(crate) fn describe_invalid(path: &Path, cause: impl ToString) -> CheckpointError {
+    CheckpointError::InvalidFile { path: path.into(), cause: cause.to_string() }
+}
+
+pub(crate) fn describe_unreadable(path: &Path, cause: impl Into<IngestError>) -> CheckpointError {
+    CheckpointError::Unreadable { path: path.into(), cause: cause.into() }
 }
 
 /// Quotes the first `names`, and counts the rest.

@@ -6,7 +6,10 @@
 
 mod adapter;
 mod adapter_config;
+mod config;
+mod content;
 mod conversion;
+mod directory;
 mod error;
 mod module_file;
 mod names;
@@ -15,7 +18,10 @@ mod source;
 mod tensors;
 mod writer;
 
+pub use config::{FileDifference, ModelFiles};
+pub use content::check_delta_content;
 pub use conversion::{Conversion, ConversionReport};
+pub use directory::FilePaths;
 pub use error::CheckpointError;
 pub use module_file::{ModuleFile, list_module_files};
 pub use sample::{check_delta, sample_base};

@@ -19,6 +19,10 @@ pub struct ModuleFile {
     tensor_ranges: Vec<Range<u64>>,
 }
 
+pub(crate) fn format_tensor_prefix(directory: &str) -> String {
+    format!("{directory}/{MODEL_FILE_NAME}:")
+}
+
 /// Splits the name of a module's tensor into its file's name and its name in that file.
 pub(crate) fn split_tensor_name(name: &str) -> Option<(&str, &str)> {
     let (file_name, tensor_name) = name.split_once(':')?;
@@ -74,5 +78,39 @@ impl ModuleFile {
             &self.header[header_range.start as usize..header_range.end as usize],
             model_ranges.filter(|range| !range.is_empty()).collect(),
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mergemesh_tensor::Dtype;
+
+    use super::*;
+
+    #[test]
+    fn locates_every_range_of_a_module_and_ignores_unsafe_paths() {
+        let specs = [
+            ("a/model.safetensors:x", Dtype::F16),
+            ("a/model.safetensors:y", Dtype::F32),
+            ("../model.safetensors:x", Dtype::F32),
+            ("b", Dtype::F32),
+        ];
+        let specs =
+            specs.map(|(name, dtype)| TensorSpec { name: name.into(), dtype, shape: vec![3] });
+        let base = Layout::new(specs.into()).unwrap();
+        let [module] = &list_module_files(&base).unwrap()[..] else { panic!("expected 1 file") };
+        let model = base.with_metadata(&[("key", &*"value".repeat(50))].into()).unwrap();
+        let list_offsets = |name| model.find_tensor(name).unwrap().range.clone();
+        let expected: Vec<u64> = (module.header.iter().map(|&byte| byte.into()))
+            .chain(list_offsets("a/model.safetensors:y"))
+            .chain(list_offsets("a/model.safetensors:x"))
+            .collect();
+        for (start, end) in
+            (0..=module.size).flat_map(|end| (0..=end).map(move |start| (start, end)))
+        {
+            let (header, ranges) = module.locate_range(start..end, model.get_size());
+            let actual = header.iter().map(|&byte| byte.into()).chain(ranges.into_iter().flatten());
+            assert_eq!(actual.collect::<Vec<u64>>(), expected[start as usize..end as usize]);
+        }
     }
 }

@@ -7,6 +7,7 @@ use mergemesh_tensor::Layout;
 use crate::{
     CheckpointError,
     error::{Result, list_names},
+    module_file::split_tensor_name,
 };
 
 /// `torch.compile`, FSDP, activation checkpointing and PEFT insert these at any depth.
@@ -36,25 +37,49 @@ pub(crate) fn is_buffer(name: &str) -> bool {
     BUFFER_SUFFIXES.iter().any(|suffix| has_suffix(name, suffix))
 }
 
+const EMBEDDING_MODULES: [&str; 7] = [
+    "wte",
+    "shared",
+    "embed_tokens",
+    "embed_in",
+    "word_embeddings",
+    "tok_embeddings",
+    "embeddings",
+];
+const HEAD_MODULES: [&str; 7] = [
+    "lm_head",
+    "embed_out",
+    "decoder",
+    "vocab_projector",
+    "proj_out",
+    "output",
+    "output_projection",
+];
+
+fn is_weight_of(name: &str, modules: &[&str]) -> bool {
+    let module = name.strip_suffix(".weight").unwrap_or_default();
+    modules.iter().any(|suffix| has_suffix(module, suffix))
+}
+
+pub(crate) fn is_head(name: &str) -> bool {
+    is_weight_of(name, &HEAD_MODULES)
+}
+
 /// Recognizes the matrices that a model may tie: token embeddings and output projections.
 pub(crate) fn is_tieable(name: &str) -> bool {
-    const MODULES: [&str; 13] = [
-        "lm_head",
-        "wte",
-        "shared",
-        "embed_tokens",
-        "embed_in",
-        "embed_out",
-        "word_embeddings",
-        "tok_embeddings",
-        "decoder",
-        "vocab_projector",
-        "proj_out",
-        "output",
-        "output_projection",
-    ];
-    let module = name.strip_suffix(".weight").unwrap_or_default();
-    MODULES.iter().any(|suffix| has_suffix(module, suffix))
+    is_weight_of(name, &EMBEDDING_MODULES) || is_head(name)
+}
+
+/// Like [`is_tieable`], without the names that other layers have too, such as `output`.
+pub(crate) fn is_vocabulary_matrix(name: &str) -> bool {
+    is_weight_of(name, &EMBEDDING_MODULES) || is_weight_of(name, &["lm_head", "embed_out"])
+}
+
+/// Excludes what has the vocabulary's size by coincidence: numbered layers and position embeddings.
+pub(crate) fn may_be_vocabulary_matrix(name: &str) -> bool {
+    !name.split('.').any(|segment| {
+        segment.parse::<u32>().is_ok() || segment == "wpe" || segment.contains("position")
+    })
 }
 
 /// Removes what wrappers add to `names`, and renames the LayerNorm parameters of early BERT files.
@@ -66,11 +91,13 @@ pub(crate) fn normalize_names<'a>(names: impl Iterator<Item = &'a str>) -> Vec<S
             .replace("LayerNorm.beta", "LayerNorm.bias")
     };
     let mut names: Vec<String> = names.map(normalize_name).collect();
-    while let Some(prefix) = WRAPPER_PREFIXES
-        .iter()
-        .find(|prefix| !names.is_empty() && names.iter().all(|name| name.starts_with(**prefix)))
-    {
-        names.iter_mut().for_each(|name| name.replace_range(..prefix.len(), ""));
+    // No wrapper renames the tensors in a module's file.
+    let mut main_names: Vec<_> =
+        names.iter_mut().filter(|name| split_tensor_name(name).is_none()).collect();
+    while let Some(prefix) = WRAPPER_PREFIXES.iter().find(|prefix| {
+        !main_names.is_empty() && main_names.iter().all(|name| name.starts_with(**prefix))
+    }) {
+        main_names.iter_mut().for_each(|name| name.replace_range(..prefix.len(), ""));
     }
     names
 }

@@ -2,20 +2,21 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::{self, File},
+    fs::File,
     io::{self, Read, Write},
     path::{Path, PathBuf},
 };
 
-use mergemesh_api::validate_file_name;
-use mergemesh_tensor::{CheckpointReader, ChunkSource, IngestError};
+use mergemesh_tensor::{CheckpointReader, ChunkSource};
 use mergemesh_types::count_chunks;
 use serde::{Deserialize, de::DeserializeOwned};
 
 use crate::{
-    CheckpointError,
+    ModelFiles,
     adapter::is_adapter_tensor,
-    error::{Result, list_names},
+    directory::{FilePaths, list_file_names, list_model_files, list_module_directories},
+    error::{Result, describe_invalid, describe_unreadable, list_names},
+    module_file::format_tensor_prefix,
 };
 
 const WEIGHTS_NAME: &str = "model.safetensors";
@@ -29,24 +30,19 @@ const MAX_JSON_SIZE: u64 = 256 << 20;
 #[derive(Debug)]
 pub struct Source {
     pub(crate) reader: CheckpointReader,
-    shard_paths: Vec<PathBuf>,
+    /// Each file, with the prefix that its tensors' names get.
+    shards: Vec<(PathBuf, String)>,
     pub(crate) adapter_config_path: Option<PathBuf>,
-    /// The model directory, unless the path named one safetensors file.
+    /// The directory whose config describes the weights, if there is one.
     directory: Option<PathBuf>,
+    /// False if the path named one safetensors file.
+    is_whole_directory: bool,
 }
 
 #[derive(Deserialize)]
 struct ShardIndex {
     /// The shard's file name by tensor name.
     weight_map: BTreeMap<String, String>,
-}
-
-fn describe_invalid(path: &Path, cause: impl ToString) -> CheckpointError {
-    CheckpointError::InvalidFile { path: path.into(), cause: cause.to_string() }
-}
-
-fn describe_unreadable(path: &Path, cause: impl Into<IngestError>) -> CheckpointError {
-    CheckpointError::Unreadable { path: path.into(), cause: cause.into() }
 }
 
 /// Parses a UTF-8 JSON file, with or without a byte order mark.
@@ -61,14 +57,9 @@ pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
         .map_err(|cause| describe_invalid(path, cause))
 }
 
-/// Returns the sorted names in `directory`, without hidden ones such as macOS's `._*`.
-fn list_file_names(directory: &Path) -> Result<Vec<String>> {
-    let entries = fs::read_dir(directory).and_then(Iterator::collect::<io::Result<Vec<_>>>);
-    let entries = entries.map_err(|cause| describe_unreadable(directory, cause))?;
-    let names = entries.iter().filter_map(|entry| entry.file_name().into_string().ok());
-    let mut names: Vec<_> = names.filter(|name| !name.starts_with('.')).collect();
-    names.sort();
-    Ok(names)
+fn has_weights(directory: &Path) -> Result<bool> {
+    let names = list_file_names(directory)?;
+    Ok(names.iter().any(|name| name.ends_with(".safetensors") || name.starts_with("pytorch_model")))
 }
 
 /// Returns the weights file or the shard index of a model directory.
@@ -143,29 +134,63 @@ fn open_index(path: &Path) -> Result<(CheckpointReader, Vec<PathBuf>)> {
     Ok((reader, shard_paths))
 }
 
+/// Opens a safetensors file or a shard index.
+fn open_weights(path: &Path) -> Result<(CheckpointReader, Vec<PathBuf>)> {
+    let file_name = path.file_name().unwrap_or_default().to_string_lossy();
+    if file_name.ends_with(INDEX_SUFFIX) {
+        open_index(path)
+    } else if is_numbered_shard(&file_name) {
+        let cause = "this is one shard of a model; pass its directory or its shard index";
+        Err(describe_invalid(path, cause))
+    } else {
+        let shard_paths = vec![path.to_owned()];
+        Ok((open_shards(path, &shard_paths)?, shard_paths))
+    }
+}
+
+/// Returns the weight files of the modules in `root`, each with the prefix of its tensors' names.
+fn list_module_shards(root: &Path) -> Result<Vec<(PathBuf, String)>> {
+    let mut shards = Vec::new();
+    for name in list_module_directories(root)? {
+        if has_weights(&root.join(&name))? {
+            let (_, paths) = open_weights(&find_weights(&root.join(&name))?)?;
+            shards.extend(paths.into_iter().map(|path| (path, format_tensor_prefix(&name))));
+        }
+    }
+    Ok(shards)
+}
+
 impl Source {
     pub fn open(path: &Path) -> Result<Self> {
-        let weights_path = if path.is_dir() { find_weights(path)? } else { path.to_owned() };
-        let file_name = weights_path.file_name().unwrap_or_default().to_string_lossy();
-        let is_index = file_name.ends_with(INDEX_SUFFIX);
-        let (reader, shard_paths) = if is_index {
-            open_index(&weights_path)?
-        } else if is_numbered_shard(&file_name) {
-            let cause = "this is one shard of a model; pass its directory or its shard index";
-            return Err(describe_invalid(&weights_path, cause));
-        } else {
-            let shard_paths = vec![weights_path.clone()];
-            (open_shards(&weights_path, &shard_paths)?, shard_paths)
+        let is_whole_directory = path.is_dir() || path.to_string_lossy().ends_with(INDEX_SUFFIX);
+        let root =
+            match std::path::absolute(path).map_err(|cause| describe_unreadable(path, cause))? {
+                root if path.is_dir() => root,
+                file_path => file_path.with_file_name(""),
+            };
+        let mut shards = if is_whole_directory { list_module_shards(&root)? } else { Vec::new() };
+        let (has_modules, mut main_reader) = (!shards.is_empty(), None);
+        if !path.is_dir() || !has_modules || has_weights(path)? {
+            let weights_path = if path.is_dir() { find_weights(path)? } else { path.to_owned() };
+            let (reader, paths) = open_weights(&weights_path)?;
+            shards.extend(paths.into_iter().map(|path| (path, String::new())));
+            main_reader = Some(reader);
+        }
+        let reader = match main_reader.filter(|_| !has_modules) {
+            Some(reader) => reader,
+            None => CheckpointReader::open_with_prefixes(&shards)
+                .map_err(|cause| describe_unreadable(path, cause))?,
         };
-        let tensors = reader.get_layout().get_tensors();
-        let is_adapter = file_name == ADAPTER_WEIGHTS_NAME
-            || tensors.iter().any(|tensor| is_adapter_tensor(&tensor.name));
-        let adapter_config_path =
-            is_adapter.then(|| weights_path.with_file_name(ADAPTER_CONFIG_NAME));
-        let directory = (is_index || path.is_dir())
-            .then(|| std::path::absolute(&weights_path).map(|path| path.with_file_name("")))
-            .transpose()?;
-        Ok(Self { reader, shard_paths, adapter_config_path, directory })
+        let is_adapter = shards.iter().any(|(path, _)| path.ends_with(ADAPTER_WEIGHTS_NAME))
+            || reader.get_layout().get_tensors().iter().any(|t| is_adapter_tensor(&t.name));
+        let has_config = is_whole_directory || is_adapter || path.ends_with(WEIGHTS_NAME);
+        Ok(Self {
+            reader,
+            shards,
+            adapter_config_path: is_adapter.then(|| root.join(ADAPTER_CONFIG_NAME)),
+            directory: has_config.then_some(root),
+            is_whole_directory,
+        })
     }
 
     /// Opens a model that can be the base of a pool, which an adapter cannot.
@@ -181,8 +206,14 @@ impl Source {
         self.adapter_config_path.is_some()
     }
 
-    pub fn get_shard_paths(&self) -> &[PathBuf] {
-        &self.shard_paths
+    /// Returns every file that holds tensors.
+    pub fn list_shard_paths(&self) -> Vec<PathBuf> {
+        self.shards.iter().map(|(path, _)| path.clone()).collect()
+    }
+
+    /// Returns whether some tensors have other names than in their files.
+    pub fn has_modules(&self) -> bool {
+        self.shards.iter().any(|(_, prefix)| !prefix.is_empty())
     }
 
     pub fn get_reader(&self) -> &CheckpointReader {
@@ -190,11 +221,14 @@ impl Source {
     }
 
     /// Returns the config and tokenizer files of a model directory.
-    pub fn list_model_files(&self) -> Result<Vec<PathBuf>> {
-        let Some(directory) = &self.directory else { return Ok(Vec::new()) };
-        let names = list_file_names(directory)?.into_iter();
-        let names = names.filter(|name| validate_file_name(name).is_ok());
-        Ok(names.map(|name| directory.join(name)).collect())
+    pub fn list_model_files(&self) -> Result<FilePaths> {
+        let directory = self.directory.as_deref().filter(|_| self.is_whole_directory);
+        directory.map_or(Ok(FilePaths::new()), list_model_files)
+    }
+
+    /// Reads the config and tokenizer files, also those beside a file with a conventional name.
+    pub fn read_model_files(&self) -> Result<ModelFiles> {
+        ModelFiles::read(&self.directory.as_deref().map_or(Ok(FilePaths::new()), list_model_files)?)
     }
 
     /// Writes all shards as one file in canonical form.

@@ -6,6 +6,25 @@ use mergemesh_tensor::{CheckpointReader, FloatDtype, Tensor};
 
 const BLOCK_ELEMENT_COUNT: u64 = 1 << 16;
 
+/// Yields the bytes of the tensor at `index`, in blocks of whole elements.
+pub(crate) fn iter_byte_blocks(
+    reader: &CheckpointReader,
+    index: usize,
+) -> impl Iterator<Item = io::Result<Vec<u8>>> {
+    let tensor = &reader.get_layout().get_tensors()[index];
+    let size = tensor.dtype.get_size() as u64;
+    iter_blocks(tensor).map(move |block| {
+        let mut bytes = vec![0; ((block.end - block.start) * size) as usize];
+        reader.read_tensor_bytes(index, block.start * size, &mut bytes).map(|()| bytes)
+    })
+}
+
+fn iter_blocks(tensor: &Tensor) -> impl Iterator<Item = Range<u64>> + use<> {
+    let count = tensor.count_elements();
+    let starts = (0..count).step_by(BLOCK_ELEMENT_COUNT as usize);
+    starts.map(move |start| start..count.min(start + BLOCK_ELEMENT_COUNT))
+}
+
 /// A float tensor of a checkpoint.
 #[derive(Clone, Copy)]
 pub(crate) struct FloatTensor<'a> {
@@ -31,9 +50,7 @@ impl<'a> FloatTensor<'a> {
     }
 
     pub fn iter_blocks(&self) -> impl Iterator<Item = Range<u64>> + use<> {
-        let count = self.tensor.count_elements();
-        let starts = (0..count).step_by(BLOCK_ELEMENT_COUNT as usize);
-        starts.map(move |start| start..count.min(start + BLOCK_ELEMENT_COUNT))
+        iter_blocks(self.tensor)
     }
 
     /// Returns whether this tensor is `original` rounded to this tensor's dtype. It stops at the

@@ -52,7 +52,8 @@ fn convert_directory(base: Tensors, input: &TempDir) -> Result<(Delta, Conversio
     let path = base_directory.path().join("delta.safetensors");
     let write_delta = || {
         let source = Source::open(input.path())?;
-        let conversion = Conversion::new(base.get_reader(), &source)?;
+        let conversion = Conversion::new(base.get_reader(), &base.read_model_files()?, &source)?;
+        conversion.check_compatibility()?;
         conversion.check_plausibility()?;
         conversion.write_delta(&File::create(&path).unwrap())
     };
@@ -138,6 +139,7 @@ fn reports_buffers_and_missing_tensors() {
         unchanged_count: 1,
         missing_tensors: vec!["c".into()],
         ignored_tensors: vec!["rotary.inv_freq".into()],
+        file_differences: Vec::new(),
     };
     assert_eq!(report, expected);
 }

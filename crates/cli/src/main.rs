@@ -6,6 +6,7 @@ mod credentials;
 mod defects;
 mod demo;
 mod merge;
+mod module_files;
 mod node;
 mod output;
 mod prepare;

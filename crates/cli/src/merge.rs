@@ -7,7 +7,9 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use mergemesh_checkpoint::{CheckpointError, Source, check_delta, read_json_file, sample_base};
+use mergemesh_checkpoint::{
+    CheckpointError, Source, check_delta, check_delta_content, read_json_file, sample_base,
+};
 use mergemesh_merge::{
     CheckpointPaths, DeltaFile, Manifest, OfflineMerge, Recipe, RecipeOptions, merge_files,
     merge_locked_files,
@@ -16,6 +18,7 @@ use mergemesh_types::Weight;
 use serde_json::json;
 
 use crate::{
+    module_files::write_module_files,
     output::{Output, format_fields},
     prepare::{InputArguments, PayloadFile},
     recipe::RecipeArguments,
@@ -52,7 +55,7 @@ pub fn run_merge(arguments: MergeArguments, output: Output) -> Result<()> {
     let base = Source::open_base(&base)?;
     let inputs = thread_pool
         .install(|| prepare_inputs(&base, &deltas, input, lockfile.is_some(), &output_path))?;
-    let base = CheckpointPaths(base.get_shard_paths().to_vec());
+    let (base, _joined_base) = list_merge_paths(&base, &output_path)?;
     let deltas = inputs.iter().map(|input| input.delta_paths.clone());
     let OfflineMerge { manifest, skipped_deltas } = match lockfile {
         Some(path) => {
@@ -72,6 +75,7 @@ pub fn run_merge(arguments: MergeArguments, output: Output) -> Result<()> {
             merge_files(&recipe.into(), &base, &deltas, thread_count, &output_path)?
         }
     };
+    write_module_files(&output_path)?;
     let mut rows = format_fields!(
         "set digest" => manifest.set_digest,
         "model hash" => manifest.model_hash,
@@ -87,16 +91,57 @@ pub fn run_merge(arguments: MergeArguments, output: Output) -> Result<()> {
             format_fields!("skipped" => format!("{path} (duplicate, or not in the lockfile)")),
         );
     }
+    let mut file_differences = serde_json::Map::new();
+    for MergeInput { path, generated_file, .. } in &inputs {
+        let report = generated_file.as_ref().and_then(|file| file.report.as_ref());
+        let Some(report) = report.filter(|report| !report.file_differences.is_empty()) else {
+            continue;
+        };
+        for difference in &report.file_differences {
+            rows.extend(
+                format_fields!("not adopted" => format!("{}: {difference}", path.display())),
+            );
+        }
+        file_differences.insert(path.display().to_string(), json!(report.file_differences));
+    }
     // The JSON is itself a lockfile.
     let mut value = json!(manifest);
     value["skipped_deltas"] = skipped_deltas.into();
+    if !file_differences.is_empty() {
+        value["file_differences"] = file_differences.into();
+    }
     output.print_result(&value, rows)
 }
 
 struct MergeInput<'a> {
     path: &'a Path,
     delta_paths: CheckpointPaths,
-    _converted_file: Option<PayloadFile>,
+    generated_file: Option<PayloadFile>,
+}
+
+/// The merge sees only a generated file, so it cannot protect the original.
+fn check_output_differs(source: &Source, output_path: &Path) -> Result<()> {
+    let Ok(output_path) = output_path.canonicalize() else { return Ok(()) };
+    for path in source.list_shard_paths() {
+        ensure!(
+            path.canonicalize().ok().as_ref() != Some(&output_path),
+            "the output is also the input {path:?}; choose another output path"
+        );
+    }
+    Ok(())
+}
+
+/// Returns files that hold the tensors of `source` under their names in a pool.
+fn list_merge_paths(
+    source: &Source,
+    output_path: &Path,
+) -> Result<(CheckpointPaths, Option<PayloadFile>)> {
+    if !source.has_modules() {
+        return Ok((CheckpointPaths(source.list_shard_paths()), None));
+    }
+    check_output_differs(source, output_path)?;
+    let file = PayloadFile::join_shards(source)?;
+    Ok((CheckpointPaths(vec![file.path.clone()]), Some(file)))
 }
 
 fn prepare_inputs<'a>(
@@ -107,36 +152,30 @@ fn prepare_inputs<'a>(
     output_path: &Path,
 ) -> Result<Vec<MergeInput<'a>>> {
     let sample = sample_base(base.get_reader(), base.get_reader().get_layout())?;
-    let output_path = output_path.canonicalize().ok();
+    let base_files = base.read_model_files()?;
     let prepare_input = |path: &'a PathBuf| -> Result<_> {
         let source = Source::open(path)?;
-        let mut delta_paths = source.get_shard_paths().to_vec();
-        let mut converted_file = None;
         if arguments.needs_conversion(&source) {
-            // The merge sees only the converted file, so it cannot protect the original.
-            let is_output =
-                |shard: &PathBuf| output_path.is_some() && shard.canonicalize().ok() == output_path;
-            ensure!(
-                !delta_paths.iter().any(is_output),
-                "the output is also the input {path:?}; choose another output path"
-            );
+            check_output_differs(&source, output_path)?;
             // A version may mix checkpoints and deltas. The lockfile's hashes reject a wrong guess.
             let is_delta = |error: &anyhow::Error| {
                 matches!(error.downcast_ref(), Some(CheckpointError::NotACheckpoint(_)))
             };
-            match arguments.convert_source(&source, base.get_reader()) {
-                Ok(file) => delta_paths = vec![converted_file.insert(file).path.clone()],
+            match arguments.convert_source(&source, base.get_reader(), &base_files, has_lockfile) {
+                Ok(file) => {
+                    let delta_paths = CheckpointPaths(vec![file.path.clone()]);
+                    return Ok(MergeInput { path, delta_paths, generated_file: Some(file) });
+                }
                 Err(error) if has_lockfile && is_delta(&error) => {}
                 Err(error) => return Err(error.context(format!("cannot convert {path:?}"))),
             }
         } else if !arguments.force && !has_lockfile {
-            check_delta(&source, &sample).with_context(|| format!("{path:?}"))?;
+            check_delta(&source, &sample)
+                .and_then(|()| check_delta_content(&source, base.get_reader().get_layout()))
+                .with_context(|| format!("{path:?}"))?;
         }
-        Ok(MergeInput {
-            path,
-            delta_paths: CheckpointPaths(delta_paths),
-            _converted_file: converted_file,
-        })
+        let (delta_paths, generated_file) = list_merge_paths(&source, output_path)?;
+        Ok(MergeInput { path, delta_paths, generated_file })
     };
     paths.iter().map(prepare_input).collect()
 }

@@ -10,7 +10,9 @@ use std::{
 use anyhow::{Context, Result};
 use clap::Args;
 use mergemesh_api::PoolAddress;
-use mergemesh_checkpoint::{Conversion, ConversionReport, Source, check_delta};
+use mergemesh_checkpoint::{
+    Conversion, ConversionReport, ModelFiles, Source, check_delta, check_delta_content,
+};
 use mergemesh_client::Client;
 use mergemesh_tensor::CheckpointReader;
 
@@ -21,7 +23,8 @@ pub struct InputArguments {
     /// The input is a fine-tuned checkpoint: subtract the base. An adapter needs no flag
     #[arg(long)]
     pub checkpoint: bool,
-    /// Accept a delta that looks like a checkpoint, or a checkpoint that is far from the base
+    /// Accept a delta that looks like a checkpoint, a checkpoint that is far from the base, and an
+    /// input with another architecture or with embeddings that the base ties and it does not
     #[arg(long)]
     pub force: bool,
 }
@@ -57,7 +60,9 @@ impl PayloadFile {
 
     /// Returns the tensors of `source` unchanged, with its shards joined.
     pub fn join_shards(source: &Source) -> Result<Self> {
-        if let [path] = source.get_shard_paths() {
+        if let [path] = &source.list_shard_paths()[..]
+            && !source.has_modules()
+        {
             return Ok(Self { path: path.clone(), report: None, _unnamed_file: None });
         }
         Self::generate(|mut file| {
@@ -82,6 +87,9 @@ impl PayloadFile {
         if let Some(names) = describe_names(&report.ignored_tensors) {
             rows.extend(format_fields!("ignored" => names));
         }
+        for difference in &report.file_differences {
+            rows.extend(format_fields!("not adopted" => difference));
+        }
         rows
     }
 }
@@ -91,13 +99,27 @@ impl InputArguments {
         self.checkpoint || source.is_adapter()
     }
 
-    /// Writes the delta between `base` and the checkpoint or adapter `source`.
-    pub fn convert_source(self, source: &Source, base: &CheckpointReader) -> Result<PayloadFile> {
-        let conversion = Conversion::new(base, source)?;
+    /// Writes the delta between `base` and the checkpoint or adapter `source`. If `is_locked`, a
+    /// lockfile's hashes decide whether it is the expected one.
+    pub fn convert_source(
+        self,
+        source: &Source,
+        base: &CheckpointReader,
+        base_files: &ModelFiles,
+        is_locked: bool,
+    ) -> Result<PayloadFile> {
+        let conversion = Conversion::new(base, base_files, source)?;
         if !self.force {
             conversion.check_plausibility()?;
         }
-        PayloadFile::generate(|file| Ok(Some(conversion.write_delta(file)?)))
+        if !self.force && !is_locked {
+            conversion.check_compatibility()?;
+        }
+        let payload = PayloadFile::generate(|file| Ok(Some(conversion.write_delta(file)?)))?;
+        if !is_locked {
+            check_delta_content(&Source::open(&payload.path)?, base.get_layout())?;
+        }
+        Ok(payload)
     }
 
     /// Returns the delta that pushing `path` to `pool` uploads.
@@ -109,9 +131,14 @@ impl InputArguments {
     ) -> Result<PayloadFile> {
         let source = Source::open(path)?;
         if self.needs_conversion(&source) {
-            let base_path =
-                client.fetch_base(pool, &create_cache_directory()?.join("bases")).await?;
-            return self.convert_source(&source, &CheckpointReader::open(&[base_path])?);
+            let cache_directory = create_cache_directory()?;
+            let base_path = client.fetch_base(pool, &cache_directory.join("bases")).await?;
+            let base_files = {
+                let (directory, paths) = (tempfile::tempdir()?, source.list_model_files()?);
+                ModelFiles::read(&client.fetch_files(pool, &paths, directory.path()).await?)?
+            };
+            let base = CheckpointReader::open(&[base_path])?;
+            return self.convert_source(&source, &base, &base_files, false);
         }
         if !self.force {
             check_delta(&source, &client.get_base_sample(pool).await?)?;

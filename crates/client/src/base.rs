@@ -1,6 +1,7 @@
 //! A pool's base, and its config and tokenizer files.
 
 use std::{
+    collections::BTreeMap,
     fs::File,
     io,
     path::{Path, PathBuf},
@@ -15,15 +16,13 @@ use tempfile::NamedTempFile;
 
 use crate::{Client, ClientError, failover::Operation, requests::NO_QUERY, transfer::Transfer};
 
-fn create_archive(paths: &[PathBuf]) -> Result<NamedTempFile, ClientError> {
+fn create_archive(paths: &BTreeMap<String, PathBuf>) -> Result<NamedTempFile, ClientError> {
     let create_write_error = |error| ClientError::WriteFile(std::env::temp_dir(), error);
     let mut builder = tar::Builder::new(NamedTempFile::new().map_err(create_write_error)?);
     builder.sparse(false);
-    for path in paths {
+    for (name, path) in paths {
         File::open(path)
-            .and_then(|mut file| {
-                builder.append_file(path.file_name().unwrap_or_default(), &mut file)
-            })
+            .and_then(|mut file| builder.append_file(name, &mut file))
             .map_err(|error| ClientError::ReadFile(path.clone(), error))?;
     }
     builder.into_inner().map_err(create_write_error)
@@ -79,11 +78,11 @@ impl Client {
         self.get_json(&["pools", &pool.to_string(), "base", "sample"]).await
     }
 
-    /// Stores the config and tokenizer files at `paths`, under their file names.
+    /// Stores the config and tokenizer files at `paths`, which is keyed by their names.
     pub async fn store_files(
         &self,
         pool: &PoolAddress,
-        paths: &[PathBuf],
+        paths: &BTreeMap<String, PathBuf>,
     ) -> Result<FilesStored, ClientError> {
         let (archive, segments) = (create_archive(paths)?, ["pools", &pool.to_string(), "files"]);
         let operation = Operation::IdempotentWrite;
@@ -101,12 +100,43 @@ impl Client {
         directory: &Path,
     ) -> Result<Vec<FileEntry>, ClientError> {
         let files = self.list_files(pool).await?;
-        for FileEntry { name, hash, .. } in &files {
-            // The name comes from the network, and becomes a path.
-            validate_file_name(name)?;
-            let segments = ["pools", &pool.to_string(), "files", name];
-            self.update_file(&segments, *hash, &directory.join(name)).await?;
+        for file in &files {
+            self.download_file(pool, file, directory).await?;
         }
         Ok(files)
+    }
+
+    /// Returns the path of a verified copy of each of the pool's files: the one in `local_paths` if
+    /// it is identical, and otherwise a download in `directory`.
+    pub async fn fetch_files(
+        &self,
+        pool: &PoolAddress,
+        local_paths: &BTreeMap<String, PathBuf>,
+        directory: &Path,
+    ) -> Result<BTreeMap<String, PathBuf>, ClientError> {
+        let mut paths = BTreeMap::new();
+        for file in self.list_files(pool).await? {
+            let path = match local_paths.get(&file.name) {
+                Some(path) if has_hash(path, file.hash).await => path.clone(),
+                _ => self.download_file(pool, &file, directory).await?,
+            };
+            paths.insert(file.name, path);
+        }
+        Ok(paths)
+    }
+
+    async fn download_file(
+        &self,
+        pool: &PoolAddress,
+        FileEntry { name, hash, .. }: &FileEntry,
+        directory: &Path,
+    ) -> Result<PathBuf, ClientError> {
+        // The name comes from the network, and becomes a path.
+        validate_file_name(name)?;
+        let (pool, path) = (pool.to_string(), directory.join(name));
+        let segments: Vec<_> =
+            ["pools", &pool, "files"].into_iter().chain(name.split('/')).collect();
+        self.update_file(&segments, *hash, &path).await?;
+        Ok(path)
     }
 }

@@ -33,8 +33,25 @@ pub struct CheckpointLayout {
 
 impl CheckpointReader {
     pub fn open(shard_paths: &[impl AsRef<Path>]) -> Result<Self, IngestError> {
-        let shards = shard_paths.iter().map(File::open).collect::<io::Result<Vec<_>>>()?;
-        let headers = shards.iter().map(read_file_header).collect::<Result<Vec<_>, _>>()?;
+        Self::open_with_prefixes(&Vec::from_iter(shard_paths.iter().map(|path| (path, ""))))
+    }
+
+    /// Prepends a prefix to the tensor names of each file. A file with a prefix supersedes the
+    /// tensors that have this prefix in a file without one.
+    pub fn open_with_prefixes(
+        files: &[(impl AsRef<Path>, impl AsRef<str>)],
+    ) -> Result<Self, IngestError> {
+        let shards =
+            files.iter().map(|(path, _)| File::open(path)).collect::<io::Result<Vec<_>>>()?;
+        let mut headers = shards.iter().map(read_file_header).collect::<Result<Vec<_>, _>>()?;
+        let iter_prefixes = || files.iter().map(|(_, prefix)| prefix.as_ref());
+        let prefixes: Vec<_> = iter_prefixes().filter(|prefix| !prefix.is_empty()).collect();
+        for (header, prefix) in headers.iter_mut().zip(iter_prefixes()) {
+            header.tensors.retain_mut(|(spec, _)| {
+                spec.name.insert_str(0, prefix);
+                !prefix.is_empty() || !prefixes.iter().any(|other| spec.name.starts_with(other))
+            });
+        }
         let tensors = headers.iter().flat_map(|header| &header.tensors);
         let layout = Layout::new(tensors.map(|(spec, _)| spec.clone()).collect())?;
         let mut locations = vec![(0, 0); layout.get_tensors().len()];

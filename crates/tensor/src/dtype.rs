@@ -71,6 +71,14 @@ impl Dtype {
             _ => None,
         }
     }
+
+    /// Returns whether any of the whole elements in `bytes` is neither 0 nor -0.
+    pub fn has_nonzero_element(self, bytes: &[u8]) -> bool {
+        match self.to_float() {
+            Some(dtype) => dtype.find_element_above(bytes, 0).is_some(),
+            None => bytes.iter().any(|byte| *byte != 0),
+        }
+    }
 }
 
 impl fmt::Display for Dtype {

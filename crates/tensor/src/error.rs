@@ -52,6 +52,16 @@ pub enum PayloadError {
          its delta must be F32, F16 or BF16"
     )]
     IntegerDelta { name: String, dtype: Dtype, base_dtype: Dtype },
+    #[error(
+        "tensor {name:?} has quantized weights ({dtype}) that differ from the base's, and integers \
+         are not merged; dequantize the base and the fine-tuned model to F32, F16 or BF16"
+    )]
+    Quantized { name: String, dtype: Dtype },
+    #[error(
+        "every merged element of the delta is zero, as in an untrained adapter, so it would only \
+         dilute the other contributions"
+    )]
+    ZeroDelta,
     #[error("tensor {name:?} holds {} at index {index}; a delta must be finite", describe_non_finite(*value))]
     NonFinite { name: String, index: u64, value: f32 },
     #[error(

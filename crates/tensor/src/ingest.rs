@@ -87,11 +87,14 @@ impl Ingest {
         body.feed(bytes, write).inspect_err(|_| self.has_failed = true)
     }
 
-    /// Ends the input, and fails if it is truncated.
+    /// Ends the input, and fails if it is truncated or a delta that changes nothing.
     pub fn finish(self) -> Result<Arc<Layout>, IngestError> {
         self.check_not_failed()?;
         let body = self.body.ok_or_else(|| self.header.describe_truncation())?;
         body.file_header.check_file_size(body.file_offset)?;
+        if body.validator.is_some_and(|validator| !validator.has_change) {
+            return Err(PayloadError::ZeroDelta.into());
+        }
         Ok(body.layout)
     }
 
@@ -122,7 +125,10 @@ impl Ingest {
             file_offset: file_header.data_start,
             file_index: 0,
             file_header,
-            validator: self.delta.as_ref().map(|&(_, weight)| ElementValidator::new(weight)),
+            validator: self
+                .delta
+                .as_ref()
+                .map(|(base, weight)| ElementValidator::new(base.clone(), *weight)),
         })
     }
 }
@@ -160,22 +166,25 @@ impl Body {
     }
 }
 
-/// Refuses a delta's NaNs, infinities and oversized terms.
+/// Refuses a delta's NaNs, infinities, oversized terms and changes of quantized weights.
 struct ElementValidator {
+    base: Arc<Layout>,
+    /// Whether an element that a merge uses was not zero.
+    has_change: bool,
     weight: Weight,
     /// The largest accepted magnitude bits, indexed by [`FloatDtype`].
     max_bits: [u32; 3],
     /// The bytes so far of an element that continues in the next piece.
-    partial_element: [u8; 4],
+    partial_element: [u8; 8],
 }
 
 impl ElementValidator {
-    fn new(weight: Weight) -> Self {
+    fn new(base: Arc<Layout>, weight: Weight) -> Self {
         let mut max_bits = [0; 3];
         for dtype in [FloatDtype::F32, FloatDtype::BF16, FloatDtype::F16] {
             max_bits[dtype as usize] = dtype.find_max_accepted_bits(weight);
         }
-        Self { weight, max_bits, partial_element: [0; 4] }
+        Self { base, has_change: false, weight, max_bits, partial_element: [0; 8] }
     }
 
     /// Validates `piece`, which starts `offset` bytes into `tensor` and follows the previous piece.
@@ -185,9 +194,15 @@ impl ElementValidator {
         offset: u64,
         mut piece: &[u8],
     ) -> Result<(), PayloadError> {
-        let Some(dtype) = tensor.dtype.to_float() else { return Ok(()) };
-        let size = dtype.get_size();
-        let validate_elements = |first_index: u64, bytes: &[u8]| {
+        let base = self.base.find_tensor(&tensor.name).expect("the header has been matched");
+        let size = tensor.dtype.get_size();
+        let mut validate_elements = |first_index: u64, bytes: &[u8]| {
+            if base.is_quantized() && tensor.dtype.has_nonzero_element(bytes) {
+                return Err(PayloadError::Quantized { name: base.name.clone(), dtype: base.dtype });
+            }
+            let Some(dtype) = tensor.dtype.to_float() else { return Ok(()) };
+            self.has_change = self.has_change
+                || base.dtype.to_float().is_some() && tensor.dtype.has_nonzero_element(bytes);
             let Some(index) = dtype.find_element_above(bytes, self.max_bits[dtype as usize]) else {
                 return Ok(());
             };

@@ -58,6 +58,14 @@ impl Tensor {
     pub fn count_elements(&self) -> u64 {
         (self.range.end - self.range.start) / self.dtype.get_size() as u64
     }
+
+    /// Recognizes a matrix of integer weights. The integer buffers of other models are I64 or BOOL,
+    /// vectors, or masks with a first dimension of 1.
+    pub fn is_quantized(&self) -> bool {
+        self.dtype.to_float().is_none()
+            && !["BOOL", "I64", "U64"].contains(&self.dtype.get_name())
+            && matches!(self.shape[..], [row_count, _, ..] if row_count > 1)
+    }
 }
 
 /// Describes a safetensors file in canonical form. No element crosses a chunk boundary.

@@ -17,6 +17,7 @@ from mergemesh._errors import (
 from mergemesh._results import (
     ConflictingFiles,
     Contribution,
+    FileDifference,
     Pin,
     Pool,
     PoolInfo,
@@ -34,6 +35,7 @@ __all__ = [
     "ConflictError",
     "ConflictingFiles",
     "Contribution",
+    "FileDifference",
     "IncompleteError",
     "InvalidInputError",
     "MergemeshError",

@@ -1,4 +1,5 @@
 import os
+import warnings
 from collections.abc import Generator, Sequence
 from contextlib import closing
 from pathlib import Path
@@ -17,7 +18,7 @@ from mergemesh._results import (
     Version,
     VersionEvent,
 )
-from mergemesh._state_dict import StrPath, Tensors, provide_path
+from mergemesh._state_dict import PeftModel, StrPath, Tensors, provide_path
 
 WaitScope: TypeAlias = Literal["node", "fleet"]
 
@@ -96,7 +97,7 @@ class Client:
     def push(
         self,
         pool: str,
-        tensors: Tensors,
+        tensors: Tensors | PeftModel,
         *,
         checkpoint: bool = False,
         weight: float | None = None,
@@ -124,7 +125,11 @@ class Client:
                 force=force,
                 wait=wait,
             )
-        return PushResult.from_json(result)
+        pushed = PushResult.from_json(result)
+        for difference in pushed.file_differences:
+            message = f"the pool does not adopt {difference.file}: {difference.description}"
+            warnings.warn(message, stacklevel=2)
+        return pushed
 
     def retract(self, pool: str, contribution_id: str, *, wait: WaitScope | None = None) -> None:
         """Remove a contribution. It returns once the retraction is durable on 3 nodes."""

@@ -67,12 +67,28 @@ class RestoredPool(_Result):
 
 
 @dataclass(frozen=True)
+class FileDifference(_Result):
+    """A config or tokenizer file of a pushed model that differs from the pool's."""
+
+    file: str
+    description: str
+    changes_architecture: bool
+
+
+@dataclass(frozen=True)
 class PushResult(_Result):
     contribution_id: str
     payload_hash: str
     revision: int
     duplicate: bool
     replicas: list[str]
+    file_differences: list[FileDifference]
+
+    @classmethod
+    def from_json(cls, values: Mapping[str, Any]) -> Self:
+        entries = (values["conversion"] or {}).get("file_differences", [])
+        differences = [FileDifference.from_json(entry) for entry in entries]
+        return super().from_json({**values, "file_differences": differences})
 
 
 @dataclass(frozen=True)

@@ -1,4 +1,4 @@
-"""Saves a state dict as a safetensors file. It imports torch and numpy only to use their values."""
+"""Saves a state dict or a PEFT model. It imports torch and numpy only to use their values."""
 
 import os
 import sys
@@ -6,13 +6,31 @@ import tempfile
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any, TypeAlias
+from typing import Any, Protocol, TypeAlias
 
 from mergemesh._errors import InvalidInputError
 
 StrPath: TypeAlias = str | os.PathLike[str]
 Tensors: TypeAlias = StrPath | Mapping[str, Any]
 """A path, or a state dict of torch tensors or of numpy arrays."""
+
+
+class PeftModel(Protocol):
+    """The part of `peft.PeftModel` that saves an adapter."""
+
+    @property
+    def active_adapters(self) -> list[str]: ...
+
+    def save_pretrained(self, save_directory: str, *, selected_adapters: list[str]) -> None: ...
+
+
+def _save_adapter(model: PeftModel, directory: str) -> Path:
+    names = list(model.active_adapters)
+    if len(names) != 1:
+        message = f"the model has {len(names)} active adapters {names}; select one with set_adapter"
+        raise InvalidInputError("invalid_payload", message)
+    model.save_pretrained(directory, selected_adapters=names)
+    return Path(directory, "" if names == ["default"] else names[0])
 
 
 def _has_only_instances(state_dict: Mapping[str, Any], module_name: str, type_name: str) -> bool:
@@ -42,24 +60,33 @@ def _save_numpy_arrays(state_dict: Mapping[str, Any], path: Path) -> None:
     save_file({name: numpy.asarray(value, order="C") for name, value in state_dict.items()}, path)
 
 
-@contextmanager
-def provide_path(tensors: Tensors) -> Iterator[str]:
-    """Yield `tensors` if it is a path, and otherwise a temporary file with the state dict."""
-    if not isinstance(tensors, Mapping):
-        yield os.fspath(tensors)
-        return
-    if not tensors:
+def _save_state_dict(state_dict: Mapping[str, Any], directory: str) -> Path:
+    if not state_dict:
         raise InvalidInputError("invalid_payload", "the state dict is empty")
-    if _has_only_instances(tensors, "torch", "Tensor"):
-        save_tensors = _save_torch_tensors
-    elif _has_only_instances(tensors, "numpy", "ndarray"):
-        save_tensors = _save_numpy_arrays
+    path = Path(directory, "state_dict.safetensors")
+    if _has_only_instances(state_dict, "torch", "Tensor"):
+        _save_torch_tensors(state_dict, path)
+    elif _has_only_instances(state_dict, "numpy", "ndarray"):
+        _save_numpy_arrays(state_dict, path)
     else:
-        name_by_type = {type(value).__name__: name for name, value in tensors.items()}
+        name_by_type = {type(value).__name__: name for name, value in state_dict.items()}
         found = ", ".join(f"{type_name} at {name!r}" for type_name, name in name_by_type.items())
         message = f"expected only torch tensors or only numpy arrays, got {found}"
         raise InvalidInputError("invalid_payload", message)
+    return path
+
+
+@contextmanager
+def provide_path(tensors: Tensors | PeftModel) -> Iterator[str]:
+    """Yield `tensors` if it is a path, and otherwise the path of a temporary copy."""
+    if isinstance(tensors, str | os.PathLike):
+        yield os.fspath(tensors)
+        return
     with tempfile.TemporaryDirectory(prefix="mergemesh-") as directory:
-        path = Path(directory, "state_dict.safetensors")
-        save_tensors(tensors, path)
-        yield str(path)
+        if isinstance(tensors, Mapping):
+            yield str(_save_state_dict(tensors, directory))
+        elif hasattr(tensors, "merge_and_unload"):
+            yield str(_save_adapter(tensors, directory))
+        else:
+            message = f"expected a path, a state dict or a PeftModel, got {type(tensors).__name__}"
+            raise InvalidInputError("invalid_payload", message)

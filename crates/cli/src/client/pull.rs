@@ -13,6 +13,7 @@ use super::{
     prefix::{resolve_contribution, resolve_pool, resolve_version},
 };
 use crate::{
+    module_files::write_module_files,
     output::{Output, format_fields, write_json_file},
     process::run_until_terminated,
 };
@@ -99,6 +100,7 @@ pub async fn pull_model(client: &Client, arguments: PullArguments, output: Outpu
         Ok(model)
     })
     .await?;
+    write_module_files(&path)?;
     let mut value = json!(model);
     value["output"] = path.to_string_lossy().into();
     let mut rows = format_fields!(

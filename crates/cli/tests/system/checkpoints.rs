@@ -172,6 +172,33 @@ fn answers_hub_requests_with_commits_and_error_codes() {
 }
 
 #[test]
+fn refuses_a_delta_of_zeros_through_http_and_offline() {
+    let cluster = TestCluster::start_with_pool();
+    let request = cluster.build_request(0, "POST /v1/pools/chat/contributions");
+    assert_error(request.body(create_checkpoint(-0.0)), 422, "invalid_payload", "is zero");
+    cluster.write_checkpoint("zeros.safetensors", 0.0);
+    let merge = "merge --base base.safetensors --strategy average --output out zeros.safetensors";
+    assert_command_fails(&mut cluster.build_command(merge), "is zero");
+}
+
+#[test]
+fn finds_a_commit_that_only_other_nodes_have_published() {
+    let cluster = start_with_model_directory();
+    write_model(&cluster, "first", 0.0, 0.5);
+    write_model(&cluster, "second", 0.0, 0.25);
+    cluster.run_json("push chat first --wait fleet");
+    let commit = cluster.get_json(0, "/api/models/mergemesh/chat")["sha"].clone();
+    cluster.run_json("push chat second --wait fleet");
+    let TestCluster { process, directory, .. } = cluster;
+    drop(process);
+    fs::remove_dir_all(directory.path().join("data/node-2")).unwrap();
+    let cluster = TestCluster::start_in(directory);
+    cluster.wait_for_contribution_count(2);
+    let path = format!("/api/models/mergemesh/chat/revision/{}", get_text(&commit));
+    assert_eq!(cluster.get_json(2, &path)["sha"], commit);
+}
+
+#[test]
 fn stops_watching_when_the_reader_exits() {
     let cluster = TestCluster::start_with_pool();
     let mut command = cluster.build_command("watch chat");

@@ -1,5 +1,7 @@
 //! Decides which tensors of a checkpoint or an adapter update each tensor of the base.
 
+mod ties;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::File,
@@ -8,12 +10,15 @@ use std::{
 use mergemesh_tensor::{CheckpointReader, PayloadError, Tensor};
 use serde::Serialize;
 
+use self::ties::UNTYING_HINT;
 use crate::{
-    CheckpointError, Source,
+    CheckpointError, FileDifference, ModelFiles, Source,
     adapter::{LowRankUpdate, parse_factor_name},
     adapter_config::AdapterConfig,
+    config::check_architecture,
+    content::check_quantization,
     error::{Result, list_names},
-    names::{is_buffer, is_tieable, match_names, normalize_names},
+    names::{is_buffer, is_head, is_tieable, match_names, normalize_names},
     sample::check_checkpoint,
     tensors::FloatTensor,
     writer::write_delta,
@@ -28,6 +33,12 @@ pub(crate) struct Update<'a> {
     pub low_rank: Option<LowRankUpdate<'a>>,
 }
 
+impl<'a> Update<'a> {
+    fn create_empty(base: FloatTensor<'a>) -> Self {
+        Self { base, replacement: None, low_rank: None }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct ConversionReport {
     pub changed_count: usize,
@@ -37,12 +48,20 @@ pub struct ConversionReport {
     pub missing_tensors: Vec<String>,
     /// Tensors of the input that are not merged: buffers, integers and copies of tied weights.
     pub ignored_tensors: Vec<String>,
+    /// Config and tokenizer files of the input that a merge does not adopt.
+    pub file_differences: Vec<FileDifference>,
 }
 
 /// A checkpoint or an adapter whose tensors have been mapped to a base's.
 pub struct Conversion<'a> {
     base: &'a CheckpointReader,
     source: &'a Source,
+    adapter_config: Option<AdapterConfig>,
+    /// Whether the base's config says that its embeddings and its head are separate.
+    is_base_untied: bool,
+    /// The base's matrices whose update an adapter repeats under a tied name.
+    repeated_indexes: BTreeSet<usize>,
+    file_differences: Vec<FileDifference>,
     /// By index in the base's layout.
     updates: BTreeMap<usize, Update<'a>>,
     ignored_tensors: Vec<String>,
@@ -84,27 +103,44 @@ fn describe_collision(first: &str, second: &str) -> CheckpointError {
 }
 
 impl<'a> Conversion<'a> {
-    pub fn new(base: &'a CheckpointReader, source: &'a Source) -> Result<Self> {
-        let config = source.adapter_config_path.as_deref().map(AdapterConfig::read).transpose()?;
+    pub fn new(
+        base: &'a CheckpointReader,
+        base_files: &ModelFiles,
+        source: &'a Source,
+    ) -> Result<Self> {
+        let files = source.read_model_files()?;
+        let adapter_config =
+            source.adapter_config_path.as_deref().map(AdapterConfig::read).transpose()?;
         let entries = group_by_target(source.reader.get_layout().get_tensors())?;
         let names: Vec<&str> = entries.keys().map(String::as_str).collect();
         let base_indexes = match_names(base.get_layout(), &names)?;
 
-        let mut conversion =
-            Self { base, source, updates: BTreeMap::new(), ignored_tensors: Vec::new() };
+        let mut conversion = Self {
+            base,
+            source,
+            adapter_config,
+            is_base_untied: base_files.get_tying() == Some(false),
+            repeated_indexes: BTreeSet::new(),
+            file_differences: files.list_differences(base_files),
+            updates: BTreeMap::new(),
+            ignored_tensors: Vec::new(),
+        };
         let (mut matched_names, mut unmatched) = (BTreeMap::new(), Vec::new());
         for ((name, entry), base_index) in entries.iter().zip(base_indexes) {
+            if let Some(index) = entry.replacement {
+                check_quantization(&source.reader, index, base, base_index)?;
+            }
             let Some(base_index) = base_index else {
-                unmatched.push(entry);
+                unmatched.push((&**name, entry));
                 continue;
             };
             if let Some(other_name) = matched_names.insert(base_index, name) {
                 return Err(describe_collision(other_name, name));
             }
-            conversion.add_update(base_index, name, entry, config.as_ref())?;
+            conversion.add_update(base_index, name, entry)?;
         }
         conversion.resolve_unmatched(&unmatched)?;
-        conversion.extend_to_tied_tensors()?;
+        conversion.extend_to_tied_tensors(files.get_tying())?;
         Ok(conversion)
     }
 
@@ -112,13 +148,7 @@ impl<'a> Conversion<'a> {
         &self.source.reader.get_layout().get_tensors()[index]
     }
 
-    fn add_update(
-        &mut self,
-        base_index: usize,
-        name: &str,
-        entry: &Entry,
-        config: Option<&AdapterConfig>,
-    ) -> Result<()> {
+    fn add_update(&mut self, base_index: usize, name: &str, entry: &Entry) -> Result<()> {
         let (layout, reader) = (self.base.get_layout(), &self.source.reader);
         let target = &layout.get_tensors()[base_index];
         let base = FloatTensor::new(self.base, base_index);
@@ -138,7 +168,7 @@ impl<'a> Conversion<'a> {
         }
         let module = name.strip_suffix(".weight").unwrap_or(name);
         let factors = entry.factors.map(|index| FloatTensor::new(reader, index?));
-        let low_rank = match (factors, config, base) {
+        let low_rank = match (factors, &self.adapter_config, base) {
             _ if entry.factors == [None; 2] => None,
             ([Some(a), Some(b)], Some(config), Some(_)) => {
                 Some(LowRankUpdate::new(config, module, [a, b], layout, target)?)
@@ -155,38 +185,18 @@ impl<'a> Conversion<'a> {
         Ok(())
     }
 
-    /// Returns the base's tieable matrices of `shape`, with their indexes.
-    fn list_tieable(&self, shape: &[u64]) -> Vec<(usize, FloatTensor<'a>)> {
-        (self.base.get_layout().get_tensors().iter().enumerate())
-            .filter(|(_, tensor)| shape.len() == 2 && tensor.shape == shape)
-            .filter(|(_, tensor)| is_tieable(&tensor.name))
-            .filter_map(|(index, _)| Some((index, FloatTensor::new(self.base, index)?)))
-            .collect()
-    }
-
-    /// Returns whether `extra`, which the base lacks, is a copy of a tensor that the base has.
-    fn is_tied_copy(&self, extra: &FloatTensor) -> Result<bool> {
-        let mut candidates: Vec<_> = self.updates.values().filter_map(|u| u.replacement).collect();
-        if self.source.is_adapter() {
-            let tieable = self.list_tieable(&extra.tensor.shape).into_iter();
-            let frozen = tieable.filter(|(index, _)| !self.updates.contains_key(index));
-            candidates.extend(frozen.map(|(_, tensor)| tensor));
-        }
-        for candidate in candidates {
-            // Two small vectors can be equal by chance, as untrained biases are.
-            let is_distinctive =
-                extra.tensor.shape.len() == 2 || extra.tensor.name.ends_with("decoder.bias");
-            if is_distinctive && extra.is_copy_of(&candidate)? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
     /// Accepts the tensors that the base lacks only if no trained value is lost.
-    fn resolve_unmatched(&mut self, entries: &[&Entry]) -> Result<()> {
+    fn resolve_unmatched(&mut self, entries: &[(&str, &Entry)]) -> Result<()> {
         let mut unknown_names = Vec::new();
-        for entry in entries {
+        for (target_name, entry) in entries {
+            if let Some(base_index) = self.find_repeated_update(target_name, entry)? {
+                self.repeated_indexes.insert(base_index);
+                let indexes = entry.factors.iter().chain([&entry.replacement]).flatten();
+                let names: Vec<_> =
+                    indexes.map(|&index| self.get_input(index).name.clone()).collect();
+                self.ignored_tensors.extend(names);
+                continue;
+            }
             let factors = entry.factors.iter().flatten();
             unknown_names.extend(factors.map(|&index| &*self.get_input(index).name));
             let Some(index) = entry.replacement else { continue };
@@ -214,34 +224,25 @@ impl<'a> Conversion<'a> {
         if unknown_names.is_empty() {
             return Ok(());
         }
-        let hint = match unknown_names.iter().any(|name| name.contains("lm_head")) {
-            true => "; a base with tied embeddings cannot hold a separately trained lm_head",
-            false => "",
+        let is_unknown = |index: &usize| unknown_names.contains(&&*self.get_input(*index).name);
+        let has_head = entries.iter().any(|(name, entry)| {
+            is_head(name)
+                && entry.factors.iter().chain([&entry.replacement]).flatten().any(is_unknown)
+        });
+        let hint = match has_head {
+            true => format!(
+                "; a base with tied embeddings cannot hold a separately trained lm_head. {UNTYING_HINT}"
+            ),
+            false => String::new(),
         };
         let names = list_names(&unknown_names);
         Err(CheckpointError::Mismatch(format!("the base model has no tensors for {names}{hint}")))
     }
 
-    /// A base may store tied weights twice. If the input has one of them, both get its update.
-    fn extend_to_tied_tensors(&mut self) -> Result<()> {
-        let mut updates: Vec<_> = self.updates.values().copied().collect();
-        updates.retain(|update| is_tieable(&update.base.tensor.name));
-        let mut tied_updates = BTreeMap::new();
-        for update in updates {
-            for (index, base) in self.list_tieable(&update.base.tensor.shape) {
-                if !self.updates.contains_key(&index)
-                    && !self.source.is_adapter()
-                    && base.is_copy_of(&update.base)?
-                    && let Some(other) = tied_updates.insert(index, Update { base, ..update })
-                    && let (Some(first), Some(second)) = (other.replacement, update.replacement)
-                    && !first.is_copy_of(&second)?
-                {
-                    return Err(describe_collision(&first.tensor.name, &second.tensor.name));
-                }
-            }
-        }
-        self.updates.append(&mut tied_updates);
-        Ok(())
+    /// Fails if the base's config and ties would make the delta another model than the input.
+    pub fn check_compatibility(&self) -> Result<()> {
+        check_architecture(&self.file_differences)?;
+        self.check_ties()
     }
 
     /// Fails if the input looks like a delta, or like a checkpoint of another base.
@@ -283,6 +284,7 @@ impl<'a> Conversion<'a> {
             unchanged_count: self.updates.len() - changes.len(),
             missing_tensors: missing.map(|(_, tensor)| tensor.name.clone()).collect(),
             ignored_tensors: self.ignored_tensors.clone(),
+            file_differences: self.file_differences.clone(),
         })
     }
 }

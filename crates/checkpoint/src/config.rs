@@ -1,0 +1,243 @@
+//! Compares an input's config and tokenizer files with the base's, which every merge keeps.
+
+use std::{collections::BTreeMap, fmt, fs};
+
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use crate::{
+    CheckpointError,
+    directory::{FilePaths, MODULES_NAME},
+    error::{Result, describe_unreadable},
+};
+
+const CONFIG_NAME: &str = "config.json";
+const MAX_LISTED_KEYS: usize = 6;
+/// Longer values, such as a chat template or a vocabulary, are not quoted in a message.
+const MAX_QUOTED_LENGTH: usize = 40;
+
+/// Keys that record how a model was saved or loaded. So do those that start with `_`.
+const METADATA_KEYS: [&str; 8] = [
+    "dtype",
+    "torch_dtype",
+    "use_cache",
+    "name_or_path",
+    "is_local",
+    "local_files_only",
+    "gradient_checkpointing",
+    "transformers_version",
+];
+/// A key of `config.json` that contains one of these affects only training, generation or labels,
+/// or is checked through the tensors. Any other key is taken to define the architecture.
+const SETTING_FRAGMENTS: [&str; 29] = [
+    "architectures",
+    "auto_map",
+    "ctc_",
+    "do_sample",
+    "drop",
+    "early_stopping",
+    "finetuning_task",
+    "initializer",
+    "label",
+    "loss",
+    "mask_feature",
+    "mask_time",
+    "max_length",
+    "min_length",
+    "ngram_size",
+    "num_beams",
+    "output_attentions",
+    "output_hidden_states",
+    "output_router_logits",
+    "penalty",
+    "pretraining_tp",
+    "problem_type",
+    "quantization_config",
+    "spec_augment",
+    "suppress_tokens",
+    "task_specific_params",
+    "tie_word_embeddings",
+    "token_id",
+    "version",
+];
+
+/// The contents of a model's config and tokenizer files, by name.
+#[derive(Default)]
+pub struct ModelFiles(BTreeMap<String, Vec<u8>>);
+
+/// A file of the input that differs from the base's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct FileDifference {
+    pub file: String,
+    pub description: String,
+    /// True if the weights were trained for another forward pass than the base's config defines.
+    pub changes_architecture: bool,
+}
+
+impl fmt::Display for FileDifference {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}: {}", self.file, self.description)
+    }
+}
+
+/// Parses JSON as Python writes it, with `Infinity` and `NaN`.
+fn parse_json(content: &[u8]) -> Option<Value> {
+    let text = str::from_utf8(content).ok()?.trim_start_matches('\u{feff}');
+    serde_json::from_str(&text.replace("Infinity", "1e308").replace("NaN", "-0.0")).ok()
+}
+
+/// Gives one form to `1`, `1.0` and the `{"__float__": ...}` of `transformers` 5.
+fn normalize_numbers(value: &Value) -> Value {
+    let tagged_float = value["__float__"].as_str().and_then(|text| text.parse::<f64>().ok());
+    match (value, value.as_f64().or(tagged_float)) {
+        (_, Some(number)) if number == f64::from(number as i32) => json!(number as i32),
+        (_, Some(number)) => json!(number),
+        (Value::Array(items), _) => items.iter().map(normalize_numbers).collect(),
+        _ => value.clone(),
+    }
+}
+
+/// Gives one name to the keys of rotary embeddings, which `transformers` 5 has moved.
+fn normalize_key(key: &str) -> String {
+    key.replace("rope_scaling.", "rope_parameters.")
+        .replace("rope_parameters.full_attention.", "rope_parameters.")
+        .replace("rope_parameters.type", "rope_parameters.rope_type")
+        .replace("rope_parameters.rope_theta", "rope_theta")
+        .replace("rope_parameters.partial_rotary_factor", "partial_rotary_factor")
+}
+
+/// Adds the values in `value` by dotted key, down to `depth` levels.
+fn flatten_value(key: String, value: &Value, depth: u8, values: &mut BTreeMap<String, Value>) {
+    match normalize_numbers(value) {
+        Value::Null => {}
+        Value::String(text) if text == "default" && key.contains("rope") => {}
+        Value::Object(entries) if depth > 0 => {
+            for (name, value) in &entries {
+                if !name.starts_with('_') && !METADATA_KEYS.contains(&&**name) {
+                    let key = if key.is_empty() { name.clone() } else { format!("{key}.{name}") };
+                    flatten_value(key, value, depth - 1, values);
+                }
+            }
+        }
+        value => drop(values.insert(normalize_key(&key), value)),
+    }
+}
+
+fn is_config(name: &str) -> bool {
+    name.rsplit('/').next() == Some(CONFIG_NAME)
+}
+
+fn list_values(name: &str, content: &[u8]) -> Option<BTreeMap<String, Value>> {
+    let mut value = parse_json(content).filter(|_| name.ends_with(".json"))?;
+    if name == MODULES_NAME {
+        // The classes have moved between packages.
+        let get_class = |module: &Value| Some(json!(module["type"].as_str()?.rsplit('.').next()));
+        value = json!({"modules": value.as_array()?.iter().map(get_class).collect::<Vec<_>>()});
+    }
+    // In other files, nested keys are mostly the tokens of a vocabulary.
+    let (depth, mut values) = (if is_config(name) { u8::MAX } else { 1 }, BTreeMap::new());
+    flatten_value(String::new(), &value, depth, &mut values);
+    Some(values)
+}
+
+fn describe_change(key: &str, values: [Option<&Value>; 2]) -> String {
+    let [base_text, text] = values.map(|value| value.map_or("unset".into(), Value::to_string));
+    match base_text.len().max(text.len()) <= MAX_QUOTED_LENGTH {
+        true => format!("{key:?} is {text}, but {base_text} in the base"),
+        false => format!("{key:?} differs"),
+    }
+}
+
+fn compare_file(name: &str, base_content: &[u8], content: &[u8]) -> Option<(String, bool)> {
+    let (Some(base), Some(input)) = (list_values(name, base_content), list_values(name, content))
+    else {
+        return Some(("the content differs".into(), false));
+    };
+    let mut changes = Vec::new();
+    for key in input.keys().chain(base.keys().filter(|key| !input.contains_key(*key))) {
+        let values = [base.get(key), input.get(key)];
+        if values[0] != values[1] {
+            // Releases differ in the defaults that they save, but none scales positions by default.
+            let is_set_in_both = !values.contains(&None);
+            let is_architecture = (is_config(name) || name == MODULES_NAME)
+                && !SETTING_FRAGMENTS.iter().any(|fragment| key.contains(fragment))
+                && (is_set_in_both || key.ends_with("rope_parameters.rope_type"));
+            changes.push((!is_architecture, !is_set_in_both, describe_change(key, values)));
+        }
+    }
+    changes.sort();
+    let changes_architecture = !changes.first()?.0;
+    let mut texts: Vec<_> = changes.iter().take(MAX_LISTED_KEYS).map(|c| c.2.clone()).collect();
+    if changes.len() > MAX_LISTED_KEYS {
+        texts.push(format!("and {} more keys", changes.len() - MAX_LISTED_KEYS));
+    }
+    Some((texts.join("; "), changes_architecture))
+}
+
+impl ModelFiles {
+    pub fn read(paths: &FilePaths) -> Result<Self> {
+        let read_file = |(name, path): (&String, &std::path::PathBuf)| {
+            Ok((name.clone(), fs::read(path).map_err(|cause| describe_unreadable(path, cause))?))
+        };
+        paths.iter().map(read_file).collect::<Result<_>>().map(Self)
+    }
+
+    /// Returns whether `config.json`, if there is one, ties the embeddings and the head.
+    pub(crate) fn get_tying(&self) -> Option<bool> {
+        let config = parse_json(self.0.get(CONFIG_NAME)?)?;
+        let mut values = [&config, &config["text_config"]].into_iter();
+        // `transformers` 4 omits the key if it is true.
+        Some(values.find_map(|config| config["tie_word_embeddings"].as_bool()).unwrap_or(true))
+    }
+
+    /// Lists the files that differ from `base`'s. A base without files gives nothing to compare.
+    pub(crate) fn list_differences(&self, base: &Self) -> Vec<FileDifference> {
+        let find_difference = |(name, content): (&String, &Vec<u8>)| {
+            let (description, changes_architecture) = match base.0.get(name) {
+                None if base.0.is_empty() => return None,
+                None => ("the base has no such file".into(), false),
+                Some(base_content) if base_content == content => return None,
+                Some(base_content) => compare_file(name, base_content, content)?,
+            };
+            Some(FileDifference { file: name.clone(), description, changes_architecture })
+        };
+        self.0.iter().filter_map(find_difference).collect()
+    }
+}
+
+pub(crate) fn check_architecture(differences: &[FileDifference]) -> Result<()> {
+    let Some(difference) = differences.iter().find(|entry| entry.changes_architecture) else {
+        return Ok(());
+    };
+    Err(CheckpointError::Mismatch(format!(
+        "the input has another architecture than the base ({difference}). A merge keeps the \
+         base's config: create a pool from a base with this config, or pass --force"
+    )))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tells_an_architecture_from_a_setting_and_from_a_format() {
+        let base = r#"{"rope_theta": 10000, "limit": [0, Infinity], "eos_token_id": 2}"#;
+        let resaved = r#"{"rope_parameters": {"rope_theta": 1e4, "rope_type": "default"},
+            "limit": [0.0, {"__float__": "Infinity"}], "eos_token_id": 2, "dtype": "float16"}"#;
+        for (config, expected) in [
+            (resaved.to_owned(), None),
+            (resaved.replace("1e4", "1e6"), Some(true)),
+            (resaved.replace("default", "yarn"), Some(true)),
+            (base.replace('}', r#", "rope_scaling": {"type": "linear"}}"#), Some(true)),
+            (base.replace(": 2", ": [2, 9]"), Some(false)),
+            (base.replace('}', r#", "mlp_bias": false}"#), Some(false)),
+        ] {
+            let difference = compare_file(CONFIG_NAME, base.as_bytes(), config.as_bytes());
+            assert_eq!(
+                difference.map(|(_, is_architecture)| is_architecture),
+                expected,
+                "{config}"
+            );
+        }
+    }
+}
