@@ -1,6 +1,11 @@
 //! Refuses inputs whose trained values a merge would drop, or that have none.
 
-use mergemesh_tensor::{CheckpointReader, Layout, PayloadError};
+use std::sync::Arc;
+
+use mergemesh_tensor::{
+    CheckpointReader, ChunkSource, Ingest, IngestError, IngestLimits, Layout, PayloadError, Tensor,
+};
+use mergemesh_types::{Weight, count_chunks};
 
 use crate::{Source, error::Result, names::is_buffer, tensors::iter_byte_blocks};
 
@@ -30,26 +35,26 @@ pub(crate) fn check_quantization(
     Ok(())
 }
 
-/// Applies the checks of a node's [`mergemesh_tensor::Ingest`] on zeros and on quantized weights.
-/// It reads only up to the first value that is not zero.
+/// Refuses the deltas of zeros and of quantized weights that a node refuses. Unless the base is
+/// quantized, it reads only up to the first value that is not zero.
 pub fn check_delta_content(delta: &Source, base: &Layout) -> Result<()> {
-    let (reader, mut has_change) = (delta.get_reader(), false);
-    for (index, tensor) in reader.get_layout().get_tensors().iter().enumerate() {
-        let base_tensor = &base.get_tensors()[base.match_delta_tensor(tensor)?];
-        let is_merged = base_tensor.dtype.to_float().is_some();
-        if !(base_tensor.is_quantized() || is_merged && !has_change) {
-            continue;
-        }
-        for block in iter_byte_blocks(reader, index) {
-            if tensor.dtype.has_nonzero_element(&block?) {
-                if !is_merged {
-                    let (name, dtype) = (tensor.name.clone(), base_tensor.dtype);
-                    return Err(PayloadError::Quantized { name, dtype }.into());
-                }
-                has_change = true;
-                break;
+    let limits = IngestLimits { max_payload_size: u64::MAX };
+    let mut ingest = Ingest::for_delta(Arc::new(base.clone()), Weight::MIN, limits);
+    let is_quantized = base.get_tensors().iter().any(Tensor::is_quantized);
+    let (reader, mut buffer) = (delta.get_reader(), Vec::new());
+    let check_chunks = move || {
+        for index in 0..count_chunks(reader.get_size()) {
+            ingest.feed(reader.read_chunk(index, &mut buffer)?, &mut |_, _| Ok(()))?;
+            if ingest.has_change() && !is_quantized {
+                return Ok(());
             }
         }
+        ingest.finish().map(drop)
+    };
+    match check_chunks() {
+        // The merge reports such a term with the delta's real weight.
+        Ok(()) | Err(IngestError::Payload(PayloadError::TermTooLarge { .. })) => Ok(()),
+        Err(IngestError::Payload(error)) => Err(error.into()),
+        Err(IngestError::Io(error)) => Err(error.into()),
     }
-    if has_change { Ok(()) } else { Err(PayloadError::ZeroDelta.into()) }
 }

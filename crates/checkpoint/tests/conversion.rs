@@ -162,6 +162,14 @@ fn resolves_tied_weights() {
 }
 
 #[test]
+fn trains_equal_embeddings_of_two_encoders_separately() {
+    let [query, document] = ["query.word_embeddings.weight", "document.word_embeddings.weight"];
+    let base: Tensors = &[(query, SQUARE, &[1.0; 4]), (document, SQUARE, &[1.0; 4])];
+    let delta = convert_checkpoint(base, &[(query, SQUARE, &[2.0; 4]), base[1]]);
+    assert_eq!(delta, create_delta(&[(query, &[1.0; 4])]));
+}
+
+#[test]
 fn omits_a_frozen_bf16_tensor_and_subtracts_the_others_in_f32() {
     let base: Tensors = &[("frozen", ONE, &[0.1]), ("tuned", ONE, &[0.1])];
     let tensors: Tensors = &[("frozen", ONE, &[0.1]), ("tuned", ONE, &[0.125])];

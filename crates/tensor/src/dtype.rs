@@ -73,7 +73,7 @@ impl Dtype {
     }
 
     /// Returns whether any of the whole elements in `bytes` is neither 0 nor -0.
-    pub fn has_nonzero_element(self, bytes: &[u8]) -> bool {
+    pub(crate) fn has_nonzero_element(self, bytes: &[u8]) -> bool {
         match self.to_float() {
             Some(dtype) => dtype.find_element_above(bytes, 0).is_some(),
             None => bytes.iter().any(|byte| *byte != 0),

@@ -87,6 +87,11 @@ impl Ingest {
         body.feed(bytes, write).inspect_err(|_| self.has_failed = true)
     }
 
+    /// Returns whether a delta has had a merged element that is not zero.
+    pub fn has_change(&self) -> bool {
+        self.body.as_ref().and_then(|body| body.validator.as_ref()).is_some_and(|v| v.has_change)
+    }
+
     /// Ends the input, and fails if it is truncated or a delta that changes nothing.
     pub fn finish(self) -> Result<Arc<Layout>, IngestError> {
         self.check_not_failed()?;

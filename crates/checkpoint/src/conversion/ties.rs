@@ -7,6 +7,7 @@ use crate::{
     CheckpointError,
     adapter::LowRankUpdate,
     error::Result,
+    module_file::split_tensor_name,
     names::{is_head, is_tieable, is_vocabulary_matrix, may_be_vocabulary_matrix},
     tensors::FloatTensor,
 };
@@ -127,7 +128,13 @@ impl<'a> Conversion<'a> {
     /// the same way.
     fn is_untied_by(&self, index: usize, update: &Update) -> Result<bool> {
         let mut others = self.list_matrices(&update.base.tensor.shape, may_be_vocabulary_matrix);
-        others.retain(|(other_index, _)| *other_index != index);
+        // The embeddings of two encoders may be equal without being tied.
+        let name = &update.base.tensor.name;
+        let get_file_name = |name| split_tensor_name(name).map(|(file_name, _)| file_name);
+        others.retain(|(_, FloatTensor { tensor, .. })| {
+            let has_same_role = is_tieable(&tensor.name) && is_head(&tensor.name) == is_head(name);
+            !has_same_role && get_file_name(&tensor.name) == get_file_name(name)
+        });
         if others.is_empty() {
             // The base stores the matrix once. A checkpoint that unties it has an unknown tensor.
             let has_head = self.adapter_config.as_ref().is_some_and(|config| config.has_lm_head);
