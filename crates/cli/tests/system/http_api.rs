@@ -171,7 +171,7 @@ fn accepts_64_concurrent_writers_and_pages_through_their_contributions() {
             let request = cluster.build_request(0, PUSH).body(delta);
             scope.spawn(|| send_request(request))
         };
-        let writers: Vec<_> = (0..64).map(push_delta).collect();
+        let writers: Vec<_> = (1..=64).map(push_delta).collect();
         let responses = writers.into_iter().map(|writer| writer.join().unwrap());
         let get_id = |(status, body): (u16, Value)| {
             assert_eq!(status, 201, "{body}");

@@ -84,7 +84,7 @@ fn serves_a_digest_that_only_another_node_has_in_its_history() {
 #[test]
 fn bounds_the_cache_of_model_files() {
     let cluster = TestCluster::start_with_pool();
-    (0..12).for_each(|index| drop(push_version(&cluster, index as f32)));
+    (1..=12).for_each(|index| drop(push_version(&cluster, index as f32)));
     let count_files = |index| {
         fs::read_dir(cluster.get_path(&format!("data/node-{index}/models"))).unwrap().count()
     };

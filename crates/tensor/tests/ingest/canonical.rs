@@ -47,6 +47,8 @@ fn ignores_tensor_order_and_piece_size() {
     for (max_length, piece_sizes) in [(0, [1, 2, 9, 64]), (3, [1, 2, 3, 7]), (60_000, large_pieces)]
     {
         let mut tensors = generate_tensors(rng, 30, max_length);
+        // A delta needs an element that is not zero.
+        tensors.push(TestTensor { name: "change".into(), dtype: Dtype::F16, data: vec![1, 0] });
         let first_file = build_file(&tensors);
         let expected = canonicalize(create_base_ingest(), &first_file).unwrap();
         let parsed = SafeTensors::deserialize(&expected).unwrap();

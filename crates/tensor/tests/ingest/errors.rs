@@ -121,10 +121,13 @@ fn refuses_a_delta_that_does_not_match_the_base() {
     ] {
         assert_refused(|| create_delta_ingest(&base, 1.0), &build_entries(&[entry]), expected);
     }
-    for entry in
-        [["model.w", "F32", "1", "0,4"], ["mask", "I16", "2", "0,4"], ["mask", "F16", "2", "0,4"]]
-    {
-        ingest_file(create_delta_ingest(&base, 1.0), &build_entries(&[entry]), 1).unwrap();
+    for mask_dtype in [Dtype::I16, Dtype::F16] {
+        let mask = create_tensor("mask", mask_dtype, &[1; 4]);
+        let build_delta = |value: f32| {
+            build_file(&[create_tensor("model.w", Dtype::F32, &value.to_le_bytes()), mask.clone()])
+        };
+        ingest_file(create_delta_ingest(&base, 1.0), &build_delta(1e-45), 1).unwrap();
+        assert_refused(|| create_delta_ingest(&base, 1.0), &build_delta(-0.0), "is zero");
     }
 }
 
