@@ -88,7 +88,7 @@ impl Ledger {
                 | Operation::Keep(_)
                 | Operation::Promote(_),
             ) => {
-                unreachable!("the workload writes to no slot")
+                // Only the fuzzer sends these kinds, and it voids the checks that use the ledger.
             }
             Some(Operation::CreatePool(definition)) => self.apply_creation(definition),
             Some(Operation::PurgePool { pool_id }) => {
