@@ -4,58 +4,66 @@
 //! executes the [`Effect`]s that it returns. Messages may be lost, duplicated or reordered, effects
 //! may complete in any order, and the process may stop between any two of them.
 //!
-//! | Module | Job |
-//! |---|---|
-//! | `membership`, `directory` | The replicated directory of nodes |
-//! | `overlay`, `links` | Which nodes to connect to; heartbeats on those connections |
-//! | `gossip`, `backlog` | Eager broadcast and storage of records; those that the disk refuses |
-//! | `sync`, `catch_up` | Anti-entropy; the wait for it after a start or before a negative answer |
-//! | `upgrade` | The wait for a majority that speaks this release's wire version |
-//! | `write` | Two-phase writes to three nodes |
-//! | `blobs` | Payload files: fetching, durability, scrubbing and deletion |
-//! | `publisher`, `divergence` | Which set to merge and serve; comparing results with peers |
-//! | `query` | Questions to the whole fleet |
+//! [`Core`] only routes. The decisions are made by components, each of which owns its state:
+//!
+//! | Component | Job | Reads |
+//! |---|---|---|
+//! | `wire` | The messages between nodes | |
+//! | `peers` | The members, the overlay and the open links | |
+//! | `query` | Questions to the whole fleet | `peers` |
+//! | `records` | Gossip, anti-entropy and the catch-up; the pools that follow from the records | `peers` |
+//! | `blobs` | Verified files: fsync, scrubbing, retention and deletion | |
+//! | `transfer` | Fetching, offering and serving chunks | `peers`, `blobs` |
+//! | `write` | Two-phase writes to three nodes | `peers`, `records`, `blobs`, `transfer` |
+//! | `publish` | Which set to merge and serve | `records`, `blobs`, `transfer` |
+//!
+//! A component reads only those above it, through shared references. It emits effects into the
+//! `Context`, and returns what another component must do. What it needs to know from one below it
+//! is an argument. Its constants are in its `tuning.rs`.
 //!
 //! Hash maps are used for lookups only. Iterating over one would make a seed unrepeatable.
 
-mod backlog;
+#[cfg(test)]
+#[macro_use]
+mod test_support;
+
 mod blobs;
-mod catch_up;
-mod directory;
-mod divergence;
+mod config;
+mod context;
+mod core;
+mod counters;
 mod effect;
 mod event;
-
-mod gossip;
-mod lag;
-mod links;
-mod machine;
-mod membership;
-mod message;
-mod overlay;
-mod publisher;
+mod peers;
+mod publish;
 mod query;
 mod readiness;
-mod sync;
-mod upgrade;
+mod records;
+mod transfer;
+mod wire;
 mod write;
 
-pub use blobs::{MAX_SPACE_WAIT, RetentionConfig, UNAVAILABLE_TIMEOUT};
-pub use directory::Member;
-pub use effect::{Effect, MergeJob};
-pub use event::{Event, MergeFailure, MergeOutput};
-pub use lag::{LATENCY_BOUNDS, LatencyHistogram};
-pub use links::LinkId;
-pub use machine::{Config, Core, Counters, Now, RestoredState};
-pub use message::{
-    Identity, MAX_MESSAGE_SIZE, MIN_PROTOCOL_VERSION, Message, PROTOCOL_VERSION, Summary,
-};
-pub use query::{MAX_QUERY_TIMEOUT, QueryId, QueryRequest, QueryResult, QueryRow, QueryScope};
-pub use readiness::{NotReady, PoolProblem};
 pub use roaring::RoaringBitmap as ChunkSet;
-pub use write::{
-    BlobOwner, GoneBlobs, PinError, PoolError, REPLICA_COUNT, Requester, WriteAck, WriteError,
-    WriteRequest,
+
+pub use self::{
+    blobs::RetentionConfig,
+    config::{Config, RestoredState},
+    context::Now,
+    core::Core,
+    counters::{Counters, LATENCY_BOUNDS, LatencyHistogram},
+    effect::{Effect, MergeJob},
+    event::{Event, MergeFailure, MergeOutput},
+    query::MAX_QUERY_TIMEOUT,
+    readiness::{NotReady, PoolProblem},
+    transfer::{MAX_SPACE_WAIT, UNAVAILABLE_TIMEOUT},
+    wire::{
+        Identity, LinkId, MAX_MESSAGE_SIZE, MIN_PROTOCOL_VERSION, Member, Message,
+        PROTOCOL_VERSION, QueryId, QueryRequest, QueryResult, QueryRow, QueryScope, REPLICA_COUNT,
+        Summary,
+    },
+    write::{
+        BlobOwner, GoneBlobs, PinError, PoolError, Requester, WriteAck, WriteError, WriteRequest,
+    },
 };
 
 /// Pairs a request to [`Core`] with the effect that answers it. The driver chooses it.

@@ -2,8 +2,6 @@
 
 use mergemesh_types::Hash;
 
-use crate::Core;
-
 /// The reason for a failed readiness check.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NotReady {
@@ -47,46 +45,4 @@ pub enum PoolProblem {
         "no reachable node supplies payload {0}, so versions omit it; push it again or retract it"
     )]
     PayloadUnavailable(Hash),
-}
-
-impl Core {
-    pub fn check_readiness(&self) -> Result<(), NotReady> {
-        self.backlog.check_readiness()?;
-        self.check_peer_versions()?;
-        if !self.is_caught_up() {
-            Err(NotReady::CatchingUp)
-        } else if !self.has_published_initial_pools() {
-            Err(NotReady::PublishingFirstVersions)
-        } else if self
-            .publishers
-            .keys()
-            .any(|id| self.get_stop_cause(id) == Some(PoolProblem::DiskFull))
-        {
-            Err(NotReady::NoSpaceForModel)
-        } else if self.is_recovering() {
-            Err(NotReady::Recovering)
-        } else {
-            Ok(())
-        }
-    }
-
-    pub fn is_ready(&self) -> bool {
-        self.check_readiness().is_ok()
-    }
-
-    /// Lists what stops the pool's publication, and then the payloads that its versions omit.
-    pub fn list_pool_problems(&self, pool_id: &Hash) -> Vec<PoolProblem> {
-        let Some(pool) = self.pools.get_pool(pool_id) else { return Vec::new() };
-        let is_in_pool = |hash: &Hash| {
-            pool.contributions.get_live(hash).is_some()
-                || pool.pins.is_referenced(hash)
-                || pool.iter_files().any(|(_, files)| files.bundle.hash == *hash)
-        };
-        let payloads = self
-            .blobs
-            .iter_unavailable()
-            .filter(|hash| is_in_pool(hash) && !self.lacks_space_for_blob(hash));
-        let stop_cause = self.get_stop_cause(pool_id);
-        stop_cause.into_iter().chain(payloads.map(PoolProblem::PayloadUnavailable)).collect()
-    }
 }

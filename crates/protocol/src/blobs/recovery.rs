@@ -5,39 +5,50 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use mergemesh_crdt::Pools;
 use mergemesh_types::Hash;
 
-use crate::Core;
+use super::Blobs;
 
 #[derive(Default)]
 pub(super) struct Recovery {
-    pub pending_blobs: BTreeSet<Hash>,
-    pub start_time: Duration,
+    pending_blobs: BTreeSet<Hash>,
+    start_time: Duration,
 }
 
-impl Core {
-    /// Must be called after the publishers have started their transfers.
-    pub(crate) fn start_recovery(&mut self) {
-        let transfers = self.blobs.transfers.keys().copied();
-        let hashes = self.list_unsynced_blobs().into_iter().chain(transfers);
-        let pending_blobs = hashes.filter(|hash| self.pools.is_referenced(hash)).collect();
-        self.blobs.recovery = Recovery { pending_blobs, start_time: self.now };
-        // From now on a removal releases its blob, so ticks need not visit every restored file.
-        let mut garbage = std::mem::take(&mut self.blobs.garbage);
-        garbage.retain(|hash, _| !self.update_retention(*hash, true));
-        self.blobs.garbage = garbage;
-        self.review_deleted_pools();
+impl Recovery {
+    pub fn remove_blob(&mut self, hash: &Hash) {
+        self.pending_blobs.remove(hash);
+    }
+}
+
+impl Blobs {
+    /// `missing_hashes` must include the transfers that the catch-up has started.
+    pub fn start_recovery(
+        &mut self,
+        now: Duration,
+        pools: &Pools,
+        missing_hashes: impl Iterator<Item = Hash>,
+    ) {
+        let hashes = self.iter_unsynced().chain(missing_hashes);
+        let pending_blobs = hashes.filter(|hash| pools.is_referenced(hash)).collect();
+        self.recovery = Recovery { pending_blobs, start_time: now };
     }
 
-    pub(crate) fn is_recovering(&self) -> bool {
-        !self.blobs.recovery.pending_blobs.is_empty()
+    pub fn is_recovering(&self) -> bool {
+        !self.recovery.pending_blobs.is_empty()
     }
 
-    pub(super) fn drop_unavailable_recovery_blobs(&mut self) {
-        let mut pending_blobs = std::mem::take(&mut self.blobs.recovery.pending_blobs);
+    /// Returns when the catch-up ended, or zero before that.
+    pub fn get_recovery_start(&self) -> Duration {
+        self.recovery.start_time
+    }
+
+    /// Stops waiting for the blobs that are unavailable or no longer needed.
+    pub fn prune_recovery(&mut self, pools: &Pools, is_unavailable: impl Fn(&Self, &Hash) -> bool) {
+        let mut pending_blobs = std::mem::take(&mut self.recovery.pending_blobs);
         // No alarm ends the wait for a blob whose pool has been deleted since.
-        pending_blobs
-            .retain(|hash| !self.blobs.is_unavailable(hash) && self.pools.is_referenced(hash));
-        self.blobs.recovery.pending_blobs = pending_blobs;
+        pending_blobs.retain(|hash| !is_unavailable(self, hash) && pools.is_referenced(hash));
+        self.recovery.pending_blobs = pending_blobs;
     }
 }

@@ -5,37 +5,41 @@ use std::{ops::Bound, time::Duration};
 use mergemesh_types::Hash;
 use rand::RngExt;
 
-use crate::{Core, Effect};
+use super::{
+    Blobs,
+    tuning::{MAX_SCRUB_BURST, SCRUB_BYTES_PER_SECOND, SCRUB_FILE_OVERHEAD},
+};
+use crate::{Effect, context::Context};
 
-const BYTES_PER_SECOND: f64 = 64e6;
-/// What opening a file costs, in bytes of reading.
-const FILE_OVERHEAD: u64 = 64 * 1024;
-/// Unused rate carries over this long, since the timer is coarse.
-const MAX_BURST: Duration = Duration::from_secs(1);
-
-#[derive(Default)]
 pub(super) struct Scrub {
+    interval: Duration,
     /// The last blob that the current pass has started on.
     cursor: Option<Hash>,
     next_pass: Option<Duration>,
     next_file: Duration,
 }
 
-impl Core {
+impl Scrub {
+    pub fn new(interval: Duration) -> Self {
+        Self { interval, cursor: None, next_pass: None, next_file: Duration::ZERO }
+    }
+}
+
+impl Blobs {
     /// Verifies every held blob now, unless a pass is running.
-    pub(crate) fn start_scrub_pass(&mut self) {
-        if self.blobs.scrub.cursor.is_none() {
-            self.blobs.scrub.next_pass = Some(self.now);
+    pub fn start_scrub_pass(&mut self, now: Duration) {
+        if self.scrub.cursor.is_none() {
+            self.scrub.next_pass = Some(now);
         }
     }
 
-    pub(super) fn advance_scrub(&mut self) {
-        // Until then, the first merges need the disk.
-        if self.blobs.scrub.next_pass.is_none() && !self.has_published_initial_pools() {
+    /// The first pass waits for `has_published_initial_pools`, since the first merges need the disk.
+    pub fn advance_scrub(&mut self, context: &mut Context, has_published_initial_pools: bool) {
+        if self.scrub.next_pass.is_none() && !has_published_initial_pools {
             return;
         }
-        let (now, interval) = (self.now, self.config.scrub_interval);
-        let (scrub, held) = (&mut self.blobs.scrub, &mut self.blobs.held);
+        let (now, interval) = (context.now, self.scrub.interval);
+        let (scrub, held) = (&mut self.scrub, &mut self.held);
         let start = match scrub.cursor {
             _ if now < scrub.next_file => return,
             Some(cursor) if held.get(&cursor).is_some_and(|held| held.is_scanning) => return,
@@ -45,7 +49,7 @@ impl Core {
                 // The first pass finds damage from the time in which the node was down. After it,
                 // nodes that started together do not scrub together.
                 let share =
-                    scrub.next_pass.map_or_else(|| self.rng.random_range(0.1..1.0), |_| 1.0);
+                    scrub.next_pass.map_or_else(|| context.rng.random_range(0.1..1.0), |_| 1.0);
                 scrub.next_pass = Some(now + interval.mul_f64(share));
                 Bound::Unbounded
             }
@@ -54,12 +58,13 @@ impl Core {
         scrub.cursor = next_held.as_ref().map(|held| held.file.blob.hash);
         if let Some(held) = next_held {
             let blob = held.file.blob;
-            let cost =
-                Duration::from_secs_f64((blob.size + FILE_OVERHEAD) as f64 / BYTES_PER_SECOND);
-            scrub.next_file = scrub.next_file.max(now.saturating_sub(MAX_BURST)) + cost;
-            self.counters.scrubbed_bytes += blob.size;
+            let cost = Duration::from_secs_f64(
+                (blob.size + SCRUB_FILE_OVERHEAD) as f64 / SCRUB_BYTES_PER_SECOND,
+            );
+            scrub.next_file = scrub.next_file.max(now.saturating_sub(MAX_SCRUB_BURST)) + cost;
+            context.counters.scrubbed_bytes += blob.size;
             if !std::mem::replace(&mut held.is_scanning, true) {
-                self.effects.push_back(Effect::ScrubFile(held.file));
+                context.emit(Effect::ScrubFile(held.file));
             }
         }
     }

@@ -2,9 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-/// An account is idle once its bucket has been full for this many intervals. A full bucket alone is
-/// not enough, since that of a busy account also refills while the total bucket refuses it.
-const IDLE_INTERVAL_COUNT: u32 = 8;
+use super::tuning::IDLE_INTERVAL_COUNT;
 
 /// What one account may use. All accounts together may use 1.5 times as much.
 pub(super) struct Rate {

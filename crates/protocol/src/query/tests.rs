@@ -1,16 +1,36 @@
 //! Queries on a fixed graph like the overlay's: 4 rings in each of 4 regions, and links between
 //! members of equal rank, with round trips of 2 ms and 200 ms.
 
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use mergemesh_types::Hash;
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
 
-use super::*;
-use crate::{Config, Identity, Now, RestoredState};
+use super::{
+    Queries,
+    tuning::{MAX_QUERY_TIMEOUT, ORIGIN_RATE, SEEN_ID_RETENTION},
+};
+use crate::{
+    Effect, Identity, LinkId, Message, Now, QueryRequest, QueryResult, QueryScope,
+    context::Context,
+    peers::{Links, Peers},
+    test_support::create_context,
+};
 
 const REGION_COUNT: usize = 4;
 const TICK_MS: u64 = 50;
 
+struct Node {
+    context: Context,
+    peers: Peers,
+    queries: Queries,
+}
+
 struct Network {
-    cores: Vec<Core>,
+    nodes: Vec<Node>,
     /// (arrival time, send order) to (source, target, message).
     in_flight: BTreeMap<(u64, usize), (usize, usize, Message)>,
     now_ms: u64,
@@ -39,17 +59,12 @@ fn get_link(peer_index: usize) -> LinkId {
 
 impl Network {
     fn new(node_count: usize, get_answer_size: fn(usize) -> Option<usize>) -> Self {
-        let create_core = |index| {
-            let config = Config {
-                identity: create_identity(index),
-                seeds: Vec::new(),
-                random_seed: index as u64,
-                scrub_interval: Duration::from_secs(3600),
-                retention: Default::default(),
-            };
-            Core::new(config, RestoredState::default(), Now::default())
+        let create_node = |index| Node {
+            context: Context::new(index as u64, Now::default()),
+            peers: Peers::new(&create_identity(index), Vec::new(), Vec::new(), Now::default()),
+            queries: Queries::default(),
         };
-        let mut cores: Vec<_> = (0..node_count).map(create_core).collect();
+        let mut nodes: Vec<_> = (0..node_count).map(create_node).collect();
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
         let mut edges = BTreeSet::new();
         for region in (0..REGION_COUNT).cycle().take(4 * REGION_COUNT) {
@@ -61,11 +76,15 @@ impl Network {
             edges.extend((index - index % REGION_COUNT..index).map(|peer| (peer, index)));
         }
         for (index, peer) in edges.into_iter().flat_map(|(from, to)| [(from, to), (to, from)]) {
-            cores[index].handle_link_opened(get_link(peer), create_identity(peer), None);
-            cores[index].effects.clear();
+            nodes[index].peers.open_link(
+                &mut create_context(),
+                get_link(peer),
+                create_identity(peer),
+                None,
+            );
         }
         Self {
-            cores,
+            nodes,
             in_flight: BTreeMap::new(),
             now_ms: 0,
             paused: BTreeSet::new(),
@@ -78,14 +97,15 @@ impl Network {
         }
     }
 
-    fn run_node(&mut self, index: usize, action: impl FnOnce(&mut Core)) {
+    fn run_node(&mut self, index: usize, action: impl FnOnce(&mut Queries, &mut Context, &Links)) {
         if self.paused.contains(&index) {
             return;
         }
-        let core = &mut self.cores[index];
-        core.now = Duration::from_millis(self.now_ms);
-        action(core);
-        while let Some(effect) = core.poll_effect() {
+        let Node { context, peers, queries } = &mut self.nodes[index];
+        let links = peers.get_links();
+        context.now = Duration::from_millis(self.now_ms);
+        action(queries, context, links);
+        while let Some(effect) = context.poll_effect() {
             match effect {
                 Effect::Send { link, message } => {
                     let target = link.0 as usize - 1;
@@ -103,7 +123,13 @@ impl Network {
                 }
                 Effect::AnswerQuery { query_id, .. } => {
                     let value = (self.get_answer_size)(index).map(|size| vec![0; size]);
-                    core.handle_own_answer(query_id, value);
+                    queries.handle_own_answer(
+                        context,
+                        links,
+                        peers.get_identity().node_id,
+                        query_id,
+                        value,
+                    );
                 }
                 Effect::QueryFinished { request_id: account_id, result } => {
                     self.results_by_account.insert(account_id, result.clone());
@@ -118,19 +144,33 @@ impl Network {
         self.now_ms += 1;
         while let Some(entry) = self.in_flight.first_entry().filter(|e| e.key().0 <= self.now_ms) {
             let (source, target, message) = entry.remove();
-            self.run_node(target, |core| match message {
+            self.run_node(target, |queries, context, links| match message {
                 Message::Query { query_id, request, hop_count } => {
-                    core.handle_query(get_link(source), query_id, request, hop_count);
+                    queries.handle_query(
+                        context,
+                        links,
+                        get_link(source),
+                        query_id,
+                        request,
+                        hop_count,
+                    );
                 }
                 Message::QueryAnswer { query_id, result, is_final } => {
-                    core.handle_query_answer(get_link(source), query_id, result, is_final);
+                    queries.handle_query_answer(
+                        context,
+                        links,
+                        get_link(source),
+                        query_id,
+                        result,
+                        is_final,
+                    );
                 }
                 other => panic!("unexpected message {other:?}"),
             });
         }
-        for index in ((self.now_ms % TICK_MS) as usize..self.cores.len()).step_by(TICK_MS as usize)
+        for index in ((self.now_ms % TICK_MS) as usize..self.nodes.len()).step_by(TICK_MS as usize)
         {
-            self.run_node(index, Core::tick_queries);
+            self.run_node(index, Queries::tick);
         }
     }
 
@@ -141,7 +181,9 @@ impl Network {
     fn start_account_query(&mut self, index: usize, account_id: u64, scope: QueryScope) {
         let (question, timeout) = (vec![0; 70], MAX_QUERY_TIMEOUT);
         let request = QueryRequest { scope, question, timeout, account_id };
-        self.run_node(index, |core| core.start_query(account_id, request));
+        self.run_node(index, |queries, context, links| {
+            queries.start_query(context, links, account_id, request)
+        });
     }
 
     /// Returns the result and the simulated milliseconds until it.
@@ -175,8 +217,8 @@ fn collects_one_row_from_each_of_1000_nodes_and_then_holds_no_state() {
     let message_count = network.message_count;
     (0..SEEN_ID_RETENTION.as_millis() + 100).for_each(|_| network.advance_one_millisecond());
     assert_eq!(network.message_count, message_count);
-    let is_idle = |core: &Core| !core.queries.is_busy() && core.queries.seen_ids.is_empty();
-    assert!(network.cores.iter().all(is_idle));
+    let is_idle = |node: &Node| !node.queries.is_busy() && node.queries.seen_ids.is_empty();
+    assert!(network.nodes.iter().all(is_idle));
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! A node's part in a write that some node coordinates.
+//! A node's part in the writes that it or other nodes coordinate: one lease for each.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -8,23 +8,31 @@ use std::{
 use mergemesh_crdt::Record;
 use mergemesh_types::Hash;
 
+use super::{
+    WriteView,
+    tuning::{LEASE_TIMEOUT, MAX_LEASES, VERIFICATION_VALIDITY},
+};
 use crate::{
-    Core, LinkId, Message, RequestId,
-    message::{LeasedBlob, ReplicaStatus},
+    LinkId, Message, RequestId,
+    blobs::Blobs,
+    context::Context,
+    peers::Links,
+    records::Records,
+    wire::{LeasedBlob, ReplicaStatus},
 };
 
-/// A lease ends this long after the coordinator's last message.
-const LEASE_TIMEOUT: Duration = Duration::from_secs(15);
-const MAX_LEASES: usize = 8192;
-/// A blob that was verified this recently is not read back for a duplicate.
-const VERIFICATION_VALIDITY: Duration = Duration::from_millis(100);
+/// The coordinator's link, and its id for the write.
+pub(crate) type LeaseKey = (LinkId, RequestId);
 
-type LeaseKey = (LinkId, RequestId);
+#[derive(Default)]
+pub(crate) struct Leases {
+    leases: BTreeMap<LeaseKey, Lease>,
+}
 
-pub(crate) struct Lease {
+struct Lease {
     blobs: BTreeMap<Hash, LeasedBlob>,
     /// The blobs that were not verified and durable at their last check.
-    unsecured_hashes: BTreeSet<Hash>,
+    pending_hashes: BTreeSet<Hash>,
     verified_after: Duration,
     expiry: Duration,
     poll_ms: u64,
@@ -43,187 +51,240 @@ impl Lease {
         let must_reverify = self.blobs.get(hash).is_some_and(|leased| leased.must_reverify);
         if must_reverify { self.verified_after } else { Duration::ZERO }
     }
+
+    fn update_status(&mut self, view: WriteView) -> ReplicaStatus {
+        let is_pending = |hash: &Hash| {
+            !view.blobs.is_verified_and_durable(hash, self.get_verification_time(hash))
+        };
+        self.pending_hashes = self.blobs.keys().copied().filter(is_pending).collect();
+        self.is_prepared = self.pending_hashes.is_empty();
+        match &self.records {
+            Some(records) if self.is_prepared => get_commit_status(view.records, records),
+            Some(_) => ReplicaStatus::Failed,
+            None if self.is_prepared => ReplicaStatus::Prepared,
+            None => {
+                let chunk_counts = self
+                    .blobs
+                    .values()
+                    .map(|leased| view.transfers.count_present_chunks(&leased.blob));
+                let durable_count = (self.blobs.len() - self.pending_hashes.len()) as u64;
+                ReplicaStatus::Preparing { progress: chunk_counts.sum::<u64>() + durable_count }
+            }
+        }
+    }
 }
 
-impl Core {
-    pub(crate) fn is_leased(&self, hash: &Hash) -> bool {
-        let mut uploads =
-            self.writes.values().flat_map(|write| write.request.list_uploaded_blobs());
-        uploads.any(|blob| blob.hash == *hash)
-            || self.leases.values().any(|lease| lease.includes_blob(hash))
+fn get_commit_status(records: &Records, committed: &[Record]) -> ReplicaStatus {
+    let gossip = records.get_gossip();
+    let iter_ids = || committed.iter().map(Record::get_id);
+    let mut unsynced = iter_ids().filter(|id| !gossip.is_synced(id)).peekable();
+    if unsynced.peek().is_none() {
+        ReplicaStatus::Committed
+    } else if !unsynced.all(|id| gossip.is_storing(id)) {
+        ReplicaStatus::Failed
+    } else if iter_ids().any(|id| gossip.is_deferred(id)) {
+        ReplicaStatus::Deferred
+    } else {
+        ReplicaStatus::Prepared
+    }
+}
+
+/// The blobs of a lease that has ended. The caller must release them.
+#[derive(Default)]
+#[must_use]
+pub(crate) struct ReleasedBlobs(BTreeMap<Hash, LeasedBlob>);
+
+impl ReleasedBlobs {
+    pub fn into_hashes(self) -> impl Iterator<Item = Hash> {
+        self.0.into_keys()
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum CommitOutcome {
+    /// The records must be stored.
+    Started,
+    Repeated,
+    NotPrepared,
+}
+
+/// What other components may read.
+impl Leases {
+    pub fn count_leases(&self) -> usize {
+        self.leases.len()
     }
 
-    pub(crate) fn iter_leased_hashes(&self) -> impl Iterator<Item = Hash> {
+    pub fn includes_blob(&self, hash: &Hash) -> bool {
+        self.leases.values().any(|lease| lease.includes_blob(hash))
+    }
+
+    pub fn iter_hashes(&self) -> impl Iterator<Item = Hash> {
         self.leases.values().flat_map(|lease| lease.blobs.keys().copied())
     }
 
     /// Iterates over the records of each lease in phase two.
-    pub(crate) fn iter_commits(&self) -> impl Iterator<Item = &[Record]> {
+    pub fn iter_commits(&self) -> impl Iterator<Item = &[Record]> {
         self.leases.values().filter_map(|lease| lease.records.as_deref())
     }
 
-    fn send_status(&mut self, (link, write_id): LeaseKey, status: ReplicaStatus) {
-        let poll_ms = self.leases.get(&(link, write_id)).map_or(0, |lease| lease.poll_ms);
-        self.send(link, Message::ReplicaStatus { write_id, poll_ms, status });
+    /// Iterates over the blobs that the lease needs durable, each with the time after which it must
+    /// have been verified.
+    pub fn iter_required_blobs(&self, key: LeaseKey) -> impl Iterator<Item = (&Hash, Duration)> {
+        let lease = self.leases.get(&key).into_iter();
+        lease.flat_map(|lease| {
+            lease.blobs.keys().map(|hash| (hash, lease.get_verification_time(hash)))
+        })
     }
 
-    fn end_lease(&mut self, key: LeaseKey, status: ReplicaStatus) {
-        self.send_status(key, status);
-        self.release_lease(key);
+    pub fn get_verification_time(&self, key: LeaseKey, hash: &Hash) -> Option<Duration> {
+        self.leases.get(&key).map(|lease| lease.get_verification_time(hash))
     }
 
-    pub(crate) fn handle_prepare(
-        &mut self,
-        link: LinkId,
-        write_id: RequestId,
-        poll_ms: u64,
-        blobs: Vec<LeasedBlob>,
-    ) {
-        let key = (link, write_id);
-        if !self.is_caught_up() || self.leases.len() >= MAX_LEASES {
-            return self.end_lease(key, ReplicaStatus::Failed);
+    fn list_keys(&self, filter: impl Fn(&LeaseKey, &Lease) -> bool) -> Vec<LeaseKey> {
+        self.leases.iter().filter(|(key, lease)| filter(key, lease)).map(|(key, _)| *key).collect()
+    }
+
+    pub fn list_with_blob(&self, hash: &Hash) -> Vec<LeaseKey> {
+        self.list_keys(|_, lease| lease.includes_blob(hash))
+    }
+
+    pub fn list_committing(&self) -> Vec<LeaseKey> {
+        self.list_keys(|_, lease| lease.records.is_some())
+    }
+
+    /// Lists the leases that end with `link`. One in phase two stays: its records will be stored,
+    /// and then need its blobs.
+    pub fn list_preparing(&self, link: LinkId) -> Vec<LeaseKey> {
+        self.list_keys(|key, lease| key.0 == link && lease.records.is_none())
+    }
+
+    pub fn list_expired(&self, now: Duration) -> Vec<LeaseKey> {
+        self.list_keys(|_, lease| now > lease.expiry)
+    }
+
+    /// Lists the leases that have waited at least `timeout` for the blob.
+    pub fn list_timed_out(&self, now: Duration, hash: &Hash, timeout: Duration) -> Vec<LeaseKey> {
+        self.list_keys(|_, lease| {
+            lease.includes_blob(hash)
+                && now >= lease.verified_after + VERIFICATION_VALIDITY + timeout
+        })
+    }
+}
+
+impl Leases {
+    /// Returns the status with which this node declines a `Prepare` of `blobs`.
+    pub fn check_prepare(
+        &self,
+        view: WriteView,
+        blobs: &[LeasedBlob],
+    ) -> Result<(), ReplicaStatus> {
+        if !view.is_caught_up || self.leases.len() >= MAX_LEASES {
+            return Err(ReplicaStatus::Failed);
         }
         // An upload's record would not fit, and failing in phase two leaves the outcome unknown.
-        if self.backlog.lacks_space() && blobs.iter().any(|leased| leased.must_reverify) {
-            return self.end_lease(key, ReplicaStatus::DiskFull);
+        if view.records.get_backlog().lacks_space()
+            && blobs.iter().any(|leased| leased.must_reverify)
+        {
+            return Err(ReplicaStatus::DiskFull);
         }
-        self.links.retain_link(link, self.now);
-        for leased in &blobs {
-            self.fetch_blob(leased.blob, true);
-            self.retry_allocation(&leased.blob.hash);
-        }
-        let verified_after = self.now.saturating_sub(VERIFICATION_VALIDITY);
-        let expiry = self.now + LEASE_TIMEOUT;
+        Ok(())
+    }
+
+    /// Creates or renews the lease.
+    pub fn handle_prepare(
+        &mut self,
+        context: &mut Context,
+        key: LeaseKey,
+        poll_ms: u64,
+        blobs: &[LeasedBlob],
+    ) {
+        context.retain_link(key.0);
+        let expiry = context.now + LEASE_TIMEOUT;
         let lease = self.leases.entry(key).or_insert_with(|| Lease {
             // An upload that equals the base comes after it, so it is still verified again.
             blobs: blobs.iter().map(|leased| (leased.blob.hash, *leased)).collect(),
-            unsecured_hashes: BTreeSet::new(),
-            verified_after,
+            pending_hashes: BTreeSet::new(),
+            verified_after: context.now.saturating_sub(VERIFICATION_VALIDITY),
             expiry,
             poll_ms,
             is_prepared: false,
             records: None,
         });
         (lease.expiry, lease.poll_ms) = (expiry, poll_ms);
-        self.advance_lease(key, true);
     }
 
-    pub(crate) fn handle_commit(
+    pub fn handle_commit(
         &mut self,
-        link: LinkId,
-        write_id: RequestId,
+        context: &mut Context,
+        key: LeaseKey,
         poll_ms: u64,
-        records: Vec<Record>,
-    ) {
-        let key = (link, write_id);
+        records: &[Record],
+    ) -> CommitOutcome {
         let Some(lease) = self.leases.get_mut(&key).filter(|lease| lease.is_prepared) else {
-            return self.end_lease(key, ReplicaStatus::Failed);
+            return CommitOutcome::NotPrepared;
         };
-        (lease.expiry, lease.poll_ms) = (self.now + LEASE_TIMEOUT, poll_ms);
-        let is_repeated = lease.records.is_some();
-        if !is_repeated {
-            lease.records = Some(records.clone());
-            self.commit_records(link, &records);
+        context.retain_link(key.0);
+        (lease.expiry, lease.poll_ms) = (context.now + LEASE_TIMEOUT, poll_ms);
+        if lease.records.is_some() {
+            return CommitOutcome::Repeated;
         }
-        self.links.retain_link(link, self.now);
-        self.advance_lease(key, is_repeated);
+        lease.records = Some(records.to_vec());
+        CommitOutcome::Started
+    }
+
+    /// Notes a change of one blob, and returns whether the lease's status may have changed. A
+    /// restore leases thousands of blobs, so only the last one checks all of them again.
+    pub fn update_blob(&mut self, blobs: &Blobs, key: LeaseKey, hash: &Hash) -> bool {
+        let Some(lease) = self.leases.get_mut(&key) else { return false };
+        if blobs.is_verified_and_durable(hash, lease.get_verification_time(hash)) {
+            lease.pending_hashes.remove(hash);
+        }
+        lease.pending_hashes.is_empty() || lease.records.is_some()
     }
 
     /// Reports a change of the lease's status, or its status in any case if `is_polled`.
-    fn advance_lease(&mut self, key: LeaseKey, is_polled: bool) {
-        let Some(mut lease) = self.leases.remove(&key) else { return };
-        lease.unsecured_hashes = (lease.blobs.keys().copied())
-            .filter(|hash| !self.secure_blob(*hash, lease.get_verification_time(hash)))
-            .collect();
-        let is_secured = lease.unsecured_hashes.is_empty();
-        let was_prepared = std::mem::replace(&mut lease.is_prepared, is_secured);
-        let status = if let Some(records) = &lease.records {
-            let mut unsynced = records
-                .iter()
-                .map(Record::get_id)
-                .filter(|id| !self.gossip.is_synced(id))
-                .peekable();
-            if is_secured && unsynced.peek().is_none() {
-                ReplicaStatus::Committed
-            } else if is_secured && unsynced.all(|id| self.gossip.is_storing(id)) {
-                let is_deferred =
-                    records.iter().any(|record| self.gossip.is_deferred(record.get_id()));
-                if is_deferred { ReplicaStatus::Deferred } else { ReplicaStatus::Prepared }
-            } else {
-                ReplicaStatus::Failed
-            }
-        } else if is_secured {
-            ReplicaStatus::Prepared
-        } else {
-            let chunk_counts =
-                lease.blobs.values().map(|leased| self.count_present_chunks(&leased.blob));
-            let secured_count = (lease.blobs.len() - lease.unsecured_hashes.len()) as u64;
-            ReplicaStatus::Preparing { progress: chunk_counts.sum::<u64>() + secured_count }
-        };
-        self.leases.insert(key, lease);
+    pub fn report_status(
+        &mut self,
+        context: &mut Context,
+        view: WriteView,
+        key: LeaseKey,
+        is_polled: bool,
+    ) -> ReleasedBlobs {
+        let Some(lease) = self.leases.get_mut(&key) else { return ReleasedBlobs::default() };
+        let was_prepared = lease.is_prepared;
+        let status = lease.update_status(view);
         if matches!(status, ReplicaStatus::Committed | ReplicaStatus::Failed) {
-            self.end_lease(key, status);
-        } else if is_polled || was_prepared != is_secured {
-            self.send_status(key, status);
+            return self.end_lease(context, view.links, key, status);
+        } else if is_polled || was_prepared != lease.is_prepared {
+            self.send_status(context, view.links, key, status);
         }
+        ReleasedBlobs::default()
     }
 
-    fn list_leases(&self, filter: impl Fn(&LeaseKey, &Lease) -> bool) -> Vec<LeaseKey> {
-        self.leases.iter().filter(|(key, lease)| filter(key, lease)).map(|(key, _)| *key).collect()
+    fn send_status(
+        &self,
+        context: &mut Context,
+        links: &Links,
+        key: LeaseKey,
+        status: ReplicaStatus,
+    ) {
+        let poll_ms = self.leases.get(&key).map_or(0, |lease| lease.poll_ms);
+        links.send(context, key.0, Message::ReplicaStatus { write_id: key.1, poll_ms, status });
     }
 
-    pub(crate) fn advance_blob_leases(&mut self, hash: &Hash) {
-        for key in self.list_leases(|_, lease| lease.includes_blob(hash)) {
-            // A restore leases thousands of blobs, so only the last one checks all of them again.
-            let Some(lease) = self.leases.get(&key) else { continue };
-            let is_secured = self.secure_blob(*hash, lease.get_verification_time(hash));
-            let Some(lease) = self.leases.get_mut(&key) else { continue };
-            if is_secured {
-                lease.unsecured_hashes.remove(hash);
-            }
-            if lease.unsecured_hashes.is_empty() || lease.records.is_some() {
-                self.advance_lease(key, false);
-            }
-        }
+    /// Sends a final `status`, also if there is no lease.
+    pub fn end_lease(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+        key: LeaseKey,
+        status: ReplicaStatus,
+    ) -> ReleasedBlobs {
+        self.send_status(context, links, key, status);
+        self.remove_lease(key)
     }
 
-    pub(crate) fn advance_committing_leases(&mut self) {
-        for key in self.list_leases(|_, lease| lease.records.is_some()) {
-            self.advance_lease(key, false);
-        }
-    }
-
-    pub(crate) fn fail_blob_leases(&mut self, hash: &Hash) {
-        for key in self.list_leases(|_, lease| lease.includes_blob(hash)) {
-            self.end_lease(key, ReplicaStatus::Failed);
-        }
-    }
-
-    /// Ends the leases that have waited `timeout` for the blob's disk space.
-    pub(crate) fn fail_leases_without_space(&mut self, hash: &Hash, timeout: Duration) {
-        let has_timed_out =
-            |lease: &Lease| self.now >= lease.verified_after + VERIFICATION_VALIDITY + timeout;
-        for key in self.list_leases(|_, lease| lease.includes_blob(hash) && has_timed_out(lease)) {
-            self.end_lease(key, ReplicaStatus::DiskFull);
-        }
-    }
-
-    pub(crate) fn release_lease(&mut self, key: LeaseKey) {
-        for hash in self.leases.remove(&key).into_iter().flat_map(|lease| lease.blobs.into_keys()) {
-            self.release_blob(hash);
-        }
-    }
-
-    /// A lease in phase two stays: its records will be stored, and then need its blobs.
-    pub(crate) fn release_link_leases(&mut self, link: LinkId) {
-        for key in self.list_leases(|key, lease| key.0 == link && lease.records.is_none()) {
-            self.release_lease(key);
-        }
-    }
-
-    pub(crate) fn tick_leases(&mut self) {
-        for key in self.list_leases(|_, lease| self.now > lease.expiry) {
-            self.release_lease(key);
-        }
+    pub fn remove_lease(&mut self, key: LeaseKey) -> ReleasedBlobs {
+        ReleasedBlobs(self.leases.remove(&key).map(|lease| lease.blobs).unwrap_or_default())
     }
 }

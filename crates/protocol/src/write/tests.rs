@@ -1,155 +1,223 @@
-//! What a plan stores, and what it refuses, on nodes that have different records.
-
 use std::{collections::BTreeSet, time::Duration};
 
-use mergemesh_crdt::{Operation, Record};
-use mergemesh_types::{BlobRef, Hash, Weight};
+use mergemesh_types::{Hash, Weight};
 
-use super::{Requester, WriteError, WriteRequest};
-use crate::{Config, Core, Identity, Now, RestoredState};
+use super::{
+    WriteView,
+    coordinator::{Coordinator, FinishedWrite, WriteOutput},
+    error::WriteError,
+    replica::{CommitOutcome, Leases},
+    request::{Requester, WriteRequest},
+};
+use crate::{
+    LinkId, Message, Now, REPLICA_COUNT, RequestId,
+    blobs::Blobs,
+    context::Context,
+    peers::{Link, Peers},
+    records::Records,
+    test_support::{
+        FIRST_REMOTE_INDEX, advance_time, create_add_record, create_blobs, create_context,
+        create_file, create_identity, create_peers, create_pool_record, create_records,
+        take_messages,
+    },
+    transfer::{TransferView, Transfers},
+    wire::{LeasedBlob, ReplicaStatus},
+};
 
-const BLOB: BlobRef = BlobRef { hash: Hash([1; 32]), size: 8 };
+use super::select_intended_replicas;
+const WRITE_ID: RequestId = 7;
 
-fn create_requester(team: &str) -> Requester {
-    Requester { team: team.to_owned(), is_admin: team == "admin" }
+/// What a write reads, on a node that knows one pool.
+struct Node {
+    peers: Peers,
+    records: Records,
+    blobs: Blobs,
+    transfers: Transfers,
+    pool_id: Hash,
 }
 
-fn create_push(pool_id: Hash, revision: u32, team: &str) -> WriteRequest {
-    let (revision, requester) = (Some(revision), create_requester(team));
-    WriteRequest::Push {
-        pool_id,
-        payload: BLOB,
-        revision,
-        weight: Weight::ONE,
-        label: None,
-        requester,
+impl Node {
+    fn new(peer_indexes: &[u64]) -> Self {
+        let (pool_id, creation) = create_pool_record(create_file(1, 1).blob);
+        let (peers, records) = (create_peers(peer_indexes), create_records(&[creation]));
+        Self { peers, records, blobs: create_blobs(), transfers: Transfers::default(), pool_id }
+    }
+
+    fn get_view(&self) -> WriteView<'_> {
+        let Self { peers, records, blobs, transfers, .. } = self;
+        WriteView { peers, links: peers.get_links(), records, blobs, transfers, is_caught_up: true }
+    }
+
+    fn start_push(&self, context: &mut Context) -> Coordinator {
+        let request = WriteRequest::Push {
+            pool_id: self.pool_id,
+            payload: create_file(2, 1).blob,
+            revision: Some(0),
+            weight: Weight::ONE,
+            label: None,
+            requester: Requester { team: "t".into(), is_admin: false },
+        };
+        let mut coordinator = Coordinator::default();
+        let output =
+            coordinator.start_write(context, self.get_view(), WRITE_ID, request, Duration::ZERO);
+        assert!(matches!(output, WriteOutput::Planned { .. }), "{output:?}");
+        assert!(
+            self.advance_write(&mut coordinator, context, &[], ReplicaStatus::Failed).is_none()
+        );
+        coordinator
+    }
+
+    /// Delivers `status` from each of `links`, and returns the write's end if that follows.
+    fn advance_write(
+        &self,
+        coordinator: &mut Coordinator,
+        context: &mut Context,
+        links: &[u64],
+        status: ReplicaStatus,
+    ) -> Option<FinishedWrite> {
+        for &link in links {
+            let poll_ms = context.now.as_millis() as u64;
+            assert!(coordinator.record_status(
+                context.now,
+                LinkId(link),
+                WRITE_ID,
+                poll_ms,
+                status
+            ));
+        }
+        if let Some(WriteOutput::Finished(finished)) =
+            coordinator.advance_write(context, self.get_view(), WRITE_ID)
+        {
+            return Some(finished);
+        }
+        coordinator.poll_replicas(context, self.get_view(), WRITE_ID);
+        None
     }
 }
 
-fn create_retraction(pool_id: Hash, contribution_id: Hash, team: &str) -> WriteRequest {
-    WriteRequest::Retract { pool_id, contribution_id, requester: create_requester(team) }
-}
-
-/// Applies the request's records, and returns its subject id and those records.
-fn commit_write(core: &mut Core, request: WriteRequest) -> (Hash, Vec<Record>) {
-    let plan = core.plan_write(&request).unwrap();
-    core.restore_records(&plan.records);
-    (plan.subject_id, plan.records)
-}
-
-fn create_pool(core: &mut Core, recipe: u8) -> (Hash, Vec<Record>) {
-    commit_write(
-        core,
-        WriteRequest::CreatePool { name: "p".into(), recipe: vec![recipe], base: BLOB },
-    )
-}
-
-fn create_node(records: &[&[Record]]) -> Core {
-    let identity =
-        Identity { node_id: Hash([2; 32]), address: "node:1".into(), region: "a".into() };
-    let (scrub_interval, retention) = (Duration::from_secs(3600), Default::default());
-    let config = Config { identity, seeds: Vec::new(), random_seed: 0, scrub_interval, retention };
-    Core::new(
-        config,
-        RestoredState { records: records.concat(), ..Default::default() },
-        Now::default(),
-    )
-}
-
-fn list_existing(core: &Core) -> Vec<Hash> {
-    core.pools.iter_existing().map(|(pool_id, ..)| *pool_id).collect()
+fn take_prepared_links(context: &mut Context) -> BTreeSet<u64> {
+    let messages = take_messages(context).into_iter();
+    messages
+        .filter(|(_, message)| matches!(message, Message::Prepare { .. }))
+        .map(|(link, _)| link)
+        .collect()
 }
 
 #[test]
-fn a_replica_of_a_push_learns_that_the_earlier_pool_of_the_name_was_deleted() {
-    for (recipe, is_purge) in [(0, false), (0, true), (1, false), (1, true)] {
-        let mut core = create_node(&[]);
-        let (pool_id, stale_records) = create_pool(&mut core, 0);
-        let deletion = WriteRequest::SoftDeletePool { pool_id, revision: 0 };
-        let purge = WriteRequest::PurgePool { pool_id, revision: None };
-        commit_write(&mut core, if is_purge { purge } else { deletion });
-        let (new_id, _) = create_pool(&mut core, recipe);
-        let (_, records) = commit_write(&mut core, create_push(new_id, 0, "vision"));
-        let survivor = create_node(&[&stale_records, &records]);
-        assert_eq!(list_existing(&survivor), [new_id]);
-        assert_eq!(survivor.pools.get_pool(&pool_id).unwrap().lifecycle.is_purged(), is_purge);
+fn commits_after_three_nodes_are_prepared_and_acknowledges_after_three_commits() {
+    let (context, node) = (&mut create_context(), Node::new(&[1, 2]));
+    let coordinator = &mut node.start_push(context);
+    assert_eq!(take_prepared_links(context), [1, 2].into());
+    assert!(node.advance_write(coordinator, context, &[0, 1], ReplicaStatus::Prepared).is_none());
+    assert_eq!(take_messages(context), []);
+    assert!(node.advance_write(coordinator, context, &[2], ReplicaStatus::Prepared).is_none());
+    assert!(matches!(
+        take_messages(context)[..],
+        [(_, Message::Commit { .. }), (_, Message::Commit { .. })]
+    ));
+    assert!(node.advance_write(coordinator, context, &[0, 1], ReplicaStatus::Committed).is_none());
+    let finished =
+        node.advance_write(coordinator, context, &[2], ReplicaStatus::Committed).unwrap();
+    let expected = BTreeSet::from([0, 1, 2].map(|index| create_identity(index).node_id));
+    assert_eq!(BTreeSet::from(finished.result.unwrap().replicas), expected);
+}
+
+#[test]
+fn a_lost_quorum_is_a_refusal_in_phase_one_and_an_unknown_outcome_in_phase_two() {
+    let cases: [(&[u64], _); 2] = [
+        (&[0, 1], WriteError::Refused { available_count: 2 }),
+        (&[0, 1, 2], WriteError::OutcomeUnknown { committed_count: 0 }),
+    ];
+    for (prepared_links, expected) in cases {
+        let (context, node) = (&mut create_context(), Node::new(&[1, 2]));
+        let coordinator = &mut node.start_push(context);
+        node.advance_write(coordinator, context, prepared_links, ReplicaStatus::Prepared);
+        let finished = (0..100).find_map(|_| {
+            advance_time(context, 50);
+            node.advance_write(coordinator, context, &[], ReplicaStatus::Failed)
+        });
+        let FinishedWrite { result, is_refused, .. } = finished.unwrap();
+        assert_eq!((result, is_refused), (Err(expected), prepared_links.len() < REPLICA_COUNT));
     }
 }
 
 #[test]
-fn a_replica_of_a_retraction_learns_of_the_restore_and_of_the_owner() {
-    let mut core = create_node(&[]);
-    let (pool_id, _) = create_pool(&mut core, 0);
-    let (_, stale_records) =
-        commit_write(&mut core, WriteRequest::SoftDeletePool { pool_id, revision: 0 });
-    let skipped_blobs = BTreeSet::new();
-    commit_write(&mut core, WriteRequest::RestorePool { pool_id, revision: 0, skipped_blobs });
-    let (id, _) = commit_write(&mut core, create_push(pool_id, 0, "vision"));
-    let (_, records) = commit_write(&mut core, create_retraction(pool_id, id, "admin"));
-
-    let mut survivor = create_node(&[&stale_records, &records]);
-    let result = survivor.plan_write(&create_push(pool_id, 1, "vision"));
-    assert_eq!(result.err(), Some(WriteError::ResubmissionForbidden { contribution_id: id }));
-    let (id, _) = commit_write(&mut survivor, create_push(pool_id, 1, "admin"));
-    commit_write(&mut survivor, create_retraction(pool_id, id, "vision"));
+fn selects_a_replica_in_another_region_and_replaces_one_that_fails() {
+    let (context, node) = (&mut create_context(), Node::new(&[1, 2, FIRST_REMOTE_INDEX]));
+    let coordinator = &mut node.start_push(context);
+    let [local_link, FIRST_REMOTE_INDEX] = Vec::from_iter(take_prepared_links(context))[..] else {
+        panic!("expected one local and one remote replica")
+    };
+    node.advance_write(coordinator, context, &[local_link], ReplicaStatus::Failed);
+    assert_eq!(take_prepared_links(context), [3 - local_link].into());
 }
 
 #[test]
-fn a_duplicate_through_a_node_with_an_earlier_clock_does_not_take_the_contribution() {
-    let mut core = create_node(&[]);
-    core.unix_ms = 5000;
-    let (pool_id, _) = create_pool(&mut core, 0);
-    commit_write(&mut core, create_push(pool_id, 0, "vision"));
-    core.unix_ms = 1000;
-    let (contribution_id, records) = commit_write(&mut core, create_push(pool_id, 0, "speech"));
-    for node in [core, create_node(&[&records])] {
-        let result = node.plan_write(&create_retraction(pool_id, contribution_id, "speech"));
+fn a_write_prepares_the_replicas_that_its_offer_names() {
+    for (random_seed, remote_count) in (0..20).zip([0, 7].into_iter().cycle()) {
+        let context = &mut Context::new(random_seed, Now::default());
+        let indexes =
+            (1..12 - remote_count).chain(FIRST_REMOTE_INDEX..FIRST_REMOTE_INDEX + remote_count);
+        let mut node = Node::new(&Vec::from_iter(indexes));
+        let links = node.peers.get_links();
+        let intended_keys = select_intended_replicas(context, links);
+        let view =
+            TransferView { peers: &node.peers, links, blobs: &node.blobs, is_caught_up: true };
+        node.transfers.offer_blob(context, view, create_file(2, 1).blob, |_| intended_keys);
+        node.start_push(context);
+        let get_key = |link| links.get_link(LinkId(link)).map(Link::get_peer_key);
+        let prepared_keys: BTreeSet<_> =
+            take_prepared_links(context).into_iter().map(get_key).collect();
+        assert_eq!((prepared_keys.len(), prepared_keys), (2, intended_keys.into()));
+    }
+}
+
+#[test]
+fn a_replica_confirms_each_phase_only_after_its_fsync() {
+    let (context, mut node, mut leases) =
+        (&mut create_context(), Node::new(&[1]), Leases::default());
+    let (key, file) = ((LinkId(1), WRITE_ID), create_file(2, 1));
+    let records = [create_add_record(node.pool_id, file.blob)];
+    let poll_status = |leases: &mut Leases, context: &mut Context, node: &Node| {
+        let released = leases.report_status(context, node.get_view(), key, true);
+        let [(1, Message::ReplicaStatus { status, .. })] = take_messages(context)[..] else {
+            panic!("expected one status")
+        };
+        (status, released.into_hashes().count())
+    };
+    node.blobs.hold_file(context, file, false, None);
+    leases.handle_prepare(context, key, 0, &[LeasedBlob { blob: file.blob, must_reverify: true }]);
+    assert_eq!(
+        poll_status(&mut leases, context, &node),
+        (ReplicaStatus::Preparing { progress: 1 }, 0)
+    );
+    assert_eq!(leases.handle_commit(context, key, 0, &records), CommitOutcome::NotPrepared);
+
+    node.blobs.verify_and_sync_blob(context, &file.blob.hash, Duration::ZERO);
+    node.blobs.handle_file_synced(context, file, true);
+    assert_eq!(poll_status(&mut leases, context, &node), (ReplicaStatus::Prepared, 0));
+    assert_eq!(leases.list_preparing(LinkId(1)), [key]);
+
+    assert_eq!(leases.handle_commit(context, key, 0, &records), CommitOutcome::Started);
+    assert_eq!(leases.list_preparing(LinkId(1)), []);
+    node.records.store_records(context, records.to_vec(), |_, _| false);
+    assert_eq!(poll_status(&mut leases, context, &node), (ReplicaStatus::Prepared, 0));
+    node.records.apply_record(&records[0], true);
+    assert_eq!(poll_status(&mut leases, context, &node), (ReplicaStatus::Committed, 1));
+}
+
+#[test]
+fn a_replica_declines_before_its_catch_up_and_declines_uploads_on_a_full_disk() {
+    let (mut node, leases, blob) = (Node::new(&[1]), Leases::default(), create_file(2, 1).blob);
+    assert_eq!(
+        leases.check_prepare(WriteView { is_caught_up: false, ..node.get_view() }, &[]),
+        Err(ReplicaStatus::Failed)
+    );
+    node.records.add_to_backlog(&[create_add_record(node.pool_id, blob)], true);
+    for (must_reverify, expected) in [(true, Err(ReplicaStatus::DiskFull)), (false, Ok(()))] {
         assert_eq!(
-            result.err(),
-            Some(WriteError::Forbidden { contribution_id, owner: "vision".into() })
+            leases.check_prepare(node.get_view(), &[LeasedBlob { blob, must_reverify }]),
+            expected
         );
     }
-}
-
-#[test]
-fn a_retraction_by_another_team_without_a_restriction_counts_as_an_admins() {
-    for (team, is_allowed) in [("vision", true), ("operations", false)] {
-        let mut core = create_node(&[]);
-        let (pool_id, _) = create_pool(&mut core, 0);
-        commit_write(&mut core, create_push(pool_id, 0, "vision"));
-        let (payload_hash, team) = (BLOB.hash, team.to_owned());
-        let retraction = Operation::Retract { pool_id, payload_hash, revision: 0, team };
-        core.restore_records(&[Record::new(1, &retraction)]);
-        assert_eq!(core.plan_write(&create_push(pool_id, 1, "vision")).is_ok(), is_allowed);
-    }
-}
-
-#[test]
-fn a_repeated_deletion_does_not_observe_a_write_that_arrived_since() {
-    let mut core = create_node(&[]);
-    let (pool_id, creation) = create_pool(&mut core, 0);
-    let (_, push) = commit_write(&mut create_node(&[&creation]), create_push(pool_id, 0, "vision"));
-    let deletion = WriteRequest::SoftDeletePool { pool_id, revision: 0 };
-    commit_write(&mut core, deletion.clone());
-    core.restore_records(&push);
-    commit_write(&mut core, deletion);
-    assert_eq!(core.pools.get_pool(&pool_id).unwrap().count_unobserved_writes(), 1);
-}
-
-#[test]
-fn every_write_to_a_pool_with_an_unknown_record_is_refused() {
-    let mut core = create_node(&[]);
-    let (pool_id, _) = create_pool(&mut core, 0);
-    let (id, _) = commit_write(&mut core, create_push(pool_id, 0, "vision"));
-    core.restore_records(&[Record::from_bytes(&[&[5, 99], &pool_id.0[..]].concat())]);
-    for request in [
-        create_push(pool_id, 0, "vision"),
-        create_retraction(pool_id, id, "admin"),
-        WriteRequest::SoftDeletePool { pool_id, revision: 0 },
-        WriteRequest::PurgePool { pool_id, revision: None },
-    ] {
-        assert_eq!(core.plan_write(&request).err(), Some(WriteError::RequiresUpgrade));
-    }
-    let other = WriteRequest::CreatePool { name: "q".into(), recipe: vec![0], base: BLOB };
-    assert!(core.plan_write(&other).is_ok());
 }

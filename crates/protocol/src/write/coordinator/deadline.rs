@@ -4,17 +4,9 @@
 
 use std::time::Duration;
 
-/// A write fails after this long without three nodes that answer.
-pub(crate) const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
-/// At this age, the last that allows a timely refusal, a silence of [`MIN_SILENCE`] is enough.
-const REFUSAL_DEADLINE: Duration = Duration::from_millis(4500);
-const MIN_SILENCE: Duration = Duration::from_millis(1500);
-/// A write whose quorum was lost during its upload still looks for replicas this long.
-const MIN_ATTEMPT_TIME: Duration = Duration::from_millis(750);
-/// A longer gap between two checks means that this node did not run, and polled no replica.
-const STALL_THRESHOLD: Duration = Duration::from_millis(750);
-/// After a stall that has made any answer late, links may reopen and replicas answer for this long.
-const RECOVERY_TIME: Duration = Duration::from_secs(2);
+use crate::write::tuning::{
+    MIN_ATTEMPT_TIME, MIN_SILENCE, QUORUM_TIMEOUT, RECOVERY_TIME, REFUSAL_DEADLINE, STALL_THRESHOLD,
+};
 
 pub(super) struct Deadline {
     start_time: Duration,
@@ -73,9 +65,8 @@ impl Deadline {
 
 #[cfg(test)]
 mod tests {
-    use std::ops::Range;
-
     use super::*;
+    use std::ops::Range;
 
     const START_MS: u64 = 100_000;
 

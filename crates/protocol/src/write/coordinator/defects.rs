@@ -2,7 +2,7 @@
 
 use mergemesh_types::{Hash, defects::Defect};
 
-use crate::write::REPLICA_COUNT;
+use crate::REPLICA_COUNT;
 
 pub fn add_unconfirmed_replica<I: Iterator<Item = Hash>>(
     replica_ids: &mut Vec<Hash>,

@@ -1,0 +1,121 @@
+//! When held blobs are fsynced: at once for a write, and otherwise in the background.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use mergemesh_types::{BlobFile, Hash};
+
+use super::{
+    Blobs, Durability,
+    tuning::{MAX_BACKGROUND_SYNCS, MAX_SYNC_OFFSET_MS, SYNC_DELAY},
+};
+use crate::{Effect, context::Context};
+
+pub(super) struct SyncQueue {
+    delay: Duration,
+    /// The blobs to fsync in the background, in the order of their due times.
+    pending: VecDeque<(Duration, Hash)>,
+    /// The ids of the files with a `SyncFile` in progress. Each has one at most, so that a
+    /// `FileSynced` from before a repair is never taken for one from after it.
+    syncing_file_ids: BTreeSet<u64>,
+}
+
+impl SyncQueue {
+    pub fn new(own_key: u64) -> Self {
+        let delay = SYNC_DELAY + Duration::from_millis(own_key % MAX_SYNC_OFFSET_MS);
+        Self { delay, pending: VecDeque::new(), syncing_file_ids: BTreeSet::new() }
+    }
+
+    pub fn schedule_sync(&mut self, hash: Hash, now: Duration) {
+        self.pending.push_back((now + self.delay, hash));
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum SyncOutcome {
+    Durable,
+    /// The file must be demoted: the kernel may have dropped its pages, and a second fsync would
+    /// report success.
+    Failed,
+    /// The file was repaired, replaced or deleted during the fsync.
+    Outdated,
+}
+
+impl Blobs {
+    /// Returns whether the blob is durable, and has been verified since `verified_after`.
+    pub fn is_verified_and_durable(&self, hash: &Hash, verified_after: Duration) -> bool {
+        self.held.get(hash).is_some_and(|held| {
+            held.verified_at >= Some(verified_after) && held.durability == Durability::Durable
+        })
+    }
+
+    pub fn is_unsynced(&self, hash: &Hash) -> bool {
+        self.held.get(hash).is_some_and(|held| held.durability != Durability::Durable)
+    }
+
+    pub fn iter_unsynced(&self) -> impl Iterator<Item = Hash> {
+        let unsynced = self.held.iter().filter(|(_, held)| held.durability != Durability::Durable);
+        unsynced.map(|(hash, _)| *hash)
+    }
+
+    /// Starts the work that [`Self::is_verified_and_durable`] needs, if the blob is held.
+    pub fn verify_and_sync_blob(
+        &mut self,
+        context: &mut Context,
+        hash: &Hash,
+        verified_after: Duration,
+    ) {
+        if self.held.get(hash).is_some_and(|held| held.verified_at < Some(verified_after)) {
+            self.scan_blob(context, hash);
+        }
+        self.sync_blob(context, hash);
+    }
+
+    fn sync_blob(&mut self, context: &mut Context, hash: &Hash) {
+        if let Some(held) = self.held.get_mut(hash)
+            && held.durability == Durability::Unsynced
+            && self.syncs.syncing_file_ids.insert(held.file.file_id)
+        {
+            held.durability = Durability::Syncing;
+            context.emit(Effect::SyncFile(held.file));
+        }
+    }
+
+    /// Makes every background fsync due.
+    pub fn end_sync_delays(&mut self, now: Duration) {
+        self.syncs.pending.iter_mut().for_each(|(due, _)| *due = now);
+    }
+
+    /// Starts the fsyncs that are due, or with `is_urgent` also later ones.
+    pub fn start_background_syncs(&mut self, context: &mut Context, is_urgent: bool) {
+        let horizon = if is_urgent { Duration::MAX } else { context.now };
+        while self.syncs.syncing_file_ids.len() < MAX_BACKGROUND_SYNCS
+            && let Some((_, hash)) = self.syncs.pending.pop_front_if(|(due, _)| *due <= horizon)
+        {
+            self.sync_blob(context, &hash);
+        }
+    }
+
+    pub fn handle_file_synced(
+        &mut self,
+        context: &mut Context,
+        file: BlobFile,
+        is_durable: bool,
+    ) -> SyncOutcome {
+        self.syncs.syncing_file_ids.remove(&file.file_id);
+        if !is_durable {
+            return SyncOutcome::Failed;
+        }
+        let Some(held) = self.get_held(file) else { return SyncOutcome::Outdated };
+        // A repair during the fsync resets the state, since its chunks may not be covered.
+        if held.durability != Durability::Syncing {
+            self.sync_blob(context, &file.blob.hash);
+            return SyncOutcome::Outdated;
+        }
+        held.durability = Durability::Durable;
+        self.end_repair_and_recovery(&file.blob.hash);
+        SyncOutcome::Durable
+    }
+}

@@ -1,0 +1,166 @@
+use std::time::Duration;
+
+use mergemesh_crdt::{Operation, Record};
+use mergemesh_types::{BlobRef, Hash};
+
+use super::{
+    ScanOutcome,
+    collector::{BlobUsers, Collector, CollectorView},
+    durability::SyncOutcome,
+    retention::RetentionConfig,
+    tuning::{COLLECTION_DELAY, MAX_BACKGROUND_SYNCS, RECHECK_INTERVAL, SYNC_DELAY},
+};
+use crate::{
+    Effect,
+    test_support::{
+        advance_time, create_add_record, create_blobs, create_context, create_file,
+        create_pool_record, create_records, take_effects,
+    },
+};
+
+#[derive(Default)]
+struct FixedUsers {
+    is_reserved: bool,
+    is_needed_by_merge: bool,
+}
+
+impl BlobUsers for FixedUsers {
+    fn is_reserved(&self, _: &Hash) -> bool {
+        self.is_reserved
+    }
+
+    fn is_needed_by_merge(&self, _: &Hash) -> bool {
+        self.is_needed_by_merge
+    }
+
+    fn get_transferred_blob(&self, _: &Hash) -> Option<BlobRef> {
+        None
+    }
+}
+
+#[test]
+fn background_syncs_are_delayed_and_limited_but_a_write_syncs_at_once() {
+    let (context, mut blobs) = (&mut create_context(), create_blobs());
+    let files = [1, 2, 3, 4, 5, 6].map(|number| create_file(number, 1));
+    files.iter().for_each(|file| blobs.hold_file(context, *file, false, None));
+    blobs.start_background_syncs(context, false);
+    assert_effects!(context, []);
+    context.now += SYNC_DELAY;
+    blobs.start_background_syncs(context, false);
+    assert_eq!(take_effects(context).len(), MAX_BACKGROUND_SYNCS);
+
+    let hash = files[5].blob.hash;
+    blobs.verify_and_sync_blob(context, &hash, Duration::ZERO);
+    assert_effects!(context, [Effect::SyncFile(file)] if file == files[5]);
+    assert!(!blobs.is_verified_and_durable(&hash, Duration::ZERO));
+    assert_eq!(blobs.handle_file_synced(context, files[5], true), SyncOutcome::Durable);
+    assert!(blobs.is_verified_and_durable(&hash, Duration::ZERO));
+}
+
+#[test]
+fn an_fsync_that_began_before_a_repair_does_not_make_the_file_durable() {
+    let (context, mut blobs, file) = (&mut create_context(), create_blobs(), create_file(1, 1));
+    for _ in 0..2 {
+        blobs.demote_file(file);
+        blobs.hold_file(context, file, false, None);
+        blobs.verify_and_sync_blob(context, &file.blob.hash, Duration::ZERO);
+    }
+    assert_effects!(context, [Effect::SyncFile(_)]);
+    assert_eq!(blobs.handle_file_synced(context, file, true), SyncOutcome::Outdated);
+    assert_effects!(context, [Effect::SyncFile(_)]);
+    assert!(blobs.is_unsynced(&file.blob.hash));
+}
+
+#[test]
+fn a_restored_file_counts_for_a_write_only_after_a_scan() {
+    let (context, mut blobs, file) = (&mut create_context(), create_blobs(), create_file(1, 1));
+    blobs.restore_file(file);
+    blobs.verify_and_sync_blob(context, &file.blob.hash, Duration::ZERO);
+    assert_effects!(context, [Effect::ScanFile(_)]);
+    assert!(!blobs.is_verified_and_durable(&file.blob.hash, Duration::ZERO));
+    assert_eq!(blobs.handle_file_scanned(context, file, true, true), ScanOutcome::Verified);
+    assert!(blobs.is_verified_and_durable(&file.blob.hash, Duration::ZERO));
+
+    assert_eq!(blobs.handle_file_scanned(context, file, false, true), ScanOutcome::Corrupt);
+    assert!(blobs.demote_file(file) && blobs.is_being_repaired(file));
+}
+
+#[test]
+fn the_scrub_reads_one_file_at_a_time_within_its_rate() {
+    let (context, mut blobs) = (&mut create_context(), create_blobs());
+    let [first, second] = [1, 2].map(|number| create_file(number, 250));
+    [first, second].into_iter().for_each(|file| blobs.restore_file(file));
+    blobs.advance_scrub(context, false);
+    assert_effects!(context, []);
+    blobs.advance_scrub(context, true);
+    blobs.handle_file_scanned(context, first, true, true);
+    advance_time(context, 900);
+    blobs.advance_scrub(context, true);
+    assert_effects!(context, [Effect::ScrubFile(file)] if file == first);
+    advance_time(context, 200);
+    blobs.advance_scrub(context, true);
+    assert_effects!(context, [Effect::ScrubFile(file)] if file == second);
+}
+
+#[test]
+fn recovery_ends_when_each_referenced_blob_is_durable_or_unavailable() {
+    let (context, mut blobs) = (&mut create_context(), create_blobs());
+    let [base, payload, orphan] = [1, 2, 3].map(|number| create_file(number, 1));
+    let (pool_id, creation) = create_pool_record(base.blob);
+    let records = create_records(&[creation, create_add_record(pool_id, payload.blob)]);
+    let hashes = [base, payload, orphan].map(|file| file.blob.hash);
+    blobs.start_recovery(context.now, records.get_pools(), hashes.into_iter());
+    blobs.prune_recovery(records.get_pools(), |_, hash| *hash == payload.blob.hash);
+    assert!(blobs.is_recovering());
+    blobs.hold_file(context, base, true, None);
+    assert!(!blobs.is_recovering());
+}
+
+#[test]
+fn a_released_blob_is_deleted_once_no_record_write_or_merge_needs_it() {
+    let (context, mut blobs) = (&mut create_context(), create_blobs());
+    let [base, payload] = [1, 2].map(|number| create_file(number, 1));
+    let records = create_records(&[create_pool_record(base.blob).1]);
+    [base, payload].into_iter().for_each(|file| blobs.restore_file(file));
+    let create_view = |is_reserved, is_needed_by_merge| CollectorView {
+        blobs: &blobs,
+        pools: records.get_pools(),
+        users: FixedUsers { is_reserved, is_needed_by_merge },
+    };
+    let mut collector = Collector::new(RetentionConfig::default());
+    assert_eq!(
+        collector.release_all_blobs(context.now, &create_view(false, false), [].into_iter()),
+        []
+    );
+    for (view, expected) in [
+        (create_view(true, false), vec![]),
+        (create_view(false, true), vec![]),
+        (create_view(false, false), vec![payload.blob.hash]),
+    ] {
+        context.now += RECHECK_INTERVAL;
+        assert_eq!(collector.collect_garbage(context, &view), expected);
+    }
+}
+
+#[test]
+fn the_blobs_of_a_deleted_pool_are_retained_until_their_period_ends() {
+    let (context, mut blobs, base) = (&mut create_context(), create_blobs(), create_file(1, 1));
+    let (pool_id, creation) = create_pool_record(base.blob);
+    let mut records = create_records(&[creation]);
+    for deletion in records.get_pools().get_pool(&pool_id).unwrap().create_deletions(pool_id) {
+        records.restore_records(&[Record::new(5, &Operation::SoftDeletePool(deletion))]);
+    }
+    blobs.restore_file(base);
+    let view =
+        CollectorView { blobs: &blobs, pools: records.get_pools(), users: FixedUsers::default() };
+    let deleted_pool_period = Duration::from_secs(100);
+    let mut collector =
+        Collector::new(RetentionConfig { deleted_pool_period, ..RetentionConfig::default() });
+    assert!(!collector.release_blob(context.now, &view, base.blob.hash));
+    context.now += COLLECTION_DELAY;
+    assert_eq!(collector.collect_garbage(context, &view), []);
+    assert_eq!(collector.get_retained_size(), base.blob.size);
+    context.now += deleted_pool_period;
+    assert_eq!(collector.collect_garbage(context, &view), [base.blob.hash]);
+    assert_eq!((collector.get_retained_size(), context.counters.evicted_blobs), (0, 1));
+}

@@ -1,0 +1,30 @@
+//! The tuning constants of fsyncs, the scrub and garbage collection.
+
+use std::time::Duration;
+
+// Fsyncs and restored files
+
+/// A blob that no write waits for is fsynced this much later, off the path to publication.
+pub const SYNC_DELAY: Duration = Duration::from_secs(1);
+/// Each node adds its own share of this, so that nodes on one disk do not all fsync a blob at once.
+pub const MAX_SYNC_OFFSET_MS: u64 = 4000;
+/// The file system can batch this many, and a write's fsync does not queue behind more.
+pub const MAX_BACKGROUND_SYNCS: usize = 4;
+/// A blob without a record at the start is kept this long, in case its record is recovered.
+pub const ORPHAN_RETENTION: Duration = Duration::from_secs(60);
+
+// Garbage collection
+
+/// A released blob is often needed again at once, by the record or the lease that follows it.
+pub const COLLECTION_DELAY: Duration = Duration::from_millis(200);
+/// The end of a merge releases no blob, so one that is in use is checked at this period.
+pub const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+// The scrub
+
+/// Leaves most of a disk's bandwidth to merges and transfers, and covers 1 TB in under 5 hours.
+pub const SCRUB_BYTES_PER_SECOND: f64 = 64e6;
+/// What opening a file costs, in bytes of reading. It bounds the rate of small files.
+pub const SCRUB_FILE_OVERHEAD: u64 = 64 * 1024;
+/// Unused rate carries over this long, since the timer is coarse.
+pub const MAX_SCRUB_BURST: Duration = Duration::from_secs(1);

@@ -1,0 +1,32 @@
+//! What a driver gives to [`Core`](crate::Core) at a start.
+
+use std::{sync::Arc, time::Duration};
+
+use mergemesh_crdt::Record;
+use mergemesh_types::BlobFile;
+
+use crate::{Identity, Member, RetentionConfig};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub identity: Identity,
+    pub seeds: Vec<Arc<str>>,
+    /// Must differ between starts, since file ids are drawn from it.
+    pub random_seed: u64,
+    /// The shortest time between two scrubs of one file.
+    pub scrub_interval: Duration,
+    pub retention: RetentionConfig,
+}
+
+/// What the data directory held at the start.
+#[derive(Clone, Debug, Default)]
+pub struct RestoredState {
+    pub records: Vec<Record>,
+    pub members: Vec<Arc<Member>>,
+    /// Files that were verified and fsynced.
+    pub durable_files: Vec<BlobFile>,
+    /// Those of `durable_files` whose size or chunk hashes are wrong.
+    pub damaged_files: Vec<BlobFile>,
+    /// Files of interrupted transfers, with unknown content.
+    pub partial_files: Vec<BlobFile>,
+}

@@ -1,0 +1,330 @@
+//! The root of the state machine. It owns the components and routes between them: an event goes to
+//! the component that it concerns, and what that returns goes to the next. It decides nothing itself.
+//!
+//! An output is routed completely before the next one, so effects are in causal order.
+
+#[macro_use]
+mod views;
+mod blobs;
+mod peers;
+mod publish;
+mod records;
+mod status;
+#[cfg(test)]
+mod tests;
+mod writes;
+
+use std::time::Duration;
+
+use crate::{
+    Config, Effect, Event, LinkId, Message, Now, RestoredState,
+    blobs::{Blobs, Collector},
+    context::Context,
+    peers::Peers,
+    publish::Publishers,
+    query::Queries,
+    records::{AntiEntropy, CatchUp, Records, RefreshPurpose, Refreshes},
+    transfer::Transfers,
+    write::{Coordinator, Leases, select_intended_replicas},
+};
+
+/// The timer period while work is in progress. The shortest timeouts are a few of these.
+const BUSY_TICK: Duration = Duration::from_millis(50);
+/// The timer period of an idle node, which only sends heartbeats and scrubs.
+const IDLE_TICK: Duration = Duration::from_millis(500);
+/// The checks that visit every offer or transfer run at this period, and not at each busy tick.
+const BLOB_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(400);
+
+pub struct Core {
+    context: Context,
+    last_tick: Duration,
+    next_blob_maintenance: Duration,
+
+    peers: Peers,
+    queries: Queries,
+    records: Records,
+    anti_entropy: AntiEntropy,
+    catch_up: CatchUp,
+    refreshes: Refreshes,
+    blobs: Blobs,
+    collector: Collector,
+    transfers: Transfers,
+    coordinator: Coordinator,
+    leases: Leases,
+    publishers: Publishers,
+}
+
+impl Core {
+    pub fn new(config: Config, restored: RestoredState, now: Now) -> Self {
+        let peers = Peers::new(&config.identity, config.seeds, restored.members, now);
+        let mut core = Self {
+            context: Context::new(config.random_seed, now),
+            last_tick: now.elapsed,
+            next_blob_maintenance: Duration::ZERO,
+            queries: Queries::default(),
+            records: Records::default(),
+            anti_entropy: AntiEntropy::default(),
+            catch_up: CatchUp::default(),
+            refreshes: Refreshes::default(),
+            blobs: Blobs::new(peers.get_own_key(), config.scrub_interval),
+            collector: Collector::new(config.retention),
+            transfers: Transfers::default(),
+            coordinator: Coordinator::default(),
+            leases: Leases::default(),
+            publishers: Publishers::default(),
+            peers,
+        };
+        core.records.restore_records(&restored.records);
+        restored.durable_files.into_iter().for_each(|file| core.restore_file(file, true));
+        restored.partial_files.into_iter().for_each(|file| core.restore_file(file, false));
+        restored.damaged_files.into_iter().for_each(|file| core.handle_file_unreadable(file));
+        core.handle_event(now, Event::Timeout);
+        core
+    }
+
+    /// Declares that every node of the fleet is starting now, so none can have caught up earlier.
+    pub fn declare_whole_fleet_start(&mut self) {
+        self.catch_up.declare_whole_fleet_start();
+    }
+
+    pub fn poll_effect(&mut self) -> Option<Effect> {
+        self.context.poll_effect()
+    }
+
+    /// Returns the value of [`Now::elapsed`] at which [`Event::Timeout`] is due. Any event can
+    /// change it.
+    pub fn poll_timeout(&self) -> Duration {
+        let is_busy = self.coordinator.count_writes() > 0
+            || !self.catch_up.is_complete()
+            || self.refreshes.is_busy()
+            || self.queries.is_busy()
+            || self.transfers.is_busy()
+            || self.blobs.is_recovering()
+            || self.peers.get_membership().has_updates();
+        self.last_tick + if is_busy { BUSY_TICK } else { IDLE_TICK }
+    }
+
+    pub fn handle_event(&mut self, now: Now, event: Event) {
+        self.handle_events(now, [event]);
+    }
+
+    /// Handles `events` in order, and schedules transfers and merges once, after the last.
+    pub fn handle_events(&mut self, now: Now, events: impl IntoIterator<Item = Event>) {
+        self.context.set_time(now);
+        let mut may_end_deferral = false;
+        for event in events {
+            may_end_deferral |= matches!(event, Event::MergeFinished { .. } | Event::Timeout);
+            self.route_event(event);
+            while let Some(message) = self.context.poll_local_message() {
+                self.route_message(LinkId::LOCAL, message);
+            }
+        }
+        // Scheduling only here lets a batch of records or chunks share requests and merges.
+        self.schedule_transfers();
+        self.schedule_merges();
+        if may_end_deferral {
+            self.store_deferred_records();
+        }
+        self.peers.retain_links(&mut self.context);
+    }
+
+    fn route_event(&mut self, event: Event) {
+        let (context, links) = (&mut self.context, self.peers.get_links());
+        let view = transfer_view!(self);
+        match event {
+            Event::Timeout => self.handle_tick(),
+
+            Event::LinkOpened { link, peer, dialed_address } => {
+                self.open_link(link, peer, dialed_address)
+            }
+            Event::DialFailed { address } => self.peers.handle_dial_failed(context, &address),
+            Event::PeerOutdated { address } => self.peers.handle_peer_outdated(context, &address),
+            Event::LinkClosed { link } => self.remove_link(link),
+            Event::Message { link, message } => {
+                if self.peers.record_activity(link, context.now) {
+                    self.route_message(link, message);
+                }
+            }
+
+            Event::RecordsStored(records) => self.handle_records_stored(&records),
+            Event::RecordsNotStored(records) => self.handle_records_not_stored(&records, false),
+            Event::NoSpaceForRecords(records) => self.handle_records_not_stored(&records, true),
+            Event::Refresh { request_id } => self.start_refresh(request_id, RefreshPurpose::Read),
+
+            Event::ChunkStored { link, file, index } => {
+                self.transfers.handle_chunk_stored(context, view, link, file, index)
+            }
+            Event::ChunkCorrupt { link, file, index } => {
+                self.transfers.handle_chunk_corrupt(context, view, link, file, index)
+            }
+            Event::FileCreated(file) => self.transfers.handle_file_created(context, file),
+            Event::NoSpaceForFile(file) => self.handle_no_space_for_file(file),
+            Event::FileUnwritable(file) => {
+                let output = self.transfers.handle_file_unwritable(context, file);
+                self.route_transfer_output(output);
+            }
+            Event::FileUnreadable(file) => self.handle_file_unreadable(file),
+            Event::FileChecked { file, is_valid } => {
+                let output = self.transfers.handle_file_checked(context, file, is_valid);
+                self.route_transfer_output(output);
+            }
+            Event::FileScanned { file, valid_chunks } => {
+                self.handle_file_scanned(file, valid_chunks)
+            }
+            Event::FileSynced { file, is_durable } => self.handle_file_synced(file, is_durable),
+            Event::SpaceNeeded { size } => self.evict_retained_blobs(size),
+            Event::SyncAllBlobs => {
+                self.blobs.end_sync_delays(context.now);
+                self.start_background_syncs();
+            }
+
+            Event::UploadStarted { file, fingerprint } => {
+                let select_replicas =
+                    |context: &mut Context| select_intended_replicas(context, links);
+                self.transfers.handle_upload_started(
+                    context,
+                    view,
+                    file,
+                    fingerprint,
+                    select_replicas,
+                );
+            }
+            Event::UploadProgress { upload_key, indexes } => {
+                self.transfers.handle_upload_progress(context, view, upload_key, &indexes)
+            }
+            Event::UploadAborted { upload_key } => self.finish_own_offers(upload_key, true),
+            Event::FileUploaded { file, is_durable, upload_key } => {
+                self.handle_file_uploaded(file, is_durable, upload_key)
+            }
+            Event::Write { request_id, request, upload_time } => {
+                let output = self.coordinator.start_write(
+                    context,
+                    write_view!(self),
+                    request_id,
+                    request,
+                    upload_time,
+                );
+                self.route_write_output(request_id, Some(output));
+            }
+
+            Event::MergeFinished { pool_id, result } => self.handle_merge_finished(pool_id, result),
+            Event::SnapshotUpdated { pool_id, job_number } => {
+                self.publishers.handle_snapshot_updated(&pool_id, job_number)
+            }
+            Event::ModelCorrupt { pool_id } => {
+                self.publishers.handle_model_corrupt(context, &pool_id)
+            }
+
+            Event::Query { request_id, request } => {
+                self.queries.start_query(context, links, request_id, request)
+            }
+            Event::QueryAnswered { query_id, value } => {
+                let node_id = self.peers.get_identity().node_id;
+                self.queries.handle_own_answer(context, links, node_id, query_id, value);
+            }
+        }
+    }
+
+    fn route_message(&mut self, link: LinkId, message: Message) {
+        let (context, links) = (&mut self.context, self.peers.get_links());
+        let view = transfer_view!(self);
+        match message {
+            Message::Summary(summary) => self.handle_summary(link, &summary),
+            Message::Probe { number } => self.send_summary(link, number),
+            Message::Members(members) => self.peers.merge_members(context, link, members),
+            Message::MemberBuckets(hashes) => {
+                self.peers.handle_member_buckets(context, link, &hashes)
+            }
+
+            Message::Records(records) => self.receive_broadcast(link, records),
+            Message::TailRequest { step, newest_key, root } => {
+                let response = self.records.answer_tail_request(step, newest_key, root);
+                self.anti_entropy.send_response(context, links, link, response);
+            }
+            Message::TailResponse { step, records, is_complete } => {
+                if self.anti_entropy.handle_tail_response(
+                    &self.records,
+                    link,
+                    step,
+                    &records,
+                    is_complete,
+                ) {
+                    self.receive_fetched_records(link, records);
+                }
+            }
+            Message::SyncRequest { step, query, record_ids } => {
+                if let Some(response) = self.records.answer_sync_request(step, &query, &record_ids)
+                {
+                    self.anti_entropy.send_response(context, links, link, response);
+                }
+            }
+            Message::SyncResponse { step, answer, records } => {
+                if self.anti_entropy.handle_sync_response(
+                    context,
+                    &mut self.records,
+                    link,
+                    step,
+                    &answer,
+                    &records,
+                ) {
+                    self.receive_fetched_records(link, records);
+                }
+            }
+            Message::SyncRejected { step } => {
+                if self.anti_entropy.handle_rejection(link, step, context.now) {
+                    self.advance_anti_entropy();
+                }
+            }
+
+            Message::Want(hashes) => self.transfers.handle_want(context, view, link, &hashes),
+            Message::Have(entries) => self.transfers.handle_have(context, view, link, entries),
+            Message::HaveChunks { blob_hash, indexes, is_seed } => {
+                self.transfers.handle_have_chunks(context, view, link, blob_hash, &indexes, is_seed)
+            }
+            Message::RequestChunks { blob_hash, indexes, may_wait } => self
+                .transfers
+                .handle_chunk_request(context, view, link, blob_hash, &indexes, may_wait),
+            Message::CancelStripe { blob_hash, stripe_index } => {
+                self.transfers.handle_cancel_stripe(link, blob_hash, stripe_index)
+            }
+            Message::CorruptChunk { blob_hash } => {
+                self.blobs.scan_blob(context, &blob_hash);
+                self.transfers.scan_transfer(context, &blob_hash);
+            }
+            Message::Offer(offer) => {
+                let released = self.transfers.handle_offer(context, view, link, offer);
+                self.release_blobs(released);
+            }
+
+            Message::Prepare { write_id, poll_ms, blobs } => {
+                self.handle_prepare((link, write_id), poll_ms, &blobs)
+            }
+            Message::Commit { write_id, poll_ms, records } => {
+                self.handle_commit((link, write_id), poll_ms, records)
+            }
+            Message::Release { write_id } => self.remove_lease((link, write_id)),
+            Message::ReplicaStatus { write_id, poll_ms, status } => {
+                self.handle_replica_status(link, write_id, poll_ms, status)
+            }
+
+            Message::Query { query_id, request, hop_count } => {
+                self.queries.handle_query(context, links, link, query_id, request, hop_count)
+            }
+            Message::QueryAnswer { query_id, result, is_final } => {
+                self.queries.handle_query_answer(context, links, link, query_id, result, is_final)
+            }
+        }
+    }
+
+    fn handle_tick(&mut self) {
+        let tick_gap = self.context.now - self.last_tick;
+        self.last_tick = self.context.now;
+        self.tick_peers(tick_gap.saturating_sub(IDLE_TICK));
+        self.tick_anti_entropy();
+        self.queries.tick(&mut self.context, self.peers.get_links());
+        self.tick_writes();
+        self.tick_blobs();
+        self.tick_backlog();
+        self.publishers.tick(&mut self.context, publish_view!(self));
+    }
+}

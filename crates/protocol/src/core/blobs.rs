@@ -1,0 +1,231 @@
+//! Routes a blob between its transfer, its held file, the collector and those that wait for it.
+
+use mergemesh_types::{BlobFile, Hash};
+
+use super::{BLOB_MAINTENANCE_INTERVAL, Core, views::is_leased};
+use crate::{
+    ChunkSet, Effect,
+    blobs::{ScanOutcome, SyncOutcome},
+    transfer::{TransferOutput, has_every_chunk},
+    wire::ReplicaStatus,
+};
+
+impl Core {
+    pub(super) fn restore_file(&mut self, file: BlobFile, is_durable: bool) {
+        if self.has_any_file(&file.blob.hash) {
+            return self.blobs.restore_duplicate(&mut self.context, file, is_durable);
+        } else if is_durable {
+            self.blobs.restore_file(file);
+        } else {
+            self.transfers.restore_file(&mut self.context, file);
+        }
+        self.collector.add_restored_blob(file.blob.hash, self.context.now);
+    }
+
+    /// Must be called after the pools have started their transfers.
+    pub(super) fn start_recovery(&mut self) {
+        // Retractions and deletions that were stored until now have released nothing.
+        self.release_all_blobs();
+        self.blobs.start_recovery(
+            self.context.now,
+            self.records.get_pools(),
+            self.transfers.iter_hashes(),
+        );
+        self.collector.handle_catch_up(&self.context, collector_view!(self));
+    }
+
+    pub(super) fn route_transfer_output(&mut self, output: Option<TransferOutput>) {
+        match output {
+            Some(TransferOutput::Complete(file)) => self.hold_file(file, false),
+            Some(TransferOutput::Suspended(hash)) => {
+                for key in self.leases.list_with_blob(&hash) {
+                    self.end_lease(key, ReplicaStatus::Failed);
+                }
+            }
+            None => {}
+        }
+    }
+
+    fn hold_file(&mut self, file: BlobFile, is_durable: bool) {
+        let (context, hash) = (&mut self.context, file.blob.hash);
+        self.blobs.hold_file(context, file, is_durable, self.transfers.get_partial_file(&hash));
+        self.transfers.finish_transfer(context, transfer_view!(self), file);
+        self.publishers.handle_blob_held(self.records.get_pools(), hash);
+        self.advance_blob_leases(&hash);
+    }
+
+    /// Turns `file` back into a transfer, if it is held.
+    fn demote_file(&mut self, file: BlobFile) {
+        if self.blobs.demote_file(file) {
+            self.transfers.start_repair(self.context.now, file);
+            self.publishers.handle_blob_lost(self.records.get_pools(), file.blob.hash);
+            self.release_blobs([file.blob.hash]);
+        }
+    }
+
+    pub(super) fn handle_file_uploaded(
+        &mut self,
+        file: BlobFile,
+        is_durable: bool,
+        upload_key: Option<Hash>,
+    ) {
+        if let Some(key) = upload_key {
+            self.transfers.seal_own_offer(
+                &mut self.context,
+                transfer_view!(self),
+                key,
+                file.blob.hash,
+            );
+        }
+        self.hold_file(file, is_durable);
+        self.release_blobs([file.blob.hash]);
+    }
+
+    pub(super) fn handle_file_unreadable(&mut self, file: BlobFile) {
+        let file = self.transfers.resolve_file(file);
+        self.demote_file(file);
+        self.transfers.handle_file_unreadable(&mut self.context, file);
+    }
+
+    pub(super) fn handle_file_scanned(&mut self, file: BlobFile, valid_chunks: Option<ChunkSet>) {
+        // A scan under an upload key compared the bytes with the wrong hash.
+        let resolved = self.transfers.resolve_file(file);
+        if resolved != file {
+            return self.context.emit(Effect::ScanFile(resolved));
+        }
+        let is_intact = has_every_chunk(&file.blob, valid_chunks.as_ref());
+        let has_other_file = self.has_any_file(&file.blob.hash);
+        match self.blobs.handle_file_scanned(&mut self.context, file, is_intact, has_other_file) {
+            ScanOutcome::DuplicateIntact => return self.hold_file(file, true),
+            ScanOutcome::DuplicateDeleted => return,
+            ScanOutcome::Verified => self.advance_blob_leases(&file.blob.hash),
+            ScanOutcome::Corrupt => self.demote_file(file),
+            ScanOutcome::NotHeld => {}
+        }
+        let output = self.transfers.handle_file_scanned(&mut self.context, file, valid_chunks);
+        self.route_transfer_output(output);
+        self.advance_scrub();
+    }
+
+    pub(super) fn handle_file_synced(&mut self, file: BlobFile, is_durable: bool) {
+        match self.blobs.handle_file_synced(&mut self.context, file, is_durable) {
+            SyncOutcome::Durable => self.advance_blob_leases(&file.blob.hash),
+            SyncOutcome::Failed => {
+                self.demote_file(file);
+                let is_repair = self.blobs.is_being_repaired(file);
+                let output = self.transfers.handle_failed_sync(&mut self.context, file, is_repair);
+                self.route_transfer_output(output);
+            }
+            SyncOutcome::Outdated => {}
+        }
+        self.start_background_syncs();
+    }
+
+    pub(super) fn handle_no_space_for_file(&mut self, file: BlobFile) {
+        let hash = self.transfers.handle_no_space_for_file(&mut self.context, file);
+        let Some(hash) = hash.filter(|hash| self.leases.includes_blob(hash)) else { return };
+        let other_hashes = self.collector.iter_candidates().chain(self.leases.iter_hashes());
+        let timeout = self.transfers.get_space_timeout(
+            &self.blobs,
+            self.records.get_pools(),
+            &hash,
+            other_hashes,
+            |hash| self.is_leased(hash),
+        );
+        for key in self.leases.list_timed_out(self.context.now, &hash, timeout) {
+            self.end_lease(key, ReplicaStatus::DiskFull);
+        }
+    }
+
+    pub(super) fn is_leased(&self, hash: &Hash) -> bool {
+        is_leased(&self.coordinator, &self.leases, hash)
+    }
+
+    /// Notes that one use of each blob has ended.
+    pub(super) fn release_blobs(&mut self, hashes: impl IntoIterator<Item = Hash>) {
+        for hash in hashes {
+            if self.collector.release_blob(self.context.now, collector_view!(self), hash) {
+                self.delete_blobs([hash]);
+            }
+        }
+    }
+
+    fn release_all_blobs(&mut self) {
+        let garbage = self.collector.release_all_blobs(
+            self.context.now,
+            collector_view!(self),
+            self.transfers.iter_hashes(),
+        );
+        self.delete_blobs(garbage);
+    }
+
+    pub(super) fn evict_retained_blobs(&mut self, size: u64) {
+        let view = collector_view!(self);
+        let evicted = self.collector.evict_for_space(&mut self.context, view, size);
+        self.delete_blobs(evicted);
+    }
+
+    fn collect_garbage(&mut self) {
+        if self.collector.poll_review() {
+            self.release_all_blobs();
+            self.transfers.fetch_kept_blobs(
+                &self.context,
+                transfer_view!(self),
+                self.records.get_pools(),
+            );
+        }
+        let view = collector_view!(self);
+        let garbage = self.collector.collect_garbage(&mut self.context, view);
+        self.delete_blobs(garbage);
+    }
+
+    fn delete_blobs(&mut self, hashes: impl IntoIterator<Item = Hash>) {
+        for hash in hashes {
+            let partial_file = self.transfers.cancel_transfer(&hash);
+            self.blobs.delete_blob(&mut self.context, &hash, partial_file);
+        }
+    }
+
+    pub(super) fn start_background_syncs(&mut self) {
+        // Once the first versions are published, only these fsyncs delay the node's readiness.
+        let is_urgent = self.blobs.is_recovering() && self.has_published_initial_pools();
+        self.blobs.start_background_syncs(&mut self.context, is_urgent);
+    }
+
+    fn advance_scrub(&mut self) {
+        let has_published_initial_pools = self.has_published_initial_pools();
+        self.blobs.advance_scrub(&mut self.context, has_published_initial_pools);
+    }
+
+    pub(super) fn schedule_transfers(&mut self) {
+        let is_leased = |hash: &Hash| is_leased(&self.coordinator, &self.leases, hash);
+        self.transfers.schedule_transfers(&mut self.context, transfer_view!(self), is_leased);
+    }
+
+    pub(super) fn tick_blobs(&mut self) {
+        self.transfers.tick(&mut self.context, transfer_view!(self));
+        self.start_background_syncs();
+        if self.context.now >= self.next_blob_maintenance {
+            self.next_blob_maintenance = self.context.now + BLOB_MAINTENANCE_INTERVAL;
+            self.maintain_blobs();
+        }
+    }
+
+    fn maintain_blobs(&mut self) {
+        let released =
+            self.transfers.renew_and_expire_offers(&mut self.context, transfer_view!(self));
+        self.release_blobs(released);
+        let (pools, is_caught_up) = (self.records.get_pools(), self.catch_up.is_complete());
+        if is_caught_up {
+            self.transfers.report_unavailable_blobs(self.context.now, &self.blobs, pools);
+        }
+        self.blobs.prune_recovery(pools, |blobs, hash| self.transfers.is_unavailable(blobs, hash));
+        if let Some(filter) = self.transfers.retry_idle_transfers(&mut self.context) {
+            self.peers.dial_random_member(&mut self.context, &filter);
+        }
+        if is_caught_up {
+            self.collect_garbage();
+        }
+        self.advance_scrub();
+    }
+}

@@ -1,0 +1,83 @@
+//! Routes the opening and closing of links, and the summaries that peers exchange.
+
+use std::{sync::Arc, time::Duration};
+
+use super::Core;
+use crate::{Effect, Identity, LinkId, Message, Summary, peers::LinkHealth};
+
+impl Core {
+    pub(super) fn open_link(
+        &mut self,
+        link: LinkId,
+        peer: Identity,
+        dialed_address: Option<Arc<str>>,
+    ) {
+        if self.peers.open_link(&mut self.context, link, peer, dialed_address) {
+            self.transfers.send_wants(&mut self.context, transfer_view!(self), link);
+        }
+    }
+
+    fn close_link(&mut self, link: LinkId) {
+        self.context.emit(Effect::CloseLink { link });
+        self.remove_link(link);
+    }
+
+    pub(super) fn remove_link(&mut self, link: LinkId) {
+        if self.peers.remove_link(&mut self.context, link) {
+            self.anti_entropy.remove_link(link);
+            self.transfers.remove_link(link);
+            self.remove_link_from_writes(link);
+        }
+    }
+
+    fn create_summary(&self, probe_number: u64) -> Message {
+        Message::Summary(Summary {
+            probe_number,
+            record_root: self.records.get_stored().get_root(),
+            member_root: self.peers.get_membership().get_root(),
+            is_caught_up: self.catch_up.is_complete(),
+            caught_up_age_ms: self.catch_up.get_caught_up_age_ms(self.context.now),
+            versions: self.publishers.list_version_reports(self.context.now),
+        })
+    }
+
+    pub(super) fn send_summary(&mut self, link: LinkId, probe_number: u64) {
+        let message = self.create_summary(probe_number);
+        self.peers.get_links().send(&mut self.context, link, message);
+    }
+
+    pub(super) fn broadcast_summary(&mut self) {
+        let message = self.create_summary(0);
+        self.peers.get_links().broadcast(&mut self.context, LinkId::LOCAL, &message);
+    }
+
+    pub(super) fn handle_summary(&mut self, link: LinkId, summary: &Summary) {
+        let now = self.context.now;
+        let Some(address) = self.peers.record_summary(link, summary, now) else { return };
+        if self.catch_up.record_caught_up_age(summary.caught_up_age_ms, now) {
+            // Waiting for a heartbeat at each hop could outlast the peers' cold start.
+            self.broadcast_summary();
+        }
+        self.peers.compare_member_roots(&mut self.context, link, summary.member_root);
+        self.publishers.compare_versions(&mut self.context, &address, &summary.versions);
+        self.anti_entropy.compare_record_roots(&self.context, &self.records, link, summary);
+        self.advance_anti_entropy();
+    }
+
+    /// `tick_delay` is how late this tick is, because the process was paused or starved.
+    pub(super) fn tick_peers(&mut self, tick_delay: Duration) {
+        for link in self.peers.get_links().get_ids() {
+            if self.peers.check_link(&mut self.context, link, tick_delay) == LinkHealth::TimedOut {
+                self.close_link(link);
+            }
+        }
+        if self.peers.poll_heartbeat(self.context.now) {
+            self.broadcast_summary();
+        }
+        self.catch_up.discount_stall(tick_delay, self.context.now);
+        for link in self.peers.update_overlay(&mut self.context, tick_delay) {
+            self.close_link(link);
+        }
+        self.peers.probe_members(&mut self.context, self.catch_up.is_complete());
+    }
+}

@@ -1,0 +1,108 @@
+//! Routes the changes of pools to their publishers and blobs, and the results of merges.
+
+use mergemesh_crdt::Change;
+use mergemesh_types::Hash;
+
+use super::Core;
+use crate::{MergeFailure, MergeOutput, publish::PublishOutput};
+
+impl Core {
+    pub(super) fn start_existing_pools(&mut self) {
+        let pools = self.records.get_pools().iter_existing();
+        for pool_id in pools.map(|(pool_id, ..)| *pool_id).collect::<Vec<_>>() {
+            self.start_pool(pool_id, true);
+        }
+    }
+
+    fn start_pool(&mut self, pool_id: Hash, is_catch_up: bool) {
+        let Some(pool) = self.records.get_pools().get_pool(&pool_id) else { return };
+        if self.publishers.start_publisher(
+            &mut self.context,
+            &self.blobs,
+            pool_id,
+            pool,
+            is_catch_up,
+        ) {
+            pool.iter_blobs().for_each(|blob| self.collector.end_retention(&blob.hash));
+            self.transfers.fetch_pool_blobs(&self.context, transfer_view!(self), pool);
+        }
+    }
+
+    pub(super) fn route_change(&mut self, change: Change) {
+        let (context, view) = (&mut self.context, transfer_view!(self));
+        match change {
+            Change::PoolCreated(pool_id) => self.start_pool(pool_id, false),
+            Change::PoolDeleted(pool_id) => {
+                self.publishers.remove_publisher(context, pool_id);
+                self.collector.schedule_review();
+            }
+            Change::PoolPurged(_) | Change::BlobUse(_) => self.collector.schedule_review(),
+            Change::UpgradeRequired(pool_id) => self.publishers.stop_for_upgrade(context, &pool_id),
+            Change::Files(pool_id) => {
+                if let Some(pool) = self.records.get_pools().get_pool(&pool_id) {
+                    self.transfers.fetch_pool_files(context, view, pool);
+                }
+            }
+            Change::Pin { before, after } => {
+                for blob in after.into_iter().flatten() {
+                    self.transfers.fetch_blob(context, view, blob);
+                }
+                self.release_blobs(before.into_iter().flatten().map(|blob| blob.hash));
+            }
+            Change::Element { pool_id, before, after } => {
+                if !self.publishers.update_element(
+                    context.now,
+                    &self.blobs,
+                    &pool_id,
+                    before,
+                    after,
+                ) {
+                    return;
+                }
+                if let Some(payload) = after.map(|live| live.get_payload()) {
+                    self.collector.end_retention(&payload.hash);
+                    self.transfers.end_offer_protection(&payload.hash);
+                    self.transfers.fetch_blob(context, view, payload);
+                } else {
+                    self.release_blobs(before.map(|live| live.get_payload().hash));
+                }
+            }
+        }
+    }
+
+    pub(super) fn schedule_merges(&mut self) {
+        let is_storing_released_records = self.records.is_storing_released_records();
+        self.publishers.schedule_merges(
+            &mut self.context,
+            self.records.get_pools(),
+            is_storing_released_records,
+        );
+    }
+
+    pub(super) fn handle_merge_finished(
+        &mut self,
+        pool_id: Hash,
+        result: Result<MergeOutput, MergeFailure>,
+    ) {
+        if !self.records.get_backlog().is_empty() {
+            self.block_pools_with_unstored_removals();
+        }
+        let has_deferred_records = self.records.get_gossip().has_deferred_records();
+        match self.publishers.handle_merge_finished(
+            &mut self.context,
+            &pool_id,
+            result,
+            has_deferred_records,
+        ) {
+            Some(PublishOutput::DeferralEnded) => self.store_deferred_records(),
+            Some(PublishOutput::BlobUnreadable(hash)) => {
+                if let Some(file) = self.blobs.get_file(&hash) {
+                    self.handle_file_unreadable(file);
+                    // A merge stops at its first bad file, so the waits for several would add up.
+                    self.blobs.start_scrub_pass(self.context.now);
+                }
+            }
+            None => {}
+        }
+    }
+}

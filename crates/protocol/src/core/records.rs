@@ -1,0 +1,158 @@
+//! Routes records to the disk and onward, and what waits for anti-entropy.
+
+use mergemesh_crdt::{Pools, Record};
+use mergemesh_types::{Contribution, Hash};
+
+use super::Core;
+use crate::{
+    Effect, LinkId, RequestId,
+    records::{CatchUpOutput, IsPresent, RefreshPurpose, SessionStatus, Urgency},
+};
+
+impl Core {
+    pub(super) fn receive_broadcast(&mut self, source: LinkId, records: Vec<Record>) {
+        let records = self.records.forward_broadcast(
+            &mut self.context,
+            self.peers.get_links(),
+            source,
+            records,
+        );
+        self.store_records(records);
+    }
+
+    pub(super) fn receive_fetched_records(&mut self, source: LinkId, records: Vec<Record>) {
+        let (links, is_caught_up) = (self.peers.get_links(), self.catch_up.is_complete());
+        let records =
+            self.records.forward_fetched(&mut self.context, links, source, records, is_caught_up);
+        self.store_records(records);
+        self.advance_anti_entropy();
+    }
+
+    pub(super) fn store_records(&mut self, records: Vec<Record>) {
+        let must_defer = |pools: &Pools, record: &Record| self.publishers.must_defer(pools, record);
+        self.records.store_records(&mut self.context, records, must_defer);
+    }
+
+    pub(super) fn store_deferred_records(&mut self) {
+        let must_defer = |pools: &Pools, record: &Record| self.publishers.must_defer(pools, record);
+        self.records.store_deferred_records(&mut self.context, must_defer);
+    }
+
+    pub(super) fn handle_records_stored(&mut self, records: &[Record]) {
+        let is_caught_up = self.catch_up.is_complete();
+        for record in records {
+            let changes = self.records.apply_record(record, is_caught_up);
+            // The publishers start from the state at the catch-up.
+            if is_caught_up {
+                changes.into_iter().for_each(|change| self.route_change(change));
+            }
+        }
+        if self.records.remove_from_backlog(records) {
+            self.retry_backlog();
+            self.block_pools_with_unstored_removals();
+        }
+        self.advance_committing_leases();
+        self.advance_anti_entropy();
+    }
+
+    pub(super) fn handle_records_not_stored(&mut self, records: &[Record], is_disk_full: bool) {
+        self.records.add_to_backlog(records, is_disk_full);
+        self.advance_committing_leases();
+        self.advance_anti_entropy();
+    }
+
+    pub(super) fn get_urgency(&self) -> Urgency<'_, impl IsPresent> {
+        let is_present = |pool_id: &Hash, contribution: &Contribution| {
+            self.has_any_file(&contribution.payload_hash)
+                || self.publishers.is_published(pool_id, &contribution.contribution_id)
+        };
+        Urgency { pools: self.records.get_pools(), is_present }
+    }
+
+    fn retry_backlog(&mut self) {
+        self.records.schedule_backlog_retry(self.context.now);
+        let records = self.records.get_backlog().list_retry_records(&self.get_urgency());
+        self.store_records(records);
+    }
+
+    pub(super) fn block_pools_with_unstored_removals(&mut self) {
+        let pool_ids = self.records.get_backlog().list_blocked_pools(&self.get_urgency());
+        self.publishers.set_unstored_removals(&mut self.context, &pool_ids);
+    }
+
+    pub(super) fn tick_backlog(&mut self) {
+        if self.records.get_backlog().is_retry_due(self.context.now) {
+            self.retry_backlog();
+        }
+        self.block_pools_with_unstored_removals();
+    }
+
+    pub(super) fn advance_anti_entropy(&mut self) {
+        for link in self.anti_entropy.list_session_links() {
+            self.advance_session(link);
+        }
+        let is_urgent = self.catch_up.is_complete() && self.refreshes.is_busy();
+        let links = self.peers.get_links();
+        if let Some(link) =
+            self.anti_entropy.start_next_session(&mut self.context, links, &self.records, is_urgent)
+        {
+            self.advance_session(link);
+        }
+        self.advance_refreshes();
+    }
+
+    fn advance_session(&mut self, link: LinkId) {
+        let (context, records) = (&mut self.context, &mut self.records);
+        let status =
+            self.anti_entropy.advance_session(context, self.peers.get_links(), records, link);
+        let backlog = records.get_backlog();
+        if status == SessionStatus::BlockedByBacklog
+            && backlog.lacks_space()
+            && !self.catch_up.is_complete()
+        {
+            self.blobs.delete_retracted_blobs(
+                context,
+                records.get_pools(),
+                &backlog.list_added_payloads(),
+            );
+        }
+    }
+
+    pub(super) fn start_refresh(&mut self, request_id: RequestId, purpose: RefreshPurpose) {
+        self.refreshes.start_refresh(self.context.now, self.peers.get_links(), request_id, purpose);
+        self.peers.probe_links(&mut self.context);
+        self.advance_refreshes();
+    }
+
+    fn advance_refreshes(&mut self) {
+        for refresh in self.refreshes.take_finished(
+            self.context.now,
+            self.peers.get_links(),
+            &self.anti_entropy,
+        ) {
+            let request_id = refresh.request_id;
+            match refresh.purpose {
+                RefreshPurpose::Read => self.context.emit(Effect::RefreshFinished { request_id }),
+                RefreshPurpose::Write => self.resume_write(request_id, refresh.answer_count),
+            }
+        }
+    }
+
+    pub(super) fn tick_anti_entropy(&mut self) {
+        let now = self.context.now;
+        self.anti_entropy.abort_late_sessions(now);
+        self.advance_anti_entropy();
+        let record_count = self.records.get_stored().get_count();
+        match self.catch_up.tick(now, &self.peers, &self.anti_entropy, record_count) {
+            Some(CatchUpOutput::Dial(filter)) => {
+                self.peers.dial_random_member(&mut self.context, &filter)
+            }
+            Some(CatchUpOutput::Completed) => {
+                self.broadcast_summary();
+                self.start_existing_pools();
+                self.start_recovery();
+            }
+            None => {}
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! What a driver may read.
+
+use std::time::Duration;
+
+use mergemesh_crdt::{Pools, Record, RecordSet, Revocations};
+use mergemesh_types::{BlobFile, Hash};
+
+use super::Core;
+use crate::{Counters, Identity, NotReady, PoolProblem, WriteError, write::check_upload};
+
+/// The node and its peers.
+impl Core {
+    pub fn get_identity(&self) -> &Identity {
+        self.peers.get_identity()
+    }
+
+    pub fn get_counters(&self) -> Counters {
+        self.context.counters
+    }
+
+    pub fn count_links(&self) -> usize {
+        self.peers.get_links().iter().len()
+    }
+
+    /// Returns the number of distinct node ids that are not known to be down, this node included.
+    pub fn count_members(&self) -> usize {
+        self.peers.get_membership().count_members()
+    }
+
+    /// Iterates over every known node, with whether it is believed to be up.
+    pub fn iter_members(&self) -> impl Iterator<Item = (&Identity, bool)> {
+        self.peers.get_membership().iter_members().map(|(_, identity, is_live)| (identity, is_live))
+    }
+
+    /// Returns whether this node has reconciled its records since its start. Until then it is not a
+    /// replica, and publishes nothing.
+    pub fn is_caught_up(&self) -> bool {
+        self.catch_up.is_complete()
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.check_readiness().is_ok()
+    }
+
+    pub fn check_readiness(&self) -> Result<(), NotReady> {
+        self.records.get_backlog().check_readiness()?;
+        self.peers.check_versions(self.is_caught_up())?;
+        if !self.is_caught_up() {
+            Err(NotReady::CatchingUp)
+        } else if !self.publishers.has_published_initial_pools() {
+            Err(NotReady::PublishingFirstVersions)
+        } else if self.publishers.lacks_space(publish_view!(self)) {
+            Err(NotReady::NoSpaceForModel)
+        } else if self.blobs.is_recovering() {
+            Err(NotReady::Recovering)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// Records and pools.
+impl Core {
+    /// Returns the stored records.
+    pub fn get_records(&self) -> &RecordSet {
+        self.records.get_stored()
+    }
+
+    pub fn get_pools(&self) -> &Pools {
+        self.records.get_pools()
+    }
+
+    pub fn get_revocations(&self) -> &Revocations {
+        self.records.get_revocations()
+    }
+
+    /// Splits `records` into those that may take the last disk space, and the others. The first
+    /// free space or end access, or are committed together with a record that does.
+    pub fn partition_removals(&self, records: Vec<Record>) -> (Vec<Record>, Vec<Record>) {
+        self.get_urgency().partition_records(records, self.leases.iter_commits())
+    }
+
+    /// Returns whether this node has caught up, and has published or stopped each pool that it knew then.
+    pub fn has_published_initial_pools(&self) -> bool {
+        self.is_caught_up() && self.publishers.has_published_initial_pools()
+    }
+
+    /// Returns the age of the oldest stored write that the pool's served version does not reflect.
+    pub fn get_publish_lag(&self, pool_id: &Hash) -> Duration {
+        self.publishers.get_lag(self.context.now, pool_id)
+    }
+
+    /// Returns why the node cannot publish the pool, if waiting is unlikely to change that.
+    pub fn get_stop_cause(&self, pool_id: &Hash) -> Option<PoolProblem> {
+        self.publishers.get_stop_cause(publish_view!(self), pool_id)
+    }
+
+    /// Lists what stops the pool's publication, and then the payloads that its versions omit.
+    pub fn list_pool_problems(&self, pool_id: &Hash) -> Vec<PoolProblem> {
+        self.publishers.list_pool_problems(publish_view!(self), pool_id)
+    }
+
+    /// Returns the pools that this node does not serve because its peers contradict its model.
+    pub fn list_withdrawn_pools(&self) -> Vec<Hash> {
+        self.publishers.list_outvoted_pools()
+    }
+
+    /// Returns the number of the pool's live contributions whose payloads are being fetched.
+    pub fn count_missing_payloads(&self, pool_id: &Hash) -> usize {
+        self.get_pools()
+            .get_pool(pool_id)
+            .map_or(0, |pool| self.transfers.count_missing_payloads(pool))
+    }
+
+    /// Returns how many of the pool's other files are being fetched: its base, its config and
+    /// tokenizer files, and the models and manifests of its pins.
+    pub fn count_missing_files(&self, pool_id: &Hash) -> usize {
+        self.get_pools()
+            .get_pool(pool_id)
+            .map_or(0, |pool| self.transfers.count_missing_files(pool))
+    }
+}
+
+/// Blobs.
+impl Core {
+    /// Returns the file of a blob that this node holds and has verified.
+    pub fn get_file(&self, blob_hash: &Hash) -> Option<BlobFile> {
+        self.blobs.get_file(blob_hash)
+    }
+
+    /// Returns `file` under its blob's hash, if it has the key of an upload that has ended.
+    pub fn resolve_file(&self, file: BlobFile) -> BlobFile {
+        self.transfers.resolve_file(file)
+    }
+
+    /// Returns whether any file of the blob exists, complete or not.
+    pub fn has_any_file(&self, blob_hash: &Hash) -> bool {
+        self.transfers.has_any_file(&self.blobs, blob_hash)
+    }
+
+    /// Returns the file to write a received chunk to, or `None` if the chunk is not needed.
+    pub fn get_chunk_target(&self, blob_hash: &Hash, index: u32) -> Option<BlobFile> {
+        self.transfers.get_chunk_target(blob_hash, index)
+    }
+
+    /// Returns how long a transfer of the blob has made no progress, if there is one.
+    pub fn get_transfer_idle_time(&self, hash: &Hash) -> Option<Duration> {
+        self.transfers.get_last_progress(hash).map(|time| self.context.now - time)
+    }
+
+    /// Returns the number of blobs that are held, and the number being transferred.
+    pub fn count_blobs(&self) -> (usize, usize) {
+        (self.blobs.iter_hashes().len(), self.transfers.iter_hashes().len())
+    }
+
+    /// Returns the bytes that users have removed and that an eviction can free.
+    pub fn get_retained_size(&self) -> u64 {
+        self.collector.get_retained_size()
+    }
+
+    /// Returns the held blobs that a kill or a power loss could take from this node.
+    pub fn list_unsynced_blobs(&self) -> Vec<Hash> {
+        self.blobs.iter_unsynced().collect()
+    }
+
+    pub fn is_blob_unsynced(&self, hash: &Hash) -> bool {
+        self.blobs.is_unsynced(hash)
+    }
+}
+
+/// Writes.
+impl Core {
+    /// Returns the number of writes that this node coordinates.
+    pub fn count_writes(&self) -> usize {
+        self.coordinator.count_writes()
+    }
+
+    /// Returns the number of writes for which this node is a replica.
+    pub fn count_leases(&self) -> usize {
+        self.leases.count_leases()
+    }
+
+    /// Returns the refusal of an upload that has lasted `upload_time`, if it has no quorum.
+    pub fn check_upload(&self, upload_time: Duration) -> Result<(), WriteError> {
+        check_upload(&self.peers, self.context.now, upload_time)
+    }
+
+    /// Returns whether a write is likely to wait for this node's fsync of the blob.
+    pub fn is_likely_replica(&self, blob_hash: &Hash) -> bool {
+        self.transfers.is_intended_replica(blob_hash, self.peers.get_own_key())
+            || self.is_leased(blob_hash)
+    }
+
+    /// Returns whether this node is a replica of a write whose blob has found the disk full.
+    pub fn is_write_waiting_for_space(&self) -> bool {
+        self.leases.iter_hashes().any(|hash| self.transfers.lacks_space_for_blob(&hash))
+    }
+
+    /// Returns whether the blob is only offered, and must leave free space to a waiting write.
+    pub fn must_yield_space(&self, file: BlobFile) -> bool {
+        let hash = self.resolve_file(file).blob.hash;
+        self.is_write_waiting_for_space()
+            && !self.is_leased(&hash)
+            && !self.get_pools().is_referenced(&hash)
+    }
+}

@@ -1,0 +1,55 @@
+//! Paths that cross several components. The simulation in `testing/sim` covers the rest.
+
+use std::time::Duration;
+
+use mergemesh_types::Hash;
+
+use super::Core;
+use crate::{Config, Event, Identity, LinkId, Message, Now, RestoredState, Summary};
+
+fn create_identity(id_byte: u8, address: u64) -> Identity {
+    let address = address.to_string().into();
+    Identity { node_id: Hash([id_byte; 32]), address, region: "r".into() }
+}
+
+/// Links node id 0 with `peers`, each a node id and whether it has caught up. The process
+/// stalls for `stall_time` after its first tick. Returns when its catch-up ends, up to 60 s.
+fn measure_catch_up(peers: &[(u8, bool)], stall_time: Duration) -> Option<Duration> {
+    let (seeds, retention, mut now): (_, _, Now) = Default::default();
+    let (identity, scrub_interval) = (create_identity(0, 0), Duration::MAX);
+    let config = Config { identity, seeds, random_seed: 0, scrub_interval, retention };
+    let mut core = Core::new(config, RestoredState::default(), now);
+    for (index, (id_byte, _)) in (1..).zip(peers) {
+        let (link, peer) = (LinkId(index), create_identity(*id_byte, index));
+        core.handle_event(now, Event::LinkOpened { link, peer, dialed_address: None });
+    }
+    while now.elapsed < Duration::from_secs(60) {
+        for (index, &(_, is_caught_up)) in (1..).zip(peers) {
+            let caught_up_age_ms = is_caught_up.then_some(0);
+            let summary =
+                Summary { probe_number: 1, is_caught_up, caught_up_age_ms, ..Summary::default() };
+            let (link, message) = (LinkId(index), Message::Summary(summary));
+            core.handle_event(now, Event::Message { link, message });
+        }
+        core.handle_event(now, Event::Timeout);
+        if core.is_caught_up() {
+            return Some(now.elapsed);
+        }
+        now.elapsed = core.poll_timeout().max(stall_time);
+    }
+    None
+}
+
+#[test]
+fn a_stall_does_not_count_toward_the_cold_start_delay() {
+    let peers = [(1, false), (2, false)];
+    assert_eq!(measure_catch_up(&peers, Duration::ZERO), Some(Duration::from_secs(6)));
+    let end = measure_catch_up(&peers, Duration::from_secs(20)).unwrap();
+    assert!(end > Duration::from_secs(25), "{end:?}");
+}
+
+#[test]
+fn a_clone_that_has_caught_up_supplies_the_records_but_is_no_second_node() {
+    assert!(measure_catch_up(&[(0, true), (1, false), (2, false)], Duration::ZERO).is_some());
+    assert_eq!(measure_catch_up(&[(0, true), (1, true)], Duration::ZERO), None);
+}

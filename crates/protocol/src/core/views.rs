@@ -1,0 +1,92 @@
+//! The read-only views that components get of each other.
+//!
+//! They are macros, since a method would borrow all of `Core`, and not only the fields that it reads.
+
+use std::time::Duration;
+
+use mergemesh_types::{BlobRef, Hash};
+
+use crate::{
+    blobs::BlobUsers,
+    publish::Publishers,
+    transfer::Transfers,
+    write::{Coordinator, Leases},
+};
+
+macro_rules! transfer_view {
+    ($core:ident) => {
+        $crate::transfer::TransferView {
+            peers: &$core.peers,
+            links: $core.peers.get_links(),
+            blobs: &$core.blobs,
+            is_caught_up: $core.catch_up.is_complete(),
+        }
+    };
+}
+
+macro_rules! write_view {
+    ($core:ident) => {
+        $crate::write::WriteView {
+            peers: &$core.peers,
+            links: $core.peers.get_links(),
+            records: &$core.records,
+            blobs: &$core.blobs,
+            transfers: &$core.transfers,
+            is_caught_up: $core.catch_up.is_complete(),
+        }
+    };
+}
+
+macro_rules! publish_view {
+    ($core:ident) => {
+        $crate::publish::PublishView {
+            pools: $core.records.get_pools(),
+            blobs: &$core.blobs,
+            transfers: &$core.transfers,
+        }
+    };
+}
+
+macro_rules! collector_view {
+    ($core:ident) => {
+        &$crate::blobs::CollectorView {
+            blobs: &$core.blobs,
+            pools: $core.records.get_pools(),
+            users: $crate::core::views::Users {
+                now: $core.context.now,
+                transfers: &$core.transfers,
+                coordinator: &$core.coordinator,
+                leases: &$core.leases,
+                publishers: &$core.publishers,
+            },
+        }
+    };
+}
+
+/// Returns whether a write needs the blob on this node, as its upload or under a lease.
+pub(super) fn is_leased(coordinator: &Coordinator, leases: &Leases, hash: &Hash) -> bool {
+    coordinator.has_upload(hash) || leases.includes_blob(hash)
+}
+
+/// The components that use blobs, as the collector sees them.
+pub(super) struct Users<'a> {
+    pub now: Duration,
+    pub transfers: &'a Transfers,
+    pub coordinator: &'a Coordinator,
+    pub leases: &'a Leases,
+    pub publishers: &'a Publishers,
+}
+
+impl BlobUsers for Users<'_> {
+    fn is_reserved(&self, hash: &Hash) -> bool {
+        is_leased(self.coordinator, self.leases, hash) || self.transfers.is_offered(hash)
+    }
+
+    fn is_needed_by_merge(&self, hash: &Hash) -> bool {
+        self.publishers.is_needed_by_merge(self.now, hash)
+    }
+
+    fn get_transferred_blob(&self, hash: &Hash) -> Option<BlobRef> {
+        self.transfers.get_blob(hash)
+    }
+}

@@ -1,0 +1,164 @@
+//! Routes what the coordinator and the leases need from other components.
+
+use mergemesh_crdt::Record;
+use mergemesh_types::{BlobRef, Hash};
+
+use super::Core;
+use crate::{
+    Effect, LinkId, RequestId,
+    context::Context,
+    records::RefreshPurpose,
+    wire::{LeasedBlob, ReplicaStatus},
+    write::{CommitOutcome, FinishedWrite, LeaseKey, WriteOutput, select_intended_replicas},
+};
+
+impl Core {
+    pub(super) fn route_write_output(&mut self, write_id: RequestId, output: Option<WriteOutput>) {
+        match output {
+            Some(WriteOutput::NeedsRefresh) => self.start_refresh(write_id, RefreshPurpose::Write),
+            Some(WriteOutput::Planned { uploads }) => {
+                uploads.into_iter().for_each(|blob| self.offer_upload(blob));
+                self.advance_write(write_id);
+            }
+            Some(WriteOutput::Running { dial }) => {
+                if let Some(filter) = dial {
+                    self.peers.dial_random_member(&mut self.context, &filter);
+                }
+                self.coordinator.poll_replicas(&mut self.context, write_view!(self), write_id);
+            }
+            Some(WriteOutput::Finished(FinishedWrite { result, uploads, is_refused })) => {
+                for blob in uploads {
+                    self.finish_own_offers(blob.hash, is_refused);
+                    self.release_blobs([blob.hash]);
+                }
+                self.context.emit(Effect::WriteFinished { request_id: write_id, result });
+            }
+            None => {}
+        }
+    }
+
+    pub(super) fn resume_write(&mut self, write_id: RequestId, answer_count: usize) {
+        let output = self.coordinator.resume_write(
+            &mut self.context,
+            write_view!(self),
+            write_id,
+            answer_count,
+        );
+        self.route_write_output(write_id, output);
+    }
+
+    fn advance_write(&mut self, write_id: RequestId) {
+        let output = self.coordinator.advance_write(&mut self.context, write_view!(self), write_id);
+        self.route_write_output(write_id, output);
+    }
+
+    pub(super) fn handle_replica_status(
+        &mut self,
+        link: LinkId,
+        write_id: RequestId,
+        poll_ms: u64,
+        status: ReplicaStatus,
+    ) {
+        if self.coordinator.record_status(self.context.now, link, write_id, poll_ms, status) {
+            self.advance_write(write_id);
+        }
+    }
+
+    /// A blob that has a record spreads without an offer.
+    fn offer_upload(&mut self, blob: BlobRef) {
+        if !self.records.get_pools().is_referenced(&blob.hash) {
+            let view = transfer_view!(self);
+            let select_replicas =
+                |context: &mut Context| select_intended_replicas(context, view.links);
+            self.transfers.offer_blob(&mut self.context, view, blob, select_replicas);
+        }
+    }
+
+    pub(super) fn finish_own_offers(&mut self, hash: Hash, is_refused: bool) {
+        for key in self.transfers.finish_own_offers(hash).into_iter().filter(|_| is_refused) {
+            let released =
+                self.transfers.withdraw_own_offer(&mut self.context, transfer_view!(self), key);
+            self.release_blobs(released);
+        }
+    }
+
+    pub(super) fn handle_prepare(&mut self, key: LeaseKey, poll_ms: u64, blobs: &[LeasedBlob]) {
+        if let Err(status) = self.leases.check_prepare(write_view!(self), blobs) {
+            return self.end_lease(key, status);
+        }
+        for leased in blobs {
+            self.transfers.fetch_leased_blob(&self.context, transfer_view!(self), leased.blob);
+        }
+        self.leases.handle_prepare(&mut self.context, key, poll_ms, blobs);
+        self.advance_lease(key, true);
+    }
+
+    pub(super) fn handle_commit(&mut self, key: LeaseKey, poll_ms: u64, records: Vec<Record>) {
+        match self.leases.handle_commit(&mut self.context, key, poll_ms, &records) {
+            CommitOutcome::Started => {
+                let unsynced = self.records.list_unsynced(&records);
+                self.receive_broadcast(key.0, records);
+                self.store_records(unsynced);
+                self.advance_lease(key, false);
+            }
+            CommitOutcome::Repeated => self.advance_lease(key, true),
+            CommitOutcome::NotPrepared => self.end_lease(key, ReplicaStatus::Failed),
+        }
+    }
+
+    fn advance_lease(&mut self, key: LeaseKey, is_polled: bool) {
+        for (hash, verified_after) in self.leases.iter_required_blobs(key) {
+            self.blobs.verify_and_sync_blob(&mut self.context, hash, verified_after);
+        }
+        let released =
+            self.leases.report_status(&mut self.context, write_view!(self), key, is_polled);
+        self.release_blobs(released.into_hashes());
+    }
+
+    /// Tells the leases of a blob that it has become held, verified or durable.
+    pub(super) fn advance_blob_leases(&mut self, hash: &Hash) {
+        for key in self.leases.list_with_blob(hash) {
+            if let Some(verified_after) = self.leases.get_verification_time(key, hash) {
+                self.blobs.verify_and_sync_blob(&mut self.context, hash, verified_after);
+            }
+            if self.leases.update_blob(&self.blobs, key, hash) {
+                self.advance_lease(key, false);
+            }
+        }
+    }
+
+    pub(super) fn advance_committing_leases(&mut self) {
+        for key in self.leases.list_committing() {
+            self.advance_lease(key, false);
+        }
+    }
+
+    pub(super) fn end_lease(&mut self, key: LeaseKey, status: ReplicaStatus) {
+        let released =
+            self.leases.end_lease(&mut self.context, self.peers.get_links(), key, status);
+        self.release_blobs(released.into_hashes());
+    }
+
+    pub(super) fn remove_lease(&mut self, key: LeaseKey) {
+        let released = self.leases.remove_lease(key);
+        self.release_blobs(released.into_hashes());
+    }
+
+    pub(super) fn remove_link_from_writes(&mut self, link: LinkId) {
+        for key in self.leases.list_preparing(link) {
+            self.remove_lease(key);
+        }
+        for write_id in self.coordinator.list_write_ids() {
+            self.handle_replica_status(link, write_id, 0, ReplicaStatus::Failed);
+        }
+    }
+
+    pub(super) fn tick_writes(&mut self) {
+        for write_id in self.coordinator.list_write_ids() {
+            self.advance_write(write_id);
+        }
+        for key in self.leases.list_expired(self.context.now) {
+            self.remove_lease(key);
+        }
+    }
+}

@@ -1,0 +1,283 @@
+//! The directory of nodes: one last-writer-wins entry per advertised address.
+//!
+//! A node that fails two dials is marked down, and refutes that with a higher incarnation, as in
+//! SWIM. Changes are flooded in batches, and repaired by comparing bucket hashes. Safety never
+//! depends on the directory; it only selects which links to open.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use rand::Rng;
+
+use super::{
+    directory::{Directory, KeyMap},
+    links::Links,
+    tuning::{
+        DOWN_MEMBER_RETENTION_MS, MAX_FLOOD_LINKS, MAX_MARK_SKEW_MS, MAX_MEMBERS_PER_MESSAGE,
+        MEMBER_FLUSH_INTERVAL, MEMBER_SAMPLE_SIZE, MEMBER_SAVE_INTERVAL, REFUTATION_INTERVAL,
+        REPAIR_INTERVAL, REPEATED_REPAIR_INTERVAL, SUSPICION_TIMEOUT,
+    },
+};
+use crate::{Effect, Identity, LinkId, Member, Message, Now, context::Context, wire::hash_address};
+
+impl Member {
+    fn is_expired(&self, unix_ms: u64) -> bool {
+        self.down_at_ms.is_some_and(|time| unix_ms.saturating_sub(time) > DOWN_MEMBER_RETENTION_MS)
+    }
+}
+
+pub(crate) struct Membership {
+    pub(super) identity: Identity,
+    pub(super) own_key: u64,
+    pub(super) directory: Directory,
+    /// Members that are marked down but still within [`SUSPICION_TIMEOUT`], with its end.
+    suspects: BTreeMap<u64, Duration>,
+    /// Changes to flood, with the links that each has arrived on.
+    updates: KeyMap<(Arc<Member>, Vec<LinkId>)>,
+    refuted_incarnation: Option<u64>,
+    /// Grows whenever the set of live members changes.
+    pub(super) view_number: u64,
+    saved_view_number: u64,
+    next_flush: Duration,
+    next_refutation: Duration,
+    next_repair: Duration,
+    next_save: Duration,
+}
+
+impl Membership {
+    pub(super) fn new(identity: &Identity, restored: Vec<Arc<Member>>, now: Now) -> Self {
+        let mut membership = Self {
+            identity: identity.clone(),
+            own_key: hash_address(&identity.address),
+            directory: Directory::default(),
+            suspects: BTreeMap::new(),
+            updates: KeyMap::default(),
+            refuted_incarnation: None,
+            view_number: 1,
+            saved_view_number: 1,
+            next_flush: now.elapsed,
+            next_refutation: now.elapsed,
+            next_repair: now.elapsed,
+            next_save: now.elapsed,
+        };
+        // The clock usually exceeds every earlier incarnation; otherwise refutation corrects it.
+        let own = Member::new(identity.clone(), now.unix_ms);
+        for mut member in restored.into_iter().chain([Arc::new(own)]) {
+            if member.is_outdated() {
+                Arc::make_mut(&mut member).down_at_ms.get_or_insert(now.unix_ms);
+            }
+            let (key, is_live) =
+                (hash_address(&member.identity.address), member.down_at_ms.is_none());
+            membership.directory.insert_member(key, member, is_live);
+        }
+        membership
+    }
+
+    pub(super) fn merge_member(&mut self, mut member: Arc<Member>, source: LinkId, now: Now) {
+        let key = hash_address(&member.identity.address);
+        let current = self.directory.get_entry(key);
+        if let Some(current) = current
+            && current.member.get_precedence() >= member.get_precedence()
+        {
+            if current.member.get_precedence() == member.get_precedence()
+                && let Some((_, sources)) = self.updates.get_mut(&key)
+            {
+                sources.push(source);
+            }
+            return;
+        }
+        if key == self.own_key {
+            self.refuted_incarnation = self.refuted_incarnation.max(Some(member.incarnation));
+            return;
+        }
+        // Clocks may differ by more than the retention, so this node's own clock times a new mark.
+        let is_skewed = |time: u64| time.abs_diff(now.unix_ms) > MAX_MARK_SKEW_MS;
+        if current.is_some() && member.down_at_ms.is_some_and(is_skewed) {
+            Arc::make_mut(&mut member).down_at_ms = Some(now.unix_ms);
+        } else if member.is_expired(now.unix_ms) {
+            return;
+        }
+        let was_live = current.is_some_and(|current| current.is_live);
+        let is_same_node =
+            current.is_some_and(|current| current.member.identity == member.identity);
+        let is_live = was_live || member.down_at_ms.is_none();
+        if member.down_at_ms.is_none() {
+            self.suspects.remove(&key);
+        } else if was_live {
+            self.suspects.entry(key).or_insert(now.elapsed + SUSPICION_TIMEOUT);
+        }
+        self.view_number += u64::from(!is_same_node || was_live != is_live);
+        self.directory.insert_member(key, member.clone(), is_live);
+        self.updates.insert(key, (member, vec![source]));
+    }
+
+    pub(super) fn mark_down(&mut self, address: &str, now: Now) {
+        if let Some(entry) = self.directory.get_entry(hash_address(address)) {
+            let member = Member { down_at_ms: Some(now.unix_ms), ..Member::clone(&entry.member) };
+            self.merge_member(Arc::new(member), LinkId::LOCAL, now);
+        }
+    }
+
+    fn expire_suspects(&mut self, now: Duration) {
+        for (key, _) in self.suspects.extract_if(.., |_, end| *end <= now) {
+            if let Some(entry) = self.directory.get_entry(key) {
+                self.directory.insert_member(key, entry.member.clone(), false);
+                self.view_number += 1;
+            }
+        }
+    }
+
+    pub(super) fn get_incarnation(&self, address: &str) -> Option<u64> {
+        self.directory.get_entry(hash_address(address)).map(|entry| entry.member.incarnation)
+    }
+
+    pub(super) fn is_address_outdated(&self, address: &str) -> bool {
+        let entry = self.directory.get_entry(hash_address(address));
+        entry.is_some_and(|entry| entry.member.is_outdated())
+    }
+
+    /// Iterates over the members that this release cannot link with, which are marked down.
+    pub(super) fn iter_outdated_addresses(&self) -> impl Iterator<Item = &Arc<str>> {
+        let keys = self.directory.get_regions().values().flat_map(|region| &region.down_keys);
+        let members = keys.filter_map(|key| Some(&self.directory.get_entry(*key)?.member));
+        members.filter(|member| member.is_outdated()).map(|member| &member.identity.address)
+    }
+
+    pub fn has_live_member_outside(&self, region: &str) -> bool {
+        let mut regions = self.directory.get_regions().iter();
+        regions.any(|(name, other)| **name != *region && !other.live_keys.is_empty())
+    }
+
+    pub(super) fn get_own_member(&self) -> Arc<Member> {
+        self.directory
+            .get_entry(self.own_key)
+            .expect("the own entry is never removed")
+            .member
+            .clone()
+    }
+
+    pub(super) fn sample_members(&self, rng: &mut impl Rng) -> Vec<Arc<Member>> {
+        self.directory.sample_members(MEMBER_SAMPLE_SIZE, rng)
+    }
+
+    pub fn get_root(&self) -> u64 {
+        self.directory.get_bucket_hashes().iter().fold(0, |root, hash| root ^ hash)
+    }
+
+    pub fn has_updates(&self) -> bool {
+        !self.updates.is_empty() || self.refuted_incarnation.is_some()
+    }
+
+    /// Asks the peer of `link` for the differing members, if `peer_root` is not this node's.
+    pub(super) fn compare_roots(
+        &mut self,
+        context: &mut Context,
+        links: &mut Links,
+        link: LinkId,
+        peer_root: u64,
+    ) {
+        let Some(state) = links.open.get_mut(&link) else { return };
+        let (now, difference) = (context.now, peer_root ^ self.get_root());
+        // A difference persists while two clocks disagree on whether a member has expired.
+        let is_repeated = state.member_repair.0 == difference
+            && now < state.member_repair.1 + REPEATED_REPAIR_INTERVAL;
+        if difference != 0 && !is_repeated && now >= self.next_repair {
+            state.member_repair = (difference, now);
+            self.next_repair = now + REPAIR_INTERVAL;
+            links.send(
+                context,
+                link,
+                Message::MemberBuckets(self.directory.get_bucket_hashes().to_vec()),
+            );
+        }
+    }
+
+    pub fn handle_member_buckets(
+        &self,
+        context: &mut Context,
+        links: &Links,
+        link: LinkId,
+        peer_hashes: &[u64],
+    ) {
+        self.send_members(context, links, link, self.directory.list_differing_members(peer_hashes));
+    }
+
+    fn send_members(
+        &self,
+        context: &mut Context,
+        links: &Links,
+        link: LinkId,
+        members: Vec<Arc<Member>>,
+    ) {
+        for batch in members.chunks(MAX_MEMBERS_PER_MESSAGE) {
+            links.send(context, link, Message::Members(batch.to_vec()));
+        }
+    }
+
+    pub(super) fn tick(&mut self, context: &mut Context, links: &Links) {
+        let now = context.now;
+        self.expire_suspects(now);
+        if now >= self.next_refutation
+            && let Some(refuted) = self.refuted_incarnation.take()
+        {
+            self.next_refutation = now + REFUTATION_INTERVAL;
+            let own = self.get_own_member();
+            let own = Member { incarnation: refuted.saturating_add(1), ..Member::clone(&own) };
+            let own = Arc::new(own);
+            self.directory.insert_member(self.own_key, own.clone(), true);
+            self.updates.insert(self.own_key, (own, Vec::new()));
+        }
+        if now >= self.next_flush && !self.updates.is_empty() {
+            self.flush_member_updates(context, links);
+        }
+        if now >= self.next_save && self.saved_view_number != self.view_number {
+            self.save_members(context);
+        }
+    }
+
+    fn flush_member_updates(&mut self, context: &mut Context, links: &Links) {
+        self.next_flush = context.now + MEMBER_FLUSH_INTERVAL;
+        let updates = std::mem::take(&mut self.updates);
+        // Dialed links come first, since they alone connect the fleet; then the oldest accepted.
+        let mut link_ids = links.get_ids();
+        link_ids.sort_by_key(|link| !links.open[link].is_dialer);
+        for link in link_ids.into_iter().take(MAX_FLOOD_LINKS) {
+            let unknown = updates.values().filter(|(_, sources)| !sources.contains(&link));
+            self.send_members(
+                context,
+                links,
+                link,
+                unknown.map(|(member, _)| member.clone()).collect(),
+            );
+        }
+    }
+
+    fn save_members(&mut self, context: &mut Context) {
+        self.next_save = context.now + MEMBER_SAVE_INTERVAL;
+        self.saved_view_number = self.view_number;
+        let entries = self.directory.iter_entries();
+        let (expired, members): (Vec<_>, Vec<_>) = entries
+            .map(|(_, entry)| entry.member.clone())
+            .partition(|member| member.is_expired(context.unix_ms));
+        for member in expired {
+            self.directory.remove_member(hash_address(&member.identity.address));
+        }
+        context.emit(Effect::SaveMembers(members));
+    }
+
+    /// Returns the number of distinct node ids that are not known to be down, this node included.
+    pub fn count_members(&self) -> usize {
+        let live = self.iter_members().filter(|(_, _, is_live)| *is_live);
+        live.map(|(_, identity, _)| identity.node_id).collect::<BTreeSet<_>>().len()
+    }
+
+    /// Iterates over (key, identity, whether live), this node included.
+    pub fn iter_members(&self) -> impl Iterator<Item = (u64, &Identity, bool)> {
+        self.directory
+            .iter_entries()
+            .map(|(key, entry)| (key, &entry.member.identity, entry.is_live))
+    }
+}

@@ -1,0 +1,264 @@
+//! The other nodes: which exist, which to connect to, and what is known of each open link.
+
+mod directory;
+mod links;
+mod membership;
+mod overlay;
+mod reachability;
+#[cfg(test)]
+mod tests;
+mod tuning;
+mod version_survey;
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+pub(crate) use self::{
+    links::{Link, LinkHealth, Links},
+    membership::Membership,
+    overlay::MemberFilter,
+    tuning::HEARTBEAT_INTERVAL,
+};
+use self::{
+    overlay::Overlay,
+    reachability::Reachability,
+    tuning::{MAX_SURVEY_DIALS, REMOTE_PROBE_COUNT, SURVEY_DIALS_PER_INTERVAL},
+    version_survey::VersionSurvey,
+};
+use crate::{Effect, Identity, LinkId, Member, Message, NotReady, Now, Summary, context::Context};
+
+pub(crate) struct Peers {
+    membership: Membership,
+    overlay: Overlay,
+    links: Links,
+    reachability: Reachability,
+    survey: VersionSurvey,
+}
+
+/// What other components may read.
+impl Peers {
+    pub fn get_identity(&self) -> &Identity {
+        &self.membership.identity
+    }
+
+    /// Returns this node's position on the ring of keys.
+    pub fn get_own_key(&self) -> u64 {
+        self.membership.own_key
+    }
+
+    pub fn get_links(&self) -> &Links {
+        &self.links
+    }
+
+    pub fn get_membership(&self) -> &Membership {
+        &self.membership
+    }
+
+    /// Returns whether every overlay neighbor is linked, given all members known so far.
+    pub fn is_overlay_complete(&self) -> bool {
+        self.overlay.is_complete(&self.membership, &self.links)
+    }
+
+    pub fn has_link_to_every_region(&self) -> bool {
+        let linked: BTreeSet<_> = self.links.open.values().map(|link| &link.peer.region).collect();
+        self.membership.directory.get_regions().iter().all(|(name, region)| {
+            let has_only_this_node =
+                region.live_keys == [self.membership.own_key] && region.down_keys.is_empty();
+            has_only_this_node || linked.contains(name)
+        })
+    }
+
+    /// Returns how many live members of this region lie from `point` up to this node on the ring.
+    pub fn count_predecessors(&self, point: u64) -> usize {
+        self.overlay.count_predecessors(point, self.get_own_key())
+    }
+
+    /// Returns since when the member before this node on its region's ring has sent nothing.
+    pub fn get_predecessor_silence_start(&self, now: Duration) -> Duration {
+        self.links.get_silence_start(self.overlay.get_predecessor_key(self.get_own_key()), now)
+    }
+
+    /// Returns the last time at which two other nodes that can be replicas had been heard.
+    pub fn get_quorum_contact(&self) -> Duration {
+        self.reachability.get_quorum_contact(&self.links, self.get_identity().node_id)
+    }
+
+    /// Returns how long this node has run without hearing from two possible replicas.
+    pub fn get_quorum_silence(&self) -> Duration {
+        self.reachability.get_quorum_silence(&self.links, self.get_identity().node_id)
+    }
+
+    /// Returns whether no other region answers, although it has members that are not marked down.
+    pub fn is_region_isolated(&self, now: Duration) -> bool {
+        self.reachability.is_region_isolated(&self.links, now)
+    }
+
+    /// Returns whether the outdated peers are the majority, or may be until more have been dialed.
+    pub fn may_be_outnumbered(&self) -> bool {
+        self.survey.may_be_outnumbered(&self.membership)
+    }
+
+    pub fn check_versions(&self, is_caught_up: bool) -> Result<(), NotReady> {
+        self.survey.check_peer_versions(&self.membership, is_caught_up)
+    }
+}
+
+impl Peers {
+    pub fn new(
+        identity: &Identity,
+        seeds: Vec<Arc<str>>,
+        members: Vec<Arc<Member>>,
+        now: Now,
+    ) -> Self {
+        Self {
+            membership: Membership::new(identity, members, now),
+            overlay: Overlay::new(seeds),
+            links: Links::default(),
+            reachability: Reachability::default(),
+            survey: VersionSurvey::default(),
+        }
+    }
+
+    /// Returns whether the link is accepted.
+    pub fn open_link(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        peer: Identity,
+        dialed_address: Option<Arc<str>>,
+    ) -> bool {
+        if let Some(address) = &dialed_address {
+            self.overlay.record_seed_member(address, &peer.address);
+            if *address != peer.address {
+                // Another node answers at this address now, so a member listed under it is gone.
+                self.handle_dial_failed(context, address);
+            }
+            self.overlay.handle_dial_succeeded(address, &peer.address);
+        }
+        self.survey.forget_peer(&peer.address);
+        let own = self.get_identity();
+        if peer.address == own.address {
+            context.emit(Effect::CloseLink { link });
+            return false;
+        } else if peer.node_id == own.node_id {
+            tracing::warn!(
+                address = %peer.address,
+                "peer has this node's id, so its data directory is a clone; both count as one replica"
+            );
+        }
+        let (is_dialer, is_remote_region) = (dialed_address.is_some(), peer.region != own.region);
+        if !is_dialer && self.links.is_inbound_limit_reached(is_remote_region) {
+            // The sample lets a joining node continue with other members than its seed.
+            let message = Message::Members(self.membership.sample_members(&mut context.rng));
+            context.emit_all([Effect::Send { link, message }, Effect::CloseLink { link }]);
+            return false;
+        }
+        self.links.insert_link(link, peer, is_dialer, is_remote_region, context.now);
+        self.links.send(context, link, Message::Members(vec![self.membership.get_own_member()]));
+        self.links.send_probe(context, link);
+        true
+    }
+
+    /// Returns whether the link was open.
+    pub fn remove_link(&mut self, context: &mut Context, link: LinkId) -> bool {
+        let Some(state) = self.links.remove_link(link, context.now) else { return false };
+        self.overlay.handle_link_removed(&state, context.now, &mut context.rng);
+        true
+    }
+
+    /// Notes that a message has arrived, and returns whether `link` is open.
+    pub fn record_activity(&mut self, link: LinkId, now: Duration) -> bool {
+        self.links.record_activity(link, now)
+    }
+
+    /// Returns the peer's address, if `link` is open.
+    pub fn record_summary(
+        &mut self,
+        link: LinkId,
+        summary: &Summary,
+        now: Duration,
+    ) -> Option<Arc<str>> {
+        self.links.record_summary(link, summary, now)
+    }
+
+    /// Applies the requests that components have made with [`Context::retain_link`].
+    pub fn retain_links(&mut self, context: &mut Context) {
+        while let Some(link) = context.poll_retained_link() {
+            self.links.retain_link(link, context.now);
+        }
+    }
+
+    /// Asks every linked peer for a summary.
+    pub fn probe_links(&mut self, context: &mut Context) {
+        for link in self.links.get_ids() {
+            self.links.send_probe(context, link);
+        }
+    }
+
+    pub fn dial_random_member(&mut self, context: &mut Context, filter: &MemberFilter) {
+        self.overlay.dial_random_member(context, &self.membership, &self.links, filter);
+    }
+
+    pub fn handle_dial_failed(&mut self, context: &mut Context, address: &Arc<str>) {
+        self.survey.record_result(context, &self.membership, address, false);
+        if self.overlay.handle_dial_failed(context, &self.membership, &self.links, address) {
+            self.membership.mark_down(address, context.get_time());
+        }
+    }
+
+    pub fn handle_peer_outdated(&mut self, context: &Context, address: &Arc<str>) {
+        self.survey.record_result(context, &self.membership, address, true);
+    }
+
+    pub fn merge_members(&mut self, context: &Context, source: LinkId, members: Vec<Arc<Member>>) {
+        for member in members {
+            self.membership.merge_member(member, source, context.get_time());
+        }
+    }
+
+    pub fn compare_member_roots(&mut self, context: &mut Context, link: LinkId, peer_root: u64) {
+        self.membership.compare_roots(context, &mut self.links, link, peer_root);
+    }
+
+    pub fn handle_member_buckets(&self, context: &mut Context, link: LinkId, peer_hashes: &[u64]) {
+        self.membership.handle_member_buckets(context, &self.links, link, peer_hashes);
+    }
+
+    /// The first step of a tick, for each link. `tick_delay` is how late the tick is.
+    pub fn check_link(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        tick_delay: Duration,
+    ) -> LinkHealth {
+        self.links.check_link(context, link, tick_delay)
+    }
+
+    /// Returns whether a heartbeat is due, and if so schedules the next one.
+    pub fn poll_heartbeat(&mut self, now: Duration) -> bool {
+        self.links.poll_heartbeat(now)
+    }
+
+    /// Spreads changes of the members and dials the neighbors. Returns the links to close.
+    pub fn update_overlay(&mut self, context: &mut Context, tick_delay: Duration) -> Vec<LinkId> {
+        if self.reachability.tick(context.now, tick_delay, &self.membership, &self.links) {
+            let filter = MemberFilter::LiveOutsideRegion(self.get_identity().region.clone());
+            (0..REMOTE_PROBE_COUNT).for_each(|_| self.dial_random_member(context, &filter));
+        }
+        self.membership.tick(context, &self.links);
+        self.overlay.dial_neighbors(context, &self.membership, &self.links);
+        self.retain_links(context);
+        self.overlay.list_unneeded_links(context, &self.membership, &self.links)
+    }
+
+    /// Dials the seeds, and the members that are down or outdated, when that is due.
+    pub fn probe_members(&mut self, context: &mut Context, is_caught_up: bool) {
+        self.overlay.probe_members(context, &self.membership, &self.links);
+        let dial_limit =
+            MAX_SURVEY_DIALS.min(self.overlay.count_dials() + SURVEY_DIALS_PER_INTERVAL);
+        for address in self.survey.start_round(context, &self.membership, is_caught_up) {
+            if self.overlay.count_dials() < dial_limit {
+                self.overlay.dial_address(context, &self.membership, &self.links, &address);
+            }
+        }
+    }
+}

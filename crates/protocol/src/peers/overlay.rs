@@ -1,0 +1,444 @@
+//! Chooses the links to open.
+//!
+//! Within its region, a node dials its successor on each of a few rings that order the members by
+//! independent hashes. The union is a connected random regular graph, which needs no negotiation
+//! and closes around a failed member. In each other region, it dials the member whose
+//! key is nearest to its own. A member that joins or leaves thus moves only the links next to it.
+//!
+//! Seeds, silent regions and members marked down are probed as well, so every partition heals.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use mergemesh_types::Hash;
+use rand::{Rng, RngExt, seq::IteratorRandom};
+
+use super::{
+    directory::{Region, mix_bits},
+    links::{Link, Links},
+    membership::Membership,
+    tuning::{
+        DOWN_MEMBER_PROBE_INTERVAL, FIRST_MARK_DELAY, MARK_DELAY_PER_MEMBER, MAX_BACKOFF,
+        MAX_FLEET_PROBES, MAX_OUTBOUND_LINKS, MAX_REMOTE_REGIONS, MAX_SEED_PROBES, MIN_BACKOFF,
+        MIN_REMOTE_LINKS, MIN_REPEATED_MARK_DELAY, OVERLAY_UPDATE_INTERVAL, RING_COUNT,
+        SEED_PROBE_INTERVAL_PER_MEMBER, SEED_PROBE_INTERVALS,
+    },
+};
+use crate::{Effect, Identity, LinkId, context::Context, wire::hash_address};
+
+#[derive(Default)]
+pub(super) struct Overlay {
+    seeds: Vec<Arc<str>>,
+    neighbors: BTreeSet<Arc<str>>,
+    /// The keys of the live members of this node's region, in ascending order.
+    local_keys: Vec<u64>,
+    /// Dials in progress, with the incarnation that the member had when each began.
+    dialing: BTreeMap<Arc<str>, Option<u64>>,
+    /// Addresses that recently failed or turned this node away.
+    backoffs: BTreeMap<Arc<str>, Backoff>,
+    /// The addresses whose last dial failed.
+    failures: BTreeMap<Arc<str>, DialFailure>,
+    /// The advertised address behind each seed that has answered.
+    seed_members: BTreeMap<Arc<str>, Arc<str>>,
+    /// The membership view that `neighbors` reflects; 0 forces an update.
+    view_number: u64,
+    next_update: Duration,
+    next_probe: Duration,
+    /// `None` until the first tick.
+    next_seed_probe: Option<Duration>,
+}
+
+struct Backoff {
+    delay: Duration,
+    end: Duration,
+    is_active: bool,
+}
+
+#[derive(Default)]
+struct DialFailure {
+    /// The member's incarnation at the last failure.
+    incarnation: Option<u64>,
+    /// Until when another failure counts as consecutive.
+    consecutive_until: Duration,
+    mark_delay: Duration,
+    next_mark: Duration,
+}
+
+/// The members of which a component wants a link to one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum MemberFilter {
+    Live,
+    LiveOutsideRegion(Arc<str>),
+    LiveExceptNodeIds(BTreeSet<Hash>),
+    Down,
+}
+
+impl MemberFilter {
+    fn matches_member(&self, identity: &Identity, is_live: bool) -> bool {
+        match self {
+            Self::Live => is_live,
+            Self::LiveOutsideRegion(region) => is_live && identity.region != *region,
+            Self::LiveExceptNodeIds(node_ids) => is_live && !node_ids.contains(&identity.node_id),
+            Self::Down => !is_live,
+        }
+    }
+}
+
+/// Returns the shorter way between two keys on the ring.
+fn measure_distance(left: u64, right: u64) -> u64 {
+    (left.wrapping_sub(right) as i64).unsigned_abs()
+}
+
+impl Overlay {
+    pub fn new(seeds: Vec<Arc<str>>) -> Self {
+        Self { seeds, ..Self::default() }
+    }
+
+    fn back_off(&mut self, address: &Arc<str>, now: Duration, rng: &mut impl Rng) {
+        let previous_delay = self.backoffs.get(address).map(|backoff| backoff.delay);
+        let delay = previous_delay.map_or(MIN_BACKOFF, |delay| (delay * 2).min(MAX_BACKOFF));
+        // Without jitter, the nodes that a seed rejected together all return together.
+        let end = now + delay.mul_f64(rng.random_range(0.5..1.0));
+        self.backoffs.insert(address.clone(), Backoff { delay, end, is_active: true });
+        self.view_number = 0;
+    }
+
+    /// Returns how many live members of this node's region lie from `point` up to `own_key` on the
+    /// ring of keys.
+    pub fn count_predecessors(&self, point: u64, own_key: u64) -> usize {
+        let find_rank = |target: u64| self.local_keys.partition_point(|key| *key < target);
+        let member_count = self.local_keys.len().max(1);
+        (find_rank(own_key) + member_count - find_rank(point)) % member_count
+    }
+
+    /// Returns the key of the live member of this node's region that precedes `own_key` on the ring.
+    pub fn get_predecessor_key(&self, own_key: u64) -> u64 {
+        let (earlier, _) =
+            self.local_keys.split_at(self.local_keys.partition_point(|key| *key < own_key));
+        *earlier.last().or(self.local_keys.last()).unwrap_or(&own_key)
+    }
+
+    pub fn count_dials(&self) -> usize {
+        self.dialing.len()
+    }
+
+    fn is_backing_off(&self, address: &str) -> bool {
+        self.backoffs.get(address).is_some_and(|backoff| backoff.is_active)
+    }
+
+    pub fn handle_link_removed(&mut self, link: &Link, now: Duration, rng: &mut impl Rng) {
+        // A peer that is at its link limit closes the link without answering the first probe.
+        if link.is_dialer && link.answered_probe == 0 {
+            self.back_off(&link.peer.address, now, rng);
+        }
+    }
+    /// Notes which node answers at `dialed`, if that is a seed.
+    pub fn record_seed_member(&mut self, dialed: &Arc<str>, advertised: &Arc<str>) {
+        if self.seeds.contains(dialed) {
+            self.seed_members.insert(dialed.clone(), advertised.clone());
+        }
+    }
+
+    pub fn handle_dial_succeeded(&mut self, dialed: &Arc<str>, advertised: &Arc<str>) {
+        self.dialing.remove(dialed);
+        self.failures.remove(advertised);
+    }
+
+    /// Returns whether the member at `address` should be marked down.
+    pub fn handle_dial_failed(
+        &mut self,
+        context: &mut Context,
+        membership: &Membership,
+        links: &Links,
+        address: &Arc<str>,
+    ) -> bool {
+        let dialed_incarnation = self.dialing.remove(address).flatten();
+        // One failure may be a short stall or a delayed first packet. Marking the member down would
+        // shift the ranks in its region, and the dials that follow could fail in the same way.
+        let failure = self.failures.entry(address.clone()).or_default();
+        let is_repeated = context.now < failure.consecutive_until;
+        let incarnation = membership.get_incarnation(address);
+        // A member that refutes between two failures is up, and another mark would only flap.
+        if is_repeated && failure.incarnation.is_some() && failure.incarnation != incarnation {
+            failure.mark_delay = if failure.mark_delay.is_zero() {
+                FIRST_MARK_DELAY
+            } else {
+                let member_count = membership.directory.count_entries() as u32;
+                MIN_REPEATED_MARK_DELAY.max(MARK_DELAY_PER_MEMBER * member_count)
+            };
+            failure.next_mark = context.now + failure.mark_delay;
+        }
+        (failure.incarnation, failure.consecutive_until) =
+            (incarnation, context.now + 3 * MAX_BACKOFF);
+        let is_mark_due = is_repeated && context.now >= failure.next_mark;
+        self.back_off(address, context.now, &mut context.rng);
+        // A dial that began before a heal says nothing about a member that has refuted since.
+        is_mark_due && !links.is_linked(address) && incarnation == dialed_incarnation
+    }
+
+    /// Returns whether every overlay neighbor is linked, given all members known so far.
+    pub fn is_complete(&self, membership: &Membership, links: &Links) -> bool {
+        self.view_number == membership.view_number
+            && self.neighbors.iter().all(|address| links.is_linked(address))
+    }
+
+    pub fn dial_address(
+        &mut self,
+        context: &mut Context,
+        membership: &Membership,
+        links: &Links,
+        address: &Arc<str>,
+    ) {
+        if !self.is_backing_off(address) {
+            self.dial_without_backoff(context, membership, links, address);
+        }
+    }
+
+    fn dial_without_backoff(
+        &mut self,
+        context: &mut Context,
+        membership: &Membership,
+        links: &Links,
+        address: &Arc<str>,
+    ) {
+        let outbound_count = links.open.values().filter(|link| link.is_dialer).count();
+        let is_allowed = self.dialing.len() + outbound_count < MAX_OUTBOUND_LINKS
+            && *address != membership.identity.address
+            && !links.is_linked(address);
+        if is_allowed && !self.dialing.contains_key(address) {
+            self.dialing.insert(address.clone(), membership.get_incarnation(address));
+            context.emit(Effect::Dial { address: address.clone() });
+        }
+    }
+
+    /// Opens a temporary link to a random member that matches `filter`.
+    pub fn dial_random_member(
+        &mut self,
+        context: &mut Context,
+        membership: &Membership,
+        links: &Links,
+        filter: &MemberFilter,
+    ) {
+        let linked: BTreeSet<&str> = links.open.values().map(|link| &*link.peer.address).collect();
+        let candidates = membership.iter_members().filter(|(key, identity, is_live)| {
+            *key != membership.own_key
+                && filter.matches_member(identity, *is_live)
+                && !linked.contains(&*identity.address)
+        });
+        if let Some((_, identity, _)) = candidates.choose(&mut context.rng) {
+            self.dial_address(context, membership, links, &identity.address.clone());
+        }
+    }
+
+    /// Selects the neighbors again if the members have changed, and dials those without a link.
+    pub fn dial_neighbors(
+        &mut self,
+        context: &mut Context,
+        membership: &Membership,
+        links: &Links,
+    ) {
+        let now = context.now;
+        self.backoffs.retain(|_, backoff| now < backoff.end + 2 * MAX_BACKOFF);
+        self.failures.retain(|_, failure| now < failure.consecutive_until + failure.mark_delay);
+        for backoff in self.backoffs.values_mut().filter(|backoff| backoff.end <= now) {
+            if std::mem::take(&mut backoff.is_active) {
+                self.view_number = 0;
+            }
+        }
+        if self.view_number != membership.view_number && now >= self.next_update {
+            self.view_number = membership.view_number;
+            self.next_update = now + OVERLAY_UPDATE_INTERVAL;
+            let regions = membership.directory.get_regions();
+            self.local_keys.clone_from(&regions[&membership.identity.region].live_keys);
+            self.local_keys.sort_unstable();
+            self.neighbors = self.select_neighbors(membership);
+        }
+        for address in self.neighbors.clone() {
+            self.dial_address(context, membership, links, &address);
+        }
+    }
+
+    /// Dials seeds and members that are down, at their intervals.
+    pub fn probe_members(&mut self, context: &mut Context, membership: &Membership, links: &Links) {
+        let now = context.now;
+        if links.open.is_empty() {
+            self.dial_random_seed(context, membership, links);
+        }
+        // The first probe waits, so that a joining node loads only one seed.
+        if self.next_seed_probe.is_some_and(|time| now >= time) {
+            self.next_seed_probe = None;
+            self.probe_seeds(context, membership, links);
+        }
+        if self.next_seed_probe.is_none() {
+            let member_count = membership.directory.count_entries() as u32;
+            let interval = (SEED_PROBE_INTERVAL_PER_MEMBER * member_count)
+                .clamp(*SEED_PROBE_INTERVALS.start(), *SEED_PROBE_INTERVALS.end());
+            self.next_seed_probe = Some(now + interval.mul_f64(context.rng.random_range(0.5..1.0)));
+        }
+        if now >= self.next_probe {
+            self.next_probe =
+                now + DOWN_MEMBER_PROBE_INTERVAL.mul_f64(context.rng.random_range(0.5..1.5));
+            self.probe_down_members(context, membership, links);
+        }
+    }
+
+    /// Adds the member of `keys` with the lowest distance that can be dialed and is no neighbor yet.
+    fn add_nearest_neighbor(
+        &self,
+        membership: &Membership,
+        neighbors: &mut BTreeSet<Arc<str>>,
+        keys: &[u64],
+        get_distance: impl Fn(u64) -> u64,
+    ) {
+        let mut nearest = None;
+        for &key in keys {
+            let distance = get_distance(key);
+            if nearest.is_none_or(|(best, _)| distance < best) && key != membership.own_key {
+                let address = membership.directory.get_address(key);
+                if !neighbors.contains(address) && !self.is_backing_off(address) {
+                    nearest = Some((distance, address));
+                }
+            }
+        }
+        neighbors.extend(nearest.map(|(_, address)| address.clone()));
+    }
+
+    fn select_neighbors(&self, membership: &Membership) -> BTreeSet<Arc<str>> {
+        let (own_key, own_region) = (membership.own_key, &membership.identity.region);
+        let regions = membership.directory.get_regions();
+        let mut neighbors = BTreeSet::new();
+        for ring in 0..RING_COUNT {
+            // The first ring is in key order, so an importer's first backup is its neighbor.
+            let get_position =
+                |key: u64| if ring == 0 { key } else { mix_bits(key ^ mix_bits(ring)) };
+            let own_position = get_position(own_key);
+            self.add_nearest_neighbor(
+                membership,
+                &mut neighbors,
+                &regions[own_region].live_keys,
+                |key| get_position(key).wrapping_sub(own_position),
+            );
+        }
+
+        // Starting after the own region keeps the regions connected when there are too many.
+        let (earlier, later): (Vec<_>, Vec<_>) = (regions.iter())
+            .filter(|(name, region)| *name != own_region && !region.live_keys.is_empty())
+            .partition(|(name, _)| *name < own_region);
+        let links_per_region = MIN_REMOTE_LINKS.div_ceil((earlier.len() + later.len()).max(1));
+        for (_, region) in later.into_iter().chain(earlier).take(MAX_REMOTE_REGIONS) {
+            for _ in 0..links_per_region {
+                self.add_nearest_neighbor(membership, &mut neighbors, &region.live_keys, |key| {
+                    measure_distance(key, own_key)
+                });
+            }
+        }
+        neighbors
+    }
+
+    pub fn list_unneeded_links(
+        &self,
+        context: &Context,
+        membership: &Membership,
+        links: &Links,
+    ) -> Vec<LinkId> {
+        let own_address = &membership.identity.address;
+        let is_complete = self.is_complete(membership, links);
+        let unneeded = links.open.iter().filter(|(id, link)| {
+            let address = &link.peer.address;
+            // Of two links that were dialed at once, the one from the lower address stays.
+            let is_duplicate = address < own_address
+                && links
+                    .open
+                    .iter()
+                    .any(|(other_id, other)| other_id != *id && other.peer.address == *address);
+            let is_replaced = is_complete || context.now > link.retained_until + MAX_BACKOFF;
+            link.is_dialer
+                && context.now >= link.retained_until
+                && (is_duplicate || is_replaced && !self.neighbors.contains(address))
+        });
+        unneeded.map(|(id, _)| *id).collect()
+    }
+
+    /// Returns the address that `seed` advertises, as far as it is known.
+    fn get_seed_member<'a>(&'a self, seed: &'a Arc<str>) -> &'a Arc<str> {
+        self.seed_members.get(seed).unwrap_or(seed)
+    }
+
+    fn dial_random_seed(&mut self, context: &mut Context, membership: &Membership, links: &Links) {
+        let seeds = Vec::from_iter(self.seeds.iter().filter(|seed| {
+            *self.get_seed_member(seed) != membership.identity.address && !self.is_backing_off(seed)
+        }));
+        if let Some(seed) = seeds.into_iter().choose(&mut context.rng).cloned() {
+            self.dial_address(context, membership, links, &seed);
+        }
+    }
+
+    /// Returns whether `seed` may be running without any link to this node's part of the fleet.
+    fn may_seed_be_detached(
+        &self,
+        membership: &Membership,
+        links: &Links,
+        seed: &Arc<str>,
+    ) -> bool {
+        let address = self.get_seed_member(seed);
+        if *address == membership.identity.address || links.is_linked(address) {
+            return false;
+        }
+        let entry = membership.directory.get_entry(hash_address(address));
+        let Some(member) = entry.map(|entry| &entry.member) else { return true };
+        // If most of a region has failed, the seed's neighbors are not there to mark it down.
+        let is_region_lost = !self.failures.is_empty()
+            && !self.is_complete(membership, links)
+            && !links.open.values().any(|link| link.peer.region == member.identity.region);
+        let failure = self.failures.get(address);
+        let has_failed = failure.is_some_and(|other| other.incarnation == Some(member.incarnation));
+        member.down_at_ms.is_some() || has_failed || is_region_lost
+    }
+
+    fn probe_seeds(&mut self, context: &mut Context, membership: &Membership, links: &Links) {
+        let seeds = self.seeds.iter().filter(|seed| {
+            !self.dialing.contains_key(*seed) && self.may_seed_be_detached(membership, links, seed)
+        });
+        let seeds = Vec::from_iter(seeds.cloned());
+        for seed in seeds.into_iter().sample(&mut context.rng, MAX_SEED_PROBES) {
+            self.dial_without_backoff(context, membership, links, &seed);
+        }
+    }
+
+    fn probe_down_members(
+        &mut self,
+        context: &mut Context,
+        membership: &Membership,
+        links: &Links,
+    ) {
+        let (mut live_count, mut down_count) = (0, 0);
+        let mut unlinked_regions = BTreeSet::new();
+        for (name, region) in membership.directory.get_regions() {
+            live_count += region.live_keys.len() as u32;
+            down_count += region.down_keys.len() as u32;
+            if !region.down_keys.is_empty()
+                && !links.open.values().any(|link| link.peer.region == *name)
+            {
+                unlinked_regions.insert(name.clone());
+            }
+        }
+        // The probability keeps the fleet's total rate of these probes independent of its size.
+        let fleet_probe_count = (4 * down_count).min(MAX_FLEET_PROBES).min(live_count);
+        if context.rng.random_ratio(fleet_probe_count, live_count) {
+            self.dial_random_member(context, membership, links, &MemberFilter::Down);
+        }
+        // Probing the nearest key restores the overlay's link as soon as the path works.
+        for region in unlinked_regions.into_iter().sample(&mut context.rng, MAX_REMOTE_REGIONS) {
+            let (directory, own_key) = (&membership.directory, membership.own_key);
+            let Region { live_keys, down_keys } = &directory.get_regions()[&region];
+            let keys = live_keys.iter().chain(down_keys);
+            let nearest = keys.min_by_key(|key| measure_distance(**key, own_key));
+            if let Some(address) = nearest.map(|key| directory.get_address(*key).clone()) {
+                self.dial_address(context, membership, links, &address);
+            }
+        }
+    }
+}

@@ -1,0 +1,171 @@
+use std::{sync::Arc, time::Duration};
+
+use super::{
+    Peers,
+    links::LinkHealth,
+    tuning::{LINK_IDLE_TIMEOUT, LINK_TIMEOUT, MAX_INBOUND_LINKS, SUSPICION_TIMEOUT},
+};
+use crate::{
+    Effect, Identity, LinkId, Member, Message, NotReady, Now,
+    context::Context,
+    test_support::{
+        FIRST_REMOTE_INDEX, advance_time, create_context, create_identity, create_peers,
+        take_effects, take_messages,
+    },
+};
+
+fn create_member(index: u64) -> Arc<Member> {
+    Arc::new(Member::new(create_identity(index), 1))
+}
+
+fn take_dials(context: &mut Context) -> Vec<Arc<str>> {
+    let get_address = |effect| match effect {
+        Effect::Dial { address } => Some(address),
+        _ => None,
+    };
+    take_effects(context).into_iter().filter_map(get_address).collect()
+}
+
+fn is_live(peers: &Peers, index: u64) -> bool {
+    let mut members = peers.get_membership().iter_members();
+    members.any(|(_, identity, is_live)| is_live && *identity == create_identity(index))
+}
+
+#[test]
+fn a_silent_link_times_out_unless_this_process_was_stalled() {
+    for (tick_delay, expected) in
+        [(Duration::ZERO, LinkHealth::TimedOut), (LINK_TIMEOUT, LinkHealth::Alive)]
+    {
+        let (context, mut peers) = (&mut create_context(), create_peers(&[1]));
+        context.now = LINK_TIMEOUT + Duration::from_secs(1);
+        assert_eq!(peers.check_link(context, LinkId(1), tick_delay), expected);
+    }
+}
+
+#[test]
+fn a_node_at_its_inbound_limit_sends_members_and_still_accepts_other_regions() {
+    let context = &mut create_context();
+    let mut peers = create_peers(&Vec::from_iter(1..=MAX_INBOUND_LINKS as u64));
+    assert!(!peers.open_link(context, LinkId(99), create_identity(99), None));
+    assert_effects!(
+        context,
+        [Effect::Send { message: Message::Members(_), .. }, Effect::CloseLink { link: LinkId(99) }]
+    );
+    assert!(peers.open_link(context, LinkId(100), create_identity(FIRST_REMOTE_INDEX), None));
+}
+
+#[test]
+fn dials_one_successor_on_each_ring_and_two_members_of_the_other_region() {
+    let (context, mut peers) = (&mut create_context(), create_peers(&[]));
+    let indexes = (1..30).chain(FIRST_REMOTE_INDEX..FIRST_REMOTE_INDEX + 30);
+    peers.merge_members(context, LinkId::LOCAL, indexes.map(create_member).collect());
+    peers.update_overlay(context, Duration::ZERO);
+    let indexes: Vec<u64> =
+        take_dials(context).iter().map(|address| address.parse().unwrap()).collect();
+    let remote_count = indexes.iter().filter(|index| **index >= FIRST_REMOTE_INDEX).count();
+    assert_eq!((indexes.len() - remote_count, remote_count), (3, 2));
+    for index in indexes {
+        assert!(!peers.is_overlay_complete());
+        let peer = create_identity(index);
+        peers.open_link(context, LinkId(index), peer.clone(), Some(peer.address));
+    }
+    assert!(peers.is_overlay_complete());
+}
+
+#[test]
+fn a_member_is_down_after_two_failed_dials_and_the_suspicion_timeout() {
+    for (failure_count, expected_is_live) in [(1, true), (2, false)] {
+        let (context, mut peers) = (&mut create_context(), create_peers(&[]));
+        peers.merge_members(context, LinkId::LOCAL, vec![create_member(1)]);
+        for _ in 0..failure_count {
+            advance_time(context, 500);
+            peers.update_overlay(context, Duration::ZERO);
+            assert_eq!(take_dials(context), [create_identity(1).address]);
+            peers.handle_dial_failed(context, &create_identity(1).address);
+        }
+        assert!(is_live(&peers, 1));
+        context.now += SUSPICION_TIMEOUT;
+        peers.update_overlay(context, Duration::ZERO);
+        assert_eq!(is_live(&peers, 1), expected_is_live);
+    }
+}
+
+#[test]
+fn refutes_a_mark_of_this_node_with_a_higher_incarnation() {
+    let (context, mut peers) = (&mut create_context(), create_peers(&[1]));
+    let mark = Member { down_at_ms: Some(0), ..Member::new(create_identity(0), 7) };
+    peers.merge_members(context, LinkId(1), vec![Arc::new(mark)]);
+    peers.update_overlay(context, Duration::ZERO);
+    let refutation = Arc::new(Member::new(create_identity(0), 8));
+    assert_eq!(take_messages(context), [(1, Message::Members(vec![refutation]))]);
+}
+
+#[test]
+fn closes_a_link_outside_the_overlay_once_no_component_retains_it() {
+    let (context, mut peers) = (&mut create_context(), create_peers(&[]));
+    peers.open_link(context, LinkId(1), create_identity(1), Some(create_identity(1).address));
+    context.now += LINK_IDLE_TIMEOUT;
+    context.retain_link(LinkId(1));
+    assert_eq!(peers.update_overlay(context, Duration::ZERO), []);
+    context.now += LINK_IDLE_TIMEOUT;
+    assert_eq!(peers.update_overlay(context, Duration::ZERO), [LinkId(1)]);
+}
+
+/// Runs node 0 for `duration`. After it come `current_count` upgraded members, which close each
+/// link, then `running_count` outdated ones, and then outdated ones that have stopped.
+/// Returns its peers with the number of dials to outdated members.
+fn run_upgraded_node(current_count: u64, running_count: u64, duration: Duration) -> (Peers, usize) {
+    const MEMBER_COUNT: u64 = 600;
+    let create_local_identity =
+        |index| Identity { region: create_identity(0).region, ..create_identity(index) };
+    let create_member = |index| {
+        let wire_version = if index <= current_count { 2 } else { 1 };
+        Arc::new(Member { wire_version, ..Member::new(create_local_identity(index), 1) })
+    };
+    let members = (0..MEMBER_COUNT).map(create_member).collect();
+    let mut peers = Peers::new(&create_identity(0), Vec::new(), members, Now::default());
+    let (context, mut dial_count) = (&mut create_context(), 0);
+    while context.now < duration {
+        peers.update_overlay(context, Duration::ZERO);
+        peers.probe_members(context, false);
+        for address in take_dials(context) {
+            let index: u64 = address.parse().unwrap();
+            if index > current_count {
+                dial_count += 1;
+                peers.handle_dial_failed(context, &address);
+                if index <= current_count + running_count {
+                    peers.handle_peer_outdated(context, &address);
+                }
+            } else {
+                peers.open_link(context, LinkId(1), create_local_identity(index), Some(address));
+                peers.remove_link(context, LinkId(1));
+            }
+        }
+        advance_time(context, 50);
+    }
+    (peers, dial_count)
+}
+
+#[test]
+fn waits_while_one_more_peer_is_outdated_than_current() {
+    assert!(run_upgraded_node(299, 300, Duration::ZERO).0.may_be_outnumbered());
+    let (peers, dial_count) = run_upgraded_node(299, 300, Duration::from_secs(30));
+    let expected = NotReady::PeersOutdated { outdated_count: 300, current_count: 299 };
+    assert_eq!(peers.check_versions(false), Err(expected));
+    assert!(peers.may_be_outnumbered() && dial_count <= 17 * 30, "{dial_count}");
+}
+
+#[test]
+fn does_not_wait_once_the_directory_shows_a_majority() {
+    assert!(!run_upgraded_node(300, 299, Duration::ZERO).0.may_be_outnumbered());
+    let (peers, dial_count) = run_upgraded_node(300, 299, Duration::from_secs(10));
+    assert_eq!(peers.check_versions(false), Ok(()));
+    assert!(dial_count < 10, "{dial_count}");
+}
+
+#[test]
+fn does_not_count_outdated_members_that_have_stopped() {
+    let (peers, _) = run_upgraded_node(100, 100, Duration::from_secs(40));
+    assert!(!peers.may_be_outnumbered());
+    assert!(run_upgraded_node(100, 101, Duration::from_secs(40)).0.may_be_outnumbered());
+}

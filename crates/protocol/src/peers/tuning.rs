@@ -1,0 +1,105 @@
+//! The tuning constants of links, membership and the overlay.
+
+use std::{ops::RangeInclusive, time::Duration};
+
+// Links
+
+/// Sets the idle traffic, and how soon anti-entropy notices a lost broadcast.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+/// Three missed heartbeats, and a second for a slow path.
+pub const LINK_TIMEOUT: Duration = Duration::from_secs(7);
+/// The most accepted links from this node's region, and again from all other regions. It bounds the
+/// connections of a seed in a mass join, and is several times the overlay's degree.
+pub const MAX_INBOUND_LINKS: usize = 48;
+/// How long a link outside the overlay stays open after its last use. It spans the gaps between the
+/// polls of a write or the steps of a session.
+pub const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// After this long without a message from another region, random members there are dialed. That is
+/// two missed heartbeats.
+pub const REMOTE_SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
+/// Two, so that one dead member does not make its region look unreachable.
+pub const REMOTE_PROBE_COUNT: usize = 2;
+/// The region counts as isolated if none of those dials succeeds in this time. It covers a
+/// handshake over a 200 ms round trip.
+pub const REMOTE_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+
+// Membership
+
+/// Keeps a message near 100 KB, far below the size limit.
+pub const MAX_MEMBERS_PER_MESSAGE: usize = 1024;
+/// Bounds the traffic of a seed. Peers on further links rely on other peers and on repairs.
+pub const MAX_FLOOD_LINKS: usize = 14;
+/// The members that a rejected node is told of: as many as it may dial at once.
+pub const MEMBER_SAMPLE_SIZE: usize = 32;
+/// A member that is marked down stays in the overlay this long, so that it can refute the mark.
+pub const SUSPICION_TIMEOUT: Duration = Duration::from_secs(3);
+/// The changes of a mass join share messages, and each hop adds little delay.
+pub const MEMBER_FLUSH_INTERVAL: Duration = Duration::from_millis(100);
+/// Several refutations fit in the suspicion timeout. It also limits the traffic of two nodes that
+/// advertise one address.
+pub const REFUTATION_INTERVAL: Duration = Duration::from_millis(500);
+/// Roots differ on every link while a change is flooded, and one repair is enough for all.
+pub const REPAIR_INTERVAL: Duration = Duration::from_secs(1);
+/// A difference that a repair has left unchanged is retried rarely, since it may be permanent.
+pub const REPEATED_REPAIR_INTERVAL: Duration = Duration::from_secs(20);
+/// Each save rewrites the whole list, which only the next start reads.
+pub const MEMBER_SAVE_INTERVAL: Duration = Duration::from_secs(5);
+/// Seeds are probed forever, so a partition that outlasts this still heals.
+pub const DOWN_MEMBER_RETENTION_MS: u64 = 7 * 24 * 3600 * 1000;
+/// Far above the time of a flood, so a larger difference comes from a wrong clock.
+pub const MAX_MARK_SKEW_MS: u64 = 60_000;
+/// A repair costs 512 bytes of hashes, and 1/64 of the members for each difference. It is part of
+/// the wire protocol.
+pub const BUCKET_COUNT: usize = 64;
+
+// The overlay
+
+/// Gives about 6 links in the region: a low diameter, and few copies of each broadcast.
+pub const RING_COUNT: u64 = 3;
+/// Two, so that a write still spans regions when one remote peer is slow.
+pub const MIN_REMOTE_LINKS: usize = 2;
+/// Bounds the links of a fleet with many regions, which then connect through each other.
+pub const MAX_REMOTE_REGIONS: usize = 8;
+/// Dials in progress and links to former neighbors included. It is about three times the most
+/// neighbors, which leaves room for probes.
+pub const MAX_OUTBOUND_LINKS: usize = 32;
+/// Selecting neighbors visits every member, so the changes of a mass join share one pass.
+pub const OVERLAY_UPDATE_INTERVAL: Duration = Duration::from_millis(200);
+/// Bounds the time from the end of a partition to the first link across it.
+pub const DOWN_MEMBER_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// A seed that has lost its disk knows no member, so the fleet must reach it within the cold
+/// start's delay: this interval, a dial that was pending (3 s) and a handshake. The interval grows
+/// with the fleet, to limit the dials that a seed gets when it returns.
+pub const SEED_PROBE_INTERVALS: RangeInclusive<Duration> =
+    Duration::from_secs(1)..=Duration::from_secs(2);
+/// Holds the dials that a returning seed gets near 150 a second, up to the longest interval.
+pub const SEED_PROBE_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(8);
+/// Two seeds for each of four regions. Silent ones must leave outbound links to the overlay.
+pub const MAX_SEED_PROBES: usize = 8;
+/// How many random members that are down the whole fleet probes in each interval. The limit keeps a
+/// returning member from being flooded with dials.
+pub const MAX_FLEET_PROBES: u32 = 32;
+/// Short, since a first failure is often a node that is still starting.
+pub const MIN_BACKOFF: Duration = Duration::from_millis(100);
+/// Bounds how long a member that has returned waits for a dial.
+pub const MAX_BACKOFF: Duration = Duration::from_secs(4);
+/// How long a member that this node cannot reach is not marked down again after it has refuted a
+/// mark. Each mark and refutation is flooded to the whole fleet.
+pub const FIRST_MARK_DELAY: Duration = Duration::from_secs(30);
+/// After further refutations the delay grows with the fleet, to about one such mark a second in
+/// all.
+pub const MIN_REPEATED_MARK_DELAY: Duration = Duration::from_secs(240);
+/// Keeps the whole fleet at about one repeated mark a second.
+pub const MARK_DELAY_PER_MEMBER: Duration = Duration::from_secs(1);
+
+// The version survey
+
+/// 16 dials a second confirm a majority among 600 members in under 20 s, and cost each outdated
+/// node less than 16 rejected links a second.
+pub const SURVEY_INTERVAL: Duration = Duration::from_millis(250);
+/// Gives the rate that [`SURVEY_INTERVAL`] assumes.
+pub const SURVEY_DIALS_PER_INTERVAL: usize = 4;
+/// A member is dialed again after this time, since it may have stopped.
+pub const MIN_REDIAL_DELAY: Duration = Duration::from_secs(2);
+/// Silent members must leave half of the outbound links to the overlay.
+pub const MAX_SURVEY_DIALS: usize = 16;

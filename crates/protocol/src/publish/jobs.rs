@@ -1,0 +1,134 @@
+//! When a pool's merge jobs start, are cancelled and are retried.
+
+use std::time::Duration;
+
+use super::tuning::{MAX_FAILURE_COUNT, MAX_WASTED_TIME, RETRY_DELAY};
+use crate::MergeFailure;
+
+#[derive(Default)]
+pub(super) struct Jobs {
+    running: Option<RunningJob>,
+    /// Whether a job is due even if the set is unchanged.
+    must_merge: bool,
+    must_rebuild: bool,
+    next_attempt: Duration,
+    /// The last failure of a job, and how many jobs have failed in a row.
+    failure: Option<(MergeFailure, u32)>,
+    /// The duration of the last job that succeeded.
+    merge_time: Duration,
+    /// The duration of the jobs that were discarded since the last publication.
+    wasted_time: Duration,
+    /// Whether retractions are deferred while a job runs.
+    is_protected: bool,
+}
+
+struct RunningJob {
+    start_time: Duration,
+    is_rebuild: bool,
+    /// Whether a contribution of its set has left the ready set.
+    is_obsolete: bool,
+    is_cancelled: bool,
+}
+
+pub(super) struct EndedJob {
+    pub duration: Duration,
+    pub is_rebuild: bool,
+}
+
+impl Jobs {
+    pub fn is_running(&self) -> bool {
+        self.running.is_some()
+    }
+
+    pub fn is_running_protected(&self) -> bool {
+        self.is_protected && self.is_running()
+    }
+
+    pub fn is_waiting_to_retry(&self, now: Duration) -> bool {
+        now < self.next_attempt
+    }
+
+    pub fn get_persistent_failure(&self) -> Option<MergeFailure> {
+        self.failure.filter(|(_, count)| *count >= MAX_FAILURE_COUNT).map(|(failure, _)| failure)
+    }
+
+    pub fn request_merge(&mut self) {
+        self.must_merge = true;
+    }
+
+    pub fn request_rebuild(&mut self) {
+        self.must_rebuild = true;
+    }
+
+    /// Notes that a contribution of the running job has left the ready set.
+    pub fn mark_obsolete(&mut self) {
+        if let Some(job) = &mut self.running {
+            job.is_obsolete = true;
+        }
+    }
+
+    /// Returns whether the running job must be cancelled, once.
+    pub fn poll_cancellation(&mut self) -> bool {
+        let job = self.running.as_mut();
+        job.is_some_and(|job| job.is_obsolete && !std::mem::replace(&mut job.is_cancelled, true))
+    }
+
+    /// A protected job waits for the retractions that the last one deferred, or it would defer
+    /// their effect again.
+    pub fn is_due(
+        &self,
+        now: Duration,
+        has_changes: bool,
+        is_storing_released_records: bool,
+    ) -> bool {
+        !self.is_running()
+            && (self.must_merge || self.must_rebuild || has_changes)
+            && !self.is_waiting_to_retry(now)
+            && !(self.is_protected && is_storing_released_records)
+    }
+
+    /// Returns whether the job is a rebuild.
+    pub fn start_job(&mut self, now: Duration) -> bool {
+        let is_rebuild = std::mem::take(&mut self.must_rebuild);
+        self.must_merge = false;
+        self.running = Some(RunningJob {
+            start_time: now,
+            is_rebuild,
+            is_obsolete: false,
+            is_cancelled: false,
+        });
+        is_rebuild
+    }
+
+    pub fn end_job(&mut self, now: Duration, is_success: bool) -> Option<EndedJob> {
+        let RunningJob { start_time, is_rebuild, .. } = self.running.take()?;
+        let duration = now - start_time;
+        if is_success {
+            (self.merge_time, self.failure) = (duration, None);
+        } else {
+            self.must_merge = true;
+            self.must_rebuild |= is_rebuild;
+        }
+        Some(EndedJob { duration, is_rebuild })
+    }
+
+    pub fn record_failure(&mut self, now: Duration, failure: MergeFailure) {
+        // An unreadable blob is repaired or omitted, so it does not stop the pool.
+        if !matches!(failure, MergeFailure::UnreadableBlob(_)) {
+            let count = self.failure.map_or(0, |(_, count)| count);
+            self.failure = Some((failure, count.saturating_add(1)));
+        }
+        self.next_attempt = now + RETRY_DELAY;
+    }
+
+    pub fn record_discarded_result(&mut self, duration: Duration) {
+        self.must_merge = true;
+        self.wasted_time += duration;
+        self.is_protected |= self.wasted_time >= self.merge_time.min(MAX_WASTED_TIME);
+    }
+
+    pub fn record_valid_result(&mut self, has_deferred_records: bool) {
+        self.wasted_time = Duration::ZERO;
+        self.is_protected &= has_deferred_records;
+    }
+}

@@ -1,0 +1,69 @@
+//! How long stored pushes and retractions wait for a published version that reflects them.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use mergemesh_types::Hash;
+
+use crate::{LATENCY_BOUNDS, LatencyHistogram};
+
+/// One pool's writes that its published version does not reflect.
+#[derive(Default)]
+pub(super) struct UnpublishedWrites {
+    /// By contribution id: whether it is live, and when this node stored that.
+    writes: BTreeMap<Hash, (bool, Duration)>,
+}
+
+impl UnpublishedWrites {
+    pub fn record_write(&mut self, id: Hash, is_live: bool, is_published: bool, now: Duration) {
+        if is_live == is_published {
+            self.writes.remove(&id);
+        } else {
+            self.writes.entry(id).or_insert((is_live, now));
+        }
+    }
+
+    /// Moves the writes that the new version reflects into `histogram`.
+    pub fn record_publication(
+        &mut self,
+        is_published: impl Fn(&Hash) -> bool,
+        now: Duration,
+        histogram: &mut LatencyHistogram,
+    ) {
+        for (_, (_, time)) in self.writes.extract_if(.., |id, write| write.0 == is_published(id)) {
+            let latency = now - time;
+            histogram.sum += latency;
+            histogram.counts
+                [LATENCY_BOUNDS.partition_point(|bound| *bound < latency.as_secs_f64())] += 1;
+        }
+    }
+
+    pub fn get_lag(&self, now: Duration) -> Duration {
+        self.writes.values().map(|(_, time)| now - *time).max().unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn measures_each_write_until_a_version_reflects_it() {
+        let [pushed, stalled, retracted, unused] = [1, 2, 3, 4].map(|byte| Hash([byte; 32]));
+        let (mut writes, mut histogram) =
+            (UnpublishedWrites::default(), LatencyHistogram::default());
+        let create_time = Duration::from_secs;
+        writes.record_write(unused, true, false, create_time(0));
+        writes.record_write(pushed, true, false, create_time(1));
+        writes.record_write(stalled, true, false, create_time(2));
+        writes.record_write(retracted, false, true, create_time(3));
+        writes.record_write(unused, false, false, create_time(3));
+        assert_eq!(writes.get_lag(create_time(4)), create_time(3));
+
+        writes.record_publication(|id| *id == pushed, create_time(4), &mut histogram);
+        assert_eq!(histogram.counts, [0, 0, 0, 0, 0, 0, 1, 0, 1, 0, 0, 0]);
+        assert_eq!(
+            (histogram.sum, writes.get_lag(create_time(9))),
+            (create_time(4), create_time(7))
+        );
+    }
+}

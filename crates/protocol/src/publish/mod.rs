@@ -1,0 +1,272 @@
+//! One publisher per pool: it merges the ready set, publishes the result, and repeats.
+//!
+//! The ready set is the live contributions whose payloads are held. Changes that arrive during a
+//! merge are coalesced into the next one, so timing selects which sets are published, never their
+//! bytes.
+//!
+//! A job whose set has a contribution that has since been retracted is cancelled. If retractions
+//! arrived faster than merges finish, nothing would ever be published. So once cancelled jobs have
+//! wasted enough time, retractions that would invalidate the next merge are stored only after it.
+//!
+//! A published payload that the node loses, or one that it lacks after a start, is awaited: merges
+//! pause until it arrives or is unavailable. A pool that cannot be merged at all is stopped. It is
+//! served until its version has a retracted contribution, and never affects another pool.
+
+mod divergence;
+mod jobs;
+mod lag;
+mod publisher;
+mod ready_set;
+#[cfg(test)]
+mod tests;
+mod tuning;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use mergemesh_crdt::{LiveContribution, Pool, Pools, Record};
+use mergemesh_types::{Hash, derive_contribution_id};
+
+use self::{publisher::Publisher, tuning::POOLS_PER_SUMMARY};
+use crate::{
+    Effect, MergeFailure, MergeOutput, PoolProblem, blobs::Blobs, context::Context,
+    peers::HEARTBEAT_INTERVAL, records::decode_removal, transfer::Transfers,
+};
+
+#[derive(Default)]
+pub(crate) struct Publishers {
+    /// By pool id: one for each existing pool, from the catch-up on.
+    publishers: BTreeMap<Hash, Publisher>,
+    last_job_number: u64,
+}
+
+/// What publishers read.
+#[derive(Clone, Copy)]
+pub(crate) struct PublishView<'a> {
+    pub pools: &'a Pools,
+    pub blobs: &'a Blobs,
+    pub transfers: &'a Transfers,
+}
+
+/// What the end of a merge means for other components.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum PublishOutput {
+    /// The retractions that waited for the job can be stored.
+    DeferralEnded,
+    BlobUnreadable(Hash),
+}
+
+/// What other components may read.
+impl Publishers {
+    /// Returns whether each pool that existed at the catch-up is published or stopped.
+    pub fn has_published_initial_pools(&self) -> bool {
+        !self.publishers.values().any(Publisher::delays_readiness)
+    }
+
+    pub fn is_published(&self, pool_id: &Hash, contribution_id: &Hash) -> bool {
+        self.publishers
+            .get(pool_id)
+            .is_some_and(|publisher| publisher.is_published(contribution_id))
+    }
+
+    pub fn get_lag(&self, now: Duration, pool_id: &Hash) -> Duration {
+        self.publishers.get(pool_id).map_or(Duration::ZERO, |publisher| publisher.get_lag(now))
+    }
+
+    pub fn get_stop_cause(&self, view: PublishView, pool_id: &Hash) -> Option<PoolProblem> {
+        self.publishers.get(pool_id)?.get_stop_cause(view)
+    }
+
+    pub fn lacks_space(&self, view: PublishView) -> bool {
+        let mut causes = self.publishers.values().map(|publisher| publisher.get_stop_cause(view));
+        causes.any(|cause| cause == Some(PoolProblem::DiskFull))
+    }
+
+    /// Lists what stops the pool's publication, and then the payloads that its versions omit.
+    pub fn list_pool_problems(&self, view: PublishView, pool_id: &Hash) -> Vec<PoolProblem> {
+        let Some(pool) = view.pools.get_pool(pool_id) else { return Vec::new() };
+        let is_in_pool = |hash: &Hash| {
+            pool.contributions.get_live(hash).is_some()
+                || pool.pins.is_referenced(hash)
+                || pool.iter_files().any(|(_, files)| files.bundle.hash == *hash)
+        };
+        let payloads = view
+            .transfers
+            .iter_unavailable()
+            .filter(|hash| is_in_pool(hash) && !view.transfers.lacks_space_for_blob(hash));
+        let stop_cause = self.get_stop_cause(view, pool_id);
+        stop_cause.into_iter().chain(payloads.map(PoolProblem::PayloadUnavailable)).collect()
+    }
+
+    /// Returns the pools that this node does not serve because its peers contradict its model.
+    pub fn list_outvoted_pools(&self) -> Vec<Hash> {
+        let outvoted = self
+            .publishers
+            .iter()
+            .filter(|(_, publisher)| publisher.get_divergence().is_withdrawn());
+        outvoted.map(|(pool_id, _)| *pool_id).collect()
+    }
+
+    /// Returns the latest versions of a few pools. The selection rotates over time.
+    pub fn list_version_reports(&self, now: Duration) -> Vec<(u64, u64)> {
+        let round = (now.as_secs() / HEARTBEAT_INTERVAL.as_secs()) as usize;
+        let pool_count = self.publishers.len();
+        let rotated =
+            self.publishers.values().cycle().skip(round * POOLS_PER_SUMMARY % pool_count.max(1));
+        let selected = rotated.take(POOLS_PER_SUMMARY.min(pool_count));
+        selected.filter_map(|publisher| publisher.get_divergence().get_latest_version()).collect()
+    }
+
+    /// Returns whether a merge may still read a blob that no record references.
+    pub fn is_needed_by_merge(&self, now: Duration, hash: &Hash) -> bool {
+        self.publishers.values().any(|publisher| publisher.is_needed_by_merge(now, hash))
+    }
+
+    /// Returns whether storing `record` now would invalidate a protected merge.
+    pub fn must_defer(&self, pools: &Pools, record: &Record) -> bool {
+        // Usually no merge is protected, and the record need not be decoded.
+        if self.publishers.values().all(|publisher| publisher.get_protected_set().is_none()) {
+            return false;
+        }
+        let Some((pool_id, payload_hash, revision)) = decode_removal(record) else { return false };
+        let protected_set = self.publishers.get(&pool_id).and_then(Publisher::get_protected_set);
+        protected_set.zip(pools.get_pool(&pool_id)).is_some_and(|(set, pool)| {
+            let live_revision = pool.contributions.get_open_revision(&payload_hash);
+            revision >= live_revision
+                && set.contains_id(&derive_contribution_id(&payload_hash, live_revision))
+        })
+    }
+}
+
+impl Publishers {
+    /// Returns whether the pool exists. `is_catch_up` is whether it existed at the catch-up.
+    pub fn start_publisher(
+        &mut self,
+        context: &mut Context,
+        blobs: &Blobs,
+        pool_id: Hash,
+        pool: &Pool,
+        is_catch_up: bool,
+    ) -> bool {
+        let Some(publisher) = Publisher::new(context, blobs, pool_id, pool, is_catch_up) else {
+            return false;
+        };
+        self.publishers.insert(pool_id, publisher);
+        true
+    }
+
+    pub fn remove_publisher(&mut self, context: &mut Context, pool_id: Hash) {
+        self.publishers.remove(&pool_id);
+        context.emit(Effect::RemovePool { pool_id });
+    }
+
+    /// Notes a change of one payload's live contribution. Returns whether the pool exists.
+    pub fn update_element(
+        &mut self,
+        now: Duration,
+        blobs: &Blobs,
+        pool_id: &Hash,
+        before: Option<LiveContribution>,
+        after: Option<LiveContribution>,
+    ) -> bool {
+        let Some(publisher) = self.publishers.get_mut(pool_id) else { return false };
+        let [before, after] = [before, after].map(|live| live.map(|live| live.contribution));
+        publisher.update_element(now, blobs, before, after);
+        true
+    }
+
+    pub fn handle_blob_held(&mut self, pools: &Pools, hash: Hash) {
+        self.iter_with_pools(pools)
+            .for_each(|(publisher, pool)| publisher.handle_blob_held(pool, hash));
+    }
+
+    pub fn handle_blob_lost(&mut self, pools: &Pools, hash: Hash) {
+        self.iter_with_pools(pools)
+            .for_each(|(publisher, pool)| publisher.handle_blob_lost(pool, hash));
+    }
+
+    fn iter_with_pools<'a>(
+        &'a mut self,
+        pools: &'a Pools,
+    ) -> impl Iterator<Item = (&'a mut Publisher, &'a Pool)> {
+        self.publishers.iter_mut().filter_map(|(pool_id, publisher)| {
+            Some((
+                publisher,
+                pools.get_pool(pool_id).filter(|pool| pool.get_definition().is_some())?,
+            ))
+        })
+    }
+
+    /// `pool_ids` are the pools from which a record in the backlog removes something.
+    pub fn set_unstored_removals(&mut self, context: &mut Context, pool_ids: &BTreeSet<Hash>) {
+        for (pool_id, publisher) in &mut self.publishers {
+            publisher.set_unstored_removal(context, pool_ids.contains(pool_id));
+        }
+    }
+
+    pub fn stop_for_upgrade(&mut self, context: &mut Context, pool_id: &Hash) {
+        if let Some(publisher) = self.publishers.get_mut(pool_id) {
+            publisher.stop_for_upgrade(context);
+        }
+    }
+
+    pub fn schedule_merges(
+        &mut self,
+        context: &mut Context,
+        pools: &Pools,
+        is_storing_released_records: bool,
+    ) {
+        for publisher in self.publishers.values_mut() {
+            let job_number = self.last_job_number + 1;
+            if publisher.schedule_merge(context, pools, job_number, is_storing_released_records) {
+                self.last_job_number = job_number;
+            }
+        }
+    }
+
+    pub fn handle_merge_finished(
+        &mut self,
+        context: &mut Context,
+        pool_id: &Hash,
+        result: Result<MergeOutput, MergeFailure>,
+        has_deferred_records: bool,
+    ) -> Option<PublishOutput> {
+        self.publishers.get_mut(pool_id)?.handle_merge_finished(
+            context,
+            result,
+            has_deferred_records,
+        )
+    }
+
+    pub fn handle_snapshot_updated(&mut self, pool_id: &Hash, job_number: u64) {
+        if let Some(publisher) = self.publishers.get_mut(pool_id) {
+            publisher.handle_snapshot_updated(job_number);
+        }
+    }
+
+    pub fn handle_model_corrupt(&mut self, context: &mut Context, pool_id: &Hash) {
+        if let Some(publisher) = self.publishers.get_mut(pool_id) {
+            publisher.handle_model_corrupt(context);
+        }
+    }
+
+    /// Compares a peer's `reports` of (set digest, model hash) with this node's versions.
+    pub fn compare_versions(
+        &mut self,
+        context: &mut Context,
+        peer_address: &Arc<str>,
+        reports: &[(u64, u64)],
+    ) {
+        for publisher in self.publishers.values_mut() {
+            publisher.compare_versions(context, peer_address, reports);
+        }
+    }
+
+    pub fn tick(&mut self, context: &mut Context, view: PublishView) {
+        self.publishers.values_mut().for_each(|publisher| publisher.check_timeouts(context, view));
+        self.publishers.values_mut().for_each(|publisher| publisher.tick_divergence(context));
+    }
+}

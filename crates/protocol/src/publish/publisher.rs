@@ -1,0 +1,371 @@
+//! The publisher of one pool.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use mergemesh_crdt::{LiveContribution, Pool, Pools};
+use mergemesh_types::{Contribution, ContributionSet, Hash, defects::Defect};
+
+use super::{
+    PublishOutput, PublishView,
+    divergence::Divergence,
+    jobs::Jobs,
+    lag::UnpublishedWrites,
+    ready_set::ReadySet,
+    tuning::{
+        MAX_BLOCKED_RETRACTION_TIME, MAX_UNSTORED_REMOVAL_TIME, RETRACTION_FETCH_TIMEOUT,
+        SNAPSHOT_LOAD_TIMEOUT,
+    },
+};
+use crate::{
+    Effect, MergeFailure, MergeJob, MergeOutput, PoolProblem, blobs::Blobs, context::Context,
+};
+
+#[derive(Default)]
+pub(super) struct Publisher {
+    pool_id: Hash,
+    ready: ReadySet,
+    jobs: Jobs,
+    divergence: Divergence,
+    unpublished: UnpublishedWrites,
+    published: Option<ContributionSet>,
+    is_withdrawn: bool,
+    /// When the first retraction was stored that the published version does not reflect.
+    retraction_time: Option<Duration>,
+    /// The base, while the node lacks it.
+    missing_base: Option<Hash>,
+    /// Missing payloads that were published, or may have been before the start.
+    awaited_blobs: BTreeSet<Hash>,
+    requires_upgrade: bool,
+    /// Since when the backlog has had a record that removes something from the pool.
+    unstored_removal_time: Option<Duration>,
+    has_snapshot: bool,
+    /// Whether the node is not ready until this pool is published.
+    delays_readiness: bool,
+}
+
+/// The ready set follows the records and the held blobs.
+impl Publisher {
+    /// Returns `None` unless the pool exists. `is_catch_up` is whether it existed at the catch-up.
+    pub fn new(
+        context: &mut Context,
+        blobs: &Blobs,
+        pool_id: Hash,
+        pool: &Pool,
+        is_catch_up: bool,
+    ) -> Option<Self> {
+        let base_hash = pool.get_definition()?.base.hash;
+        let mut publisher = Self {
+            pool_id,
+            missing_base: (!blobs.is_held(&base_hash)).then_some(base_hash),
+            has_snapshot: !is_catch_up,
+            delays_readiness: is_catch_up,
+            ..Self::default()
+        };
+        publisher.jobs.request_merge();
+        for LiveContribution { contribution, .. } in pool.contributions.iter_live() {
+            if blobs.is_held(&contribution.payload_hash) {
+                publisher.set_ready(contribution.contribution_id, Some(contribution));
+            } else {
+                publisher.record_write(contribution.contribution_id, true, context.now);
+                publisher.awaited_blobs.extend(is_catch_up.then_some(contribution.payload_hash));
+            }
+        }
+        if pool.requires_upgrade() {
+            publisher.stop_for_upgrade(context);
+        }
+        Some(publisher)
+    }
+
+    fn set_ready(&mut self, id: Hash, contribution: Option<Contribution>) {
+        if self.ready.set_entry(id, contribution) {
+            self.jobs.mark_obsolete();
+        }
+    }
+
+    fn record_write(&mut self, id: Hash, is_live: bool, now: Duration) {
+        let is_published = self.is_published(&id);
+        self.unpublished.record_write(id, is_live, is_published, now);
+        if is_published && !is_live {
+            self.retraction_time.get_or_insert(now);
+        }
+    }
+
+    /// Notes that the live contribution of one payload has changed from `before` to `after`.
+    pub fn update_element(
+        &mut self,
+        now: Duration,
+        blobs: &Blobs,
+        before: Option<Contribution>,
+        after: Option<Contribution>,
+    ) {
+        let new_id = after.map(|contribution| contribution.contribution_id);
+        if let Some(removed) = before.filter(|before| Some(before.contribution_id) != new_id) {
+            self.record_write(removed.contribution_id, false, now);
+            self.set_ready(removed.contribution_id, None);
+            self.awaited_blobs.remove(&removed.payload_hash);
+        }
+        if let Some(Contribution { contribution_id, payload_hash, .. }) = after {
+            self.record_write(contribution_id, true, now);
+            if blobs.is_held(&payload_hash)
+                || self.ready.contains_id(&contribution_id)
+                || Defect::PublishUnverified.is_active()
+            {
+                self.set_ready(contribution_id, after);
+            }
+        }
+    }
+
+    pub fn handle_blob_held(&mut self, pool: &Pool, hash: Hash) {
+        self.missing_base.take_if(|base| *base == hash);
+        self.awaited_blobs.remove(&hash);
+        if let Some(LiveContribution { contribution, .. }) = pool.contributions.get_live(&hash) {
+            self.set_ready(contribution.contribution_id, Some(contribution));
+        }
+    }
+
+    pub fn handle_blob_lost(&mut self, pool: &Pool, hash: Hash) {
+        if pool.get_definition().is_some_and(|definition| definition.base.hash == hash) {
+            self.missing_base = Some(hash);
+        }
+        let Some(live) = pool.contributions.get_live(&hash) else { return };
+        let id = live.contribution.contribution_id;
+        if self.published.as_ref().is_none_or(|published| published.contains_id(&id)) {
+            self.awaited_blobs.insert(hash);
+        }
+        self.set_ready(id, None);
+    }
+}
+
+/// Merging and publishing.
+impl Publisher {
+    pub fn is_published(&self, contribution_id: &Hash) -> bool {
+        self.published.as_ref().is_some_and(|set| set.contains_id(contribution_id))
+    }
+
+    pub fn delays_readiness(&self) -> bool {
+        self.delays_readiness
+    }
+
+    pub fn get_lag(&self, now: Duration) -> Duration {
+        self.unpublished.get_lag(now)
+    }
+
+    /// Returns the set of the running job, if retractions from it must be deferred.
+    pub fn get_protected_set(&self) -> Option<&ContributionSet> {
+        self.jobs.is_running_protected().then(|| self.ready.get_merged())
+    }
+
+    /// Returns whether a merge may still read a blob that no record references.
+    pub fn is_needed_by_merge(&self, now: Duration, hash: &Hash) -> bool {
+        // A blocked publisher may be waiting for the disk space that this blob occupies.
+        let is_blocked = !self.jobs.is_running()
+            && (self.published.is_some() && self.is_blocked()
+                || self.requires_upgrade
+                || self.missing_base.is_some()
+                || self.jobs.get_persistent_failure().is_some());
+        !is_blocked
+            && (self.ready.may_subtract_payload(hash)
+                || !self.has_snapshot && now < SNAPSHOT_LOAD_TIMEOUT)
+    }
+
+    /// Cancels an obsolete job, or starts job `job_number` if one is due. Returns whether it did start.
+    pub fn schedule_merge(
+        &mut self,
+        context: &mut Context,
+        pools: &Pools,
+        job_number: u64,
+        is_storing_released_records: bool,
+    ) -> bool {
+        let pool_id = self.pool_id;
+        if self.jobs.poll_cancellation() {
+            context.emit(Effect::CancelMerge { pool_id });
+        }
+        if !self.jobs.is_due(context.now, self.ready.has_changes(), is_storing_released_records)
+            || self.is_blocked()
+        {
+            return false;
+        }
+        let Some(definition) = pools.get_pool(&pool_id).and_then(Pool::get_definition) else {
+            return false;
+        };
+        let (must_rebuild, has_removal) =
+            (self.jobs.start_job(context.now), self.ready.has_removal());
+        self.ready.apply_changes(job_number);
+        context.emit(Effect::Merge(MergeJob {
+            pool_id,
+            number: job_number,
+            definition: definition.clone(),
+            contributions: self.ready.get_merged().clone(),
+            must_rebuild,
+            has_removal,
+        }));
+        true
+    }
+
+    pub fn handle_merge_finished(
+        &mut self,
+        context: &mut Context,
+        result: Result<MergeOutput, MergeFailure>,
+        has_deferred_records: bool,
+    ) -> Option<PublishOutput> {
+        let job = self.jobs.end_job(context.now, result.is_ok())?;
+        match result {
+            Ok(output) => self.divergence.record_version(output, job.is_rebuild),
+            Err(MergeFailure::Cancelled) => {}
+            Err(failure) => return self.handle_merge_failure(context, failure),
+        }
+        let is_valid = !self.ready.has_removal() && !self.is_blocked();
+        let Some(output) = result.ok().filter(|_| is_valid) else {
+            context.counters.discarded_merges += 1;
+            self.jobs.record_discarded_result(job.duration);
+            return None;
+        };
+        self.jobs.record_valid_result(has_deferred_records);
+        if !self.divergence.is_withdrawn() {
+            self.publish_version(context, output);
+        }
+        Some(PublishOutput::DeferralEnded)
+    }
+
+    fn publish_version(&mut self, context: &mut Context, output: MergeOutput) {
+        let (pool_id, merged) = (self.pool_id, self.ready.get_merged());
+        self.published = Some(merged.clone());
+        (self.delays_readiness, self.is_withdrawn, self.retraction_time) = (false, false, None);
+        let histogram = &mut context.counters.publish_latency;
+        self.unpublished.record_publication(|id| merged.contains_id(id), context.now, histogram);
+        context.counters.published_versions += 1;
+        let MergeOutput { set_digest, model_hash } = output;
+        tracing::info!(%pool_id, %set_digest, %model_hash, "published a version");
+        context.emit(Effect::Publish { pool_id });
+    }
+
+    fn handle_merge_failure(
+        &mut self,
+        context: &mut Context,
+        failure: MergeFailure,
+    ) -> Option<PublishOutput> {
+        match failure {
+            MergeFailure::InvalidPayload(hash) if self.ready.exclude_payload(hash) => {
+                tracing::error!(pool = %self.pool_id, payload = %hash, "leaving out a payload that does not match the base");
+            }
+            MergeFailure::UnsupportedRecipe => self.stop_for_upgrade(context),
+            _ => self.jobs.record_failure(context.now, failure),
+        }
+        let MergeFailure::UnreadableBlob(hash) = failure else { return None };
+        Some(PublishOutput::BlobUnreadable(hash))
+    }
+
+    pub fn handle_snapshot_updated(&mut self, job_number: u64) {
+        self.has_snapshot = true;
+        self.ready.drop_retired_payloads(job_number);
+    }
+
+    pub fn handle_model_corrupt(&mut self, context: &mut Context) {
+        context.counters.corrupt_files += 1;
+        self.jobs.request_merge();
+    }
+
+    pub fn get_divergence(&self) -> &Divergence {
+        &self.divergence
+    }
+
+    pub fn compare_versions(
+        &mut self,
+        context: &mut Context,
+        peer_address: &Arc<str>,
+        reports: &[(u64, u64)],
+    ) {
+        self.divergence.compare_versions(context, &self.pool_id, peer_address, reports);
+    }
+
+    pub fn tick_divergence(&mut self, context: &mut Context) {
+        if self.divergence.update_withdrawal(context, self.pool_id) {
+            self.jobs.request_merge();
+        }
+        if self.divergence.start_rebuild(context.now) {
+            context.counters.rebuilds += 1;
+            self.jobs.request_rebuild();
+        }
+    }
+}
+
+/// What keeps the pool from being published.
+impl Publisher {
+    fn is_blocked(&self) -> bool {
+        self.requires_upgrade
+            || self.unstored_removal_time.is_some()
+            || self.missing_base.is_some()
+            || !self.awaited_blobs.is_empty()
+    }
+
+    /// Returns why the node cannot publish the pool, if waiting is unlikely to change that.
+    pub fn get_stop_cause(&self, view: PublishView) -> Option<PoolProblem> {
+        if self.requires_upgrade {
+            return Some(PoolProblem::UpgradeRequired);
+        } else if self.is_withdrawn && self.unstored_removal_time.is_some() {
+            return Some(PoolProblem::RemovalNotStored);
+        } else if let Some(hash) = self.missing_base {
+            let lacks_space = view.transfers.lacks_space_for_blob(&hash);
+            let cause = if lacks_space {
+                PoolProblem::DiskFull
+            } else {
+                PoolProblem::BaseUnavailable(hash)
+            };
+            return view.transfers.is_unavailable(view.blobs, &hash).then_some(cause);
+        }
+        self.jobs.get_persistent_failure().map(|failure| match failure {
+            MergeFailure::DiskFull => PoolProblem::DiskFull,
+            _ => PoolProblem::MergeFailing,
+        })
+    }
+
+    /// Ends the waits for payloads, and withdraws a version that a retraction cannot replace.
+    pub fn check_timeouts(&mut self, context: &mut Context, view: PublishView) {
+        let (now, PublishView { blobs, transfers, .. }) = (context.now, view);
+        let has_timed_out = |hash: &Hash| {
+            transfers.is_unavailable(blobs, hash)
+                || self.retraction_time.is_some()
+                    && transfers.is_idle(blobs, now, hash, RETRACTION_FETCH_TIMEOUT)
+                    && !transfers.has_holder(hash)
+        };
+        for hash in self.awaited_blobs.extract_if(.., has_timed_out) {
+            tracing::error!(pool_id = %self.pool_id, payload_hash = %hash, "publishing without a payload");
+        }
+        let is_stopped = self.get_stop_cause(view).is_some();
+        self.delays_readiness &= !is_stopped;
+        // Intermittent read errors fail every merge, although each file then passes its scan.
+        let is_blocked = self.is_blocked() || self.jobs.is_waiting_to_retry(now);
+        let is_retraction_blocked = self.retraction_time.is_some_and(|time| {
+            is_stopped || is_blocked && now > time + MAX_BLOCKED_RETRACTION_TIME
+        });
+        if is_retraction_blocked {
+            self.withdraw_version(context);
+        }
+    }
+
+    /// Notes whether the backlog has a record that removes something from the pool.
+    pub fn set_unstored_removal(&mut self, context: &mut Context, has_unstored_removal: bool) {
+        if has_unstored_removal {
+            let time = *self.unstored_removal_time.get_or_insert(context.now);
+            if context.now >= time + MAX_UNSTORED_REMOVAL_TIME {
+                self.withdraw_version(context);
+            }
+        } else if self.unstored_removal_time.take().is_some() && self.is_withdrawn {
+            self.jobs.request_merge();
+        }
+    }
+
+    /// What this release cannot interpret may be a retraction, so the served version is withdrawn.
+    pub fn stop_for_upgrade(&mut self, context: &mut Context) {
+        tracing::error!(pool_id = %self.pool_id, "{}", PoolProblem::UpgradeRequired);
+        (self.requires_upgrade, self.delays_readiness) = (true, false);
+        self.withdraw_version(context);
+    }
+
+    fn withdraw_version(&mut self, context: &mut Context) {
+        if self.published.is_some() && !std::mem::replace(&mut self.is_withdrawn, true) {
+            tracing::error!(pool_id = %self.pool_id, "not serving a pool whose version cannot be updated");
+            context.emit(Effect::Withdraw { pool_id: self.pool_id });
+        }
+    }
+}

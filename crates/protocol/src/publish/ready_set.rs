@@ -1,0 +1,82 @@
+//! The contributions that the next merge of a pool includes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use mergemesh_types::{Contribution, ContributionSet, Hash};
+
+#[derive(Default)]
+pub(super) struct ReadySet {
+    /// The set of the last job.
+    merged: ContributionSet,
+    /// How the ready set differs from `merged`, by contribution id.
+    changes: BTreeMap<Hash, Option<Contribution>>,
+    /// Payloads that match their hash but not the base. Every node leaves out the same ones.
+    invalid_payloads: BTreeSet<Hash>,
+    /// Payloads that left the set, with the first job that does not include them.
+    retired_payloads: BTreeMap<Hash, u64>,
+}
+
+impl ReadySet {
+    /// Returns the set of the last job.
+    pub fn get_merged(&self) -> &ContributionSet {
+        &self.merged
+    }
+
+    pub fn contains_id(&self, id: &Hash) -> bool {
+        self.changes.get(id).map_or_else(|| self.merged.contains_id(id), Option::is_some)
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.changes.is_empty()
+    }
+
+    /// Returns whether a contribution of the last job has left the set.
+    pub fn has_removal(&self) -> bool {
+        self.changes.values().any(Option::is_none)
+    }
+
+    /// Inserts, updates or removes the entry of `id`. Returns whether that removes it from the set
+    /// of the last job.
+    pub fn set_entry(&mut self, id: Hash, contribution: Option<Contribution>) -> bool {
+        let contribution =
+            contribution.filter(|entry| !self.invalid_payloads.contains(&entry.payload_hash));
+        if self.merged.find_contribution(&id) == contribution.as_ref() {
+            self.changes.remove(&id);
+            return false;
+        }
+        self.changes.insert(id, contribution);
+        contribution.is_none()
+    }
+
+    /// Leaves the payload out for good. Returns whether it was included until now.
+    pub fn exclude_payload(&mut self, hash: Hash) -> bool {
+        if !self.invalid_payloads.insert(hash) {
+            return false;
+        }
+        let invalid = self.merged.iter().find(|entry| entry.payload_hash == hash);
+        if let Some(id) = invalid.map(|entry| entry.contribution_id) {
+            self.set_entry(id, None);
+        }
+        true
+    }
+
+    /// Makes the ready set that of job `job_number`.
+    pub fn apply_changes(&mut self, job_number: u64) {
+        let changes = std::mem::take(&mut self.changes);
+        for previous in changes.keys().filter_map(|id| self.merged.find_contribution(id)) {
+            self.retired_payloads.insert(previous.payload_hash, job_number);
+        }
+        self.merged.apply_changes(changes.keys().copied(), changes.values().flatten().copied());
+    }
+
+    /// Forgets the payloads that had left the set when job `job_number` started.
+    pub fn drop_retired_payloads(&mut self, job_number: u64) {
+        self.retired_payloads.retain(|_, first_job| *first_job > job_number);
+    }
+
+    /// Returns whether a merge may have to subtract the payload, which has left the set or changed.
+    pub fn may_subtract_payload(&self, hash: &Hash) -> bool {
+        let mut leaving = self.changes.keys().filter_map(|id| self.merged.find_contribution(id));
+        self.retired_payloads.contains_key(hash) || leaving.any(|entry| entry.payload_hash == *hash)
+    }
+}

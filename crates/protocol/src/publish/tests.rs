@@ -1,0 +1,228 @@
+use std::collections::BTreeSet;
+
+use mergemesh_crdt::{Change, Record};
+use mergemesh_types::Hash;
+
+use super::{
+    PublishView, Publishers,
+    tuning::{MAX_FAILURE_COUNT, RETRY_DELAY},
+};
+use crate::{
+    Effect, MergeFailure, MergeJob, MergeOutput, PoolProblem, UNAVAILABLE_TIMEOUT,
+    blobs::Blobs,
+    context::Context,
+    records::Records,
+    test_support::{
+        create_add_record, create_blobs, create_context, create_file, create_peers,
+        create_pool_record, create_records, create_retraction_record, take_effects,
+    },
+    transfer::{TransferView, Transfers},
+};
+
+const OUTPUT: MergeOutput = MergeOutput { set_digest: Hash([1; 32]), model_hash: Hash([2; 32]) };
+
+/// A publisher of one pool, whose base the node holds. Payloads are named by their file numbers.
+struct Node {
+    context: Context,
+    records: Records,
+    blobs: Blobs,
+    transfers: Transfers,
+    publishers: Publishers,
+    pool_id: Hash,
+}
+
+impl Node {
+    /// Returns a node that has published `payloads`.
+    fn new(payloads: &[u8]) -> Self {
+        let (pool_id, creation) = create_pool_record(create_file(0, 1).blob);
+        let (mut context, records, mut blobs) =
+            (create_context(), create_records(&[creation]), create_blobs());
+        blobs.restore_file(create_file(0, 1));
+        let (mut publishers, pool) =
+            (Publishers::default(), records.get_pools().get_pool(&pool_id).unwrap());
+        assert!(publishers.start_publisher(&mut context, &blobs, pool_id, pool, false));
+        let mut node =
+            Self { context, records, blobs, transfers: Transfers::default(), publishers, pool_id };
+        payloads.iter().for_each(|number| node.push_payload(*number));
+        assert_eq!(node.start_merge().as_deref(), Some(payloads));
+        assert!(node.finish_merge(Ok(OUTPUT)));
+        node
+    }
+
+    fn apply_record(&mut self, record: &Record) {
+        for change in self.records.apply_record(record, true) {
+            if let Change::Element { pool_id, before, after } = change {
+                self.publishers.update_element(
+                    self.context.now,
+                    &self.blobs,
+                    &pool_id,
+                    before,
+                    after,
+                );
+            }
+        }
+    }
+
+    fn hold_payload(&mut self, number: u8) {
+        self.blobs.restore_file(create_file(number, 1));
+        self.publishers.handle_blob_held(self.records.get_pools(), Hash([number; 32]));
+    }
+
+    fn push_payload(&mut self, number: u8) {
+        self.hold_payload(number);
+        self.apply_record(&create_add_record(self.pool_id, create_file(number, 1).blob));
+    }
+
+    fn create_retraction(&self, number: u8) -> Record {
+        create_retraction_record(self.pool_id, create_file(number, 1).blob)
+    }
+
+    fn schedule_merges(&mut self) {
+        self.publishers.schedule_merges(&mut self.context, self.records.get_pools(), false);
+    }
+
+    /// Returns the payloads of the job that starts, if one does.
+    fn start_merge(&mut self) -> Option<Vec<u8>> {
+        self.schedule_merges();
+        let Some(Effect::Merge(job)) = take_effects(&mut self.context).pop() else { return None };
+        let numbers: BTreeSet<_> =
+            job.contributions.iter().map(|entry| entry.payload_hash.0[0]).collect();
+        Some(numbers.into_iter().collect())
+    }
+
+    /// Returns whether the result is published.
+    fn finish_merge(&mut self, result: Result<MergeOutput, MergeFailure>) -> bool {
+        self.publishers.handle_merge_finished(&mut self.context, &self.pool_id, result, false);
+        matches!(take_effects(&mut self.context)[..], [Effect::Publish { .. }])
+    }
+
+    /// Returns the pool's stop cause after the tick.
+    fn run_tick(&mut self) -> Option<PoolProblem> {
+        let view = PublishView {
+            pools: self.records.get_pools(),
+            blobs: &self.blobs,
+            transfers: &self.transfers,
+        };
+        self.publishers.tick(&mut self.context, view);
+        self.publishers.get_stop_cause(view, &self.pool_id)
+    }
+}
+
+#[test]
+fn merges_only_held_payloads_and_coalesces_the_changes_during_a_merge() {
+    let mut node = Node::new(&[]);
+    node.apply_record(&create_add_record(node.pool_id, create_file(1, 1).blob));
+    assert_eq!(node.start_merge(), None);
+    node.hold_payload(1);
+    assert_eq!(node.start_merge(), Some(vec![1]));
+    node.push_payload(2);
+    node.push_payload(3);
+    assert_eq!(node.start_merge(), None);
+    assert!(node.finish_merge(Ok(OUTPUT)));
+    assert_eq!(node.start_merge(), Some(vec![1, 2, 3]));
+}
+
+#[test]
+fn a_retraction_cancels_the_job_and_the_next_one_defers_retractions_from_its_set() {
+    let mut node = Node::new(&[1]);
+    node.push_payload(2);
+    node.start_merge();
+    let must_defer = |node: &Node, number| {
+        node.publishers.must_defer(node.records.get_pools(), &node.create_retraction(number))
+    };
+    assert!(!must_defer(&node, 1));
+    node.apply_record(&node.create_retraction(1));
+    node.schedule_merges();
+    assert_effects!(&mut node.context, [Effect::CancelMerge { .. }]);
+    assert!(!node.finish_merge(Ok(OUTPUT)));
+
+    assert_eq!(node.start_merge(), Some(vec![2]));
+    node.push_payload(3);
+    assert_eq!([2, 3].map(|number| must_defer(&node, number)), [true, false]);
+    assert!(node.finish_merge(Ok(OUTPUT)));
+    assert!(!must_defer(&node, 2));
+}
+
+#[test]
+fn a_retracted_payload_is_needed_until_a_snapshot_without_it_exists() {
+    let mut node = Node::new(&[1]);
+    node.apply_record(&node.create_retraction(1));
+    node.start_merge();
+    node.finish_merge(Ok(OUTPUT));
+    for (job_number, expected) in [(1, true), (2, false)] {
+        node.publishers.handle_snapshot_updated(&node.pool_id, job_number);
+        assert_eq!(node.publishers.is_needed_by_merge(node.context.now, &Hash([1; 32])), expected);
+    }
+}
+
+#[test]
+fn a_lost_payload_pauses_merges_until_it_is_unavailable() {
+    let (mut node, file, peers) = (Node::new(&[1, 2]), create_file(1, 1), create_peers(&[]));
+    node.blobs.demote_file(file);
+    let view = TransferView {
+        peers: &peers,
+        links: peers.get_links(),
+        blobs: &node.blobs,
+        is_caught_up: true,
+    };
+    node.transfers.fetch_blob(&node.context, view, file.blob);
+    node.publishers.handle_blob_lost(node.records.get_pools(), file.blob.hash);
+    for (now, expected) in [(UNAVAILABLE_TIMEOUT, None), (2 * UNAVAILABLE_TIMEOUT, Some(vec![2]))] {
+        node.context.now = now;
+        node.transfers.report_unavailable_blobs(now, &node.blobs, node.records.get_pools());
+        node.run_tick();
+        assert_eq!(node.start_merge(), expected);
+    }
+}
+
+#[test]
+fn an_invalid_payload_is_left_out_at_once() {
+    let mut node = Node::new(&[1]);
+    node.push_payload(2);
+    node.start_merge();
+    node.finish_merge(Err(MergeFailure::InvalidPayload(Hash([2; 32]))));
+    assert_eq!(node.start_merge(), Some(vec![1]));
+}
+
+#[test]
+fn a_stopped_pool_is_served_until_its_version_has_a_retracted_contribution() {
+    let mut node = Node::new(&[1]);
+    node.push_payload(2);
+    for _ in 0..MAX_FAILURE_COUNT {
+        assert_eq!(node.run_tick(), None);
+        assert!(node.start_merge().is_some());
+        node.finish_merge(Err(MergeFailure::DiskFull));
+        assert_eq!(node.start_merge(), None);
+        node.context.now += RETRY_DELAY;
+    }
+    assert_eq!(node.run_tick(), Some(PoolProblem::DiskFull));
+    assert_effects!(&mut node.context, []);
+    node.apply_record(&node.create_retraction(1));
+    node.run_tick();
+    assert_effects!(&mut node.context, [Effect::Withdraw { .. }]);
+}
+
+#[test]
+fn an_outvoted_model_is_withdrawn_and_rebuilt_until_a_peer_confirms_it() {
+    let mut node = Node::new(&[1]);
+    let [(set_digest, _)] = node.publishers.list_version_reports(node.context.now)[..] else {
+        panic!("expected one report")
+    };
+    let correct_output = MergeOutput { model_hash: Hash([3; 32]), ..OUTPUT };
+    let reports = [(set_digest, correct_output.model_hash.get_prefix())];
+    for address in ["a", "b"] {
+        node.publishers.compare_versions(&mut node.context, &address.into(), &reports);
+    }
+    node.run_tick();
+    node.schedule_merges();
+    assert_effects!(
+        &mut node.context,
+        [Effect::Withdraw { .. }, Effect::Merge(MergeJob { must_rebuild: true, .. })]
+    );
+    assert!(!node.finish_merge(Ok(correct_output)));
+
+    node.publishers.compare_versions(&mut node.context, &"a".into(), &reports);
+    node.run_tick();
+    node.start_merge();
+    assert!(node.finish_merge(Ok(correct_output)));
+}

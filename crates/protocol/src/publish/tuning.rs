@@ -1,0 +1,38 @@
+//! The tuning constants of merging and publishing.
+
+use std::time::Duration;
+
+// Jobs and waits
+
+/// Lets a scan or a deletion end before a failed merge is repeated.
+pub const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Fewer consecutive failures are usually a shortage of space that deletions are about to end.
+pub const MAX_FAILURE_COUNT: u32 = 3;
+/// A retraction waits this long for a neighbor to offer an awaited payload: a few round trips.
+pub const RETRACTION_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+/// A version with a retracted contribution is withdrawn once merges have been blocked this long,
+/// which exceeds the repair of a few chunks.
+pub const MAX_BLOCKED_RETRACTION_TIME: Duration = Duration::from_secs(5);
+/// A pool is withdrawn once one of its removals has not been stored for this long. That allows a
+/// retry after a single failed fsync, which then ends no event stream.
+pub const MAX_UNSTORED_REMOVAL_TIME: Duration = Duration::from_millis(750);
+/// Retractions are deferred once cancelled jobs have taken as long as a merge, or this long. Until
+/// then, a burst of retractions is acknowledged at once and shares one merge.
+pub const MAX_WASTED_TIME: Duration = Duration::from_secs(1);
+/// After a start, retracted payloads are kept at most this long for a snapshot that may need them.
+/// Subtracting them is cheaper than a rebuild, but they must not stay for good.
+pub const SNAPSHOT_LOAD_TIMEOUT: Duration = Duration::from_secs(120);
+
+// Divergence
+
+/// Under load a peer's report is many versions old when it arrives.
+pub const RECENT_VERSION_COUNT: usize = 32;
+/// Keeps the size of a heartbeat independent of the number of pools.
+pub const POOLS_PER_SUMMARY: usize = 4;
+/// How long a confirmation of any version outweighs a single contradiction. That is five
+/// heartbeats.
+pub const CONFIRMATION_VALIDITY: Duration = Duration::from_secs(10);
+/// Gives the peers two heartbeats to vote on a rebuilt model.
+pub const MIN_REBUILD_INTERVAL: Duration = Duration::from_secs(5);
+/// A machine that keeps miscomputing spends little time on rebuilds, and still recovers.
+pub const MAX_REBUILD_INTERVAL: Duration = Duration::from_secs(300);

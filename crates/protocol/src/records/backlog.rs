@@ -1,0 +1,189 @@
+//! The records that this node has received and could not store.
+//!
+//! They stay in memory, where they take no more than they would once stored, and are stored when the
+//! disk works again. Until then the node is not ready, and serves no pool from which one of them
+//! removes something. Anti-entropy continues past them, since a later record may be the retraction
+//! that frees the disk.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use mergemesh_crdt::{Operation, Pools, Record};
+use mergemesh_types::{Contribution, Hash};
+
+use super::{
+    gossip::decode_removal,
+    tuning::{BACKLOG_RETRY_INTERVAL, BACKLOG_RETRY_RECORD_COUNT},
+};
+use crate::NotReady;
+
+#[derive(Default)]
+pub(crate) struct Backlog {
+    records: BTreeMap<Hash, Record>,
+    /// The records that may remove something, by record id.
+    removals: BTreeMap<Hash, Removal>,
+    /// Whether the last failure was a full disk.
+    is_disk_full: bool,
+    next_retry: Duration,
+}
+
+#[derive(Clone, Copy)]
+enum Removal {
+    Contribution {
+        pool_id: Hash,
+        payload_hash: Hash,
+        revision: u32,
+    },
+    /// A deletion, or a record of a newer release.
+    Pool(Hash),
+    /// An unpin or a revocation, which leaves `latest` valid.
+    Access,
+}
+
+fn classify_record(record: &Record) -> Option<Removal> {
+    if let Some((pool_id, payload_hash, revision)) = decode_removal(record) {
+        return Some(Removal::Contribution { pool_id, payload_hash, revision });
+    }
+    let Some(operation) = record.decode_operation() else {
+        return record.decode_envelope().map(Removal::Pool);
+    };
+    match operation {
+        Operation::PurgePool { pool_id } => Some(Removal::Pool(pool_id)),
+        Operation::SoftDeletePool(deletion) => Some(Removal::Pool(deletion.pool_id)),
+        // It accompanies a retraction, and is as urgent.
+        Operation::RestrictResubmission { pool_id, payload_hash, revision } => {
+            Some(Removal::Contribution { pool_id, payload_hash, revision })
+        }
+        Operation::Unpin { .. } | Operation::Revoke(_) => Some(Removal::Access),
+        _ => None,
+    }
+}
+
+impl Backlog {
+    pub fn is_empty(&self) -> bool {
+        self.records.is_empty()
+    }
+
+    pub fn contains(&self, id: &Hash) -> bool {
+        self.records.contains_key(id)
+    }
+
+    pub fn lacks_space(&self) -> bool {
+        self.is_disk_full && !self.is_empty()
+    }
+
+    pub fn check_readiness(&self) -> Result<(), NotReady> {
+        match self.records.len() {
+            0 => Ok(()),
+            record_count if self.is_disk_full => Err(NotReady::NoSpaceForRecords { record_count }),
+            record_count => Err(NotReady::RecordLogFailing { record_count }),
+        }
+    }
+
+    pub fn list_added_payloads(&self) -> BTreeSet<Hash> {
+        let get_payload = |record: &Record| match record.decode_operation()? {
+            Operation::Add(add) => Some(add.payload.hash),
+            _ => None,
+        };
+        self.records.values().filter_map(get_payload).collect()
+    }
+
+    pub fn is_retry_due(&self, now: Duration) -> bool {
+        !self.is_empty() && now >= self.next_retry
+    }
+
+    fn iter_urgent_removals(
+        &self,
+        urgency: &Urgency<impl IsPresent>,
+    ) -> impl Iterator<Item = (&Hash, &Removal)> {
+        self.removals.iter().filter(|(_, removal)| urgency.is_urgent(**removal))
+    }
+
+    /// Returns the records of the next attempt, urgent removals first.
+    pub fn list_retry_records(&self, urgency: &Urgency<impl IsPresent>) -> Vec<Record> {
+        let urgent = self.iter_urgent_removals(urgency).map(|(id, _)| &self.records[id]);
+        let others = self.records.values().take(BACKLOG_RETRY_RECORD_COUNT);
+        urgent.take(BACKLOG_RETRY_RECORD_COUNT).chain(others).cloned().collect()
+    }
+
+    /// Returns the pools whose served versions an unstored record may invalidate.
+    pub fn list_blocked_pools(&self, urgency: &Urgency<impl IsPresent>) -> BTreeSet<Hash> {
+        let pool_ids =
+            self.iter_urgent_removals(urgency).filter_map(|(_, removal)| match *removal {
+                Removal::Contribution { pool_id, .. } | Removal::Pool(pool_id) => Some(pool_id),
+                Removal::Access => None,
+            });
+        pool_ids.collect()
+    }
+
+    pub(super) fn schedule_retry(&mut self, now: Duration) {
+        self.next_retry = now + BACKLOG_RETRY_INTERVAL;
+    }
+
+    pub(super) fn insert_records<'a>(
+        &mut self,
+        records: impl Iterator<Item = &'a Record>,
+        is_disk_full: bool,
+    ) {
+        for record in records {
+            let id = *record.get_id();
+            if self.records.insert(id, record.clone()).is_none() {
+                self.removals.extend(classify_record(record).map(|removal| (id, removal)));
+            }
+        }
+        self.is_disk_full = is_disk_full;
+    }
+
+    /// Returns whether the backlog had any of `records`.
+    pub(super) fn remove_records(&mut self, records: &[Record]) -> bool {
+        let previous_count = self.records.len();
+        for record in records.iter().filter(|_| previous_count > 0) {
+            self.records.remove(record.get_id());
+            self.removals.remove(record.get_id());
+        }
+        self.records.len() < previous_count
+    }
+}
+
+/// Returns whether this node has a file of a contribution, or publishes it in the pool with the id.
+pub(crate) trait IsPresent: Fn(&Hash, &Contribution) -> bool {}
+
+impl<F: Fn(&Hash, &Contribution) -> bool> IsPresent for F {}
+
+/// Decides which records remove something from this node.
+pub(crate) struct Urgency<'a, F> {
+    pub pools: &'a Pools,
+    pub is_present: F,
+}
+
+impl<F: IsPresent> Urgency<'_, F> {
+    /// The retraction of a payload that this node has never held frees nothing here.
+    fn is_urgent(&self, removal: Removal) -> bool {
+        let Removal::Contribution { pool_id, payload_hash, revision } = removal else {
+            return true;
+        };
+        let Some(pool) = self.pools.get_pool(&pool_id) else { return false };
+        pool.contributions.get_live(&payload_hash).is_some_and(|live| {
+            revision >= pool.contributions.get_open_revision(&payload_hash)
+                && (self.is_present)(&pool_id, &live.contribution)
+        })
+    }
+
+    /// Splits `records` into the urgent ones, with those that share one of `commits`, and the others.
+    pub fn partition_records<'a>(
+        &self,
+        records: Vec<Record>,
+        commits: impl Iterator<Item = &'a [Record]>,
+    ) -> (Vec<Record>, Vec<Record>) {
+        let is_urgent = |record: &Record| {
+            classify_record(record).is_some_and(|removal| self.is_urgent(removal))
+        };
+        let commits = commits.filter(|commit| commit.iter().any(is_urgent));
+        let committed_ids: BTreeSet<_> = commits.flatten().map(Record::get_id).collect();
+        let is_removal =
+            |record: &Record| is_urgent(record) || committed_ids.contains(record.get_id());
+        records.into_iter().partition(is_removal)
+    }
+}

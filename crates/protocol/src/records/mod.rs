@@ -1,0 +1,184 @@
+//! The replicated records, and the pools that follow from them.
+//!
+//! [`Records`] takes each record to the disk and applies it. [`AntiEntropy`] fetches those that a
+//! broadcast has missed, and [`CatchUp`] and [`Refreshes`] wait for it.
+
+mod anti_entropy;
+mod backlog;
+mod catch_up;
+mod gossip;
+mod refresh;
+mod response;
+mod sort_keys;
+#[cfg(test)]
+mod tests;
+mod tuning;
+
+use std::{collections::VecDeque, time::Duration};
+
+use mergemesh_crdt::{Change, Pools, Record, RecordRoot, RecordSet, Revocations};
+
+pub(crate) use self::{
+    anti_entropy::{AntiEntropy, SessionStatus},
+    backlog::{IsPresent, Urgency},
+    catch_up::{CatchUp, CatchUpOutput},
+    gossip::decode_removal,
+    refresh::{RefreshPurpose, Refreshes},
+};
+use self::{backlog::Backlog, gossip::Gossip, tuning::RECENT_ROOT_COUNT};
+use crate::{LinkId, Message, context::Context, peers::Links};
+
+#[derive(Default)]
+pub(crate) struct Records {
+    stored: RecordSet,
+    pools: Pools,
+    revocations: Revocations,
+    /// Prefixes of this node's latest roots. A peer with one of them has nothing to offer.
+    recent_roots: VecDeque<u64>,
+    gossip: Gossip,
+    backlog: Backlog,
+}
+
+/// What other components may read.
+impl Records {
+    pub fn get_stored(&self) -> &RecordSet {
+        &self.stored
+    }
+
+    pub fn get_pools(&self) -> &Pools {
+        &self.pools
+    }
+
+    pub fn get_revocations(&self) -> &Revocations {
+        &self.revocations
+    }
+
+    /// Returns the state of the records that are on their way to the disk.
+    pub fn get_gossip(&self) -> &Gossip {
+        &self.gossip
+    }
+
+    pub fn get_backlog(&self) -> &Backlog {
+        &self.backlog
+    }
+}
+
+impl Records {
+    /// Applies records that the disk held at the start.
+    pub fn restore_records(&mut self, records: &[Record]) {
+        for record in records {
+            if self.stored.insert(record) {
+                self.pools.apply(record);
+                self.revocations.apply(record);
+            }
+        }
+        self.record_own_root();
+    }
+
+    fn record_own_root(&mut self) {
+        self.recent_roots.truncate(RECENT_ROOT_COUNT - 1);
+        self.recent_roots.push_front(self.stored.get_root().get_prefix());
+    }
+
+    fn has_had_root(&self, root: RecordRoot) -> bool {
+        self.recent_roots.contains(&root.get_prefix())
+    }
+
+    fn is_record_new(&self, record: &Record) -> bool {
+        let id = record.get_id();
+        self.stored.get_record(id).is_none()
+            && !self.gossip.is_storing(id)
+            && !self.backlog.contains(id)
+    }
+
+    /// Forwards the new records of a broadcast, and returns them for storing.
+    pub fn forward_broadcast(
+        &self,
+        context: &mut Context,
+        links: &Links,
+        source: LinkId,
+        mut records: Vec<Record>,
+    ) -> Vec<Record> {
+        if self.gossip.is_full() {
+            return Vec::new();
+        }
+        records.retain(|record| self.is_record_new(record));
+        if !records.is_empty() {
+            links.broadcast(context, source, &Message::Records(records.clone()));
+        }
+        records
+    }
+
+    /// Returns the new records that anti-entropy fetched, for storing. After a catch-up they are
+    /// also forwarded, since the peers probably lack them too, as after a partition.
+    pub fn forward_fetched(
+        &self,
+        context: &mut Context,
+        links: &Links,
+        source: LinkId,
+        mut records: Vec<Record>,
+        is_caught_up: bool,
+    ) -> Vec<Record> {
+        records.retain(|record| self.is_record_new(record));
+        if is_caught_up && !records.is_empty() {
+            links.broadcast(context, source, &Message::Records(records.clone()));
+        }
+        records
+    }
+
+    /// Returns those of `records` that this process must fsync before it confirms them as a replica.
+    pub fn list_unsynced(&self, records: &[Record]) -> Vec<Record> {
+        records.iter().filter(|record| !self.gossip.is_synced(record.get_id())).cloned().collect()
+    }
+
+    /// Sends `records` to the disk, except those for which `must_defer` holds.
+    pub fn store_records(
+        &mut self,
+        context: &mut Context,
+        records: Vec<Record>,
+        must_defer: impl Fn(&Pools, &Record) -> bool,
+    ) {
+        self.gossip.store_records(context, records, |record| must_defer(&self.pools, record));
+    }
+
+    pub fn store_deferred_records(
+        &mut self,
+        context: &mut Context,
+        must_defer: impl Fn(&Pools, &Record) -> bool,
+    ) {
+        self.gossip.store_deferred_records(context, |record| must_defer(&self.pools, record));
+    }
+
+    /// Returns whether records that were deferred are now being stored.
+    pub fn is_storing_released_records(&mut self) -> bool {
+        self.gossip.is_storing_released_records()
+    }
+
+    /// Applies a record that the disk has stored, and returns what it changes.
+    pub fn apply_record(&mut self, record: &Record, is_caught_up: bool) -> Vec<Change> {
+        self.gossip.finish_storing(record.get_id(), is_caught_up);
+        if !self.stored.insert(record) {
+            return Vec::new();
+        }
+        self.record_own_root();
+        self.revocations.apply(record);
+        self.pools.apply(record)
+    }
+
+    /// Keeps records that the disk has refused.
+    pub fn add_to_backlog(&mut self, records: &[Record], is_disk_full: bool) {
+        let unstored =
+            records.iter().filter(|record| self.stored.get_record(record.get_id()).is_none());
+        self.backlog.insert_records(unstored, is_disk_full);
+        records.iter().for_each(|record| self.gossip.finish_storing(record.get_id(), false));
+    }
+
+    /// Returns whether the backlog had any of `records`, so that the disk works again.
+    pub fn remove_from_backlog(&mut self, records: &[Record]) -> bool {
+        self.backlog.remove_records(records)
+    }
+
+    pub fn schedule_backlog_retry(&mut self, now: Duration) {
+        self.backlog.schedule_retry(now);
+    }
+}

@@ -1,0 +1,85 @@
+//! The wait for the records that the linked peers have now, before this node tells a client that
+//! something does not exist, or plans a write from its own view.
+
+use std::time::Duration;
+
+use super::{
+    anti_entropy::AntiEntropy,
+    tuning::{MAX_REFRESH_TIMEOUT, REFRESH_TIMEOUT},
+};
+use crate::{REPLICA_COUNT, RequestId, peers::Links};
+
+#[derive(Default)]
+pub(crate) struct Refreshes {
+    pending: Vec<Refresh>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RefreshPurpose {
+    Read,
+    Write,
+}
+
+struct Refresh {
+    request_id: RequestId,
+    purpose: RefreshPurpose,
+    /// Probes with a higher number were sent after the request arrived.
+    previous_probe_number: u64,
+    start_time: Duration,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct FinishedRefresh {
+    pub request_id: RequestId,
+    pub purpose: RefreshPurpose,
+    /// The peers whose records this node has stored.
+    pub answer_count: usize,
+}
+
+impl Refreshes {
+    pub fn is_busy(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
+    /// The caller must then probe every link.
+    pub fn start_refresh(
+        &mut self,
+        now: Duration,
+        links: &Links,
+        request_id: RequestId,
+        purpose: RefreshPurpose,
+    ) {
+        let previous_probe_number = links.get_last_probe_number();
+        self.pending.push(Refresh { request_id, purpose, previous_probe_number, start_time: now });
+    }
+
+    /// Removes the refreshes that every peer has answered, or that have timed out.
+    pub fn take_finished(
+        &mut self,
+        now: Duration,
+        links: &Links,
+        anti_entropy: &AntiEntropy,
+    ) -> Vec<FinishedRefresh> {
+        let mut finished = Vec::new();
+        self.pending.retain(
+            |&Refresh { request_id, purpose, previous_probe_number, start_time }| {
+                let coverages = links.iter().map(|(link, _)| anti_entropy.get_coverage(*link));
+                let answer_count = coverages
+                    .filter(|coverage| coverage.probe_number > previous_probe_number)
+                    .count();
+                // A write with too few answers would be refused, although the peers may only be slow.
+                let lacks_quorum =
+                    purpose == RefreshPurpose::Write && answer_count + 1 < REPLICA_COUNT;
+                let timeout = if lacks_quorum { MAX_REFRESH_TIMEOUT } else { REFRESH_TIMEOUT };
+                let is_pending = answer_count < links.iter().len() && now < start_time + timeout;
+                finished.extend((!is_pending).then_some(FinishedRefresh {
+                    request_id,
+                    purpose,
+                    answer_count,
+                }));
+                is_pending
+            },
+        );
+        finished
+    }
+}

@@ -1,0 +1,189 @@
+use std::time::Duration;
+
+use mergemesh_crdt::{Change, Record};
+use mergemesh_types::{Contribution, Hash};
+
+use super::{
+    Records,
+    anti_entropy::{AntiEntropy, SessionStatus},
+    backlog::Urgency,
+    catch_up::{CatchUp, CatchUpOutput},
+    refresh::{RefreshPurpose, Refreshes},
+    tuning::{MAX_REFRESH_TIMEOUT, REFRESH_TIMEOUT, SILENT_PEER_TIMEOUT},
+};
+use crate::{
+    Effect, LinkId, Message, NotReady, Summary,
+    peers::MemberFilter,
+    test_support::{
+        create_add_record, create_context, create_file, create_identity, create_peers,
+        create_pool_record, create_records, create_retraction_record, take_messages,
+    },
+};
+
+fn create_adds(count: u8) -> Vec<Record> {
+    (0..count)
+        .map(|number| create_add_record(Hash::default(), create_file(number, 1).blob))
+        .collect()
+}
+
+fn create_summary(records: &Records, probe_number: u64) -> Summary {
+    let record_root = records.get_stored().get_root();
+    Summary { probe_number, record_root, is_caught_up: true, ..Summary::default() }
+}
+
+#[test]
+fn forwards_a_record_once_and_applies_it_only_after_it_is_stored() {
+    let (context, peers) = (&mut create_context(), create_peers(&[1, 2]));
+    let (mut records, (pool_id, record)) =
+        (create_records(&[]), create_pool_record(create_file(1, 1).blob));
+    for source in [1, 2] {
+        let new = records.forward_broadcast(
+            context,
+            peers.get_links(),
+            LinkId(source),
+            vec![record.clone()],
+        );
+        records.store_records(context, new, |_, _| false);
+    }
+    assert_effects!(context, [Effect::Send { link: LinkId(2), .. }, Effect::StoreRecords(_)]);
+    assert!(records.get_pools().get_pool(&pool_id).is_none());
+    assert!(
+        matches!(records.apply_record(&record, true)[..], [Change::PoolCreated(id)] if id == pool_id)
+    );
+    assert!(records.apply_record(&record, true).is_empty());
+}
+
+#[test]
+fn a_replica_syncs_a_record_again_that_it_read_at_the_start() {
+    let adds = create_adds(1);
+    let mut records = create_records(&adds);
+    assert_eq!(records.list_unsynced(&adds), adds);
+    records.apply_record(&adds[0], true);
+    assert_eq!(records.list_unsynced(&adds), []);
+}
+
+#[test]
+fn a_deferred_retraction_closes_its_revision_and_is_stored_when_the_deferral_ends() {
+    let (context, mut records) = (&mut create_context(), create_records(&[]));
+    let (pool_id, payload) = (Hash::default(), create_file(1, 1).blob);
+    records.store_records(context, vec![create_retraction_record(pool_id, payload)], |_, _| true);
+    records.store_deferred_records(context, |_, _| true);
+    assert_effects!(context, []);
+    assert_eq!(records.get_gossip().get_deferred_open_revision(&pool_id, &payload.hash), 1);
+    records.store_deferred_records(context, |_, _| false);
+    assert_effects!(context, [Effect::StoreRecords(_)]);
+    assert!(records.is_storing_released_records());
+}
+
+#[test]
+fn an_unstored_retraction_blocks_its_pool_only_where_the_contribution_is_present() {
+    let (payload, (pool_id, creation)) =
+        (create_file(2, 1).blob, create_pool_record(create_file(1, 1).blob));
+    let mut records = create_records(&[creation, create_add_record(pool_id, payload)]);
+    let retractions = [create_retraction_record(pool_id, payload)];
+    records.add_to_backlog(&retractions, true);
+    let backlog = records.get_backlog();
+    assert_eq!(backlog.check_readiness(), Err(NotReady::NoSpaceForRecords { record_count: 1 }));
+    for is_present in [false, true] {
+        let urgency = Urgency {
+            pools: records.get_pools(),
+            is_present: |_: &Hash, _: &Contribution| is_present,
+        };
+        assert_eq!(backlog.list_blocked_pools(&urgency).contains(&pool_id), is_present);
+    }
+    assert!(records.remove_from_backlog(&retractions));
+    assert_eq!(records.get_backlog().check_readiness(), Ok(()));
+}
+
+/// Runs one session of `own` against `other`. Returns how many requests it took.
+fn run_session(own: &mut Records, other: &mut Records) -> usize {
+    let (context, peers, link) = (&mut create_context(), create_peers(&[1]), LinkId(1));
+    let (links, mut initiator, mut responder) =
+        (peers.get_links(), AntiEntropy::default(), AntiEntropy::default());
+    initiator.compare_record_roots(context, own, link, &create_summary(other, 1));
+    initiator.start_next_session(context, links, own, false);
+    let mut request_count = 0;
+    while initiator.advance_session(context, links, own, link) == SessionStatus::Running {
+        request_count += 1;
+        let response = match take_messages(context).remove(0).1 {
+            Message::TailRequest { step, newest_key, root } => {
+                other.answer_tail_request(step, newest_key, root)
+            }
+            Message::SyncRequest { step, query, record_ids } => {
+                other.answer_sync_request(step, &query, &record_ids).unwrap()
+            }
+            message => panic!("unexpected request {message:?}"),
+        };
+        responder.send_response(context, links, link, response);
+        let received = match take_messages(context).remove(0).1 {
+            Message::TailResponse { step, records, is_complete } => {
+                assert!(initiator.handle_tail_response(own, link, step, &records, is_complete));
+                records
+            }
+            Message::SyncResponse { step, answer, records } => {
+                assert!(
+                    initiator.handle_sync_response(context, own, link, step, &answer, &records)
+                );
+                records
+            }
+            message => panic!("unexpected response {message:?}"),
+        };
+        own.restore_records(&received);
+    }
+    assert_eq!(initiator.get_coverage(link).probe_number, 1);
+    request_count
+}
+
+#[test]
+fn a_session_fetches_new_records_in_one_request_and_finds_older_ones_too() {
+    let mut adds = create_adds(100);
+    adds.sort_by_key(Record::get_sort_key);
+    for (own_adds, expected_count) in [(&adds[..], 0), (&adds[..60], 1), (&adds[40..], 3)] {
+        let (mut own, mut other) = (create_records(own_adds), create_records(&adds));
+        assert_eq!(run_session(&mut own, &mut other), expected_count);
+        assert_eq!(own.get_stored().get_root(), other.get_stored().get_root());
+    }
+}
+
+#[test]
+fn the_catch_up_needs_two_other_nodes_and_asks_for_a_link_to_a_further_one() {
+    let (context, records) = (&create_context(), create_records(&[]));
+    let (mut catch_up, mut anti_entropy) = (CatchUp::default(), AntiEntropy::default());
+    anti_entropy.compare_record_roots(context, &records, LinkId(1), &create_summary(&records, 1));
+    let known_ids = [0, 1].map(|index| create_identity(index).node_id).into();
+    let output = catch_up.tick(Duration::ZERO, &create_peers(&[1]), &anti_entropy, 0);
+    assert_eq!(output, Some(CatchUpOutput::Dial(MemberFilter::LiveExceptNodeIds(known_ids))));
+
+    let peers = create_peers(&[1, 2, 3]);
+    anti_entropy.compare_record_roots(context, &records, LinkId(2), &create_summary(&records, 2));
+    assert_eq!(catch_up.tick(Duration::ZERO, &peers, &anti_entropy, 0), None);
+    assert_eq!(
+        catch_up.tick(SILENT_PEER_TIMEOUT, &peers, &anti_entropy, 0),
+        Some(CatchUpOutput::Completed)
+    );
+}
+
+#[test]
+fn a_refresh_counts_only_later_answers_and_a_write_waits_longer_for_a_quorum() {
+    let (context, records, peers) = (&create_context(), create_records(&[]), create_peers(&[1, 2]));
+    let (links, mut refreshes, mut anti_entropy) =
+        (peers.get_links(), Refreshes::default(), AntiEntropy::default());
+    refreshes.start_refresh(Duration::ZERO, links, 1, RefreshPurpose::Read);
+    refreshes.start_refresh(Duration::ZERO, links, 2, RefreshPurpose::Write);
+    let previous_number = links.get_last_probe_number();
+    for (link, probe_number) in [(1, previous_number), (2, previous_number + 1)] {
+        anti_entropy.compare_record_roots(
+            context,
+            &records,
+            LinkId(link),
+            &create_summary(&records, probe_number),
+        );
+    }
+    let mut take_finished = |now| {
+        let finished = refreshes.take_finished(now, links, &anti_entropy);
+        Vec::from_iter(finished.iter().map(|refresh| (refresh.request_id, refresh.answer_count)))
+    };
+    assert_eq!(take_finished(Duration::ZERO), []);
+    assert_eq!(take_finished(REFRESH_TIMEOUT), [(1, 1)]);
+    assert_eq!(take_finished(MAX_REFRESH_TIMEOUT), [(2, 1)]);
+}

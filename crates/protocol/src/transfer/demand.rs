@@ -1,0 +1,51 @@
+//! The blobs that every node fetches because a pool's records name them.
+
+use mergemesh_crdt::{BlobUse, Pin, Pool, Pools};
+use mergemesh_types::Hash;
+
+use super::{TransferView, Transfers};
+use crate::context::Context;
+
+impl Transfers {
+    /// Fetches what an existing pool needs: its files, its base, its live payloads and its pins.
+    pub fn fetch_pool_blobs(&mut self, context: &Context, view: TransferView, pool: &Pool) {
+        self.fetch_pool_files(context, view, pool);
+        let base = pool.get_definition().map(|definition| definition.base);
+        let payloads = pool.contributions.iter_live().map(|live| live.get_payload());
+        let pinned_blobs = pool.pins.iter_live().flat_map(Pin::get_blobs);
+        for blob in base.into_iter().chain(payloads).chain(pinned_blobs) {
+            self.fetch_blob(context, view, blob);
+        }
+    }
+
+    /// Fetches the pool's config and tokenizer files.
+    pub fn fetch_pool_files(&mut self, context: &Context, view: TransferView, pool: &Pool) {
+        for (_, files) in pool.iter_files() {
+            self.fetch_blob(context, view, files.bundle);
+        }
+    }
+
+    /// A write that its pool's deletion did not observe keeps its copies as nodes are replaced.
+    pub fn fetch_kept_blobs(&mut self, context: &Context, view: TransferView, pools: &Pools) {
+        let created = pools.iter_created().map(|(.., pool)| pool);
+        let deleted = created.filter(|pool| pool.is_deleted() && !pool.lifecycle.is_purged());
+        let blobs = deleted.flat_map(|pool| pool.iter_blobs());
+        for blob in blobs.filter(|blob| pools.get_blob_use(&blob.hash) == BlobUse::Kept) {
+            self.fetch_blob(context, view, blob);
+        }
+    }
+
+    pub fn count_missing_payloads(&self, pool: &Pool) -> usize {
+        self.iter_hashes().filter(|hash| pool.contributions.get_live(hash).is_some()).count()
+    }
+
+    pub fn count_missing_files(&self, pool: &Pool) -> usize {
+        let base = pool.get_definition().map(|definition| definition.base.hash);
+        let is_pool_file = |hash: &Hash| {
+            base == Some(*hash)
+                || pool.iter_files().any(|(_, files)| files.bundle.hash == *hash)
+                || pool.pins.is_referenced(hash)
+        };
+        self.iter_hashes().filter(is_pool_file).count()
+    }
+}

@@ -1,0 +1,281 @@
+//! Tells peers which chunks this node has, learns which they have, and answers their requests.
+
+use mergemesh_types::{BlobFile, Hash, count_chunks};
+
+use super::{
+    TransferView, Transfers,
+    route::get_stripe_index,
+    tuning::{ANNOUNCEMENT_BATCH_SIZE, MAX_HASHES_PER_MESSAGE, REMOTE_ANNOUNCEMENT_INTERVAL},
+};
+use crate::{ChunkSet, Effect, LinkId, Message, context::Context, wire::Availability};
+
+impl Transfers {
+    fn get_availability(&self, view: TransferView, hash: &Hash) -> Option<Availability> {
+        if view.blobs.is_held(hash) {
+            return Some(Availability::Complete);
+        }
+        let present = &self.transfers.get(hash)?.present;
+        (!present.is_empty()).then(|| Availability::Partial(present.clone()))
+    }
+
+    /// Tells the peers for which `filter(link, is_remote_region)` holds.
+    pub(super) fn broadcast_availability(
+        &self,
+        context: &mut Context,
+        view: TransferView,
+        hash: Hash,
+        filter: impl Fn(LinkId, bool) -> bool,
+    ) {
+        let Some(availability) = self.get_availability(view, &hash) else { return };
+        for (link, _) in
+            view.links.iter().filter(|(id, link)| filter(**id, link.is_remote_region()))
+        {
+            let message = Message::Have(vec![(hash, availability.clone())]);
+            context.emit(Effect::Send { link: *link, message });
+        }
+    }
+
+    /// Tells the peers other than `complete_links` what this node has of the blob. While it seeds,
+    /// its own region learns only of the chunks assigned to each neighbor.
+    pub(super) fn announce_blob(
+        &self,
+        context: &mut Context,
+        view: TransferView,
+        hash: Hash,
+        complete_links: &[LinkId],
+    ) {
+        let is_seeding = self.seedings.contains_key(&hash);
+        self.broadcast_availability(context, view, hash, |link, is_remote_region| {
+            !complete_links.contains(&link) && (is_remote_region || !is_seeding)
+        });
+    }
+
+    /// Passes on chunks that have just been stored.
+    pub(super) fn announce_chunks(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        hash: Hash,
+        indexes: &[u32],
+    ) {
+        let Some(transfer) = self.transfers.get_mut(&hash) else { return };
+        let Some(file) = transfer.get_file() else { return };
+        for &index in indexes {
+            for (link, requested_hash) in transfer.waiting_peers.remove(&index).unwrap_or_default()
+            {
+                context.emit(Effect::SendChunk { link, file, index, requested_hash });
+            }
+        }
+        if self.seedings.contains_key(&hash) {
+            self.unannounced.insert(hash);
+            return self.advance_seeding(context, view, hash, indexes);
+        }
+        // The announcement of the whole blob follows at once.
+        if transfer.is_being_checked() {
+            return;
+        }
+        self.unannounced.insert(hash);
+        transfer.unannounced.extend(indexes);
+        if transfer.requested.is_empty() || transfer.unannounced.len() >= ANNOUNCEMENT_BATCH_SIZE {
+            self.announce_to_own_region(context, view, hash);
+        }
+    }
+
+    fn announce_to_own_region(&mut self, context: &mut Context, view: TransferView, hash: Hash) {
+        let Some(transfer) = self.transfers.get_mut(&hash) else { return };
+        let indexes = std::mem::take(&mut transfer.unannounced);
+        for (link, _) in view.links.iter().filter(|(_, link)| !link.is_remote_region()) {
+            let holder = transfer.holders.get(link).filter(|_| transfer.seed_link != Some(*link));
+            let is_new =
+                |index: &u32| holder.is_none_or(|availability| !availability.contains(*index));
+            let indexes: Vec<_> = indexes.iter().copied().filter(is_new).collect();
+            if !indexes.is_empty() {
+                let message = Message::HaveChunks { blob_hash: hash, indexes, is_seed: false };
+                context.emit(Effect::Send { link: *link, message });
+            }
+        }
+    }
+
+    pub(super) fn flush_announcements(&mut self, context: &mut Context, view: TransferView) {
+        for hash in self.unannounced.clone() {
+            self.announce_to_own_region(context, view, hash);
+        }
+        if context.now >= self.next_remote_announcement {
+            self.next_remote_announcement = context.now + REMOTE_ANNOUNCEMENT_INTERVAL;
+            for hash in std::mem::take(&mut self.unannounced) {
+                if !view.blobs.is_held(&hash) {
+                    self.broadcast_availability(context, view, hash, |_, is_remote_region| {
+                        is_remote_region
+                    });
+                }
+            }
+        }
+    }
+
+    /// Returns the `Have` that answers a `Want` of `hashes` on `link`, if this node has any of them.
+    pub fn create_have_message(
+        &self,
+        view: TransferView,
+        link: LinkId,
+        hashes: impl Iterator<Item = Hash>,
+    ) -> Option<Message> {
+        let is_remote_region = view.links.is_remote_region(link);
+        let hashes = hashes.map(|hash| self.offers.resolve_key(hash));
+        let entries: Vec<_> = hashes
+            .filter(|hash| is_remote_region || !self.seedings.contains_key(hash))
+            .filter_map(|hash| Some((hash, self.get_availability(view, &hash)?)))
+            .collect();
+        (!entries.is_empty()).then_some(Message::Have(entries))
+    }
+
+    pub fn handle_want(
+        &self,
+        context: &mut Context,
+        view: TransferView,
+        link: LinkId,
+        hashes: &[Hash],
+    ) {
+        if let Some(message) = self.create_have_message(view, link, hashes.iter().copied()) {
+            view.links.send(context, link, message);
+        }
+    }
+
+    pub fn handle_have(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        link: LinkId,
+        entries: Vec<(Hash, Availability)>,
+    ) {
+        for (key, availability) in entries {
+            let hash = self.offers.resolve_key(key);
+            self.confirm_from_local_link(context, view, link, hash, &availability);
+            if let Some(transfer) = self.transfers.get_mut(&hash).filter(|_| link != LinkId::LOCAL)
+            {
+                transfer.holders.insert(link, availability);
+                self.scheduler.enqueue(transfer);
+            }
+        }
+    }
+
+    fn confirm_from_local_link(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        link: LinkId,
+        hash: Hash,
+        availability: &Availability,
+    ) {
+        if !view.links.is_remote_region(link) {
+            self.confirm_seeded_chunks(context, view, hash, availability);
+        }
+    }
+
+    pub fn handle_have_chunks(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        link: LinkId,
+        key: Hash,
+        indexes: &[u32],
+        is_seed: bool,
+    ) {
+        let hash = self.offers.resolve_key(key);
+        if self.seedings.contains_key(&hash) {
+            self.confirm_from_local_link(
+                context,
+                view,
+                link,
+                hash,
+                &Availability::Partial(indexes.iter().collect()),
+            );
+        }
+        let Some(transfer) = self.transfers.get_mut(&hash) else { return };
+        let holder = transfer.holders.entry(link).or_insert(Availability::Partial(ChunkSet::new()));
+        if let Availability::Partial(chunks) = holder {
+            let chunk_count = count_chunks(transfer.blob.size);
+            chunks.extend(indexes.iter().filter(|index| **index < chunk_count));
+        }
+        if is_seed {
+            transfer.seed_link = Some(link);
+        }
+        for &index in indexes {
+            if !transfer.present.contains(index)
+                && !transfer.requested.contains(index)
+                && let Some(stripe) = transfer.route.get_stripe(index)
+            {
+                stripe.is_taken_over = false;
+                self.scheduler.enqueue(transfer);
+            }
+        }
+    }
+
+    /// With `may_wait`, a chunk that this node is still fetching is sent when it arrives.
+    pub fn handle_chunk_request(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        link: LinkId,
+        requested_hash: Hash,
+        indexes: &[u32],
+        may_wait: bool,
+    ) {
+        let hash = self.offers.resolve_key(requested_hash);
+        let held_file = view.blobs.get_file(&hash);
+        let mut transfer = self.transfers.get_mut(&hash);
+        let mut is_any_missing = false;
+        for &index in indexes {
+            let partial_file = transfer
+                .as_ref()
+                .filter(|transfer| transfer.present.contains(index))
+                .and_then(|transfer| transfer.get_file());
+            let is_in_range = |file: &BlobFile| index < count_chunks(file.blob.size);
+            if let Some(file) = held_file.filter(is_in_range).or(partial_file) {
+                context.emit(Effect::SendChunk { link, file, index, requested_hash });
+            } else if let Some(transfer) = transfer
+                .as_mut()
+                .filter(|transfer| may_wait && index < count_chunks(transfer.blob.size))
+            {
+                let peers = transfer.waiting_peers.entry(index).or_default();
+                peers.retain(|(other, _)| *other != link);
+                peers.push((link, requested_hash));
+            } else {
+                is_any_missing = true;
+            }
+        }
+        if is_any_missing {
+            let availability = self
+                .get_availability(view, &hash)
+                .unwrap_or(Availability::Partial(ChunkSet::new()));
+            view.links.send(context, link, Message::Have(vec![(hash, availability)]));
+        }
+    }
+
+    pub fn handle_cancel_stripe(&mut self, link: LinkId, key: Hash, stripe_index: u8) {
+        let hash = self.offers.resolve_key(key);
+        if let Some(transfer) = self.transfers.get_mut(&hash) {
+            transfer.waiting_peers.retain(|index, peers| {
+                if get_stripe_index(*index) == usize::from(stripe_index) {
+                    peers.retain(|(peer, _)| *peer != link);
+                }
+                !peers.is_empty()
+            });
+        }
+    }
+
+    /// Asks a new peer about every blob that is being fetched.
+    pub fn send_wants(&self, context: &mut Context, view: TransferView, link: LinkId) {
+        let hashes: Vec<_> = self.transfers.keys().copied().collect();
+        for batch in hashes.chunks(MAX_HASHES_PER_MESSAGE) {
+            view.links.send(context, link, Message::Want(batch.to_vec()));
+        }
+    }
+
+    pub(super) fn broadcast_new_wants(&mut self, context: &mut Context, view: TransferView) {
+        let mut hashes = std::mem::take(&mut self.scheduler.new_wants);
+        hashes.retain(|hash| self.transfers.contains_key(hash));
+        for batch in hashes.chunks(MAX_HASHES_PER_MESSAGE) {
+            view.links.broadcast(context, LinkId::LOCAL, &Message::Want(batch.to_vec()));
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! The results of disk operations on the files of transfers.
+
+use mergemesh_types::{BlobFile, BlobRef, Hash, count_chunks};
+
+use super::{TransferView, Transfers, state::Phase};
+use crate::{ChunkSet, Effect, LinkId, Message, context::Context, wire::Availability};
+
+#[derive(Debug, PartialEq, Eq)]
+#[must_use]
+pub(crate) enum TransferOutput {
+    /// The file matches its hash, and should be held.
+    Complete(BlobFile),
+    /// The disk has refused this blob, so no write should wait for it here.
+    Suspended(Hash),
+}
+
+impl Transfers {
+    pub fn handle_file_created(&mut self, context: &mut Context, file: BlobFile) {
+        let file = self.resolve_file(file);
+        let Some(transfer) = self.get_transfer(file) else {
+            return context.emit(Effect::DeleteFile(file));
+        };
+        (transfer.phase, transfer.lacks_space) = (Phase::Receiving, false);
+        self.scheduler.is_dirty = true;
+    }
+
+    /// Returns the file to write a received chunk to, or `None` if the chunk is not needed.
+    pub fn get_chunk_target(&self, blob_hash: &Hash, index: u32) -> Option<BlobFile> {
+        let transfer = self.transfers.get(&self.offers.resolve_key(*blob_hash))?;
+        let is_needed = transfer.phase == Phase::Receiving
+            && index < count_chunks(transfer.blob.size)
+            && !transfer.present.contains(index);
+        transfer.get_file().filter(|_| is_needed)
+    }
+
+    pub fn handle_chunk_stored(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        link: LinkId,
+        file: BlobFile,
+        index: u32,
+    ) {
+        let (now, file) = (context.now, self.resolve_file(file));
+        self.finish_chunk_request(context, view, link, file.blob.hash, index);
+        let Some(transfer) = self.get_transfer(file) else { return };
+
+        if transfer.phase == Phase::Receiving && transfer.present.insert(index) {
+            transfer.record_progress(now);
+            if let Some(stripe) = transfer.route.get_stripe(index) {
+                stripe.blocked_since = None;
+            }
+            let check = transfer.start_check();
+            self.scheduler.is_dirty = true;
+            self.announce_chunks(context, view, file.blob.hash, &[index]);
+            context.emit_all(check);
+        }
+    }
+
+    pub fn handle_chunk_corrupt(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        link: LinkId,
+        file: BlobFile,
+        index: u32,
+    ) {
+        let file = self.resolve_file(file);
+        self.finish_chunk_request(context, view, link, file.blob.hash, index);
+        view.links.send(context, link, Message::CorruptChunk { blob_hash: file.blob.hash });
+        let Some(transfer) = self.get_transfer(file) else { return };
+        transfer.has_failed = true;
+        // The holder's other chunks may be the only valid copies.
+        let mut chunks = match transfer.holders.remove(&link) {
+            Some(Availability::Complete) => transfer.get_all_chunks(),
+            Some(Availability::Partial(chunks)) => chunks,
+            None => return,
+        };
+        chunks.remove(index);
+        transfer.holders.insert(link, Availability::Partial(chunks));
+    }
+
+    pub fn handle_file_unwritable(
+        &mut self,
+        context: &mut Context,
+        file: BlobFile,
+    ) -> Option<TransferOutput> {
+        let file = self.resolve_file(file);
+        if self.get_transfer(file)?.phase == Phase::Creating {
+            self.restart_transfer(context, file.blob.hash, None);
+        } else {
+            // The file may have been removed.
+            self.scan_transfer(context, &file.blob.hash);
+        }
+        self.delay_transfer(context, file.blob.hash);
+        Some(TransferOutput::Suspended(file.blob.hash))
+    }
+
+    pub fn handle_file_unreadable(&mut self, context: &mut Context, file: BlobFile) {
+        if self.get_transfer(file).is_some() {
+            self.scan_transfer(context, &file.blob.hash);
+        }
+    }
+
+    /// `is_repair` is whether the file was durable before, so that it may still be intact.
+    pub fn handle_failed_sync(
+        &mut self,
+        context: &mut Context,
+        file: BlobFile,
+        is_repair: bool,
+    ) -> Option<TransferOutput> {
+        self.get_transfer(file)?;
+        if is_repair {
+            // The driver has dropped the cached pages, so a scan finds what the disk holds.
+            self.scan_transfer(context, &file.blob.hash);
+        } else {
+            self.restart_transfer(context, file.blob.hash, None);
+        }
+        self.delay_transfer(context, file.blob.hash);
+        Some(TransferOutput::Suspended(file.blob.hash))
+    }
+
+    pub fn handle_file_checked(
+        &mut self,
+        context: &mut Context,
+        file: BlobFile,
+        is_valid: bool,
+    ) -> Option<TransferOutput> {
+        self.get_transfer(file)?;
+        if !is_valid {
+            context.emit(Effect::ScanFile(file));
+        }
+        is_valid.then_some(TransferOutput::Complete(file))
+    }
+
+    /// Reads the chunks that have arrived back from the disk.
+    pub fn scan_transfer(&mut self, context: &mut Context, hash: &Hash) {
+        if let Some(transfer) = self.transfers.get_mut(hash)
+            && let (Phase::Receiving, Some(file)) = (transfer.phase, transfer.get_file())
+        {
+            transfer.phase = Phase::Verifying;
+            context.emit(Effect::ScanFile(file));
+        }
+    }
+
+    pub fn handle_file_scanned(
+        &mut self,
+        context: &mut Context,
+        file: BlobFile,
+        valid_chunks: Option<ChunkSet>,
+    ) -> Option<TransferOutput> {
+        let transfer = self.get_transfer(file)?;
+        // The scan may have seen a repaired chunk whose `ChunkStored` is still to come.
+        if has_every_chunk(&file.blob, valid_chunks.as_ref()) {
+            return Some(TransferOutput::Complete(file));
+        } else if valid_chunks.as_ref().map_or(0, ChunkSet::len) < transfer.present.len() {
+            tracing::warn!(blob = %file.blob.hash, "payload file is corrupt; fetching the damaged chunks");
+            context.counters.corrupt_files += 1;
+        }
+        self.restart_transfer(context, file.blob.hash, valid_chunks);
+        None
+    }
+}
+
+pub fn has_every_chunk(blob: &BlobRef, chunks: Option<&ChunkSet>) -> bool {
+    chunks.map_or(0, ChunkSet::len) == u64::from(count_chunks(blob.size))
+}

@@ -1,0 +1,233 @@
+//! Starts, renames, retries and ends transfers.
+
+use std::time::Duration;
+
+use mergemesh_crdt::Pools;
+use mergemesh_types::{BlobFile, BlobRef, Hash, MAX_BLOB_SIZE};
+
+use super::{
+    TransferView, Transfers,
+    route::Route,
+    state::{Phase, Transfer},
+    tuning::{
+        LEASE_PRIORITY, MAX_REPLICA_DISTANCE, MAX_RETRY_DELAY, STALL_TIMEOUT, SUSPENSION,
+        UNAVAILABLE_TIMEOUT,
+    },
+};
+use crate::{
+    ChunkSet, Effect,
+    blobs::Blobs,
+    context::Context,
+    peers::MemberFilter,
+    wire::{Availability, Offer, OfferState},
+};
+
+impl Transfers {
+    fn is_fetch_needed(&self, view: TransferView, blob: &BlobRef) -> bool {
+        blob.size <= MAX_BLOB_SIZE
+            && !view.blobs.is_held(&blob.hash)
+            && !self.transfers.contains_key(&blob.hash)
+    }
+
+    /// Starts fetching the blob, unless it is held or being fetched.
+    pub fn fetch_blob(&mut self, context: &Context, view: TransferView, blob: BlobRef) {
+        if self.is_fetch_needed(view, &blob) {
+            let route = Route::select_importers(view.peers, blob.hash.get_prefix(), blob.size);
+            self.transfers.insert(blob.hash, Transfer::new(blob, route, context.now));
+            self.scheduler.new_wants.push(blob.hash);
+        }
+    }
+
+    /// Like [`Self::fetch_blob`], for a blob that a write is waiting for.
+    pub fn fetch_leased_blob(&mut self, context: &Context, view: TransferView, blob: BlobRef) {
+        self.fetch_blob(context, view, blob);
+        // Without an offer, no other node of the region is importing a blob that has no record yet.
+        let max_distance = if self.is_offered(&blob.hash) { MAX_REPLICA_DISTANCE } else { 0 };
+        let Some(transfer) = self.transfers.get_mut(&blob.hash) else { return };
+        transfer.route.limit_distances(max_distance);
+        if max_distance == 0 && !std::mem::replace(&mut transfer.is_urgent, true) {
+            self.scheduler.set_deadline(transfer, transfer.deadline.saturating_sub(LEASE_PRIORITY));
+        }
+        // The write does not wait out the pause after a full disk.
+        if transfer.lacks_space {
+            transfer.suspended_until = context.now;
+            self.scheduler.enqueue(transfer);
+        }
+    }
+
+    /// No `Want` is needed: every neighbor has the offer before it has a chunk, and announces them all.
+    pub(super) fn fetch_offered_blob(
+        &mut self,
+        context: &Context,
+        view: TransferView,
+        blob: BlobRef,
+        offer: &Offer,
+    ) {
+        if self.is_fetch_needed(view, &blob) {
+            let route = Route::select_offer_importers(view.peers, offer, context.now);
+            let mut transfer = Transfer::new(blob, route, context.now);
+            transfer.is_sealed = offer.state != OfferState::Uploading;
+            self.scheduler.enqueue(&transfer);
+            self.transfers.insert(blob.hash, transfer);
+        }
+    }
+
+    /// Continues the transfer of an upload under its hash, unless that blob is already further along.
+    pub(super) fn rename_transfer(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        key: Hash,
+        hash: Hash,
+    ) {
+        if let Some(seeding) = self.seedings.remove(&key) {
+            self.seedings.insert(hash, seeding);
+        }
+        if self.unannounced.remove(&key) {
+            self.unannounced.insert(hash);
+        }
+        let Some(transfer) = self.transfers.get(&key) else { return };
+        let (phase, present_count) = (transfer.phase, transfer.present.len());
+        let other = self.transfers.get(&hash);
+        let is_redundant = view.blobs.is_held(&hash)
+            || other.is_some_and(|other| {
+                other.get_file().is_some_and(|file| view.blobs.is_being_repaired(file))
+                    || other.present.len() >= present_count
+            });
+        if is_redundant {
+            let file = self.remove_transfer(&key).and_then(|transfer| transfer.get_file());
+            return context
+                .emit_all(file.filter(|_| phase != Phase::Uploading).map(Effect::DeleteFile));
+        }
+        let replaced_file = self.remove_transfer(&hash).and_then(|other| other.get_file());
+        context.emit_all(replaced_file.map(Effect::DeleteFile));
+        let Some(mut transfer) = self.transfers.remove(&key) else { return };
+        self.scheduler.rename_transfer(&mut transfer, hash);
+        transfer.is_sealed = true;
+        context.emit_all(transfer.start_check());
+        self.transfers.insert(hash, transfer);
+    }
+
+    /// Creates a transfer for an existing file.
+    pub(super) fn insert_transfer(
+        &mut self,
+        now: Duration,
+        file: BlobFile,
+        phase: Phase,
+    ) -> &mut Transfer {
+        let mut transfer = Transfer::new(file.blob, Route::new(file.blob.size), now);
+        (transfer.file_id, transfer.phase) = (Some(file.file_id), phase);
+        self.transfers.entry(file.blob.hash).insert_entry(transfer).into_mut()
+    }
+
+    /// Continues a transfer that a restart has interrupted.
+    pub fn restore_file(&mut self, context: &mut Context, file: BlobFile) {
+        self.insert_transfer(context.now, file, Phase::Verifying);
+        context.emit(Effect::ScanFile(file));
+    }
+
+    /// Takes over a file that was held. It is presumed complete until it is scanned.
+    pub fn start_repair(&mut self, now: Duration, file: BlobFile) {
+        let transfer = self.insert_transfer(now, file, Phase::Receiving);
+        (transfer.was_held, transfer.present) = (true, transfer.get_all_chunks());
+    }
+
+    /// Ends the transfer of a blob that is now held in `file`, and passes the blob on.
+    pub fn finish_transfer(&mut self, context: &mut Context, view: TransferView, file: BlobFile) {
+        let Some(transfer) = self.remove_transfer(&file.blob.hash) else { return };
+        for (index, peers) in transfer.waiting_peers {
+            for (link, requested_hash) in peers {
+                context.emit(Effect::SendChunk { link, file, index, requested_hash });
+            }
+        }
+        let complete = transfer
+            .holders
+            .iter()
+            .filter(|(_, availability)| **availability == Availability::Complete);
+        let complete_links: Vec<_> = complete.map(|(link, _)| *link).collect();
+        self.announce_blob(context, view, file.blob.hash, &complete_links);
+    }
+
+    /// Stops fetching and seeding the blob. Returns its partial file, which the caller deletes.
+    pub fn cancel_transfer(&mut self, hash: &Hash) -> Option<BlobFile> {
+        self.seedings.remove(hash);
+        self.remove_transfer(hash)?.get_file()
+    }
+
+    /// Continues with only `valid_chunks` present, or with a new file if that is `None`.
+    pub(super) fn restart_transfer(
+        &mut self,
+        context: &mut Context,
+        hash: Hash,
+        valid_chunks: Option<ChunkSet>,
+    ) {
+        let Some(transfer) = self.transfers.get_mut(&hash) else { return };
+        transfer.phase = Phase::Receiving;
+        if valid_chunks.is_none() {
+            context.emit_all(transfer.get_file().map(Effect::DeleteFile));
+            transfer.file_id = None;
+            transfer.was_held = false;
+            transfer.phase = Phase::Unallocated;
+        }
+        transfer.present = valid_chunks.unwrap_or_default();
+        self.scheduler.enqueue(transfer);
+        self.scheduler.new_wants.push(hash);
+    }
+
+    pub(super) fn delay_transfer(&mut self, context: &Context, hash: Hash) {
+        if let Some(transfer) = self.transfers.get_mut(&hash) {
+            transfer.suspended_until = context.now + SUSPENSION;
+            transfer.has_failed = true;
+        }
+    }
+
+    pub(super) fn remove_transfer(&mut self, hash: &Hash) -> Option<Transfer> {
+        let transfer = self.transfers.remove(hash)?;
+        self.scheduler.remove_transfer(&transfer);
+        Some(transfer)
+    }
+
+    /// Asks again about blobs without a useful holder, and returns whom to dial if the neighbors
+    /// do not have one.
+    pub fn retry_idle_transfers(&mut self, context: &mut Context) -> Option<MemberFilter> {
+        let (now, scheduler) = (context.now, &mut self.scheduler);
+        let mut rescans = Vec::new();
+        let mut needs_new_peer = false;
+        for transfer in
+            self.transfers.values_mut().filter(|transfer| transfer.phase != Phase::Uploading)
+        {
+            if transfer.has_failed && now >= transfer.suspended_until {
+                scheduler.enqueue(transfer);
+            }
+            if now >= transfer.next_retry && (transfer.has_failed || !scheduler.is_queued(transfer))
+            {
+                transfer.retry_delay = (transfer.retry_delay * 2).min(MAX_RETRY_DELAY);
+                transfer.next_retry = now + transfer.retry_delay;
+                scheduler.new_wants.push(transfer.blob.hash);
+                needs_new_peer |=
+                    now > transfer.last_progress + STALL_TIMEOUT && transfer.holders.is_empty();
+                // The read error that ended its verification may have been transient.
+                if transfer.was_held {
+                    rescans.push(transfer.blob.hash);
+                }
+            }
+        }
+        rescans.into_iter().for_each(|hash| self.scan_transfer(context, &hash));
+        needs_new_peer.then_some(MemberFilter::Live)
+    }
+
+    /// Must be called only after the catch-up.
+    pub fn report_unavailable_blobs(&mut self, now: Duration, blobs: &Blobs, pools: &Pools) {
+        let transfers = self.transfers.iter().filter(|(hash, transfer)| {
+            !transfer.is_unavailable
+                && self.is_idle(blobs, now, hash, UNAVAILABLE_TIMEOUT)
+                && pools.is_referenced(hash)
+        });
+        for hash in transfers.map(|(hash, _)| *hash).collect::<Vec<_>>() {
+            if !self.lacks_space_for_blob(&hash) {
+                tracing::error!(payload_hash = %hash, "no reachable node supplies a payload");
+            }
+            self.transfers.entry(hash).and_modify(|transfer| transfer.is_unavailable = true);
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! Moves blobs between nodes. Receivers pull chunks from the neighbors that have announced them.
+//!
+//! A blob that the node needs and does not hold has a transfer, until it is verified.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `demand`, `offer` | Why a transfer starts: a record, or an upload elsewhere |
+//! | `state`, `lifecycle`, `files`, `space` | One transfer, and its file |
+//! | `exchange`, `seeding` | Announcing and serving chunks |
+//! | `route`, `selection`, `scheduler` | Which chunk to request from whom |
+
+mod demand;
+mod exchange;
+mod files;
+mod lifecycle;
+mod offer;
+mod route;
+mod scheduler;
+mod seeding;
+mod selection;
+mod space;
+mod state;
+#[cfg(test)]
+mod tests;
+mod tuning;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use mergemesh_types::{BlobFile, BlobRef, Hash, count_chunks};
+
+pub(crate) use self::files::{TransferOutput, has_every_chunk};
+pub use self::tuning::{MAX_SPACE_WAIT, UNAVAILABLE_TIMEOUT};
+use self::{
+    offer::Offers,
+    scheduler::Scheduler,
+    seeding::Seeding,
+    state::{Phase, Transfer},
+};
+use crate::{
+    blobs::Blobs,
+    context::Context,
+    peers::{Links, Peers},
+};
+
+#[derive(Default)]
+pub(crate) struct Transfers {
+    transfers: BTreeMap<Hash, Transfer>,
+    scheduler: Scheduler,
+    offers: Offers,
+    seedings: BTreeMap<Hash, Seeding>,
+    /// Transfers with chunks that peers in other regions have not been told of.
+    unannounced: BTreeSet<Hash>,
+    next_remote_announcement: Duration,
+}
+
+/// What transfers read.
+#[derive(Clone, Copy)]
+pub(crate) struct TransferView<'a> {
+    pub peers: &'a Peers,
+    pub links: &'a Links,
+    pub blobs: &'a Blobs,
+    pub is_caught_up: bool,
+}
+
+/// What other components may read.
+impl Transfers {
+    pub fn is_busy(&self) -> bool {
+        self.scheduler.is_busy() || !self.seedings.is_empty() || !self.unannounced.is_empty()
+    }
+
+    pub fn iter_hashes(&self) -> impl ExactSizeIterator<Item = Hash> {
+        self.transfers.keys().copied()
+    }
+
+    pub fn get_blob(&self, hash: &Hash) -> Option<BlobRef> {
+        self.transfers.get(hash).map(|transfer| transfer.blob)
+    }
+
+    pub fn get_partial_file(&self, hash: &Hash) -> Option<BlobFile> {
+        self.transfers.get(hash)?.get_file()
+    }
+
+    /// Returns whether any file of the blob exists, complete or not.
+    pub fn has_any_file(&self, blobs: &Blobs, hash: &Hash) -> bool {
+        blobs.is_held(hash) || self.get_partial_file(hash).is_some()
+    }
+
+    /// Returns the current description of a file that was named before its offer was sealed.
+    pub fn resolve_file(&self, mut file: BlobFile) -> BlobFile {
+        file.blob.hash = self.offers.resolve_key(file.blob.hash);
+        file
+    }
+
+    /// Returns how many chunks of `blob` this node has, given that it holds or fetches it.
+    pub fn count_present_chunks(&self, blob: &BlobRef) -> u64 {
+        let transfer = self.transfers.get(&blob.hash);
+        transfer.map_or(count_chunks(blob.size).into(), |transfer| transfer.present.len())
+    }
+
+    pub fn get_last_progress(&self, hash: &Hash) -> Option<Duration> {
+        self.transfers.get(hash).map(|transfer| transfer.last_progress)
+    }
+
+    /// Returns whether a peer has announced a chunk of the blob that this node lacks.
+    pub fn has_holder(&self, hash: &Hash) -> bool {
+        self.transfers.get(hash).is_some_and(|transfer| {
+            let missing = transfer.get_all_chunks() - &transfer.present;
+            transfer.holders.values().any(|holder| !holder.select_chunks(&missing).is_empty())
+        })
+    }
+
+    /// Returns whether no peer has supplied a chunk of the blob for `timeout`, and none is about to.
+    /// The time before the catch-up does not count: a resumed transfer may have had no peer to ask.
+    pub fn is_idle(&self, blobs: &Blobs, now: Duration, hash: &Hash, timeout: Duration) -> bool {
+        let Some(transfer) = self.transfers.get(hash) else { return !blobs.is_held(hash) };
+        let has_usable_holder = self.scheduler.is_queued(transfer) && !transfer.has_failed;
+        now > transfer.last_progress.max(blobs.get_recovery_start()) + timeout
+            && !has_usable_holder
+            && transfer.phase != Phase::Verifying
+    }
+
+    /// Returns whether the blob is needed, and no node has supplied it for [`UNAVAILABLE_TIMEOUT`].
+    pub fn is_unavailable(&self, blobs: &Blobs, hash: &Hash) -> bool {
+        match self.transfers.get(hash) {
+            Some(transfer) => transfer.is_unavailable,
+            // A record may name a blob above the size limit, which is never fetched.
+            None => !blobs.is_held(hash),
+        }
+    }
+
+    pub fn iter_unavailable(&self) -> impl Iterator<Item = Hash> {
+        self.transfers.iter().filter(|(_, transfer)| transfer.is_unavailable).map(|(hash, _)| *hash)
+    }
+}
+
+impl Transfers {
+    fn get_transfer(&mut self, file: BlobFile) -> Option<&mut Transfer> {
+        self.transfers.get_mut(&file.blob.hash).filter(|transfer| transfer.get_file() == Some(file))
+    }
+
+    pub fn tick(&mut self, context: &mut Context, view: TransferView) {
+        self.hedge_chunk_requests(context, view);
+        self.flush_announcements(context, view);
+        for hash in self.seedings.keys().copied().collect::<Vec<_>>() {
+            self.advance_seeding(context, view, hash, &[]);
+        }
+    }
+}

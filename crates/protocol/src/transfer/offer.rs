@@ -1,0 +1,294 @@
+//! Offers let a payload spread while it is uploaded and committed, so that the fleet holds it by the
+//! time its record arrives.
+//!
+//! An upload's hash is unknown until its end, so it first spreads under a random key. Sealing the
+//! offer renames every transfer of it. An offer only protects bytes from deletion for a while:
+//! without a record they are never merged, listed or served.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use mergemesh_types::{BlobFile, BlobRef, Hash};
+use rand::RngExt;
+
+use super::{
+    TransferView, Transfers,
+    state::Phase,
+    tuning::{
+        MAX_OFFERS, MAX_UNSEALED_OFFERS, MIN_OFFER_SIZE, OFFER_RENEWAL_INTERVAL, OFFER_TIMEOUT,
+        RECENT_FINGERPRINT_COUNT,
+    },
+};
+use crate::{
+    LinkId, Message,
+    context::Context,
+    wire::{Offer, OfferState, ReplicaKeys},
+};
+
+#[derive(Default)]
+pub(super) struct Offers {
+    entries: BTreeMap<Hash, Entry>,
+    /// The blobs that offers protect, with the key of the latest offer of each.
+    protected: BTreeMap<Hash, Hash>,
+    /// The offers of this node whose upload or write is in progress, which it renews.
+    own_keys: Vec<Hash>,
+    unsealed_count: usize,
+    recent_fingerprints: VecDeque<u64>,
+}
+
+struct Entry {
+    offer: Offer,
+    /// The blob's hash once it is known. Late messages still use the key.
+    sealed_hash: Option<Hash>,
+    updated_at: Duration,
+}
+
+impl Offers {
+    /// Returns the current name of a blob that a peer or the driver called `key`.
+    pub fn resolve_key(&self, key: Hash) -> Hash {
+        self.entries.get(&key).and_then(|entry| entry.sealed_hash).unwrap_or(key)
+    }
+}
+
+impl Transfers {
+    pub fn is_offered(&self, hash: &Hash) -> bool {
+        self.offers.protected.contains_key(hash)
+    }
+
+    /// Returns whether the latest offer of the blob names the member as a replica.
+    pub fn is_intended_replica(&self, hash: &Hash, member_key: u64) -> bool {
+        let Offers { protected, entries, .. } = &self.offers;
+        let entry = protected.get(hash).and_then(|key| entries.get(key));
+        entry.is_some_and(|entry| entry.offer.replica_keys.contains(&Some(member_key)))
+    }
+
+    /// Ends the protection of a blob whose record has arrived, so that a retraction stops it.
+    pub fn end_offer_protection(&mut self, hash: &Hash) {
+        self.offers.protected.remove(hash);
+    }
+
+    /// Offers an upload at its first chunk.
+    pub fn handle_upload_started(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        file: BlobFile,
+        fingerprint: u64,
+        select_replicas: impl FnOnce(&mut Context) -> ReplicaKeys,
+    ) {
+        // A retry of bytes that the fleet already has must not spread them again.
+        let should_offer = file.blob.size >= MIN_OFFER_SIZE
+            && self.offers.unsealed_count < MAX_UNSEALED_OFFERS
+            && !self.offers.recent_fingerprints.contains(&fingerprint);
+        if should_offer {
+            self.insert_transfer(context.now, file, Phase::Uploading);
+            self.start_seeding(context, view, file.blob);
+            let replica_keys = select_replicas(context);
+            self.start_own_offer(
+                context,
+                view,
+                file.blob,
+                fingerprint,
+                replica_keys,
+                OfferState::Uploading,
+            );
+        }
+    }
+
+    fn start_own_offer(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        blob: BlobRef,
+        fingerprint: u64,
+        replica_keys: ReplicaKeys,
+        state: OfferState,
+    ) {
+        let region = view.peers.get_identity().region.clone();
+        let offer = Offer {
+            key: blob.hash,
+            size: blob.size,
+            fingerprint,
+            region,
+            replica_keys,
+            sequence: 0,
+            state,
+        };
+        self.handle_offer(context, view, LinkId::LOCAL, offer);
+    }
+
+    pub fn handle_upload_progress(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        key: Hash,
+        indexes: &[u32],
+    ) {
+        if let Some(transfer) = self.transfers.get_mut(&key) {
+            transfer.present.extend(indexes);
+            self.announce_chunks(context, view, key, indexes);
+        }
+    }
+
+    /// Offers a complete upload that was not offered while it arrived.
+    pub fn offer_blob(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        blob: BlobRef,
+        select_replicas: impl FnOnce(&mut Context) -> ReplicaKeys,
+    ) {
+        if blob.size >= MIN_OFFER_SIZE && !self.is_offered(&blob.hash) {
+            let key = Hash(context.rng.random());
+            let replica_keys = select_replicas(context);
+            self.start_own_offer(
+                context,
+                view,
+                BlobRef { hash: key, ..blob },
+                0,
+                replica_keys,
+                OfferState::Sealed(blob.hash),
+            );
+            self.start_seeding(context, view, blob);
+        }
+    }
+
+    pub fn seal_own_offer(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        key: Hash,
+        hash: Hash,
+    ) {
+        self.update_own_offer(context, view, key, OfferState::Sealed(hash));
+    }
+
+    /// Returns the blob that the offer has protected until now.
+    pub fn withdraw_own_offer(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        key: Hash,
+    ) -> Option<Hash> {
+        self.update_own_offer(context, view, key, OfferState::Withdrawn)
+    }
+
+    fn update_own_offer(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        key: Hash,
+        state: OfferState,
+    ) -> Option<Hash> {
+        let offer = &self.offers.entries.get(&key)?.offer;
+        let offer = Offer { sequence: offer.sequence.saturating_add(1), state, ..offer.clone() };
+        self.handle_offer(context, view, LinkId::LOCAL, offer)
+    }
+
+    /// Stops renewing the offers of a blob whose write has ended, and returns their keys.
+    pub fn finish_own_offers(&mut self, hash: Hash) -> Vec<Hash> {
+        let Offers { own_keys, entries, .. } = &mut self.offers;
+        let is_finished = |key: &mut Hash| {
+            entries.get(key).is_none_or(|entry| entry.sealed_hash.unwrap_or(*key) == hash)
+        };
+        own_keys.extract_if(.., is_finished).collect()
+    }
+
+    /// Returns the blob whose protection has ended, if the offer is withdrawn.
+    pub fn handle_offer(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        source: LinkId,
+        offer: Offer,
+    ) -> Option<Hash> {
+        let (key, offers) = (offer.key, &mut self.offers);
+        let previous = offers.entries.get(&key);
+        let previous_state = previous.map(|entry| entry.offer.state);
+        let is_accepted = match previous {
+            Some(entry) => offer.sequence > entry.offer.sequence,
+            None => source == LinkId::LOCAL || offers.entries.len() < MAX_OFFERS,
+        };
+        if !is_accepted {
+            return None;
+        }
+        tracing::debug!(?key, state = ?offer.state, is_own = source == LinkId::LOCAL, "offer");
+        let sealed_hash = match offer.state {
+            OfferState::Sealed(hash) => Some(hash),
+            _ => previous.and_then(|entry| entry.sealed_hash),
+        };
+        if previous.is_none() {
+            offers.recent_fingerprints.truncate(RECENT_FINGERPRINT_COUNT - 1);
+            offers.recent_fingerprints.push_front(offer.fingerprint);
+            offers.own_keys.extend((source == LinkId::LOCAL).then_some(key));
+        }
+        offers.unsealed_count += usize::from(offer.state == OfferState::Uploading);
+        offers.unsealed_count -= usize::from(previous_state == Some(OfferState::Uploading));
+        offers
+            .entries
+            .insert(key, Entry { offer: offer.clone(), sealed_hash, updated_at: context.now });
+        // Forwarded first, so that peers know the key before they hear of its chunks.
+        view.links.broadcast(context, source, &Message::Offer(offer.clone()));
+        match offer.state {
+            _ if previous_state == Some(offer.state) => {}
+            OfferState::Uploading if self.offers.unsealed_count > MAX_UNSEALED_OFFERS => {}
+            OfferState::Uploading => self.accept_offer(context, view, key, &offer),
+            OfferState::Sealed(hash) => {
+                self.offers.protected.remove(&key);
+                self.rename_transfer(context, view, key, hash);
+                self.accept_offer(context, view, hash, &offer);
+            }
+            OfferState::Withdrawn => {
+                return self.release_offered_blob(key, sealed_hash.unwrap_or(key));
+            }
+        }
+        None
+    }
+
+    fn accept_offer(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        hash: Hash,
+        offer: &Offer,
+    ) {
+        self.offers.protected.insert(hash, offer.key);
+        if view.is_caught_up {
+            self.fetch_offered_blob(context, view, BlobRef { hash, size: offer.size }, offer);
+        }
+    }
+
+    /// Ends the protection of the blob, if the offer with `key` gives it. Returns its hash if so.
+    fn release_offered_blob(&mut self, key: Hash, hash: Hash) -> Option<Hash> {
+        let is_protected = self.offers.protected.get(&hash) == Some(&key);
+        is_protected.then(|| self.offers.protected.remove(&hash)).map(|_| hash)
+    }
+
+    /// Returns the blobs whose protection has ended.
+    pub fn renew_and_expire_offers(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+    ) -> Vec<Hash> {
+        let now = context.now;
+        for key in self.offers.own_keys.clone() {
+            let entry = self.offers.entries.get(&key);
+            if let Some(entry) =
+                entry.filter(|entry| now > entry.updated_at + OFFER_RENEWAL_INTERVAL)
+            {
+                self.update_own_offer(context, view, key, entry.offer.state);
+            }
+        }
+        let entries = &mut self.offers.entries;
+        let expired: Vec<_> =
+            entries.extract_if(.., |_, entry| now > entry.updated_at + OFFER_TIMEOUT).collect();
+        let mut released = Vec::new();
+        for (key, entry) in expired {
+            self.offers.unsealed_count -= usize::from(entry.offer.state == OfferState::Uploading);
+            released.extend(self.release_offered_blob(key, entry.sealed_hash.unwrap_or(key)));
+        }
+        released
+    }
+}

@@ -1,0 +1,124 @@
+//! Decides which node imports which chunk into its region, so that a payload enters about once.
+//!
+//! Chunks are dealt into stripes, and each stripe has one importer among the region's members, so
+//! many connections share the long path. The importers depend on the source region and not on the
+//! payload, because a TCP connection that has carried no data takes several round trips to speed up.
+//!
+//! The members that follow an importer on the ring of keys are its backups. Each starts importing when the
+//! stripe has been blocked for a time that grows with its distance. Views of the membership that
+//! differ cost time or bytes, and nothing else.
+
+use std::time::Duration;
+
+use mergemesh_types::count_chunks;
+
+use super::tuning::{BACKUP_DELAY, FAR_BACKUP_DISTANCE, STRIPE_COUNT};
+use crate::{
+    LinkId,
+    peers::Peers,
+    wire::{Offer, hash_address},
+};
+
+pub(super) fn get_stripe_index(chunk_index: u32) -> usize {
+    chunk_index as usize % STRIPE_COUNT
+}
+
+pub(super) struct Route {
+    /// Only the stripes that have a chunk.
+    pub stripes: Vec<Stripe>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Stripe {
+    /// How many members this node comes after the stripe's importer; 0 if it imports the stripe.
+    pub distance: u32,
+    /// The peer that is asked for the stripe's chunks before it has them, which saves a round trip.
+    pub upstream: Option<LinkId>,
+    /// Whether this node imports the stripe as a backup, until it sees that another node does.
+    pub is_taken_over: bool,
+    /// The chunks below this index have been requested from `upstream`.
+    pub next_index: u32,
+    /// Since when only peers that this node must not ask have had a chunk that it needs.
+    pub blocked_since: Option<Duration>,
+}
+
+impl Stripe {
+    /// Returns whether the stripe's chunks may be requested from a holder without waiting.
+    pub fn is_open(&self, is_remote_region: bool) -> bool {
+        self.upstream.is_none() && (!is_remote_region || self.distance == 0 || self.is_taken_over)
+    }
+
+    /// Notes that the stripe is blocked, and returns whether it has been for too long.
+    ///
+    /// Until `busy_until`, chunks were arriving, so the stripe was probably queued behind them. That
+    /// time counts only for a near backup whose predecessor has been silent since `silent_since`.
+    pub fn check_overdue(
+        &mut self,
+        now: Duration,
+        busy_until: Duration,
+        silent_since: Duration,
+        round_trip: Duration,
+    ) -> bool {
+        let (since, delay_count) = match self.distance {
+            0 => (busy_until, 1),
+            1..FAR_BACKUP_DISTANCE => (busy_until.min(silent_since), self.distance),
+            _ => (busy_until, self.distance.ilog2() + 2),
+        };
+        let since = since.max(*self.blocked_since.get_or_insert(now));
+        now > since + (BACKUP_DELAY + round_trip * 3 / 2) * delay_count
+    }
+}
+
+impl Route {
+    /// Returns a route on which this node imports every stripe of a blob of `size` bytes.
+    pub fn new(size: u64) -> Self {
+        let indexes = (0..count_chunks(size)).take(STRIPE_COUNT);
+        Self {
+            stripes: indexes.map(|next_index| Stripe { next_index, ..Stripe::default() }).collect(),
+        }
+    }
+
+    pub fn get_stripe(&mut self, chunk_index: u32) -> Option<&mut Stripe> {
+        self.stripes.get_mut(get_stripe_index(chunk_index))
+    }
+    pub fn has_upstream(&self) -> bool {
+        self.stripes.iter().any(|stripe| stripe.upstream.is_some())
+    }
+
+    pub fn limit_distances(&mut self, max_distance: u32) {
+        self.stripes
+            .iter_mut()
+            .for_each(|stripe| stripe.distance = stripe.distance.min(max_distance));
+    }
+    /// `key` selects the importers, and must be the same on every node that fetches the blob.
+    pub fn select_importers(peers: &Peers, key: u64, size: u64) -> Self {
+        let mut route = Self::new(size);
+        for (index, stripe) in (0..).zip(&mut route.stripes) {
+            let point = key.wrapping_add(u64::MAX / STRIPE_COUNT as u64 * index);
+            stripe.distance = peers.count_predecessors(point) as u32;
+        }
+        route
+    }
+
+    pub fn select_offer_importers(peers: &Peers, offer: &Offer, now: Duration) -> Self {
+        let mut route = Self::select_importers(peers, hash_address(&offer.region), offer.size);
+        let source_links = peers.get_links().iter().filter(|(_, link)| {
+            link.is_remote_region()
+                && link.is_peer_caught_up()
+                && link.get_peer().region == offer.region
+        });
+        // The link that this node dialed is its overlay link, which is the one that has been used.
+        let source_link = source_links
+            .max_by_key(|(_, link)| (!link.is_quiet(now), link.is_dialer()))
+            .map(|(id, _)| *id);
+        let is_own_region = offer.region == peers.get_identity().region;
+        for stripe in &mut route.stripes {
+            if is_own_region {
+                stripe.distance += FAR_BACKUP_DISTANCE;
+            } else if stripe.distance == 0 {
+                stripe.upstream = source_link;
+            }
+        }
+        route
+    }
+}

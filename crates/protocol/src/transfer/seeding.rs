@@ -1,0 +1,134 @@
+//! The node that received an upload tells only one neighbor of each chunk, and the neighbors pass the
+//! chunks on. If it told all of them, each would fetch the same chunks from it, and its uplink would
+//! carry the payload several times before the region had one copy.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use mergemesh_types::{BlobRef, Hash, count_chunks};
+
+use super::{
+    TransferView, Transfers,
+    tuning::{
+        BUSY_CONFIRMATION_TIMEOUT, CONFIRMATION_TIMEOUT, MAX_UNCONFIRMED_CHUNKS,
+        MIN_SEEDED_CHUNK_COUNT,
+    },
+};
+use crate::{ChunkSet, LinkId, Message, context::Context, wire::Availability};
+
+pub(super) struct Seeding {
+    /// The chunks that this node has and that no neighbor has or was told of.
+    unassigned: ChunkSet,
+    /// The chunks that no neighbor has confirmed.
+    unconfirmed: ChunkSet,
+    neighbors: BTreeMap<LinkId, Neighbor>,
+}
+
+#[derive(Default)]
+struct Neighbor {
+    assigned: ChunkSet,
+    assigned_count: u32,
+    last_progress: Duration,
+}
+
+impl Seeding {
+    /// Returns whether chunks are waiting for this node's uplink.
+    pub fn has_backlog(&self) -> bool {
+        !self.unassigned.is_empty()
+    }
+}
+
+impl Transfers {
+    pub(super) fn start_seeding(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        blob: BlobRef,
+    ) {
+        let local_links = view
+            .links
+            .iter()
+            .filter(|(_, link)| !link.is_remote_region() && link.is_peer_caught_up());
+        let neighbors: BTreeMap<_, _> =
+            local_links.map(|(id, _)| (*id, Neighbor::default())).collect();
+        if neighbors.len() > 1 && count_chunks(blob.size) >= MIN_SEEDED_CHUNK_COUNT {
+            let unconfirmed: ChunkSet = (0..count_chunks(blob.size)).collect();
+            let unassigned =
+                if view.blobs.is_held(&blob.hash) { unconfirmed.clone() } else { ChunkSet::new() };
+            self.seedings.insert(blob.hash, Seeding { unassigned, unconfirmed, neighbors });
+        }
+        self.advance_seeding(context, view, blob.hash, &[]);
+        self.announce_blob(context, view, blob.hash, &[]);
+    }
+
+    /// Assigns chunks to neighbors, after adding `new_indexes` to those that this node has.
+    pub(super) fn advance_seeding(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        hash: Hash,
+        new_indexes: &[u32],
+    ) {
+        let Some(mut seeding) = self.seedings.remove(&hash) else { return };
+        let now = context.now;
+        seeding.unassigned.extend(new_indexes);
+        let is_any_idle = seeding.neighbors.values().any(|neighbor| neighbor.assigned.is_empty());
+        let timeout = if is_any_idle { CONFIRMATION_TIMEOUT } else { BUSY_CONFIRMATION_TIMEOUT };
+        let failed = seeding.neighbors.extract_if(.., |link, neighbor| {
+            let is_late = !neighbor.assigned.is_empty() && now > neighbor.last_progress + timeout;
+            is_late || !view.links.is_open(*link)
+        });
+        failed.for_each(|(_, neighbor)| seeding.unassigned |= neighbor.assigned);
+        if seeding.unconfirmed.is_empty() || seeding.neighbors.is_empty() {
+            return self.broadcast_availability(context, view, hash, |_, is_remote_region| {
+                !is_remote_region
+            });
+        }
+        let mut assignments: BTreeMap<LinkId, Vec<u32>> = BTreeMap::new();
+        while let Some(index) = seeding.unassigned.min()
+            && let Some((link, neighbor)) = (seeding.neighbors.iter_mut())
+                .filter(|(_, neighbor)| neighbor.assigned.len() < MAX_UNCONFIRMED_CHUNKS)
+                .min_by_key(|(_, neighbor)| (neighbor.assigned.len(), neighbor.assigned_count))
+        {
+            if neighbor.assigned.is_empty() {
+                neighbor.last_progress = now;
+            }
+            seeding.unassigned.remove(index);
+            neighbor.assigned.insert(index);
+            neighbor.assigned_count += 1;
+            assignments.entry(*link).or_default().push(index);
+        }
+        for (link, indexes) in assignments {
+            view.links.send(
+                context,
+                link,
+                Message::HaveChunks { blob_hash: hash, indexes, is_seed: true },
+            );
+        }
+        self.seedings.insert(hash, seeding);
+    }
+
+    pub(super) fn confirm_seeded_chunks(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        hash: Hash,
+        availability: &Availability,
+    ) {
+        let Some(seeding) = self.seedings.get_mut(&hash) else { return };
+        let confirmed = match availability {
+            Availability::Complete => &seeding.unconfirmed.clone(),
+            Availability::Partial(chunks) => chunks,
+        };
+        seeding.unconfirmed -= confirmed;
+        seeding.unassigned -= confirmed;
+        for neighbor in seeding
+            .neighbors
+            .values_mut()
+            .filter(|neighbor| !neighbor.assigned.is_disjoint(confirmed))
+        {
+            neighbor.assigned -= confirmed;
+            neighbor.last_progress = context.now;
+        }
+        self.advance_seeding(context, view, hash, &[]);
+    }
+}

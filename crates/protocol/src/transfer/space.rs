@@ -1,0 +1,104 @@
+//! Which blob gets a full disk's next free space.
+//!
+//! Concurrent writes may each hold space on some of their replicas, and none on all three. Every
+//! node ranks them alike, by hash: a write waits for space that a lower-ranked one holds, and
+//! otherwise fails, which frees its space elsewhere. New uploads take no space while a write waits.
+//! So at least one write completes.
+
+use std::time::Duration;
+
+use mergemesh_crdt::Pools;
+use mergemesh_types::{BlobFile, Hash};
+
+use super::{
+    Transfers,
+    state::Phase,
+    tuning::{MAX_SPACE_WAIT, MIN_SPACE_WAIT, SUSPENSION},
+};
+use crate::{blobs::Blobs, context::Context};
+
+/// The smallest blob that has recently found the disk full.
+#[derive(Default)]
+pub(super) struct Shortage {
+    size: u64,
+    expiry: Duration,
+}
+
+impl Shortage {
+    fn includes_size(&self, size: u64, now: Duration) -> bool {
+        now < self.expiry && size >= self.size
+    }
+}
+
+impl Transfers {
+    pub fn lacks_space_for_blob(&self, hash: &Hash) -> bool {
+        self.transfers.get(hash).is_some_and(|transfer| transfer.lacks_space)
+    }
+
+    /// Returns how long a write may wait for the space of the blob `hash`. `other_hashes` are the
+    /// blobs that are leased or may be deleted soon.
+    pub fn get_space_timeout(
+        &self,
+        blobs: &Blobs,
+        pools: &Pools,
+        hash: &Hash,
+        other_hashes: impl Iterator<Item = Hash>,
+        is_leased: impl Fn(&Hash) -> bool,
+    ) -> Duration {
+        let is_unsealed = |other: &Hash| {
+            self.transfers
+                .get(other)
+                .is_some_and(|transfer| !transfer.is_sealed || transfer.phase == Phase::Uploading)
+        };
+        // A blob without a record frees its space if it is unneeded, or ranks below `hash`.
+        let expects_space = self.iter_hashes().chain(other_hashes).any(|other| {
+            let is_unneeded = || !is_leased(&other) && !self.is_offered(&other);
+            self.has_any_file(blobs, &other)
+                && !pools.is_referenced(&other)
+                && (other > *hash || is_unsealed(&other) || is_unneeded())
+        });
+        if expects_space { MAX_SPACE_WAIT } else { MIN_SPACE_WAIT }
+    }
+
+    /// Returns the blob's hash, if `file` belongs to a transfer.
+    pub fn handle_no_space_for_file(
+        &mut self,
+        context: &mut Context,
+        file: BlobFile,
+    ) -> Option<Hash> {
+        let file = self.resolve_file(file);
+        let hash = file.blob.hash;
+        self.get_transfer(file)?;
+        self.restart_transfer(context, hash, None);
+        self.delay_transfer_without_space(context, hash);
+        let shortage = &mut self.scheduler.shortage;
+        if !shortage.includes_size(file.blob.size, context.now) {
+            *shortage = Shortage { size: file.blob.size, expiry: context.now + SUSPENSION };
+        }
+        Some(hash)
+    }
+
+    fn delay_transfer_without_space(&mut self, context: &mut Context, hash: Hash) {
+        self.delay_transfer(context, hash);
+        self.transfers.entry(hash).and_modify(|transfer| transfer.lacks_space = true);
+    }
+
+    /// One attempt stands for all blobs that are at least as large. With thousands of missing blobs,
+    /// attempts would otherwise keep the disk busy, and most would never get their turn to fail.
+    pub(super) fn delay_transfer_during_shortage(
+        &mut self,
+        context: &mut Context,
+        hash: Hash,
+        is_leased: impl Fn(&Hash) -> bool,
+    ) {
+        let is_affected = self.transfers.get(&hash).is_some_and(|transfer| {
+            transfer.phase == Phase::Unallocated
+                && context.now >= transfer.suspended_until
+                && !transfer.holders.is_empty()
+                && self.scheduler.shortage.includes_size(transfer.blob.size, context.now)
+        });
+        if is_affected && !is_leased(&hash) {
+            self.delay_transfer_without_space(context, hash);
+        }
+    }
+}

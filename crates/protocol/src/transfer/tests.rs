@@ -1,0 +1,210 @@
+use mergemesh_types::{BlobFile, BlobRef, Hash};
+
+use super::{
+    TransferView, Transfers,
+    files::TransferOutput,
+    tuning::{MIN_REQUEST_TIMEOUT, UNAVAILABLE_TIMEOUT},
+};
+use crate::{
+    Effect, LinkId, Message,
+    blobs::Blobs,
+    context::Context,
+    peers::{MemberFilter, Peers},
+    test_support::{
+        FIRST_REMOTE_INDEX, advance_time, create_blobs, create_context, create_file,
+        create_identity, create_peers, create_pool_record, create_records, take_effects,
+        take_messages,
+    },
+    wire::{Availability, Offer, OfferState},
+};
+
+fn create_view<'a>(peers: &'a Peers, blobs: &'a Blobs) -> TransferView<'a> {
+    TransferView { peers, links: peers.get_links(), blobs, is_caught_up: true }
+}
+
+/// Creates the file of the only transfer, and returns it.
+fn create_partial_file(
+    transfers: &mut Transfers,
+    context: &mut Context,
+    view: TransferView,
+) -> BlobFile {
+    transfers.schedule_transfers(context, view, |_| false);
+    let Some(Effect::CreateFile(file)) = take_effects(context).pop() else {
+        panic!("no file was created")
+    };
+    transfers.handle_file_created(context, file);
+    file
+}
+
+fn start_fetch(
+    context: &mut Context,
+    view: TransferView,
+    blob: BlobRef,
+    holders: &[u64],
+) -> (Transfers, BlobFile) {
+    let mut transfers = Transfers::default();
+    transfers.fetch_blob(context, view, blob);
+    for &link in holders {
+        transfers.handle_have(
+            context,
+            view,
+            LinkId(link),
+            vec![(blob.hash, Availability::Complete)],
+        );
+    }
+    let file = create_partial_file(&mut transfers, context, view);
+    (transfers, file)
+}
+
+/// Returns (link number, chunk index) of each request of one scheduling pass.
+fn take_requests(
+    transfers: &mut Transfers,
+    context: &mut Context,
+    view: TransferView,
+) -> Vec<(u64, u32)> {
+    transfers.schedule_transfers(context, view, |_| false);
+    let mut requests = Vec::new();
+    for (link, message) in take_messages(context) {
+        if let Message::RequestChunks { indexes, .. } = message {
+            requests.extend(indexes.into_iter().map(|index| (link, index)));
+        }
+    }
+    requests.sort_unstable();
+    requests
+}
+
+#[test]
+fn requests_chunks_within_the_region_and_checks_the_file_after_the_last() {
+    let (context, peers, blobs) =
+        (&mut create_context(), create_peers(&[1, FIRST_REMOTE_INDEX]), create_blobs());
+    let view = create_view(&peers, &blobs);
+    let (mut transfers, file) =
+        start_fetch(context, view, create_file(1, 2).blob, &[1, FIRST_REMOTE_INDEX]);
+    assert_eq!(take_requests(&mut transfers, context, view), [(1, 0), (1, 1)]);
+    for index in [1, 0] {
+        assert_eq!(transfers.get_chunk_target(&file.blob.hash, index), Some(file));
+        transfers.handle_chunk_stored(context, view, LinkId(1), file, index);
+        assert_eq!(transfers.get_chunk_target(&file.blob.hash, index), None);
+    }
+    assert_effects!(context, [Effect::CheckFile(_)]);
+    assert_eq!(
+        transfers.handle_file_checked(context, file, true),
+        Some(TransferOutput::Complete(file))
+    );
+}
+
+#[test]
+fn a_late_or_corrupt_chunk_is_requested_from_another_holder() {
+    for is_corrupt in [false, true] {
+        let (context, peers, blobs) =
+            (&mut create_context(), create_peers(&[1, 2]), create_blobs());
+        let view = create_view(&peers, &blobs);
+        let (mut transfers, file) = start_fetch(context, view, create_file(1, 1).blob, &[1, 2]);
+        assert_eq!(take_requests(&mut transfers, context, view), [(1, 0)]);
+        if is_corrupt {
+            transfers.handle_chunk_corrupt(context, view, LinkId(1), file, 0);
+        } else {
+            context.now += 2 * MIN_REQUEST_TIMEOUT;
+            transfers.tick(context, view);
+        }
+        assert_eq!(take_requests(&mut transfers, context, view), [(2, 0)]);
+    }
+}
+
+#[test]
+fn a_repair_fetches_only_the_damaged_chunks() {
+    let (context, peers, blobs) = (&mut create_context(), create_peers(&[1]), create_blobs());
+    let (view, mut transfers, file) =
+        (create_view(&peers, &blobs), Transfers::default(), create_file(1, 3));
+    transfers.start_repair(context.now, file);
+    assert_eq!(transfers.handle_file_scanned(context, file, Some([0, 2].into())), None);
+    transfers.handle_have(context, view, LinkId(1), vec![(file.blob.hash, Availability::Complete)]);
+    assert_eq!(take_requests(&mut transfers, context, view), [(1, 1)]);
+    assert_eq!(context.counters.corrupt_files, 1);
+}
+
+#[test]
+fn an_offered_upload_is_checked_under_its_hash_once_sealed_and_released_if_withdrawn() {
+    let (context, peers, blobs) = (&mut create_context(), create_peers(&[1]), create_blobs());
+    let (view, mut transfers, blob) =
+        (create_view(&peers, &blobs), Transfers::default(), create_file(1, 1).blob);
+    let create_offer = |sequence, state| Offer {
+        key: Hash([9; 32]),
+        size: blob.size,
+        fingerprint: 0,
+        region: create_identity(1).region,
+        replica_keys: [None; 2],
+        sequence,
+        state,
+    };
+    transfers.handle_offer(context, view, LinkId(1), create_offer(0, OfferState::Uploading));
+    let unsealed_file = create_partial_file(&mut transfers, context, view);
+    transfers.handle_chunk_stored(context, view, LinkId(1), unsealed_file, 0);
+    assert!(!take_effects(context).iter().any(|effect| matches!(effect, Effect::CheckFile(_))));
+
+    transfers.handle_offer(
+        context,
+        view,
+        LinkId(1),
+        create_offer(1, OfferState::Sealed(blob.hash)),
+    );
+    assert_effects!(context, [Effect::CheckFile(file)] if file == BlobFile { blob, ..unsealed_file });
+    assert_eq!(
+        transfers.handle_offer(context, view, LinkId(1), create_offer(1, OfferState::Withdrawn)),
+        None
+    );
+    assert_eq!(
+        transfers.handle_offer(context, view, LinkId(1), create_offer(2, OfferState::Withdrawn)),
+        Some(blob.hash)
+    );
+}
+
+#[test]
+fn the_entry_node_tells_only_one_neighbor_of_each_chunk() {
+    let (context, peers, mut blobs, file) =
+        (&mut create_context(), create_peers(&[1, 2]), create_blobs(), create_file(1, 4));
+    blobs.restore_file(file);
+    Transfers::default().offer_blob(context, create_view(&peers, &blobs), file.blob, |_| [None; 2]);
+    let mut messages = take_messages(context);
+    messages.retain(|(_, message)| !matches!(message, Message::Offer(_)));
+    let create_message =
+        |indexes| Message::HaveChunks { blob_hash: file.blob.hash, indexes, is_seed: true };
+    assert_eq!(messages, [(1, create_message(vec![0, 2])), (2, create_message(vec![1, 3]))]);
+}
+
+#[test]
+fn a_blob_that_no_neighbor_has_is_sought_elsewhere_and_then_unavailable() {
+    let (context, peers, blobs) = (&mut create_context(), create_peers(&[1]), create_blobs());
+    let (mut transfers, base) = (Transfers::default(), create_file(1, 1).blob);
+    let (pool_id, creation) = create_pool_record(base);
+    let records = create_records(&[creation]);
+    let pools = records.get_pools();
+    transfers.fetch_pool_blobs(
+        context,
+        create_view(&peers, &blobs),
+        pools.get_pool(&pool_id).unwrap(),
+    );
+    context.now = UNAVAILABLE_TIMEOUT;
+    assert_eq!(transfers.retry_idle_transfers(context), Some(MemberFilter::Live));
+    for expected in [false, true] {
+        transfers.report_unavailable_blobs(context.now, &blobs, pools);
+        assert_eq!(transfers.is_unavailable(&blobs, &base.hash), expected);
+        advance_time(context, 1);
+    }
+}
+
+#[test]
+fn a_full_disk_pauses_a_transfer_unless_a_write_waits_for_it() {
+    let (context, peers, blobs) = (&mut create_context(), create_peers(&[1]), create_blobs());
+    let view = create_view(&peers, &blobs);
+    let (mut transfers, file) = start_fetch(context, view, create_file(1, 1).blob, &[1]);
+    assert_eq!(transfers.handle_no_space_for_file(context, file), Some(file.blob.hash));
+    transfers.schedule_transfers(context, view, |_| false);
+    assert_effects!(
+        context,
+        [Effect::DeleteFile(_), Effect::Send { message: Message::Want(_), .. }]
+    );
+    transfers.fetch_leased_blob(context, view, file.blob);
+    transfers.schedule_transfers(context, view, |_| true);
+    assert_effects!(context, [Effect::CreateFile(_)]);
+}

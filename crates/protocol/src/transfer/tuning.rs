@@ -1,0 +1,122 @@
+//! The tuning constants of transfers.
+
+use std::time::Duration;
+
+// Retries and priorities
+
+/// Holders announce chunks unasked, so a repeated `Want` only repairs a lost message.
+pub const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Bounds how long a blob that a neighbor has regained stays missing.
+pub const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
+/// How long a transfer pauses after the disk refused it. Without it, a failing disk would be
+/// retried at every event.
+pub const SUSPENSION: Duration = Duration::from_secs(1);
+/// After this long without progress, a transfer looks for holders beyond the node's neighbors.
+/// Backup imports and hedged requests take less.
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A blob that no node has supplied for this long is unavailable, and versions omit it. It outlasts
+/// the restart of a holder and the repair of the overlay, and leaves 40 s of the 60 s to converge.
+pub const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Converts a blob's size into a delay of its deadline, so that small blobs overtake large ones.
+pub const NOMINAL_BYTES_PER_SECOND: f64 = 100e6;
+/// A blob that a write waits for is this much more urgent than others. It overtakes 200 MB of
+/// blobs, which are not starved either.
+pub const LEASE_PRIORITY: Duration = Duration::from_secs(2);
+/// A replica waits at most this many backup delays before it imports a chunk itself. A write must
+/// not wait for a chain of dead importers.
+pub const MAX_REPLICA_DISTANCE: u32 = 3;
+
+// Announcements
+
+/// Keeps a `Want` at 32 KB, and its `Have` small.
+pub const MAX_HASHES_PER_MESSAGE: usize = 1024;
+/// While more chunks are in flight, new ones are announced when this many wait, or at the next
+/// tick. That saves messages, and delays no last chunk.
+pub const ANNOUNCEMENT_BATCH_SIZE: usize = 4;
+/// Peers in other regions only need to know of chunks when an import has failed, so they are told
+/// at this interval instead of for each chunk.
+pub const REMOTE_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(150);
+
+// Offers
+
+/// A smaller payload arrives within a round trip of its record anyway.
+pub const MIN_OFFER_SIZE: u64 = 64 * 1024;
+/// Each renewal is flooded, so only a slow upload should need one.
+pub const OFFER_RENEWAL_INTERVAL: Duration = Duration::from_secs(4);
+/// Three renewal intervals, so that one lost renewal deletes nothing.
+pub const OFFER_TIMEOUT: Duration = Duration::from_secs(12);
+/// Bounds the memory for other nodes' offers. A blob beyond it spreads after its record.
+pub const MAX_OFFERS: usize = 8192;
+/// Bounds the disk space that slow uploads occupy on every node.
+pub const MAX_UNSEALED_OFFERS: usize = 16;
+/// Covers the uploads between a failed push and its retry, in a list that is still quick to search.
+pub const RECENT_FINGERPRINT_COUNT: usize = 1024;
+
+// Seeding
+
+/// How many chunks a neighbor may have been told of without confirming them. A faster neighbor thus
+/// gets more chunks.
+pub const MAX_UNCONFIRMED_CHUNKS: u64 = 2;
+/// A late neighbor's chunks go to an idle one after this long. The whole region waits for those
+/// chunks.
+pub const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(400);
+/// While no neighbor is idle, this node's uplink is the likely cause of a delay.
+pub const BUSY_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// With fewer chunks, the extra hop costs more than the copies on the uplink.
+pub const MIN_SEEDED_CHUNK_COUNT: u32 = 3;
+
+// Imports into a region
+
+/// A connection that has been idle sends only its initial congestion window in the first round
+/// trip, so a stripe should be short.
+pub const STRIPE_COUNT: usize = 32;
+/// How long the first backup waits, in addition to one and a half round trips. A shorter delay
+/// imports chunks twice on a busy path.
+pub const BACKUP_DELAY: Duration = Duration::from_millis(300);
+/// The delay grows linearly up to this distance, and logarithmically beyond it. A large region thus
+/// still imports soon after many of its members fail.
+pub const FAR_BACKUP_DISTANCE: u32 = 4;
+
+// Request windows
+
+/// Bounds the work of one scheduling pass, and the files being created at once.
+pub const MAX_ACTIVE_TRANSFERS: usize = 64;
+/// The bytes in flight from the whole region, in chunks. It keeps the link busy, and an urgent blob
+/// queues behind 6 MiB at most.
+pub const LOCAL_WINDOW: u64 = 24;
+/// The whole fleet waits for a node that is seeding, so it fetches less, and thus forwards less.
+pub const SEEDING_LOCAL_WINDOW: u64 = 1;
+/// In chunks. A neighbor's reading, sending and this node's writing can then overlap.
+pub const MIN_LOCAL_LINK_WINDOW: u64 = 4;
+/// A busy link gets a request only when this many chunks fit its window, which saves messages.
+pub const MIN_REFILL_COUNT: u64 = 3;
+/// In chunks. 8 MiB in flight gives about 40 MB/s over a 200 ms round trip.
+pub const REMOTE_LINK_WINDOW: u64 = 32;
+/// A backup importer requests little at once, since it stops when it sees the importer's chunks.
+pub const BACKUP_LINK_WINDOW: u64 = 4;
+/// How many chunks of a stripe may be requested from its upstream peer at once. The stripes
+/// together fill a long path.
+pub const UPSTREAM_WINDOW: u32 = 16;
+/// How many of a holder's first useful chunks are compared. It bounds the time to rank the chunks
+/// of a large blob.
+pub const CANDIDATE_COUNT: usize = 48;
+
+// Request timeouts
+
+/// What a request for a tiny chunk counts against a window. It bounds the requests in flight for
+/// small blobs.
+pub const MIN_REQUEST_COST: u64 = 32 * 1024;
+/// Exceeds the usual scheduling and disk delays of a holder, which should cause no duplicate.
+pub const MIN_REQUEST_TIMEOUT: Duration = Duration::from_millis(250);
+/// Reaches 16 s, in which a very slow link still delivers its window.
+pub const MAX_TIMEOUT_DOUBLINGS: u32 = 6;
+/// Bounds the timeout of a link that delivers nothing, since a partition inflates its latency.
+pub const MAX_SILENCE: Duration = Duration::from_secs(8);
+
+// A full disk
+
+/// Covers a short merge, which borrows space.
+pub const MIN_SPACE_WAIT: Duration = Duration::from_millis(500);
+/// Covers the failure of a lower-ranked write and the deletion of its file, and still leaves time
+/// to answer within 5 s.
+pub const MAX_SPACE_WAIT: Duration = Duration::from_secs(3);

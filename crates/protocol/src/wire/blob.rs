@@ -1,0 +1,64 @@
+//! How messages describe blobs.
+
+use std::sync::Arc;
+
+use mergemesh_types::{BlobRef, Hash};
+use serde::{Deserialize, Serialize};
+
+use crate::ChunkSet;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Availability {
+    Complete,
+    Partial(ChunkSet),
+}
+
+impl Availability {
+    pub fn contains(&self, index: u32) -> bool {
+        match self {
+            Self::Complete => true,
+            Self::Partial(chunks) => chunks.contains(index),
+        }
+    }
+
+    /// Returns those of `chunks` that are available.
+    pub fn select_chunks(&self, chunks: &ChunkSet) -> ChunkSet {
+        match self {
+            Self::Complete => chunks.clone(),
+            Self::Partial(available) => available & chunks,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeasedBlob {
+    pub blob: BlobRef,
+    /// Whether a copy that the replica already holds must be read back and verified again.
+    pub must_reverify: bool,
+}
+
+/// A payload that a client is writing. It is flooded, and a higher `sequence` replaces a lower.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    /// Random. It stands in for the blob's hash until the offer is sealed.
+    pub key: Hash,
+    pub size: u64,
+    /// A hash of the first chunk, by which a node recognizes a retry of this upload.
+    pub fingerprint: u64,
+    /// Where the upload arrives.
+    pub region: Arc<str>,
+    /// The member keys of the intended replicas, which start writeback early.
+    pub replica_keys: ReplicaKeys,
+    pub sequence: u32,
+    pub state: OfferState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OfferState {
+    Uploading,
+    Sealed(Hash),
+    Withdrawn,
+}
+
+/// The member keys of the two peers that a write would select.
+pub type ReplicaKeys = [Option<u64>; 2];

@@ -1,0 +1,48 @@
+//! How messages describe nodes.
+
+use std::sync::Arc;
+
+use mergemesh_types::Hash;
+use serde::{Deserialize, Serialize};
+
+use super::{MIN_PROTOCOL_VERSION, PROTOCOL_VERSION};
+
+/// What a node tells a peer about itself when a link opens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// Stored in the data directory, so clones of a directory share it.
+    pub node_id: Hash,
+    /// The advertised `HOST:PORT`.
+    pub address: Arc<str>,
+    pub region: Arc<str>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub identity: Identity,
+    pub incarnation: u64,
+    /// The Unix time at which this incarnation was marked down, or the mark was received.
+    pub down_at_ms: Option<u64>,
+    /// The highest wire version that this incarnation speaks.
+    pub wire_version: u32,
+}
+
+impl Member {
+    /// Returns a member that is up and runs this release.
+    pub fn new(identity: Identity, incarnation: u64) -> Self {
+        Self { identity, incarnation, down_at_ms: None, wire_version: PROTOCOL_VERSION }
+    }
+
+    pub(crate) fn is_outdated(&self) -> bool {
+        self.wire_version < MIN_PROTOCOL_VERSION
+    }
+
+    pub(crate) fn get_precedence(&self) -> (u64, bool, Hash) {
+        (self.incarnation, self.down_at_ms.is_some(), self.identity.node_id)
+    }
+}
+
+/// Returns the key of an address in the directory, which also orders members pseudo-randomly.
+pub fn hash_address(address: &str) -> u64 {
+    Hash::hash_bytes(address.as_bytes()).get_prefix()
+}

@@ -1,0 +1,165 @@
+//! The messages of a link's control connection. The encoding (postcard) is positional, so any
+//! change other than an appended variant needs a new [`PROTOCOL_VERSION`](super::PROTOCOL_VERSION).
+
+use std::sync::Arc;
+
+use mergemesh_crdt::{Record, RecordRoot};
+use mergemesh_types::Hash;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    blob::{Availability, LeasedBlob, Offer},
+    member::Member,
+    query::{QueryId, QueryRequest, QueryResult},
+};
+use crate::RequestId;
+
+/// A constant-size description of a node's state. It doubles as the heartbeat.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Summary {
+    /// The [`Message::Probe`] that this answers, or 0.
+    pub probe_number: u64,
+    pub record_root: RecordRoot,
+    pub member_root: u64,
+    pub is_caught_up: bool,
+    /// Milliseconds since the sender last heard, directly or not, of a node that has caught up.
+    pub caught_up_age_ms: Option<u32>,
+    /// Prefixes of (set digest, model hash) of the latest versions of a few pools.
+    pub versions: Vec<(u64, u64)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplicaStatus {
+    /// `progress` grows while the replica receives payload chunks.
+    Preparing {
+        progress: u64,
+    },
+    Prepared,
+    Committed,
+    /// The replica holds no lease for the write, or cannot store it.
+    Failed,
+    /// The replica stores the records once its running merge has ended.
+    Deferred,
+    /// The same as `Failed`, with its cause.
+    DiskFull,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Message {
+    Summary(Summary),
+    /// Asks for a [`Summary`] now.
+    Probe {
+        number: u64,
+    },
+
+    Members(Vec<Arc<Member>>),
+    /// Asks for the members of the buckets whose hashes differ from these.
+    MemberBuckets(Vec<u64>),
+
+    /// New records, which the receiver forwards.
+    Records(Vec<Record>),
+    /// One step of a reconciliation: a negentropy query (unless empty), and records to return.
+    SyncRequest {
+        step: u64,
+        #[serde(with = "serde_bytes")]
+        query: Vec<u8>,
+        record_ids: Vec<Hash>,
+    },
+    SyncResponse {
+        step: u64,
+        #[serde(with = "serde_bytes")]
+        answer: Vec<u8>,
+        records: Vec<Record>,
+    },
+
+    Query {
+        query_id: QueryId,
+        request: QueryRequest,
+        hop_count: u8,
+    },
+    /// Rows for the sender's parent. The first and later empty ones show that it takes part.
+    QueryAnswer {
+        query_id: QueryId,
+        result: QueryResult,
+        is_final: bool,
+    },
+
+    /// Phase one: hold `blobs` durably. It is repeated to renew the lease and to poll.
+    Prepare {
+        write_id: RequestId,
+        /// The coordinator's time, which only it interprets.
+        poll_ms: u64,
+        blobs: Vec<LeasedBlob>,
+    },
+    /// Phase two: store `records` durably.
+    Commit {
+        write_id: RequestId,
+        poll_ms: u64,
+        records: Vec<Record>,
+    },
+    Release {
+        write_id: RequestId,
+    },
+    ReplicaStatus {
+        write_id: RequestId,
+        /// That of the last `Prepare` or `Commit`, so that a delayed answer is not taken for a new one.
+        poll_ms: u64,
+        status: ReplicaStatus,
+    },
+
+    /// Asks for a [`Message::Have`] about these blobs.
+    Want(Vec<Hash>),
+    Have(Vec<(Hash, Availability)>),
+    /// Adds to the last `Have`. With `is_seed`, no other peer has been told of these chunks.
+    HaveChunks {
+        blob_hash: Hash,
+        indexes: Vec<u32>,
+        is_seed: bool,
+    },
+    Offer(Offer),
+    /// The chunks arrive on the link's bulk connection; with `may_wait`, whenever the peer has them.
+    RequestChunks {
+        blob_hash: Hash,
+        indexes: Vec<u32>,
+        may_wait: bool,
+    },
+    /// A chunk that the receiver of this message sent did not match its hash.
+    CorruptChunk {
+        blob_hash: Hash,
+    },
+
+    /// Asks for the records after the sender's newest one, if the receiver's others have `root`.
+    TailRequest {
+        step: u64,
+        newest_key: Option<(u64, Hash)>,
+        root: RecordRoot,
+    },
+    /// `records` is empty, and not complete, if the older records differ.
+    TailResponse {
+        step: u64,
+        records: Vec<Record>,
+        is_complete: bool,
+    },
+
+    /// Answers a sync or tail request whose response is large, while other peers hold the slots.
+    SyncRejected {
+        step: u64,
+    },
+
+    /// Withdraws requests with `may_wait` for the chunks of one stripe.
+    CancelStripe {
+        blob_hash: Hash,
+        stripe_index: u8,
+    },
+}
+
+impl Message {
+    /// Appends the encoding to `buffer`.
+    pub fn encode(&self, buffer: &mut Vec<u8>) {
+        postcard::to_io(self, buffer).expect("writing to a Vec cannot fail");
+    }
+
+    pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
+        postcard::from_bytes(bytes)
+    }
+}

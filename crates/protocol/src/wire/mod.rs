@@ -1,0 +1,36 @@
+//! What nodes send each other, and the values on which they must agree.
+
+mod blob;
+mod member;
+mod message;
+mod query;
+#[cfg(test)]
+mod tests;
+
+pub use self::{
+    blob::{Availability, LeasedBlob, Offer, OfferState, ReplicaKeys},
+    member::{Identity, Member, hash_address},
+    message::{Message, ReplicaStatus, Summary},
+    query::{QueryId, QueryRequest, QueryResult, QueryRow, QueryScope},
+};
+
+/// The highest wire version that this release speaks.
+pub const PROTOCOL_VERSION: u32 = 2;
+
+/// The lowest. A node of version 1 would ignore the record kinds that it does not know.
+pub const MIN_PROTOCOL_VERSION: u32 = 2;
+
+/// The largest encoded message that a node accepts. It bounds the buffer of each link.
+pub const MAX_MESSAGE_SIZE: usize = 4 << 20;
+
+/// The distinct nodes that hold an acknowledged write, so that it survives the loss of any two.
+pub const REPLICA_COUNT: usize = 3;
+
+/// Identifies a link: one control and one bulk connection to a peer. It is never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+impl LinkId {
+    /// This node itself. Drivers number their links from 1.
+    pub(crate) const LOCAL: Self = Self(0);
+}

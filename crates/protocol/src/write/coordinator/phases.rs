@@ -1,0 +1,273 @@
+//! Moves one write through its two phases.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use mergemesh_types::Hash;
+
+use super::{Phase, Replica, Write};
+use crate::{
+    Identity, LinkId, Message, REPLICA_COUNT, RequestId,
+    context::Context,
+    transfer::TransferView,
+    wire::ReplicaStatus,
+    write::{
+        WriteView,
+        error::WriteError,
+        plan::{Plan, Planner},
+        request::WriteAck,
+        tuning::{
+            MAX_DEFERRAL_TIME, POLL_INTERVAL, PROGRESS_TIMEOUT, QUORUM_TIMEOUT, REPLACEMENT_TIMEOUT,
+        },
+    },
+};
+
+impl Write {
+    /// Returns whether the answer is from a replica that still takes part.
+    pub(super) fn record_status(
+        &mut self,
+        now: Duration,
+        link: LinkId,
+        poll_ms: u64,
+        status: ReplicaStatus,
+    ) -> bool {
+        let Some(replica) = self.replicas.iter_mut().find(|replica| replica.link == link) else {
+            return false;
+        };
+        if matches!(replica.status, ReplicaStatus::Committed | ReplicaStatus::Failed) {
+            return false;
+        }
+        let is_full = status == ReplicaStatus::DiskFull;
+        self.full_node_ids.extend(is_full.then_some(replica.node_id));
+        let status = if is_full { ReplicaStatus::Failed } else { status };
+        let is_progress = is_progress(replica.status, status, replica.last_answer.is_some());
+        replica.status = status;
+        replica.last_answer = Some(now);
+        let poll_time = Duration::from_millis(poll_ms).min(replica.last_poll);
+        replica.answered_poll = replica.answered_poll.max(Some(poll_time));
+        if is_progress {
+            replica.last_progress = now;
+        }
+        if is_progress
+            || status == ReplicaStatus::Deferred && now < replica.selected_at + MAX_DEFERRAL_TIME
+        {
+            self.last_progress = now;
+        }
+        true
+    }
+
+    /// Moves the write to its next phase if it can, and returns its result if it has one.
+    pub(super) fn check_result(
+        &mut self,
+        context: &mut Context,
+        view: WriteView,
+    ) -> Option<Result<WriteAck, WriteError>> {
+        self.deadline.record_check(context.now);
+        let (mut node_ids, spans_regions) = self.list_finished_nodes();
+        super::defects::add_unconfirmed_replica(&mut node_ids, || {
+            view.peers.get_membership().iter_members().map(|(_, identity, _)| identity.node_id)
+        });
+        if let Some(&replicas) = node_ids.first_chunk::<REPLICA_COUNT>() {
+            let quorum_time = *self.quorum_time.get_or_insert(context.now);
+            if !spans_regions && self.is_second_region_likely(context, view, quorum_time) {
+                return None;
+            } else if self.phase == Phase::Committing {
+                let Plan { subject_id, revision, is_duplicate, .. } = self.plan;
+                return Some(Ok(WriteAck { replicas, subject_id, revision, is_duplicate }));
+            }
+            // Records that arrived during phase one may refuse the write, or make it a duplicate.
+            self.plan = match Planner::new(view.records, context.unix_ms).plan_write(&self.request)
+            {
+                Ok(plan) => plan,
+                Err(error) => return Some(Err(error)),
+            };
+            self.phase = Phase::Committing;
+            self.quorum_time = None;
+            self.deadline.record_quorum(context.now, context.now);
+            return None;
+        }
+        self.deadline.record_quorum(
+            self.find_quorum_time(context.now, |replica| replica.answered_poll),
+            self.find_quorum_time(context.now, |replica| replica.last_answer),
+        );
+        if self.deadline.is_recovering(context.now) {
+            return None;
+        }
+        // A failed replica holds no lease, and so fetches nothing.
+        let local = self.replicas.first().filter(|local| {
+            self.phase == Phase::Preparing
+                && matches!(local.status, ReplicaStatus::Preparing { .. })
+        });
+        if let Some(gone) = local.and_then(|local| {
+            self.plan.recalled.find_gone_blobs(view, context.now, local.selected_at)
+        }) {
+            return Some(Err(WriteError::PayloadsGone(gone)));
+        }
+        let has_failed = self.deadline.has_expired(context.now, self.phase != Phase::Committing)
+            || self.has_unreplaced_failure(context.now)
+            || self.are_too_many_disks_full(view)
+            || node_ids.is_empty() && self.has_lost_upload(context, view)
+            || context.now > self.last_progress + PROGRESS_TIMEOUT + 4 * self.get_disk_time();
+        has_failed.then_some(Err(match self.phase {
+            Phase::Committing => WriteError::OutcomeUnknown { committed_count: node_ids.len() },
+            _ if self.is_space_the_cause() => {
+                WriteError::DiskFull { full_count: self.full_node_ids.len() }
+            }
+            _ => WriteError::Refused { available_count: node_ids.len() },
+        }))
+    }
+
+    /// A write that cannot succeed ends at once, since other writes may be waiting for its space.
+    fn are_too_many_disks_full(&self, view: WriteView) -> bool {
+        let is_candidate = |(_, identity, is_live): &(u64, &Identity, bool)| {
+            *is_live && !self.full_node_ids.contains(&identity.node_id)
+        };
+        let members = view.peers.get_membership().iter_members();
+        self.phase == Phase::Preparing
+            && !self.full_node_ids.is_empty()
+            && self.is_space_the_cause()
+            && members.filter(is_candidate).nth(REPLICA_COUNT - 1).is_none()
+    }
+
+    /// A failed fsync deletes the upload, so replicas that have not received it would wait in vain.
+    fn has_lost_upload(&self, context: &Context, view: WriteView) -> bool {
+        let has_failed_locally = self.replicas.first().is_some_and(|local| {
+            local.status == ReplicaStatus::Failed
+                && context.now > local.selected_at + QUORUM_TIMEOUT
+        });
+        self.phase == Phase::Preparing
+            && has_failed_locally
+            && self.request.list_uploaded_blobs().iter().any(|blob| !view.blobs.is_held(&blob.hash))
+    }
+
+    pub(super) fn poll_replicas(&mut self, context: &mut Context, view: WriteView) {
+        for replica in &mut self.replicas {
+            let is_commit_due = self.phase == Phase::Committing
+                && matches!(replica.status, ReplicaStatus::Prepared | ReplicaStatus::Deferred);
+            let is_first_commit = is_commit_due && !replica.has_commit;
+            let has_ended =
+                matches!(replica.status, ReplicaStatus::Committed | ReplicaStatus::Failed);
+            if has_ended || !is_first_commit && context.now < replica.last_poll + POLL_INTERVAL {
+                continue;
+            }
+            replica.last_poll = context.now;
+            if is_first_commit {
+                replica.has_commit = true;
+                replica.last_progress = context.now;
+            }
+            if is_commit_due {
+                context.retain_link(replica.link);
+                let (poll_ms, records) =
+                    (context.now.as_millis() as u64, self.plan.records.clone());
+                let message = Message::Commit { write_id: self.id, poll_ms, records };
+                view.links.send(context, replica.link, message);
+            } else {
+                send_prepare(context, view, self.id, &self.plan, replica.link);
+            }
+        }
+    }
+
+    /// The earlier answers of a replica that has failed do not postpone the refusal.
+    fn has_unreplaced_failure(&self, now: Duration) -> bool {
+        let is_overdue = |replica: &Replica| now > replica.selected_at + QUORUM_TIMEOUT;
+        if self.phase != Phase::Preparing || !self.replicas.first().is_some_and(is_overdue) {
+            return false;
+        }
+        let remaining = self.replicas.iter().filter(|replica| {
+            replica.status != ReplicaStatus::Failed
+                || replica.last_answer.is_some_and(|time| now < time + REPLACEMENT_TIMEOUT)
+        });
+        remaining.map(|replica| replica.node_id).collect::<BTreeSet<_>>().len() < REPLICA_COUNT
+    }
+
+    /// Returns whether the write would have had a quorum with the nodes whose disks are full.
+    fn is_space_the_cause(&self) -> bool {
+        let working = self.replicas.iter().filter(|replica| {
+            replica.status != ReplicaStatus::Failed && replica.last_answer.is_some()
+        });
+        let mut node_ids = self.full_node_ids.clone();
+        node_ids.extend(working.map(|replica| replica.node_id));
+        !self.full_node_ids.is_empty() && node_ids.len() >= REPLICA_COUNT
+    }
+
+    /// Returns the distinct nodes that have finished the phase, and whether they span regions.
+    fn list_finished_nodes(&self) -> (Vec<Hash>, bool) {
+        let finished = || self.replicas.iter().filter(|replica| self.has_finished_phase(replica));
+        let first_region = finished().next().map(|replica| &replica.region);
+        let remote = finished().find(|replica| Some(&replica.region) != first_region);
+        let mut node_ids = Vec::new();
+        for replica in finished().take(1).chain(remote).chain(finished()) {
+            if !node_ids.contains(&replica.node_id) {
+                node_ids.push(replica.node_id);
+            }
+        }
+        (node_ids, remote.is_some())
+    }
+
+    /// Returns the third latest of the times that `select_time` gives for distinct nodes.
+    fn find_quorum_time(
+        &self,
+        now: Duration,
+        select_time: fn(&Replica) -> Option<Duration>,
+    ) -> Duration {
+        let get_time = |replica: &Replica| match replica.status {
+            ReplicaStatus::Committed => Some(now),
+            ReplicaStatus::Failed => None,
+            _ => select_time(replica),
+        };
+        let mut answers: Vec<_> = self
+            .replicas
+            .iter()
+            .filter_map(|replica| Some((get_time(replica)?, replica.node_id)))
+            .collect();
+        answers.sort_unstable_by(|left, right| right.cmp(left));
+        let mut seen = BTreeSet::new();
+        let third =
+            answers.into_iter().filter(|(_, node_id)| seen.insert(*node_id)).nth(REPLICA_COUNT - 1);
+        third.map_or(Duration::ZERO, |(time, _)| time)
+    }
+}
+
+pub(super) fn send_prepare(
+    context: &mut Context,
+    view: WriteView,
+    write_id: RequestId,
+    plan: &Plan,
+    link: LinkId,
+) {
+    context.retain_link(link);
+    let poll_ms = context.now.as_millis() as u64;
+    let message = Message::Prepare { write_id, poll_ms, blobs: plan.blobs.clone() };
+    view.links.send(context, link, message);
+    // Answering the replica's `Want` in advance saves a round trip.
+    let uploads = plan.blobs.iter().filter(|leased| leased.must_reverify && link != LinkId::LOCAL);
+    let WriteView { peers, links, blobs, is_caught_up, .. } = view;
+    let transfer_view = TransferView { peers, links, blobs, is_caught_up };
+    let hashes = uploads.map(|leased| leased.blob.hash);
+    if let Some(message) = view.transfers.create_have_message(transfer_view, link, hashes) {
+        links.send(context, link, message);
+    }
+}
+
+/// A failure is no progress, or replicas that keep reconnecting would prolong a stuck write forever.
+fn is_progress(before: ReplicaStatus, after: ReplicaStatus, has_answered_before: bool) -> bool {
+    match (before, after) {
+        (_, ReplicaStatus::Failed) => false,
+        (ReplicaStatus::Preparing { progress: before }, ReplicaStatus::Preparing { progress }) => {
+            progress > before && has_answered_before
+        }
+        _ => before != after,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{ReplicaStatus::*, is_progress};
+
+    #[test]
+    fn a_replica_that_fails_and_reconnects_makes_no_progress() {
+        assert!(!is_progress(Preparing { progress: 48 }, Failed, true));
+        assert!(!is_progress(Preparing { progress: 0 }, Preparing { progress: 48 }, false));
+        assert!(is_progress(Preparing { progress: 48 }, Preparing { progress: 49 }, true));
+        assert!(is_progress(Preparing { progress: 0 }, Prepared, false));
+    }
+}

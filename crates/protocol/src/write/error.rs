@@ -1,0 +1,162 @@
+//! Why a write fails.
+
+use std::fmt;
+
+use mergemesh_types::{Hash, Weight};
+
+use super::tuning::{MAX_NAMED_OWNERS, MAX_PINS_PER_POOL};
+use crate::REPLICA_COUNT;
+
+/// Only `OutcomeUnknown` may have changed anything.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WriteError {
+    #[error("this node has not caught up with 2 other nodes since it started")]
+    CatchingUp,
+    #[error(
+        "only {available_count} of the {REPLICA_COUNT} required nodes can store the write; nothing was changed"
+    )]
+    Refused { available_count: usize },
+    #[error(
+        "the disk is full on {full_count} of the nodes that were asked, so fewer than {REPLICA_COUNT} nodes can store the write; nothing was changed"
+    )]
+    DiskFull { full_count: usize },
+    #[error(
+        "only {committed_count} of {REPLICA_COUNT} nodes confirmed the write, so it may or may not take effect; retry it"
+    )]
+    OutcomeUnknown { committed_count: usize },
+    #[error("the pool does not exist")]
+    PoolNotFound,
+    #[error("a pool of this name exists with another recipe, {recipe_hash}")]
+    RecipeConflict { recipe_hash: Hash },
+    #[error(
+        "the pool has other config and tokenizer files, which never change; create another pool"
+    )]
+    FilesConflict,
+    #[error(
+        "contribution {contribution_id} exists with weight {weight}; retract it and resubmit to change the weight"
+    )]
+    WeightConflict { contribution_id: Hash, weight: Weight },
+    #[error(
+        "contribution {contribution_id} was retracted; to push these bytes again, use --resubmit, or revision={open_revision} over HTTP"
+    )]
+    Retracted { contribution_id: Hash, open_revision: u32 },
+    #[error(
+        "revision {revision} needs the retraction of the previous revision, which has not been observed; the current revision is {open_revision}"
+    )]
+    RevisionNotObserved { revision: u32, open_revision: u32 },
+    #[error("neither this node nor its peers have seen contribution {contribution_id}")]
+    NotObserved { contribution_id: Hash },
+    #[error(
+        "contribution {contribution_id} belongs to team {owner:?}; only that team or an admin may retract it"
+    )]
+    Forbidden { contribution_id: Hash, owner: String },
+    #[error(
+        "an admin retracted contribution {contribution_id}, so only an admin may resubmit these bytes"
+    )]
+    ResubmissionForbidden { contribution_id: Hash },
+    #[error(
+        "the pool has a record that this node's release does not know; upgrade this node. Nothing was changed"
+    )]
+    RequiresUpgrade,
+    #[error("no reachable node supplies the bytes of {0}; nothing was changed")]
+    PayloadsGone(GoneBlobs),
+    #[error(transparent)]
+    Pool(#[from] PoolError),
+    #[error(transparent)]
+    Pin(#[from] PinError),
+}
+
+impl WriteError {
+    /// Returns whether records that this node has not received yet could make the request valid.
+    pub(super) fn may_be_stale(&self) -> bool {
+        matches!(
+            self,
+            Self::PoolNotFound
+                | Self::RecipeConflict { .. }
+                | Self::RevisionNotObserved { .. }
+                | Self::NotObserved { .. }
+                | Self::Forbidden { .. }
+                | Self::ResubmissionForbidden { .. }
+                | Self::Pool(
+                    PoolError::RevisionMismatch { .. }
+                        | PoolError::NameConflict { .. }
+                        | PoolError::NotDeleted
+                )
+                | Self::Pin(PinError::NotObserved { .. } | PinError::NameConflict { .. })
+        )
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PoolError {
+    #[error(
+        "the request is for revision {revision} of the pool, whose revision is {current_revision}; each restore raises it"
+    )]
+    RevisionMismatch { revision: u32, current_revision: u32 },
+    #[error("another pool has this name, {name}@{recipe_hash}.{generation}; delete it first")]
+    NameConflict { name: String, recipe_hash: Hash, generation: u32 },
+    #[error("the pool is not deleted")]
+    NotDeleted,
+    #[error("the pool was purged, so it cannot be restored")]
+    Purged,
+    #[error("the write needs {blob_count} payloads, and the limit is {limit}")]
+    TooManyBlobs { blob_count: usize, limit: usize },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PinError {
+    #[error("pin {name} names version {set_digest}; an admin must unpin it first")]
+    NameConflict { name: String, set_digest: Hash },
+    #[error(
+        "pin {name} of version {set_digest} was unpinned; to pin it again, repin it as revision {open_revision}"
+    )]
+    Unpinned { name: String, set_digest: Hash, open_revision: u32 },
+    #[error("pin {name} was unpinned; to reuse the name, give the version as a set digest")]
+    DigestRequired { name: String },
+    #[error("neither this node nor its peers have seen pin {name} with that version and revision")]
+    NotObserved { name: String },
+    #[error("the pool has {MAX_PINS_PER_POOL} pins, which is the limit; an admin must unpin one")]
+    TooManyPins,
+}
+
+/// What a blob belongs to, in a client's terms.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum BlobOwner {
+    Base,
+    Files,
+    Pin(String),
+    Contribution(Hash),
+}
+
+impl fmt::Display for BlobOwner {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Base => formatter.write_str("the base"),
+            Self::Files => formatter.write_str("the config and tokenizer files"),
+            Self::Pin(name) => write!(formatter, "pin {name}"),
+            Self::Contribution(id) => write!(formatter, "contribution {id}"),
+        }
+    }
+}
+
+/// The hash and the owner of each blob that no node supplied.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GoneBlobs(pub Vec<(Hash, BlobOwner)>);
+
+impl GoneBlobs {
+    pub fn describe_owners(&self) -> Vec<String> {
+        let mut descriptions: Vec<_> = self.0.iter().map(|(_, owner)| owner.to_string()).collect();
+        descriptions.dedup();
+        descriptions
+    }
+}
+
+impl fmt::Display for GoneBlobs {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut descriptions = self.describe_owners();
+        if let Some(count @ 1..) = descriptions.len().checked_sub(MAX_NAMED_OWNERS) {
+            descriptions.splice(MAX_NAMED_OWNERS.., [format!("and {count} more")]);
+        }
+        formatter.write_str(&descriptions.join(", "))
+    }
+}

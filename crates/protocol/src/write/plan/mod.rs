@@ -1,0 +1,102 @@
+//! Checks a request against this node's records, and derives what the replicas must store.
+//!
+//! A plan is a pure function of the request, the records and the clock.
+
+mod contributions;
+mod files;
+mod pins;
+mod pools;
+mod recall;
+#[cfg(test)]
+mod tests;
+
+use mergemesh_crdt::{Add, Operation, Pools, Record};
+use mergemesh_types::Hash;
+
+use super::{error::WriteError, request::WriteRequest};
+use crate::{records::Records, wire::LeasedBlob};
+
+#[derive(Clone, Default)]
+pub(super) struct Plan {
+    pub blobs: Vec<LeasedBlob>,
+    /// Those of `blobs` that no client has uploaded, and that every node may have evicted.
+    pub recalled: recall::RecalledBlobs,
+    /// The write's records, and those that it depends on, so that each replica is whole by itself.
+    /// An existing record is reused, so retries do not grow the record set.
+    pub records: Vec<Record>,
+    pub subject_id: Hash,
+    pub revision: u32,
+    pub is_duplicate: bool,
+}
+
+pub(super) struct Planner<'a> {
+    pools: &'a Pools,
+    records: &'a Records,
+    /// The timestamp of new records.
+    unix_ms: u64,
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(records: &'a Records, unix_ms: u64) -> Self {
+        Self { pools: records.get_pools(), records, unix_ms }
+    }
+
+    pub fn plan_write(&self, request: &WriteRequest) -> Result<Plan, WriteError> {
+        let mut plan = match request {
+            WriteRequest::CreatePool { name, recipe, base } => {
+                self.plan_creation(name, recipe, *base)?
+            }
+            WriteRequest::SetFiles(files) => self.plan_files(files)?,
+            WriteRequest::Revoke(revocation) => {
+                let existing = self.records.get_revocations().get_record(&revocation.tokens);
+                let create_record = || self.create_record(&Operation::Revoke(revocation.clone()));
+                let records = vec![existing.cloned().unwrap_or_else(create_record)];
+                Plan { records, is_duplicate: existing.is_some(), ..Plan::default() }
+            }
+            WriteRequest::SoftDeletePool { pool_id, revision } => {
+                self.plan_deletion(*pool_id, *revision)?
+            }
+            WriteRequest::PurgePool { pool_id, revision } => {
+                self.plan_purge(*pool_id, *revision)?
+            }
+            WriteRequest::RestorePool { pool_id, revision, skipped_blobs } => {
+                self.plan_restore(*pool_id, *revision, skipped_blobs)?
+            }
+            WriteRequest::Push { pool_id, payload, revision, weight, label, requester } => {
+                let (plan, set) = self.plan_pool_copy(pool_id)?;
+                let open_revision = (set.get_open_revision(&payload.hash)).max(
+                    self.records.get_gossip().get_deferred_open_revision(pool_id, &payload.hash),
+                );
+                let add = Add {
+                    pool_id: *pool_id,
+                    payload: *payload,
+                    revision: revision.unwrap_or(open_revision),
+                    weight: *weight,
+                    team: requester.team.clone(),
+                    label: label.clone(),
+                };
+                self.plan_push(plan, set, add, open_revision, requester)?
+            }
+            WriteRequest::Pin { pin, is_digest_explicit } => {
+                self.plan_pin(pin, *is_digest_explicit)?
+            }
+            WriteRequest::Unpin { pool_id, name, set_digest, revision } => {
+                self.plan_unpin(*pool_id, name, *set_digest, *revision)?
+            }
+            WriteRequest::Retract { pool_id, contribution_id, requester } => {
+                self.plan_retraction(*pool_id, *contribution_id, requester)?
+            }
+        };
+        plan.blobs.extend(
+            request
+                .list_uploaded_blobs()
+                .into_iter()
+                .map(|blob| LeasedBlob { blob, must_reverify: true }),
+        );
+        Ok(plan)
+    }
+
+    fn create_record(&self, operation: &Operation) -> Record {
+        Record::new(self.unix_ms, operation)
+    }
+}

@@ -1,0 +1,86 @@
+//! The plans of pins and unpins.
+
+use mergemesh_crdt::{Operation, Pin, PinElement, PinSet};
+use mergemesh_types::Hash;
+
+use super::{Plan, Planner};
+use crate::write::{
+    error::{PinError, WriteError},
+    tuning::MAX_PINS_PER_POOL,
+};
+
+impl Planner<'_> {
+    fn plan_pin_write(&self, pool_id: &Hash) -> Result<(Plan, &PinSet), WriteError> {
+        let (plan, _) = self.plan_pool_copy(pool_id)?;
+        let pool = self.pools.get_pool(pool_id).ok_or(WriteError::PoolNotFound)?;
+        Ok((Plan { subject_id: *pool_id, ..plan }, &pool.pins))
+    }
+
+    pub(super) fn plan_pin(&self, pin: &Pin, is_digest_explicit: bool) -> Result<Plan, WriteError> {
+        let (mut plan, pins) = self.plan_pin_write(&pin.pool_id)?;
+        let (name, set_digest) = (pin.name.clone(), pin.set_digest);
+        let element = pins.get_element(&name, set_digest);
+        let open_revision = element.map_or(0, PinElement::get_open_revision);
+        let existing = element.filter(|element| element.get_live().is_some());
+        let existing = existing.and_then(|element| element.pin.as_ref());
+        let live_pin_with_name = pins.iter_named(&name).find_map(PinElement::get_live);
+        // Without the unpins, a sole surviving replica could have several versions under the name.
+        let unpins = pins.iter_named(&name).filter_map(|element| element.unpin.as_ref());
+        plan.records.extend(unpins.map(|(_, record)| record.clone()));
+        let error = match (existing, live_pin_with_name) {
+            _ if pin.revision > open_revision => PinError::NotObserved { name },
+            // The blobs differ only if one node has computed a wrong model.
+            (Some((record, other)), _) if other.get_blobs() == pin.get_blobs() => {
+                plan.records.push(record.clone());
+                return Ok(Plan { is_duplicate: true, revision: other.revision, ..plan });
+            }
+            (_, Some(other)) => PinError::NameConflict { name, set_digest: other.set_digest },
+            _ if pin.revision < open_revision => {
+                PinError::Unpinned { name, set_digest, open_revision }
+            }
+            // A delayed retry may resolve `latest` to a digest that was never unpinned.
+            _ if !is_digest_explicit && pins.iter_named(&name).next().is_some() => {
+                PinError::DigestRequired { name }
+            }
+            _ if pins.iter_live().count() >= MAX_PINS_PER_POOL => PinError::TooManyPins,
+            _ => {
+                plan.records.push(self.create_record(&Operation::Pin(pin.clone())));
+                return Ok(Plan { revision: pin.revision, ..plan });
+            }
+        };
+        Err(error.into())
+    }
+
+    pub(super) fn plan_unpin(
+        &self,
+        pool_id: Hash,
+        name: &str,
+        selected_digest: Option<Hash>,
+        selected_revision: Option<u32>,
+    ) -> Result<Plan, WriteError> {
+        let (mut plan, pins) = self.plan_pin_write(&pool_id)?;
+        let pool_record_count = plan.records.len();
+        plan.is_duplicate = true;
+        for element in pins.iter_named(name) {
+            let Some((pin_record, pin)) = &element.pin else { continue };
+            let (set_digest, revision) =
+                (pin.set_digest, selected_revision.unwrap_or(pin.revision));
+            if selected_digest.is_some_and(|digest| digest != set_digest) || revision > pin.revision
+            {
+                continue;
+            }
+            let existing = element.unpin.as_ref().filter(|(unpinned, _)| *unpinned >= revision);
+            plan.is_duplicate &= existing.is_some();
+            plan.records.push(existing.map(|(_, record)| record.clone()).unwrap_or_else(|| {
+                let name = name.to_owned();
+                self.create_record(&Operation::Unpin { pool_id, name, set_digest, revision })
+            }));
+            // A repin reads the next revision from the listing, which needs the pin.
+            plan.records.push(pin_record.clone());
+        }
+        if plan.records.len() == pool_record_count {
+            return Err(PinError::NotObserved { name: name.to_owned() }.into());
+        }
+        Ok(plan)
+    }
+}

@@ -1,0 +1,189 @@
+//! The plans that create, delete, restore and purge a pool, and the records that its writes need.
+
+use std::{cmp::Reverse, collections::BTreeSet};
+
+use mergemesh_crdt::{Operation, OrSet, Pool, PoolDefinition, Record};
+use mergemesh_types::{BlobRef, Hash};
+
+use super::{Plan, Planner};
+use crate::{
+    wire::LeasedBlob,
+    write::{
+        error::{BlobOwner, PoolError, WriteError},
+        tuning::{MAX_BULK_RECORD_SIZE, MAX_SAME_NAME_DELETIONS},
+    },
+};
+
+fn check_revision(pool: &Pool, revision: u32) -> Result<(), PoolError> {
+    let current_revision = pool.lifecycle.get_revision();
+    let error = PoolError::RevisionMismatch { revision, current_revision };
+    (revision == current_revision).then_some(()).ok_or(error)
+}
+
+fn limit_record_size(records: impl Iterator<Item = Record>) -> impl Iterator<Item = Record> {
+    records.scan(0, |size, record| {
+        *size += record.as_bytes().len();
+        (*size <= MAX_BULK_RECORD_SIZE).then_some(record)
+    })
+}
+
+impl Planner<'_> {
+    /// Returns the pool, deleted or not.
+    fn get_writable_pool(&self, pool_id: &Hash) -> Result<&Pool, WriteError> {
+        let pool = self.pools.get_pool(pool_id).ok_or(WriteError::PoolNotFound)?;
+        if pool.requires_upgrade() { Err(WriteError::RequiresUpgrade) } else { Ok(pool) }
+    }
+
+    /// Returns the records without which another pool of `name` would exist.
+    fn list_same_name_deletions(&self, name: &str, own_id: &Hash) -> Vec<Record> {
+        let same_name_pools = self.pools.iter_created().filter(|(pool_id, definition, pool)| {
+            definition.name == name && *pool_id != own_id && pool.is_deleted()
+        });
+        let mut records: Vec<_> = same_name_pools
+            .filter_map(|(.., pool)| pool.lifecycle.get_deciding_record().cloned())
+            .collect();
+        records.sort_by_key(|record| Reverse(record.get_sort_key()));
+        records.truncate(MAX_SAME_NAME_DELETIONS);
+        records
+    }
+
+    /// Every replica also stores the base and the records that make the pool exist under its name,
+    /// so that one survivor can merge and serve it alone.
+    pub(super) fn plan_pool_copy(&self, pool_id: &Hash) -> Result<(Plan, &OrSet), WriteError> {
+        let pool = self.get_writable_pool(pool_id)?;
+        let (creation, definition) = pool.get_creation().ok_or(WriteError::PoolNotFound)?;
+        let mut records = self.list_same_name_deletions(&definition.name, pool_id);
+        records.extend(pool.lifecycle.get_deciding_record().into_iter().chain([creation]).cloned());
+        // Every merge verifies the base.
+        let blobs = vec![LeasedBlob { blob: definition.base, must_reverify: false }];
+        Ok((Plan { blobs, records, ..Plan::default() }, &pool.contributions))
+    }
+
+    pub(super) fn plan_creation(
+        &self,
+        name: &str,
+        recipe: &[u8],
+        base: BlobRef,
+    ) -> Result<Plan, WriteError> {
+        let iter_same_name_pools =
+            || self.pools.iter_created().filter(|(_, other, _)| other.name == name);
+        let iter_generations =
+            || iter_same_name_pools().filter(|(_, other, _)| other.recipe == recipe);
+        if let Some((pool_id, ..)) = iter_generations().find(|(.., pool)| !pool.is_deleted()) {
+            let records = self.plan_pool_copy(pool_id)?.0.records;
+            return Ok(Plan {
+                records,
+                subject_id: *pool_id,
+                is_duplicate: true,
+                ..Plan::default()
+            });
+        } else if let Some((_, other, _)) =
+            iter_same_name_pools().find(|(.., pool)| !pool.is_deleted())
+        {
+            return Err(WriteError::RecipeConflict { recipe_hash: other.compute_recipe_hash() });
+        }
+        let generations =
+            iter_generations().map(|(_, other, _)| other.generation.saturating_add(1));
+        let generation = generations.max().unwrap_or(0);
+        let mut definition =
+            PoolDefinition { name: name.to_owned(), recipe: recipe.to_vec(), base, generation };
+        // A deletion may arrive before its pool's creation.
+        while self.pools.get_pool(&definition.compute_pool_id()).is_some_and(Pool::is_deleted) {
+            definition.generation =
+                definition.generation.checked_add(1).ok_or(WriteError::PoolNotFound)?;
+        }
+        let subject_id = definition.compute_pool_id();
+        let mut records = self.list_same_name_deletions(name, &subject_id);
+        records.push(self.create_record(&Operation::CreatePool(definition)));
+        Ok(Plan { records, subject_id, ..Plan::default() })
+    }
+
+    pub(super) fn plan_deletion(&self, pool_id: Hash, revision: u32) -> Result<Plan, WriteError> {
+        let pool = self.get_writable_pool(&pool_id)?;
+        if pool.lifecycle.is_purged() {
+            return self.plan_purge(pool_id, None);
+        }
+        let (creation, _) = pool.get_any_creation().ok_or(WriteError::PoolNotFound)?;
+        check_revision(pool, revision)?;
+        // A retry must not observe the writes that have arrived since the deletion.
+        let mut deletions = pool.lifecycle.get_deletions().to_vec();
+        if deletions.is_empty() {
+            let count = if pool.is_deleted() { 1 } else { usize::MAX };
+            let operations = pool.create_deletions(pool_id).into_iter().take(count);
+            deletions.extend(
+                operations.map(|part| self.create_record(&Operation::SoftDeletePool(part))),
+            );
+        }
+        // The writes of a record that is left out are kept until the purge.
+        let records = limit_record_size(deletions.into_iter()).chain([creation.clone()]).collect();
+        Ok(Plan {
+            records,
+            subject_id: pool_id,
+            is_duplicate: pool.is_deleted(),
+            ..Plan::default()
+        })
+    }
+
+    pub(super) fn plan_purge(
+        &self,
+        pool_id: Hash,
+        revision: Option<u32>,
+    ) -> Result<Plan, WriteError> {
+        let pool = self.get_writable_pool(&pool_id)?;
+        let existing = pool.lifecycle.get_deciding_record().filter(|_| pool.lifecycle.is_purged());
+        if let (None, Some(revision)) = (existing, revision) {
+            check_revision(pool, revision)?;
+        }
+        let create_record = || self.create_record(&Operation::PurgePool { pool_id });
+        let records = vec![existing.cloned().unwrap_or_else(create_record)];
+        Ok(Plan {
+            records,
+            subject_id: pool_id,
+            is_duplicate: existing.is_some(),
+            ..Plan::default()
+        })
+    }
+
+    pub(super) fn plan_restore(
+        &self,
+        pool_id: Hash,
+        revision: u32,
+        skipped_blobs: &BTreeSet<Hash>,
+    ) -> Result<Plan, WriteError> {
+        let pool = self.get_writable_pool(&pool_id)?;
+        if pool.lifecycle.is_purged() {
+            return Err(PoolError::Purged.into());
+        }
+        let (creation, definition) = pool.get_any_creation().ok_or(WriteError::PoolNotFound)?;
+        let mut records = self.list_same_name_deletions(&definition.name, &pool_id);
+        if pool.is_deleted() {
+            check_revision(pool, revision)?;
+            let mut existing = self.pools.iter_existing().map(|(_, other, _)| other);
+            if let Some(other) = existing.find(|other| other.name == definition.name) {
+                let (name, recipe_hash) = (other.name.clone(), other.compute_recipe_hash());
+                let generation = other.generation;
+                return Err(PoolError::NameConflict { name, recipe_hash, generation }.into());
+            }
+            records.push(self.create_record(&Operation::RestorePool { pool_id, revision }));
+        } else if revision < pool.lifecycle.get_revision() {
+            records.extend(pool.lifecycle.get_deciding_record().cloned());
+        } else {
+            return Err(PoolError::NotDeleted.into());
+        }
+        records.push(creation.clone());
+        // A replica keeps a leased blob only if it has the record that names it.
+        records.extend(limit_record_size(pool.iter_blob_records().cloned()));
+        let is_duplicate = !pool.is_deleted();
+        let mut plan = Plan { records, subject_id: pool_id, is_duplicate, ..Plan::default() };
+        let bundles = pool.iter_files().map(|(_, files)| (files.bundle, BlobOwner::Files));
+        let pinned_blobs = (pool.pins.iter_live())
+            .flat_map(|pin| pin.get_blobs().map(|blob| (blob, BlobOwner::Pin(pin.name.clone()))));
+        let payloads = pool.contributions.iter_live().map(|live| {
+            (live.get_payload(), BlobOwner::Contribution(live.contribution.contribution_id))
+        });
+        let blobs = [(definition.base, BlobOwner::Base)].into_iter().chain(bundles);
+        let blobs = blobs.chain(pinned_blobs).chain(payloads);
+        plan.recall_blobs(blobs.filter(|(blob, _)| !skipped_blobs.contains(&blob.hash)))?;
+        Ok(plan)
+    }
+}

@@ -1,0 +1,168 @@
+//! What a plan stores, and what it refuses, on nodes that have different records.
+
+use std::collections::BTreeSet;
+
+use mergemesh_crdt::{Operation, Record};
+use mergemesh_types::{BlobRef, Hash, Weight};
+
+use super::{Plan, Planner};
+use crate::{
+    records::Records,
+    test_support::create_records,
+    write::{
+        error::WriteError,
+        request::{Requester, WriteRequest},
+    },
+};
+
+const BLOB: BlobRef = BlobRef { hash: Hash([1; 32]), size: 8 };
+
+struct Node {
+    records: Records,
+    unix_ms: u64,
+}
+
+impl Node {
+    fn plan_write(&self, request: &WriteRequest) -> Result<Plan, WriteError> {
+        Planner::new(&self.records, self.unix_ms).plan_write(request)
+    }
+}
+
+fn create_requester(team: &str) -> Requester {
+    Requester { team: team.to_owned(), is_admin: team == "admin" }
+}
+
+fn create_push(pool_id: Hash, revision: u32, team: &str) -> WriteRequest {
+    let (revision, requester) = (Some(revision), create_requester(team));
+    WriteRequest::Push {
+        pool_id,
+        payload: BLOB,
+        revision,
+        weight: Weight::ONE,
+        label: None,
+        requester,
+    }
+}
+
+fn create_retraction(pool_id: Hash, contribution_id: Hash, team: &str) -> WriteRequest {
+    WriteRequest::Retract { pool_id, contribution_id, requester: create_requester(team) }
+}
+
+/// Applies the request's records, and returns its subject id and those records.
+fn commit_write(node: &mut Node, request: WriteRequest) -> (Hash, Vec<Record>) {
+    let plan = node.plan_write(&request).unwrap();
+    node.records.restore_records(&plan.records);
+    (plan.subject_id, plan.records)
+}
+
+fn create_pool(node: &mut Node, recipe: u8) -> (Hash, Vec<Record>) {
+    commit_write(
+        node,
+        WriteRequest::CreatePool { name: "p".into(), recipe: vec![recipe], base: BLOB },
+    )
+}
+
+fn create_node(records: &[&[Record]]) -> Node {
+    Node { records: create_records(&records.concat()), unix_ms: 0 }
+}
+
+fn list_existing(node: &Node) -> Vec<Hash> {
+    node.records.get_pools().iter_existing().map(|(pool_id, ..)| *pool_id).collect()
+}
+
+#[test]
+fn a_replica_of_a_push_learns_that_the_earlier_pool_of_the_name_was_deleted() {
+    for (recipe, is_purge) in [(0, false), (0, true), (1, false), (1, true)] {
+        let mut node = create_node(&[]);
+        let (pool_id, stale_records) = create_pool(&mut node, 0);
+        let deletion = WriteRequest::SoftDeletePool { pool_id, revision: 0 };
+        let purge = WriteRequest::PurgePool { pool_id, revision: None };
+        commit_write(&mut node, if is_purge { purge } else { deletion });
+        let (new_id, _) = create_pool(&mut node, recipe);
+        let (_, records) = commit_write(&mut node, create_push(new_id, 0, "vision"));
+        let survivor = create_node(&[&stale_records, &records]);
+        assert_eq!(list_existing(&survivor), [new_id]);
+        assert_eq!(
+            survivor.records.get_pools().get_pool(&pool_id).unwrap().lifecycle.is_purged(),
+            is_purge
+        );
+    }
+}
+
+#[test]
+fn a_replica_of_a_retraction_learns_of_the_restore_and_of_the_owner() {
+    let mut node = create_node(&[]);
+    let (pool_id, _) = create_pool(&mut node, 0);
+    let (_, stale_records) =
+        commit_write(&mut node, WriteRequest::SoftDeletePool { pool_id, revision: 0 });
+    let skipped_blobs = BTreeSet::new();
+    commit_write(&mut node, WriteRequest::RestorePool { pool_id, revision: 0, skipped_blobs });
+    let (id, _) = commit_write(&mut node, create_push(pool_id, 0, "vision"));
+    let (_, records) = commit_write(&mut node, create_retraction(pool_id, id, "admin"));
+
+    let mut survivor = create_node(&[&stale_records, &records]);
+    let result = survivor.plan_write(&create_push(pool_id, 1, "vision"));
+    assert_eq!(result.err(), Some(WriteError::ResubmissionForbidden { contribution_id: id }));
+    let (id, _) = commit_write(&mut survivor, create_push(pool_id, 1, "admin"));
+    commit_write(&mut survivor, create_retraction(pool_id, id, "vision"));
+}
+
+#[test]
+fn a_duplicate_through_a_node_with_an_earlier_clock_does_not_take_the_contribution() {
+    let mut node = create_node(&[]);
+    node.unix_ms = 5000;
+    let (pool_id, _) = create_pool(&mut node, 0);
+    commit_write(&mut node, create_push(pool_id, 0, "vision"));
+    node.unix_ms = 1000;
+    let (contribution_id, records) = commit_write(&mut node, create_push(pool_id, 0, "speech"));
+    for node in [node, create_node(&[&records])] {
+        let result = node.plan_write(&create_retraction(pool_id, contribution_id, "speech"));
+        assert_eq!(
+            result.err(),
+            Some(WriteError::Forbidden { contribution_id, owner: "vision".into() })
+        );
+    }
+}
+
+#[test]
+fn a_retraction_by_another_team_without_a_restriction_counts_as_an_admins() {
+    for (team, is_allowed) in [("vision", true), ("operations", false)] {
+        let mut node = create_node(&[]);
+        let (pool_id, _) = create_pool(&mut node, 0);
+        commit_write(&mut node, create_push(pool_id, 0, "vision"));
+        let (payload_hash, team) = (BLOB.hash, team.to_owned());
+        let retraction = Operation::Retract { pool_id, payload_hash, revision: 0, team };
+        node.records.restore_records(&[Record::new(1, &retraction)]);
+        assert_eq!(node.plan_write(&create_push(pool_id, 1, "vision")).is_ok(), is_allowed);
+    }
+}
+
+#[test]
+fn a_repeated_deletion_does_not_observe_a_write_that_arrived_since() {
+    let mut node = create_node(&[]);
+    let (pool_id, creation) = create_pool(&mut node, 0);
+    let (_, push) = commit_write(&mut create_node(&[&creation]), create_push(pool_id, 0, "vision"));
+    let deletion = WriteRequest::SoftDeletePool { pool_id, revision: 0 };
+    commit_write(&mut node, deletion.clone());
+    node.records.restore_records(&push);
+    commit_write(&mut node, deletion);
+    assert_eq!(node.records.get_pools().get_pool(&pool_id).unwrap().count_unobserved_writes(), 1);
+}
+
+#[test]
+fn every_write_to_a_pool_with_an_unknown_record_is_refused() {
+    let mut node = create_node(&[]);
+    let (pool_id, _) = create_pool(&mut node, 0);
+    let (id, _) = commit_write(&mut node, create_push(pool_id, 0, "vision"));
+    node.records.restore_records(&[Record::from_bytes(&[&[5, 99], &pool_id.0[..]].concat())]);
+    for request in [
+        create_push(pool_id, 0, "vision"),
+        create_retraction(pool_id, id, "admin"),
+        WriteRequest::SoftDeletePool { pool_id, revision: 0 },
+        WriteRequest::PurgePool { pool_id, revision: None },
+    ] {
+        assert_eq!(node.plan_write(&request).err(), Some(WriteError::RequiresUpgrade));
+    }
+    let other = WriteRequest::CreatePool { name: "q".into(), recipe: vec![0], base: BLOB };
+    assert!(node.plan_write(&other).is_ok());
+}

@@ -1,0 +1,80 @@
+//! The tuning constants of writes.
+
+use std::time::Duration;
+
+// Phases
+
+/// Replicas report changes unasked. Polls repair lost messages, and show a silent replica well
+/// before a refusal is due.
+pub const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A slow disk's rate, which extends the timeouts of a large write.
+pub const NOMINAL_DISK_BYTES_PER_SECOND: f64 = 100e6;
+/// Past the quorum timeout, a replica that fails in phase one must be replaced within this time.
+/// The refusal is then still within 5 s.
+pub const REPLACEMENT_TIMEOUT: Duration = Duration::from_millis(750);
+/// The write fails after this long, plus disk time, in which no replica made progress. It ends a
+/// write whose replicas answer but are stuck.
+pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
+/// A replica that defers a retraction makes progress, unless its merge takes this long and is hung.
+pub const MAX_DEFERRAL_TIME: Duration = Duration::from_secs(600);
+
+// Refusals
+
+/// A write fails after this long without three nodes that answer. That leaves a second of the 5 s
+/// in which a refusal is due.
+pub const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
+/// At this age, the last that allows a timely refusal, a silence of [`MIN_SILENCE`] is enough.
+pub const REFUSAL_DEADLINE: Duration = Duration::from_millis(4500);
+/// Six unanswered polls, which a working replica does not miss.
+pub const MIN_SILENCE: Duration = Duration::from_millis(1500);
+/// A write whose quorum was lost during its upload still looks for replicas this long. It covers a
+/// dial and a poll.
+pub const MIN_ATTEMPT_TIME: Duration = Duration::from_millis(750);
+/// A longer gap between two checks means that this node did not run, and polled no replica.
+pub const STALL_THRESHOLD: Duration = Duration::from_millis(750);
+/// After a stall that has made any answer late, links may reopen and replicas answer for this long.
+/// It covers a dial, a probe and a poll.
+pub const RECOVERY_TIME: Duration = Duration::from_secs(2);
+
+// Replica selection
+
+/// A replica without progress for this long, plus time for its round trips and disk, is hedged. A
+/// usual fsync takes less, and a hedge costs one more copy.
+pub const HEDGE_DELAY: Duration = Duration::from_millis(300);
+/// A complete quorum in one region waits this long for a silent replica in another. It covers a
+/// dial and a poll over a long path.
+pub const SECOND_REGION_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A dial and its first probe take about this long between regions.
+pub const DIAL_INTERVAL: Duration = Duration::from_millis(500);
+/// Bounds the polls of one write when every replica is slow.
+pub const MAX_REPLICAS: usize = 24;
+/// Round trips within this many milliseconds count as equal, so that the load spreads.
+pub const ROUND_TRIP_RESOLUTION_MS: u128 = 10;
+
+// Leases
+
+/// A lease ends this long after the coordinator's last message. It outlasts a link's timeout, so
+/// only a stalled coordinator loses one.
+pub const LEASE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Bounds the memory for other nodes' writes. Beyond it, they use other replicas.
+pub const MAX_LEASES: usize = 8192;
+/// A blob that was verified this recently is not read back for a duplicate. The upload that has
+/// just been hashed is thus not read twice.
+pub const VERIFICATION_VALIDITY: Duration = Duration::from_millis(100);
+
+// Plans
+
+/// Each write carries this many of the latest deletions of its pool's name, about 45 bytes each. A
+/// survivor that lacks an older one can still address both pools by their recipe hashes.
+pub const MAX_SAME_NAME_DELETIONS: usize = 64;
+/// The records of a deletion or a restore must fit in one message, with those that they depend on.
+pub const MAX_BULK_RECORD_SIZE: usize = 3 << 20;
+/// Each pin keeps one model file on every node.
+pub const MAX_PINS_PER_POOL: usize = 1000;
+/// Longer than the refusal of a write without a quorum, so that a partition is not reported as a
+/// loss, and than the time after which a transfer looks beyond the node's neighbors.
+pub const GONE_TIMEOUT: Duration = Duration::from_secs(7);
+/// A `Prepare` lists each blob in at most 39 bytes, and must fit in one message.
+pub const MAX_RECALLED_BLOBS: usize = 100_000;
+/// Keeps the error for a large pool readable.
+pub const MAX_NAMED_OWNERS: usize = 20;
