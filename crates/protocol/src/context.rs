@@ -48,11 +48,11 @@ impl Context {
         self.unix_ms = now.unix_ms;
     }
 
-    pub fn emit(&mut self, effect: Effect) {
+    pub fn emit_effect(&mut self, effect: Effect) {
         self.effects.push_back(effect);
     }
 
-    pub fn emit_all(&mut self, effects: impl IntoIterator<Item = Effect>) {
+    pub fn emit_effects(&mut self, effects: impl IntoIterator<Item = Effect>) {
         self.effects.extend(effects);
     }
 

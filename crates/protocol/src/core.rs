@@ -321,10 +321,10 @@ impl Core {
         self.last_tick = self.context.now;
         self.tick_peers(tick_gap.saturating_sub(IDLE_TICK));
         self.tick_anti_entropy();
-        self.queries.tick(&mut self.context, self.peers.get_links());
+        self.queries.handle_tick(&mut self.context, self.peers.get_links());
         self.tick_writes();
         self.tick_blobs();
         self.tick_backlog();
-        self.publishers.tick(&mut self.context, publish_view!(self));
+        self.publishers.handle_tick(&mut self.context, publish_view!(self));
     }
 }

@@ -79,7 +79,7 @@ impl Blobs {
             && self.syncs.syncing_file_ids.insert(held.file.file_id)
         {
             held.durability = Durability::Syncing;
-            context.emit(Effect::SyncFile(held.file));
+            context.emit_effect(Effect::SyncFile(held.file));
         }
     }
 

@@ -116,7 +116,11 @@ impl Blobs {
     /// Handles a further file of a blob at the start.
     pub fn restore_duplicate(&mut self, context: &mut Context, file: BlobFile, is_durable: bool) {
         let is_kept = is_durable && self.duplicate_files.insert(file);
-        context.emit(if is_kept { Effect::ScanFile(file) } else { Effect::DeleteFile(file) });
+        context.emit_effect(if is_kept {
+            Effect::ScanFile(file)
+        } else {
+            Effect::DeleteFile(file)
+        });
     }
 
     /// Holds a file that has just been verified. It replaces a held one, or else `partial_file`.
@@ -133,7 +137,7 @@ impl Blobs {
             HeldBlob { file, durability, is_scanning: false, verified_at: Some(context.now) };
         tracing::debug!(blob = ?hash, "held");
         let replaced = self.held.insert(hash, held).map(|held| held.file).or(partial_file);
-        context.emit_all(replaced.filter(|other| *other != file).map(Effect::DeleteFile));
+        context.emit_effects(replaced.filter(|other| *other != file).map(Effect::DeleteFile));
         if is_durable {
             self.end_repair_and_recovery(&hash);
         } else {
@@ -165,7 +169,7 @@ impl Blobs {
     ) {
         self.end_repair_and_recovery(hash);
         let file = self.held.remove(hash).map(|held| held.file).or(partial_file);
-        context.emit_all(file.map(Effect::DeleteFile));
+        context.emit_effects(file.map(Effect::DeleteFile));
     }
 
     /// Deletes the retracted payloads that are not among `added_payloads`. The collector runs only
@@ -183,7 +187,7 @@ impl Blobs {
                 && !added_payloads.contains(hash)
         };
         let retracted = self.held.extract_if(.., |hash, _| is_retracted(hash));
-        context.emit_all(retracted.map(|(_, held)| Effect::DeleteFile(held.file)));
+        context.emit_effects(retracted.map(|(_, held)| Effect::DeleteFile(held.file)));
     }
 
     /// Verifies the held file again. It stays available meanwhile.
@@ -191,7 +195,7 @@ impl Blobs {
         if let Some(held) = self.held.get_mut(hash)
             && !std::mem::replace(&mut held.is_scanning, true)
         {
-            context.emit(Effect::ScanFile(held.file));
+            context.emit_effect(Effect::ScanFile(held.file));
         }
     }
 
@@ -207,7 +211,7 @@ impl Blobs {
             if is_intact && has_other_file {
                 return ScanOutcome::DuplicateIntact;
             }
-            context.emit(Effect::DeleteFile(file));
+            context.emit_effect(Effect::DeleteFile(file));
             return ScanOutcome::DuplicateDeleted;
         }
         let Some(held) = self.get_held(file) else { return ScanOutcome::NotHeld };

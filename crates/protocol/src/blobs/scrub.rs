@@ -64,7 +64,7 @@ impl Blobs {
             scrub.next_file = scrub.next_file.max(now.saturating_sub(MAX_SCRUB_BURST)) + cost;
             context.counters.scrubbed_bytes += blob.size;
             if !std::mem::replace(&mut held.is_scanning, true) {
-                context.emit(Effect::ScrubFile(held.file));
+                context.emit_effect(Effect::ScrubFile(held.file));
             }
         }
     }

@@ -91,7 +91,7 @@ impl Core {
         // A scan under an upload key compared the bytes with the wrong hash.
         let resolved = self.transfers.resolve_file(file);
         if resolved != file {
-            return self.context.emit(Effect::ScanFile(resolved));
+            return self.context.emit_effect(Effect::ScanFile(resolved));
         }
         let is_intact = has_every_chunk(&file.blob, valid_chunks.as_ref());
         let has_other_file = self.has_any_file(&file.blob.hash);
@@ -203,7 +203,7 @@ impl Core {
     }
 
     pub(super) fn tick_blobs(&mut self) {
-        self.transfers.tick(&mut self.context, transfer_view!(self));
+        self.transfers.handle_tick(&mut self.context, transfer_view!(self));
         self.start_background_syncs();
         if self.context.now >= self.next_blob_maintenance {
             self.next_blob_maintenance = self.context.now + BLOB_MAINTENANCE_INTERVAL;

@@ -18,7 +18,7 @@ impl Core {
     }
 
     fn close_link(&mut self, link: LinkId) {
-        self.context.emit(Effect::CloseLink { link });
+        self.context.emit_effect(Effect::CloseLink { link });
         self.remove_link(link);
     }
 
@@ -43,12 +43,12 @@ impl Core {
 
     pub(super) fn send_summary(&mut self, link: LinkId, probe_number: u64) {
         let message = self.create_summary(probe_number);
-        self.peers.get_links().send(&mut self.context, link, message);
+        self.peers.get_links().send_message(&mut self.context, link, message);
     }
 
     pub(super) fn broadcast_summary(&mut self) {
         let message = self.create_summary(0);
-        self.peers.get_links().broadcast(&mut self.context, LinkId::LOCAL, &message);
+        self.peers.get_links().broadcast_message(&mut self.context, LinkId::LOCAL, &message);
     }
 
     pub(super) fn handle_summary(&mut self, link: LinkId, summary: &Summary) {

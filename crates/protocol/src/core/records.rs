@@ -132,7 +132,9 @@ impl Core {
         ) {
             let request_id = refresh.request_id;
             match refresh.purpose {
-                RefreshPurpose::Read => self.context.emit(Effect::RefreshFinished { request_id }),
+                RefreshPurpose::Read => {
+                    self.context.emit_effect(Effect::RefreshFinished { request_id })
+                }
                 RefreshPurpose::Write => self.resume_write(request_id, refresh.answer_count),
             }
         }
@@ -143,7 +145,7 @@ impl Core {
         self.anti_entropy.abort_late_sessions(now);
         self.advance_anti_entropy();
         let record_count = self.records.get_stored().get_count();
-        match self.catch_up.tick(now, &self.peers, &self.anti_entropy, record_count) {
+        match self.catch_up.handle_tick(now, &self.peers, &self.anti_entropy, record_count) {
             Some(CatchUpOutput::Dial(filter)) => {
                 self.peers.dial_random_member(&mut self.context, &filter)
             }

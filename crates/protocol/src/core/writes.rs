@@ -31,7 +31,7 @@ impl Core {
                     self.finish_own_offers(blob.hash, is_refused);
                     self.release_blobs([blob.hash]);
                 }
-                self.context.emit(Effect::WriteFinished { request_id: write_id, result });
+                self.context.emit_effect(Effect::WriteFinished { request_id: write_id, result });
             }
             None => {}
         }

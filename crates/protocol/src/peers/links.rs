@@ -72,17 +72,22 @@ pub(crate) enum LinkHealth {
 
 impl Links {
     /// Drops `message` if `link` is not open.
-    pub fn send(&self, context: &mut Context, link: LinkId, message: Message) {
+    pub fn send_message(&self, context: &mut Context, link: LinkId, message: Message) {
         if link == LinkId::LOCAL {
             context.send_to_self(message);
         } else if self.is_open(link) {
-            context.emit(Effect::Send { link, message });
+            context.emit_effect(Effect::Send { link, message });
         }
     }
 
-    pub fn broadcast(&self, context: &mut Context, excluded_link: LinkId, message: &Message) {
+    pub fn broadcast_message(
+        &self,
+        context: &mut Context,
+        excluded_link: LinkId,
+        message: &Message,
+    ) {
         for link in self.open.keys().copied().filter(|link| *link != excluded_link) {
-            context.emit(Effect::Send { link, message: message.clone() });
+            context.emit_effect(Effect::Send { link, message: message.clone() });
         }
     }
 
@@ -181,7 +186,7 @@ impl Links {
         let number = self.last_probe_number;
         if let Some(state) = self.open.get_mut(&link) {
             state.sent_probe = (number, context.now);
-            self.send(context, link, Message::Probe { number });
+            self.send_message(context, link, Message::Probe { number });
         }
     }
 

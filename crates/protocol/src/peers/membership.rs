@@ -187,7 +187,7 @@ impl Membership {
         if difference != 0 && !is_repeated && now >= self.next_repair {
             state.member_repair = (difference, now);
             self.next_repair = now + REPAIR_INTERVAL;
-            links.send(
+            links.send_message(
                 context,
                 link,
                 Message::MemberBuckets(self.directory.get_bucket_hashes().to_vec()),
@@ -213,11 +213,11 @@ impl Membership {
         members: Vec<Arc<Member>>,
     ) {
         for batch in members.chunks(MAX_MEMBERS_PER_MESSAGE) {
-            links.send(context, link, Message::Members(batch.to_vec()));
+            links.send_message(context, link, Message::Members(batch.to_vec()));
         }
     }
 
-    pub(super) fn tick(&mut self, context: &mut Context, links: &Links) {
+    pub(super) fn handle_tick(&mut self, context: &mut Context, links: &Links) {
         let now = context.now;
         self.expire_suspects(now);
         if now >= self.next_refutation
@@ -265,7 +265,7 @@ impl Membership {
         for member in expired {
             self.directory.remove_member(hash_address(&member.identity.address));
         }
-        context.emit(Effect::SaveMembers(members));
+        context.emit_effect(Effect::SaveMembers(members));
     }
 
     /// Returns the number of distinct node ids that are not known to be down, this node included.

@@ -137,7 +137,7 @@ impl Peers {
         self.survey.forget_peer(&peer.address);
         let own = self.get_identity();
         if peer.address == own.address {
-            context.emit(Effect::CloseLink { link });
+            context.emit_effect(Effect::CloseLink { link });
             return false;
         } else if peer.node_id == own.node_id {
             tracing::warn!(
@@ -149,11 +149,15 @@ impl Peers {
         if !is_dialer && self.links.is_inbound_limit_reached(is_remote_region) {
             // The sample lets a joining node continue with other members than its seed.
             let message = Message::Members(self.membership.sample_members(&mut context.rng));
-            context.emit_all([Effect::Send { link, message }, Effect::CloseLink { link }]);
+            context.emit_effects([Effect::Send { link, message }, Effect::CloseLink { link }]);
             return false;
         }
         self.links.insert_link(link, peer, is_dialer, is_remote_region, context.now);
-        self.links.send(context, link, Message::Members(vec![self.membership.get_own_member()]));
+        self.links.send_message(
+            context,
+            link,
+            Message::Members(vec![self.membership.get_own_member()]),
+        );
         self.links.send_probe(context, link);
         true
     }
@@ -240,11 +244,11 @@ impl Peers {
 
     /// Spreads changes of the members and dials the neighbors. Returns the links to close.
     pub fn update_overlay(&mut self, context: &mut Context, tick_delay: Duration) -> Vec<LinkId> {
-        if self.reachability.tick(context.now, tick_delay, &self.membership, &self.links) {
+        if self.reachability.handle_tick(context.now, tick_delay, &self.membership, &self.links) {
             let filter = MemberFilter::LiveOutsideRegion(self.get_identity().region.clone());
             (0..REMOTE_PROBE_COUNT).for_each(|_| self.dial_random_member(context, &filter));
         }
-        self.membership.tick(context, &self.links);
+        self.membership.handle_tick(context, &self.links);
         self.overlay.dial_neighbors(context, &self.membership, &self.links);
         self.retain_links(context);
         self.overlay.list_unneeded_links(context, &self.membership, &self.links)

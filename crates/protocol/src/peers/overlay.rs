@@ -210,7 +210,7 @@ impl Overlay {
             && !links.is_linked(address);
         if is_allowed && !self.dialing.contains_key(address) {
             self.dialing.insert(address.clone(), membership.get_incarnation(address));
-            context.emit(Effect::Dial { address: address.clone() });
+            context.emit_effect(Effect::Dial { address: address.clone() });
         }
     }
 

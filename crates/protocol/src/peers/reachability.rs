@@ -24,7 +24,7 @@ pub(super) struct Reachability {
 impl Reachability {
     /// Returns whether other regions must be dialed: the linked peers there may have failed
     /// although their regions are reachable. The last `tick_delay` does not count as silence.
-    pub fn tick(
+    pub fn handle_tick(
         &mut self,
         now: Duration,
         tick_delay: Duration,

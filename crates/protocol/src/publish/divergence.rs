@@ -148,7 +148,7 @@ impl Divergence {
         if is_outvoted && !self.is_withdrawn {
             tracing::error!(pool = %pool_id, "two peers contradict this node's model; not serving it");
             self.is_withdrawn = true;
-            context.emit(Effect::Withdraw { pool_id });
+            context.emit_effect(Effect::Withdraw { pool_id });
         } else if has_ended {
             tracing::info!(pool = %pool_id, "a peer confirms this node's model; serving again");
             self.is_withdrawn = false;

@@ -160,7 +160,7 @@ impl Publishers {
 
     pub fn remove_publisher(&mut self, context: &mut Context, pool_id: Hash) {
         self.publishers.remove(&pool_id);
-        context.emit(Effect::RemovePool { pool_id });
+        context.emit_effect(Effect::RemovePool { pool_id });
     }
 
     /// Notes a change of one payload's live contribution. Returns whether the pool exists.
@@ -265,7 +265,7 @@ impl Publishers {
         }
     }
 
-    pub fn tick(&mut self, context: &mut Context, view: PublishView) {
+    pub fn handle_tick(&mut self, context: &mut Context, view: PublishView) {
         self.publishers.values_mut().for_each(|publisher| publisher.check_timeouts(context, view));
         self.publishers.values_mut().for_each(|publisher| publisher.tick_divergence(context));
     }

@@ -178,7 +178,7 @@ impl Publisher {
     ) -> bool {
         let pool_id = self.pool_id;
         if self.jobs.poll_cancellation() {
-            context.emit(Effect::CancelMerge { pool_id });
+            context.emit_effect(Effect::CancelMerge { pool_id });
         }
         if !self.jobs.is_due(context.now, self.ready.has_changes(), is_storing_released_records)
             || self.is_blocked()
@@ -191,7 +191,7 @@ impl Publisher {
         let (must_rebuild, has_removal) =
             (self.jobs.start_job(context.now), self.ready.has_removal());
         self.ready.apply_changes(job_number);
-        context.emit(Effect::Merge(MergeJob {
+        context.emit_effect(Effect::Merge(MergeJob {
             pool_id,
             number: job_number,
             definition: definition.clone(),
@@ -236,7 +236,7 @@ impl Publisher {
         context.counters.published_versions += 1;
         let MergeOutput { set_digest, model_hash } = output;
         tracing::info!(%pool_id, %set_digest, %model_hash, "published a version");
-        context.emit(Effect::Publish { pool_id });
+        context.emit_effect(Effect::Publish { pool_id });
     }
 
     fn handle_merge_failure(
@@ -365,7 +365,7 @@ impl Publisher {
     fn withdraw_version(&mut self, context: &mut Context) {
         if self.published.is_some() && !std::mem::replace(&mut self.is_withdrawn, true) {
             tracing::error!(pool_id = %self.pool_id, "not serving a pool whose version cannot be updated");
-            context.emit(Effect::Withdraw { pool_id: self.pool_id });
+            context.emit_effect(Effect::Withdraw { pool_id: self.pool_id });
         }
     }
 }

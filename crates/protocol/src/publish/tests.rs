@@ -103,7 +103,7 @@ impl Node {
             blobs: &self.blobs,
             transfers: &self.transfers,
         };
-        self.publishers.tick(&mut self.context, view);
+        self.publishers.handle_tick(&mut self.context, view);
         self.publishers.get_stop_cause(view, &self.pool_id)
     }
 }

@@ -216,10 +216,10 @@ impl Queries {
         for link in targets {
             let (request, hop_count) = (request.clone(), hop_count + 1);
             context.retain_link(link);
-            links.send(context, link, Message::Query { query_id, request, hop_count });
+            links.send_message(context, link, Message::Query { query_id, request, hop_count });
         }
         if awaits_own_row {
-            context.emit(Effect::AnswerQuery { query_id, question: request.question });
+            context.emit_effect(Effect::AnswerQuery { query_id, question: request.question });
         }
         self.advance_query(context, links, query_id);
     }
@@ -285,17 +285,21 @@ impl Queries {
         match parent {
             Parent::Link(link) => {
                 context.retain_link(link);
-                links.send(context, link, Message::QueryAnswer { query_id, result, is_final });
+                links.send_message(
+                    context,
+                    link,
+                    Message::QueryAnswer { query_id, result, is_final },
+                );
             }
             Parent::Driver(request_id) => {
                 result.rows.sort_by_key(|row| row.node_id);
                 result.rows.dedup_by_key(|row| row.node_id);
-                context.emit(Effect::QueryFinished { request_id, result });
+                context.emit_effect(Effect::QueryFinished { request_id, result });
             }
         }
     }
 
-    pub fn tick(&mut self, context: &mut Context, links: &Links) {
+    pub fn handle_tick(&mut self, context: &mut Context, links: &Links) {
         let now = context.now;
         while let Some((_, id)) = self.seen_expiries.pop_front_if(|(expiry, _)| *expiry <= now) {
             self.seen_ids.remove(&id);

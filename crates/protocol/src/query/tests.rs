@@ -170,7 +170,7 @@ impl Network {
         }
         for index in ((self.now_ms % TICK_MS) as usize..self.nodes.len()).step_by(TICK_MS as usize)
         {
-            self.run_node(index, Queries::tick);
+            self.run_node(index, Queries::handle_tick);
         }
     }
 

@@ -89,7 +89,7 @@ enum Search {
 }
 
 impl Coverage {
-    fn merge(&mut self, other: Self) {
+    fn merge_with(&mut self, other: Self) {
         self.probe_number = self.probe_number.max(other.probe_number);
         self.was_caught_up |= other.was_caught_up;
     }
@@ -144,10 +144,10 @@ impl AntiEntropy {
         let target = Target { root: summary.record_root, coverage, due: context.now + delay };
         let is_contained = records.has_had_root(target.root);
         if is_contained || target.root == RecordRoot::default() {
-            peer.coverage.merge(coverage);
+            peer.coverage.merge_with(coverage);
         } else if let Some(pending) = &mut peer.target {
             pending.due = pending.due.min(target.due);
-            pending.coverage.merge(coverage);
+            pending.coverage.merge_with(coverage);
             if pending.root != target.root {
                 pending.root = UNKNOWN_ROOT;
             }
@@ -174,7 +174,7 @@ impl AntiEntropy {
     fn drop_reached_targets(&mut self, records: &Records) {
         for peer in self.peers.values_mut() {
             if let Some(target) = peer.target.take_if(|target| records.has_had_root(target.root)) {
-                peer.coverage.merge(target.coverage);
+                peer.coverage.merge_with(target.coverage);
             }
         }
     }
@@ -219,7 +219,7 @@ impl AntiEntropy {
     fn abort_session(&mut self, link: LinkId, now: Duration) {
         let Some(peer) = self.peers.get_mut(&link) else { return };
         let Some(Session { mut coverage, .. }) = peer.session.take() else { return };
-        coverage.merge(peer.target.map(|target| target.coverage).unwrap_or_default());
+        coverage.merge_with(peer.target.map(|target| target.coverage).unwrap_or_default());
         peer.target = Some(Target { root: UNKNOWN_ROOT, coverage, due: now + SESSION_HEDGE_DELAY });
     }
 
@@ -276,7 +276,7 @@ impl AntiEntropy {
                 self.abort_session(link, context.now);
                 return SessionStatus::BlockedByBacklog;
             }
-            peer.coverage.merge(session.coverage);
+            peer.coverage.merge_with(session.coverage);
             peer.session = None;
             return SessionStatus::Ended;
         }
@@ -305,7 +305,7 @@ impl AntiEntropy {
             session.step = Some((step, context.now));
         }
         context.retain_link(link);
-        links.send(context, link, create_request(step));
+        links.send_message(context, link, create_request(step));
     }
 
     /// Sends `response`, or a rejection if it is large and other peers hold the bulk slots.
@@ -319,7 +319,7 @@ impl AntiEntropy {
         let Response { step, size, message } = response;
         context.retain_link(link);
         if size <= BULK_RESPONSE_SIZE {
-            return links.send(context, link, message);
+            return links.send_message(context, link, message);
         }
         let is_remote_region = links.is_remote_region(link);
         let readers = self.peers.iter().filter(|(other, peer)| {
@@ -328,11 +328,11 @@ impl AntiEntropy {
                 && links.is_remote_region(**other) == is_remote_region
         });
         if readers.count() >= MAX_BULK_READERS {
-            return links.send(context, link, Message::SyncRejected { step });
+            return links.send_message(context, link, Message::SyncRejected { step });
         }
         let peer = self.peers.entry(link).or_default();
         peer.bulk_slot_end = context.now + BULK_SLOT_TIMEOUT;
-        links.send(context, link, message);
+        links.send_message(context, link, message);
     }
 
     /// Returns whether `step` was in flight, so that another session may start.

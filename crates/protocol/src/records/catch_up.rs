@@ -43,7 +43,7 @@ impl CatchUp {
         self.is_whole_fleet_start = true;
     }
 
-    pub fn tick(
+    pub fn handle_tick(
         &mut self,
         now: Duration,
         peers: &Peers,

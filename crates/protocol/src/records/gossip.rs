@@ -69,7 +69,7 @@ impl Gossip {
         records.retain(|record| self.unstored_ids.insert(*record.get_id()));
         self.deferred.extend(records.extract_if(.., |record| must_defer(record)));
         if !records.is_empty() {
-            context.emit(Effect::StoreRecords(records));
+            context.emit_effect(Effect::StoreRecords(records));
         }
     }
 
@@ -81,7 +81,7 @@ impl Gossip {
         let released: Vec<_> = self.deferred.extract_if(.., |record| !must_defer(record)).collect();
         if !released.is_empty() {
             self.released.extend_from_slice(&released);
-            context.emit(Effect::StoreRecords(released));
+            context.emit_effect(Effect::StoreRecords(released));
         }
     }
 

@@ -104,7 +104,7 @@ impl Records {
         }
         records.retain(|record| self.is_record_new(record));
         if !records.is_empty() {
-            links.broadcast(context, source, &Message::Records(records.clone()));
+            links.broadcast_message(context, source, &Message::Records(records.clone()));
         }
         records
     }
@@ -121,7 +121,7 @@ impl Records {
     ) -> Vec<Record> {
         records.retain(|record| self.is_record_new(record));
         if is_caught_up && !records.is_empty() {
-            links.broadcast(context, source, &Message::Records(records.clone()));
+            links.broadcast_message(context, source, &Message::Records(records.clone()));
         }
         records
     }

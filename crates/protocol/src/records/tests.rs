@@ -138,7 +138,8 @@ fn run_session(own: &mut Records, other: &mut Records) -> usize {
 fn a_session_fetches_new_records_in_one_request_and_finds_older_ones_too() {
     let mut adds = create_adds(100);
     adds.sort_by_key(Record::get_sort_key);
-    for (own_adds, expected_count) in [(&adds[..], 0), (&adds[..60], 1), (&adds[40..], 3)] {
+    // Older records take a tail request, two negentropy rounds and a fetch.
+    for (own_adds, expected_count) in [(&adds[..], 0), (&adds[..60], 1), (&adds[40..], 4)] {
         let (mut own, mut other) = (create_records(own_adds), create_records(&adds));
         assert_eq!(run_session(&mut own, &mut other), expected_count);
         assert_eq!(own.get_stored().get_root(), other.get_stored().get_root());
@@ -151,14 +152,14 @@ fn the_catch_up_needs_two_other_nodes_and_asks_for_a_link_to_a_further_one() {
     let (mut catch_up, mut anti_entropy) = (CatchUp::default(), AntiEntropy::default());
     anti_entropy.compare_record_roots(context, &records, LinkId(1), &create_summary(&records, 1));
     let known_ids = [0, 1].map(|index| create_identity(index).node_id).into();
-    let output = catch_up.tick(Duration::ZERO, &create_peers(&[1]), &anti_entropy, 0);
+    let output = catch_up.handle_tick(Duration::ZERO, &create_peers(&[1]), &anti_entropy, 0);
     assert_eq!(output, Some(CatchUpOutput::Dial(MemberFilter::LiveExceptNodeIds(known_ids))));
 
     let peers = create_peers(&[1, 2, 3]);
     anti_entropy.compare_record_roots(context, &records, LinkId(2), &create_summary(&records, 2));
-    assert_eq!(catch_up.tick(Duration::ZERO, &peers, &anti_entropy, 0), None);
+    assert_eq!(catch_up.handle_tick(Duration::ZERO, &peers, &anti_entropy, 0), None);
     assert_eq!(
-        catch_up.tick(SILENT_PEER_TIMEOUT, &peers, &anti_entropy, 0),
+        catch_up.handle_tick(SILENT_PEER_TIMEOUT, &peers, &anti_entropy, 0),
         Some(CatchUpOutput::Completed)
     );
 }

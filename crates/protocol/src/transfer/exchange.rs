@@ -31,7 +31,7 @@ impl Transfers {
             view.links.iter().filter(|(id, link)| filter(**id, link.is_remote_region()))
         {
             let message = Message::Have(vec![(hash, availability.clone())]);
-            context.emit(Effect::Send { link: *link, message });
+            context.emit_effect(Effect::Send { link: *link, message });
         }
     }
 
@@ -63,7 +63,7 @@ impl Transfers {
         for &index in indexes {
             for (link, requested_hash) in transfer.waiting_peers.remove(&index).unwrap_or_default()
             {
-                context.emit(Effect::SendChunk { link, file, index, requested_hash });
+                context.emit_effect(Effect::SendChunk { link, file, index, requested_hash });
             }
         }
         if self.seedings.contains_key(&hash) {
@@ -91,7 +91,7 @@ impl Transfers {
             let indexes: Vec<_> = indexes.iter().copied().filter(is_new).collect();
             if !indexes.is_empty() {
                 let message = Message::HaveChunks { blob_hash: hash, indexes, is_seed: false };
-                context.emit(Effect::Send { link: *link, message });
+                context.emit_effect(Effect::Send { link: *link, message });
             }
         }
     }
@@ -136,7 +136,7 @@ impl Transfers {
         hashes: &[Hash],
     ) {
         if let Some(message) = self.create_have_message(view, link, hashes.iter().copied()) {
-            view.links.send(context, link, message);
+            view.links.send_message(context, link, message);
         }
     }
 
@@ -153,7 +153,7 @@ impl Transfers {
             if let Some(transfer) = self.transfers.get_mut(&hash).filter(|_| link != LinkId::LOCAL)
             {
                 transfer.holders.insert(link, availability);
-                self.scheduler.enqueue(transfer);
+                self.scheduler.enqueue_transfer(transfer);
             }
         }
     }
@@ -205,7 +205,7 @@ impl Transfers {
                 && let Some(stripe) = transfer.route.get_stripe(index)
             {
                 stripe.is_taken_over = false;
-                self.scheduler.enqueue(transfer);
+                self.scheduler.enqueue_transfer(transfer);
             }
         }
     }
@@ -231,7 +231,7 @@ impl Transfers {
                 .and_then(|transfer| transfer.get_file());
             let is_in_range = |file: &BlobFile| index < count_chunks(file.blob.size);
             if let Some(file) = held_file.filter(is_in_range).or(partial_file) {
-                context.emit(Effect::SendChunk { link, file, index, requested_hash });
+                context.emit_effect(Effect::SendChunk { link, file, index, requested_hash });
             } else if let Some(transfer) = transfer
                 .as_mut()
                 .filter(|transfer| may_wait && index < count_chunks(transfer.blob.size))
@@ -247,7 +247,7 @@ impl Transfers {
             let availability = self
                 .get_availability(view, &hash)
                 .unwrap_or(Availability::Partial(ChunkSet::new()));
-            view.links.send(context, link, Message::Have(vec![(hash, availability)]));
+            view.links.send_message(context, link, Message::Have(vec![(hash, availability)]));
         }
     }
 
@@ -267,7 +267,7 @@ impl Transfers {
     pub fn send_wants(&self, context: &mut Context, view: TransferView, link: LinkId) {
         let hashes: Vec<_> = self.transfers.keys().copied().collect();
         for batch in hashes.chunks(MAX_HASHES_PER_MESSAGE) {
-            view.links.send(context, link, Message::Want(batch.to_vec()));
+            view.links.send_message(context, link, Message::Want(batch.to_vec()));
         }
     }
 
@@ -275,7 +275,7 @@ impl Transfers {
         let mut hashes = std::mem::take(&mut self.scheduler.new_wants);
         hashes.retain(|hash| self.transfers.contains_key(hash));
         for batch in hashes.chunks(MAX_HASHES_PER_MESSAGE) {
-            view.links.broadcast(context, LinkId::LOCAL, &Message::Want(batch.to_vec()));
+            view.links.broadcast_message(context, LinkId::LOCAL, &Message::Want(batch.to_vec()));
         }
     }
 }

@@ -18,7 +18,7 @@ impl Transfers {
     pub fn handle_file_created(&mut self, context: &mut Context, file: BlobFile) {
         let file = self.resolve_file(file);
         let Some(transfer) = self.get_transfer(file) else {
-            return context.emit(Effect::DeleteFile(file));
+            return context.emit_effect(Effect::DeleteFile(file));
         };
         (transfer.phase, transfer.lacks_space) = (Phase::Receiving, false);
         self.scheduler.is_dirty = true;
@@ -53,7 +53,7 @@ impl Transfers {
             let check = transfer.start_check();
             self.scheduler.is_dirty = true;
             self.announce_chunks(context, view, file.blob.hash, &[index]);
-            context.emit_all(check);
+            context.emit_effects(check);
         }
     }
 
@@ -67,7 +67,7 @@ impl Transfers {
     ) {
         let file = self.resolve_file(file);
         self.finish_chunk_request(context, view, link, file.blob.hash, index);
-        view.links.send(context, link, Message::CorruptChunk { blob_hash: file.blob.hash });
+        view.links.send_message(context, link, Message::CorruptChunk { blob_hash: file.blob.hash });
         let Some(transfer) = self.get_transfer(file) else { return };
         transfer.has_failed = true;
         // The holder's other chunks may be the only valid copies.
@@ -128,7 +128,7 @@ impl Transfers {
     ) -> Option<TransferOutput> {
         self.get_transfer(file)?;
         if !is_valid {
-            context.emit(Effect::ScanFile(file));
+            context.emit_effect(Effect::ScanFile(file));
         }
         is_valid.then_some(TransferOutput::Complete(file))
     }
@@ -139,7 +139,7 @@ impl Transfers {
             && let (Phase::Receiving, Some(file)) = (transfer.phase, transfer.get_file())
         {
             transfer.phase = Phase::Verifying;
-            context.emit(Effect::ScanFile(file));
+            context.emit_effect(Effect::ScanFile(file));
         }
     }
 

@@ -51,7 +51,7 @@ impl Transfers {
         // The write does not wait out the pause after a full disk.
         if transfer.lacks_space {
             transfer.suspended_until = context.now;
-            self.scheduler.enqueue(transfer);
+            self.scheduler.enqueue_transfer(transfer);
         }
     }
 
@@ -67,7 +67,7 @@ impl Transfers {
             let route = Route::select_offer_importers(view.peers, offer, context.now);
             let mut transfer = Transfer::new(blob, route, context.now);
             transfer.is_sealed = offer.state != OfferState::Uploading;
-            self.scheduler.enqueue(&transfer);
+            self.scheduler.enqueue_transfer(&transfer);
             self.transfers.insert(blob.hash, transfer);
         }
     }
@@ -97,14 +97,14 @@ impl Transfers {
         if is_redundant {
             let file = self.remove_transfer(&key).and_then(|transfer| transfer.get_file());
             return context
-                .emit_all(file.filter(|_| phase != Phase::Uploading).map(Effect::DeleteFile));
+                .emit_effects(file.filter(|_| phase != Phase::Uploading).map(Effect::DeleteFile));
         }
         let replaced_file = self.remove_transfer(&hash).and_then(|other| other.get_file());
-        context.emit_all(replaced_file.map(Effect::DeleteFile));
+        context.emit_effects(replaced_file.map(Effect::DeleteFile));
         let Some(mut transfer) = self.transfers.remove(&key) else { return };
         self.scheduler.rename_transfer(&mut transfer, hash);
         transfer.is_sealed = true;
-        context.emit_all(transfer.start_check());
+        context.emit_effects(transfer.start_check());
         self.transfers.insert(hash, transfer);
     }
 
@@ -123,7 +123,7 @@ impl Transfers {
     /// Continues a transfer that a restart has interrupted.
     pub fn restore_file(&mut self, context: &mut Context, file: BlobFile) {
         self.insert_transfer(context.now, file, Phase::Verifying);
-        context.emit(Effect::ScanFile(file));
+        context.emit_effect(Effect::ScanFile(file));
     }
 
     /// Takes over a file that was held. It is presumed complete until it is scanned.
@@ -137,7 +137,7 @@ impl Transfers {
         let Some(transfer) = self.remove_transfer(&file.blob.hash) else { return };
         for (index, peers) in transfer.waiting_peers {
             for (link, requested_hash) in peers {
-                context.emit(Effect::SendChunk { link, file, index, requested_hash });
+                context.emit_effect(Effect::SendChunk { link, file, index, requested_hash });
             }
         }
         let complete = transfer
@@ -164,13 +164,13 @@ impl Transfers {
         let Some(transfer) = self.transfers.get_mut(&hash) else { return };
         transfer.phase = Phase::Receiving;
         if valid_chunks.is_none() {
-            context.emit_all(transfer.get_file().map(Effect::DeleteFile));
+            context.emit_effects(transfer.get_file().map(Effect::DeleteFile));
             transfer.file_id = None;
             transfer.was_held = false;
             transfer.phase = Phase::Unallocated;
         }
         transfer.present = valid_chunks.unwrap_or_default();
-        self.scheduler.enqueue(transfer);
+        self.scheduler.enqueue_transfer(transfer);
         self.scheduler.new_wants.push(hash);
     }
 
@@ -197,7 +197,7 @@ impl Transfers {
             self.transfers.values_mut().filter(|transfer| transfer.phase != Phase::Uploading)
         {
             if transfer.has_failed && now >= transfer.suspended_until {
-                scheduler.enqueue(transfer);
+                scheduler.enqueue_transfer(transfer);
             }
             if now >= transfer.next_retry && (transfer.has_failed || !scheduler.is_queued(transfer))
             {

@@ -141,7 +141,7 @@ impl Transfers {
         self.transfers.get_mut(&file.blob.hash).filter(|transfer| transfer.get_file() == Some(file))
     }
 
-    pub fn tick(&mut self, context: &mut Context, view: TransferView) {
+    pub fn handle_tick(&mut self, context: &mut Context, view: TransferView) {
         self.hedge_chunk_requests(context, view);
         self.flush_announcements(context, view);
         for hash in self.seedings.keys().copied().collect::<Vec<_>>() {

@@ -230,7 +230,7 @@ impl Transfers {
             .entries
             .insert(key, Entry { offer: offer.clone(), sealed_hash, updated_at: context.now });
         // Forwarded first, so that peers know the key before they hear of its chunks.
-        view.links.broadcast(context, source, &Message::Offer(offer.clone()));
+        view.links.broadcast_message(context, source, &Message::Offer(offer.clone()));
         match offer.state {
             _ if previous_state == Some(offer.state) => {}
             OfferState::Uploading if self.offers.unsealed_count > MAX_UNSEALED_OFFERS => {}

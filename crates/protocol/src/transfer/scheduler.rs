@@ -68,7 +68,7 @@ impl Scheduler {
         !self.queue.is_empty()
     }
 
-    pub fn enqueue(&mut self, transfer: &Transfer) {
+    pub fn enqueue_transfer(&mut self, transfer: &Transfer) {
         self.queue.insert((transfer.deadline, transfer.blob.hash));
         self.is_dirty = true;
     }
@@ -80,13 +80,13 @@ impl Scheduler {
     pub fn set_deadline(&mut self, transfer: &mut Transfer, deadline: Duration) {
         self.queue.remove(&(transfer.deadline, transfer.blob.hash));
         transfer.deadline = deadline;
-        self.enqueue(transfer);
+        self.enqueue_transfer(transfer);
     }
 
     pub fn rename_transfer(&mut self, transfer: &mut Transfer, hash: Hash) {
         let key = std::mem::replace(&mut transfer.blob.hash, hash);
         self.queue.remove(&(transfer.deadline, key));
-        self.enqueue(transfer);
+        self.enqueue_transfer(transfer);
         for source in self.sources.values_mut() {
             let requests: Vec<_> =
                 source.requests.extract_if((key, 0)..=(key, u32::MAX), |_, _| true).collect();
@@ -124,7 +124,7 @@ impl Transfers {
     fn reopen_chunk(&mut self, hash: &Hash, index: u32) -> Option<&mut Transfer> {
         let transfer = self.transfers.get_mut(hash)?;
         transfer.requested.remove(index);
-        self.scheduler.enqueue(transfer);
+        self.scheduler.enqueue_transfer(transfer);
         Some(transfer)
     }
     pub(super) fn finish_chunk_request(

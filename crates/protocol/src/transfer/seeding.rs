@@ -98,7 +98,7 @@ impl Transfers {
             assignments.entry(*link).or_default().push(index);
         }
         for (link, indexes) in assignments {
-            view.links.send(
+            view.links.send_message(
                 context,
                 link,
                 Message::HaveChunks { blob_hash: hash, indexes, is_seed: true },

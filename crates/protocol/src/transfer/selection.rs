@@ -99,7 +99,7 @@ impl Transfers {
                 let file = BlobFile { blob: transfer.blob, file_id: context.rng.random() };
                 transfer.file_id = Some(file.file_id);
                 transfer.phase = Phase::Creating;
-                context.emit(Effect::CreateFile(file));
+                context.emit_effect(Effect::CreateFile(file));
                 true
             }
             Phase::Creating => true,
@@ -132,7 +132,7 @@ impl Transfers {
             if let Some(last) = indexes.last() {
                 stripe.next_index = last + step;
                 let message = Message::RequestChunks { blob_hash, indexes, may_wait: true };
-                context.emit(Effect::Send { link, message });
+                context.emit_effect(Effect::Send { link, message });
             }
         }
     }
@@ -242,7 +242,7 @@ impl Transfers {
                 match stripe.upstream.take() {
                     Some(link) => {
                         let message = Message::CancelStripe { blob_hash, stripe_index };
-                        context.emit(Effect::Send { link, message });
+                        context.emit_effect(Effect::Send { link, message });
                     }
                     None => stripe.is_taken_over = true,
                 }
@@ -306,7 +306,7 @@ impl Transfers {
             indexes.push(index);
         }
         if !indexes.is_empty() {
-            view.links.send(
+            view.links.send_message(
                 context,
                 link,
                 Message::RequestChunks { blob_hash, indexes, may_wait: false },

@@ -105,7 +105,7 @@ fn a_late_or_corrupt_chunk_is_requested_from_another_holder() {
             transfers.handle_chunk_corrupt(context, view, LinkId(1), file, 0);
         } else {
             context.now += 2 * MIN_REQUEST_TIMEOUT;
-            transfers.tick(context, view);
+            transfers.handle_tick(context, view);
         }
         assert_eq!(take_requests(&mut transfers, context, view), [(2, 0)]);
     }

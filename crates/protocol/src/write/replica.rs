@@ -269,7 +269,11 @@ impl Leases {
         status: ReplicaStatus,
     ) {
         let poll_ms = self.leases.get(&key).map_or(0, |lease| lease.poll_ms);
-        links.send(context, key.0, Message::ReplicaStatus { write_id: key.1, poll_ms, status });
+        links.send_message(
+            context,
+            key.0,
+            Message::ReplicaStatus { write_id: key.1, poll_ms, status },
+        );
     }
 
     /// Sends a final `status`, also if there is no lease.

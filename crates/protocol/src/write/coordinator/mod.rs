@@ -139,7 +139,7 @@ impl Write {
     ) -> WriteOutput {
         for replica in &self.replicas {
             if !replica.has_commit && replica.status != ReplicaStatus::Failed {
-                links.send(context, replica.link, Message::Release { write_id: self.id });
+                links.send_message(context, replica.link, Message::Release { write_id: self.id });
             }
         }
         let is_refused = result.is_err() && self.phase != Phase::Committing;

@@ -159,7 +159,7 @@ impl Write {
                 let (poll_ms, records) =
                     (context.now.as_millis() as u64, self.plan.records.clone());
                 let message = Message::Commit { write_id: self.id, poll_ms, records };
-                view.links.send(context, replica.link, message);
+                view.links.send_message(context, replica.link, message);
             } else {
                 send_prepare(context, view, self.id, &self.plan, replica.link);
             }
@@ -237,14 +237,14 @@ pub(super) fn send_prepare(
     context.retain_link(link);
     let poll_ms = context.now.as_millis() as u64;
     let message = Message::Prepare { write_id, poll_ms, blobs: plan.blobs.clone() };
-    view.links.send(context, link, message);
+    view.links.send_message(context, link, message);
     // Answering the replica's `Want` in advance saves a round trip.
     let uploads = plan.blobs.iter().filter(|leased| leased.must_reverify && link != LinkId::LOCAL);
     let WriteView { peers, links, blobs, is_caught_up, .. } = view;
     let transfer_view = TransferView { peers, links, blobs, is_caught_up };
     let hashes = uploads.map(|leased| leased.blob.hash);
     if let Some(message) = view.transfers.create_have_message(transfer_view, link, hashes) {
-        links.send(context, link, message);
+        links.send_message(context, link, message);
     }
 }
 
