@@ -3,7 +3,6 @@
 use std::{
     collections::BTreeMap,
     fs::File,
-    io,
     path::{Path, PathBuf},
 };
 
@@ -14,7 +13,10 @@ use mergemesh_types::Hash;
 use reqwest::Method;
 use tempfile::NamedTempFile;
 
-use crate::{Client, ClientError, failover::Operation, requests::NO_QUERY, transfer::Transfer};
+use crate::{
+    Client, ClientError, failover::Operation, output::hash_file, requests::NO_QUERY,
+    transfer::Transfer,
+};
 
 fn create_archive(paths: &BTreeMap<String, PathBuf>) -> Result<NamedTempFile, ClientError> {
     let create_write_error = |error| ClientError::WriteFile(std::env::temp_dir(), error);
@@ -29,11 +31,7 @@ fn create_archive(paths: &BTreeMap<String, PathBuf>) -> Result<NamedTempFile, Cl
 }
 
 async fn has_hash(path: &Path, expected: Hash) -> bool {
-    let path = path.to_owned();
-    let compute_hash = move || -> io::Result<Hash> {
-        Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize().into())
-    };
-    matches!(tokio::task::spawn_blocking(compute_hash).await, Ok(Ok(hash)) if hash == expected)
+    hash_file(path).await.is_some_and(|file| file.hash == expected)
 }
 
 impl Client {

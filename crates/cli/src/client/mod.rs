@@ -2,6 +2,7 @@
 
 mod contributions;
 mod fleet;
+mod lockfile;
 mod pool;
 mod prefix;
 mod progress;

@@ -1,20 +1,21 @@
 //! `pull`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use clap::Args;
-use mergemesh_api::{Manifest, PoolAddress, VersionParameters};
+use mergemesh_api::{IdList, PoolAddress, VersionParameters};
 use mergemesh_client::Client;
 use serde_json::json;
 
 use super::{
+    lockfile::{select_locked_version, write_lockfile},
     pool::format_file_conflicts,
     prefix::{resolve_contribution, resolve_pool, resolve_version},
 };
 use crate::{
     module_files::write_module_files,
-    output::{Output, format_fields, write_json_file},
+    output::{Output, format_fields},
     process::run_until_terminated,
 };
 
@@ -24,8 +25,8 @@ pub struct PullArguments {
     /// A file if the path ends in .safetensors, otherwise a model directory
     #[arg(long, value_name = "PATH")]
     output: PathBuf,
-    /// A set digest, a unique prefix of one, a pin or latest [default: the lockfile's, else latest]
-    #[arg(long, value_name = "DIGEST|PIN")]
+    /// A set digest, a unique prefix of one, a pin, a channel or latest [default: the lockfile's, else latest]
+    #[arg(long, value_name = "DIGEST|NAME")]
     version: Option<String>,
     /// Pull the version in this file if it exists. Otherwise, or with a flag that selects a version, write it
     #[arg(long, value_name = "FILE")]
@@ -36,6 +37,24 @@ pub struct PullArguments {
     /// Require the latest version to reflect the retraction of this contribution
     #[arg(long, value_name = "ID", conflicts_with = "version")]
     excludes: Option<String>,
+    /// Add these contributions to the version, each in place of its slot's other one
+    #[arg(long, value_name = "ID", value_delimiter = ',')]
+    with: Vec<String>,
+    /// Remove these contributions from the version
+    #[arg(long, value_name = "ID", value_delimiter = ',')]
+    without: Vec<String>,
+}
+
+async fn resolve_ids(
+    client: &Client,
+    pool: &PoolAddress,
+    texts: &[String],
+) -> Result<Option<IdList>> {
+    let mut ids = Vec::new();
+    for text in texts {
+        ids.push(resolve_contribution(client, pool, text).await?);
+    }
+    Ok(IdList::new(ids)?)
 }
 
 async fn select_version(
@@ -53,26 +72,14 @@ async fn select_version(
     if let Some(id) = &arguments.excludes {
         parameters.excludes = Some(resolve_contribution(client, pool, id).await?);
     }
+    let with = resolve_ids(client, pool, &arguments.with).await?;
+    let without = resolve_ids(client, pool, &arguments.without).await?;
+    if with.is_some() || without.is_some() {
+        // A retry then continues the same derivation, however often the version moves meanwhile.
+        let origin = client.get_manifest(pool, &parameters).await?.set_digest;
+        parameters = VersionParameters { with, without, ..VersionParameters::for_digest(origin) };
+    }
     Ok(parameters)
-}
-
-/// Returns the parameters that select the lockfile's version, whose model hash the node confirms.
-async fn select_locked_version(
-    client: &Client,
-    pool: &PoolAddress,
-    path: &Path,
-) -> Result<VersionParameters> {
-    let locked =
-        mergemesh_checkpoint::read_json_file::<Manifest>(path).context("cannot read lockfile")?;
-    let version =
-        VersionParameters { version: Some(locked.set_digest.to_string()), ..Default::default() };
-    let model_hash = client.get_manifest(pool, &version).await?.model_hash;
-    ensure!(
-        model_hash == locked.model_hash,
-        "lockfile {path:?} has model hash {}, but its version has {model_hash}",
-        locked.model_hash
-    );
-    Ok(version)
 }
 
 pub async fn pull_model(client: &Client, arguments: PullArguments, output: Output) -> Result<()> {
@@ -96,7 +103,7 @@ pub async fn pull_model(client: &Client, arguments: PullArguments, output: Outpu
             return Ok(client.download_model(&pool, &version, &path).await?);
         };
         let (model, manifest) = client.download_model_with_manifest(&pool, &version, &path).await?;
-        write_json_file(&lockfile, &manifest)?;
+        write_lockfile(&lockfile, manifest, &version)?;
         Ok(model)
     })
     .await?;
@@ -109,6 +116,9 @@ pub async fn pull_model(client: &Client, arguments: PullArguments, output: Outpu
         "bytes" => model.size,
         "output" => path.display(),
     );
+    if model.unchanged {
+        rows.extend(format_fields!("unchanged" => "the output already had this model"));
+    }
     if let Some(path) = existing_lockfile {
         let note = format!("{} (--version latest updates it)", path.display());
         rows.extend(format_fields!("locked by" => note));
@@ -117,8 +127,7 @@ pub async fn pull_model(client: &Client, arguments: PullArguments, output: Outpu
     value["conflicting_files"] = json!(conflicting_files);
     if model.retracted_count > 0 {
         // The model's headers list only the first ids.
-        let digest =
-            VersionParameters { version: Some(model.set_digest.to_string()), ..Default::default() };
+        let digest = VersionParameters::for_digest(model.set_digest);
         let retracted = client.get_manifest(&pool, &digest).await?.retracted;
         rows.extend(retracted.iter().flat_map(|id| format_fields!("since retracted" => id)));
         value["retracted"] = json!(retracted);

@@ -15,4 +15,5 @@ mod shutdown;
 mod support;
 mod tokens;
 mod upgrade;
+mod variants;
 mod versions;

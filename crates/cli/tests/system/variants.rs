@@ -1,0 +1,109 @@
+//! `pull --with` and `--without`, edited lockfiles, and pulls that transfer nothing.
+
+use std::{fs, os::unix::fs::MetadataExt};
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+fn push_delta(cluster: &TestCluster, value: f32, flags: &str) -> String {
+    cluster.write_checkpoint("delta.safetensors", value);
+    let pushed = cluster.run_json(&format!("push chat delta.safetensors {flags}"));
+    get_text(&pushed["contribution_id"]).to_owned()
+}
+
+/// Returns the set digest and the model's bytes.
+fn pull_model(cluster: &TestCluster, flags: &str) -> (Value, Vec<u8>) {
+    let pulled = cluster.run_json(&format!("pull chat --output pulled.safetensors {flags}"));
+    (pulled["set_digest"].clone(), fs::read(cluster.get_path("pulled.safetensors")).unwrap())
+}
+
+#[test]
+fn derives_the_version_that_a_retraction_would_publish() {
+    let cluster = TestCluster::start_with_pool();
+    let ids = [2.0, 4.0, 16.0].map(|value| push_delta(&cluster, value, "--wait fleet"));
+    let latest = pull_model(&cluster, "");
+    let variant = pull_model(&cluster, &format!("--without {} --lockfile lock.json", &ids[0][..8]));
+    assert!(variant.0 != latest.0 && pull_model(&cluster, "") == latest);
+    assert_eq!(cluster.run_json("log chat")["versions"][0]["set_digest"], latest.0);
+    let flags = format!("--version {} --with {}", get_text(&variant.0), ids[0]);
+    assert!(pull_model(&cluster, &flags) == latest);
+
+    // The restart empties every cache, and no history has the variant.
+    let mut cluster = cluster;
+    cluster.process.stop(Signal::TERM);
+    let cluster = TestCluster::start_in(cluster.directory);
+    assert!(pull_model(&cluster, "--lockfile lock.json") == variant);
+
+    let build_request =
+        |query: String| cluster.build_request(1, &format!("GET /v1/pools/chat/model?{query}"));
+    let ([first, second, third], unknown) = (&ids, "0".repeat(64));
+    let response = build_request(format!("without={first},{second},{third}")).send().unwrap();
+    assert!(
+        response.bytes().unwrap()
+            == pull_model(&cluster, &format!("--without {first},{second} --without {third}")).1
+    );
+    assert_error(build_request(format!("without={unknown}")), 404, "not_observed", &unknown);
+    assert_error(
+        build_request(format!("with={first}&without={first}")),
+        422,
+        "invalid_parameter",
+        first,
+    );
+    assert_error(build_request(format!("with={first},x")), 422, "invalid_parameter", "with");
+
+    cluster.run_json(&format!("retract chat {first} --wait fleet"));
+    assert!(pull_model(&cluster, "") == variant);
+    assert_error(build_request(format!("with={first}")), 409, "retracted", first);
+    let origin = get_text(&latest.0);
+    assert_error(
+        build_request(format!("version={origin}&without={second}")),
+        410,
+        "version_gone",
+        first,
+    );
+    assert!(pull_model(&cluster, &format!("--version {origin} --without {first}")) == variant);
+}
+
+#[test]
+fn refuses_a_lockfile_whose_content_was_edited() {
+    let cluster = TestCluster::start_with_pool();
+    [2.0, 4.0].iter().for_each(|value| drop(push_delta(&cluster, *value, "--wait fleet")));
+    pull_model(&cluster, "--lockfile lock.json");
+    let path = cluster.get_path("lock.json");
+    let locked: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    let entries = &locked["contributions"];
+    let first_id = get_text(&entries[0]["contribution_id"]);
+    for (pointer, value, expected_text) in [
+        ("/contributions", json!([entries[1]]), format!("lacks contribution {first_id}")),
+        ("/contributions/0/weight", json!(3), format!("{first_id} with weight 3")),
+        ("/recipe/strategy", json!("ties"), "has recipe".to_owned()),
+    ] {
+        let mut edited = locked.clone();
+        *edited.pointer_mut(pointer).unwrap() = value;
+        fs::write(&path, edited.to_string()).unwrap();
+        let mut command = cluster.build_command("pull chat --output unused --lockfile lock.json");
+        assert_command_fails(&mut command, &expected_text);
+        assert!(!cluster.get_path("unused").exists());
+    }
+}
+
+#[test]
+fn transfers_a_model_only_if_the_output_has_other_bytes() {
+    let cluster = TestCluster::start_with_pool();
+    let path = cluster.get_path("pulled.safetensors");
+    let expected = pull_model(&cluster, "");
+    let inode = fs::metadata(&path).unwrap().ino();
+    for flags in ["", "--lockfile lock.json", "--lockfile lock.json"] {
+        assert!(pull_model(&cluster, flags) == expected);
+        assert_eq!(fs::metadata(&path).unwrap().ino(), inode);
+    }
+    let metrics = cluster.build_request(0, "GET /metrics").send().unwrap().text().unwrap();
+    assert!(
+        metrics.contains(r#"_count{method="GET",route="/v1/pools/{pool}/model",status="304"} 3"#)
+    );
+
+    fs::write(&path, vec![0; expected.1.len()]).unwrap();
+    assert!(pull_model(&cluster, "") == expected);
+}
