@@ -2,7 +2,8 @@
 """Archives a small data directory that a released binary wrote, with that binary's responses.
 
 The system test `upgrade` opens each archive in crates/cli/tests/fixtures with the current build,
-and requires the same responses. It needs the packages in python/requirements-dev.txt.
+and requires the same responses, also to later commands.
+It needs the packages in python/requirements-dev.txt.
 """
 
 import argparse
@@ -12,6 +13,8 @@ import subprocess
 import tarfile
 import tempfile
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -27,6 +30,8 @@ SMALL_ELEMENT_COUNT = 16
 # The live payloads must be four times the accumulators for a node to write a checkpoint.
 CHECKPOINTED_DELTA_COUNT = 12
 TIMEOUT_SECONDS = 90
+HALF_RECIPE = "--base inputs/base --strategy dare_ties --density 0.5"
+COMPARED_FIELDS = ("recipe_hash", "duplicate", "contribution_id", "set_digest", "model_hash")
 
 
 class Cluster:
@@ -103,7 +108,55 @@ def write_pools(cluster: Cluster) -> list[str]:
     return ["/v1/pools", *(f"/v1/pools/{path}" for path in paths)]
 
 
+def write_half_pool(cluster: Cluster) -> None:
+    """Writes a pool whose bytes depend on the rounding, the tie groups and the statistics."""
+    (cluster.directory / "inputs").mkdir()
+    for seed, name in enumerate(["base", "delta1", "delta2", "delta3"]):
+        values = np.random.default_rng(seed).standard_normal((2, 200)) * (0.001 if seed else 1)
+        matrix, variances = values.astype("f2")
+        tensors = {"embedding": matrix, "head": matrix.copy(), "norm.running_var": variances}
+        save_file(tensors, cluster.directory / "inputs" / name)
+    cluster.write_tensor("inputs/large", LARGE_ELEMENT_COUNT, CHECKPOINTED_DELTA_COUNT + 1)
+    cluster.run_command(f"pool create half {HALF_RECIPE}")
+    for index in (1, 2):
+        cluster.run_command(f"push half inputs/delta{index} --force --wait fleet")
+    cluster.run_command("pull half --output pulled.safetensors --lockfile inputs/lock.json")
+
+
+def record_later_commands(cluster: Cluster) -> list[dict[str, Any]]:
+    """Returns commands that follow the archived state, with their results."""
+    commands = []
+
+    def record_command(arguments: str) -> None:
+        result = cluster.run_command(arguments)
+        fields = {name: result[name] for name in COMPARED_FIELDS if name in result}
+        commands.append({"arguments": arguments, "json": fields})
+
+    record_command(f"pool create half {HALF_RECIPE}")
+    inputs = "--force --output merged.safetensors inputs/delta1 inputs/delta2"
+    record_command(f"merge {HALF_RECIPE} {inputs}")
+    record_command(f"merge --base inputs/base --lockfile inputs/lock.json {inputs}")
+    for pool, delta in (("half", "delta3"), ("large", "large")):
+        old_id = cluster.run_command(f"list {pool}")["contributions"][0]["contribution_id"]
+        for write in (f"push {pool} inputs/{delta} --force --weight 3", f"retract {pool} {old_id}"):
+            record_command(f"{write} --wait fleet")
+            record_command(f"pull {pool} --output {pool}.safetensors")
+    return commands
+
+
+@contextmanager
+def start_cluster(binary: Path, directory: Path) -> Iterator[Cluster]:
+    command = [str(binary), "cluster", "up", "--nodes", "3", "--data-dir", "data", "--json"]
+    with subprocess.Popen(command, cwd=directory, stdout=subprocess.PIPE) as process:
+        try:
+            assert process.stdout is not None
+            yield Cluster(binary, directory, json.loads(process.stdout.readline()))
+        finally:
+            process.terminate()
+
+
 def record_responses(cluster: Cluster) -> list[dict[str, Any]]:
+    write_half_pool(cluster)
     paths = [*write_pools(cluster), "/v1/revocations"]
     tokens = [cluster.create_token(team)["token"] for team in ("valid", "leaked", "former")]
     cluster.run_command(f"token revoke {tokens[1]}")
@@ -125,20 +178,18 @@ def main() -> None:
     binary = arguments.binary.resolve()
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
-        command = [str(binary), "cluster", "up", "--nodes", "3", "--data-dir", "data", "--json"]
-        with subprocess.Popen(command, cwd=directory, stdout=subprocess.PIPE) as process:
-            try:
-                assert process.stdout is not None
-                cluster = Cluster(binary, directory, json.loads(process.stdout.readline()))
-                responses = record_responses(cluster)
-            finally:
-                process.terminate()
+        with start_cluster(binary, directory) as cluster:
+            responses = record_responses(cluster)
         (directory / "responses.json").write_text(json.dumps(responses, indent=1))
         # The reserve has no content, but would make every extraction write megabytes.
         os.truncate(directory / "data/node-0/reserve", 4096)
         with tarfile.open(arguments.output, "w:gz") as archive:
-            for path in ("responses.json", "data/cluster.key", "data/node-0"):
+            for path in ("responses.json", "data/cluster.key", "data/node-0", "inputs"):
                 archive.add(directory / path, path)
+            with start_cluster(binary, directory) as cluster:
+                commands = record_later_commands(cluster)
+            (directory / "commands.json").write_text(json.dumps(commands, indent=1))
+            archive.add(directory / "commands.json", "commands.json")
 
 
 if __name__ == "__main__":

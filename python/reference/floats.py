@@ -30,6 +30,17 @@ def encode_floats(values: FloatArray, dtype: str) -> bytes:
     return singles.astype("<f2" if dtype == "F16" else "<f4").tobytes()
 
 
+def round_stochastically(values: FloatArray, dtype: str, dithers: NDArray[np.int64]) -> FloatArray:
+    """Clamp finite `values`, round to f32, and choose a neighbor in `dtype`, BF16 or F16."""
+    largest = LARGEST_FINITE[dtype]
+    singles = np.clip(values, -largest, largest).astype("<f4").astype(np.float64)
+    precision, smallest_step = {"BF16": (8, 2.0**-133), "F16": (11, 2.0**-24)}[dtype]
+    steps = np.maximum(np.ldexp(1.0, np.frexp(singles)[1] - precision), smallest_step)
+    fractions, step_counts = np.modf(np.abs(singles) / steps)
+    is_rounded_up = fractions >= 1 - dithers / 65536
+    return np.asarray(np.copysign((step_counts + is_rounded_up) * steps, singles))
+
+
 def parse_weight(text: str) -> float:
     """Round decimal `text` to the nearest f32. Parsing to f64 first would round twice."""
     exact = Fraction(text)

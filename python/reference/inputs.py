@@ -1,19 +1,22 @@
 """Contributions, recipes and the hashes that name them."""
 
+import itertools
 import struct
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
 
 from reference.floats import FLOAT_DTYPES, decode_floats
-from reference.payload import Payload, hash_bytes, hash_payload
+from reference.payload import ELEMENT_SIZES, Payload, Tensor, hash_bytes, hash_payload, sort_names
 
-SPEC_VERSION = 1
-# The index of a strategy or mask mode is its code.
+SPEC_VERSION = 2
+STATISTICS = ("running_mean", "running_var")
+# The index of a strategy, mask mode or rounding is its code.
 STRATEGIES = ("average", "task_arithmetic", "ties", "dare_linear", "dare_ties")
 MASK_MODES = ("auto", "redraw", "rotate")
+ROUNDINGS = ("nearest", "stochastic")
 DARE_STRATEGIES = ("dare_linear", "dare_ties")
 
 
@@ -43,6 +46,31 @@ class Recipe:
     lambda_: float
     normalize: bool
     mask: str
+    spec_version: int = 1
+    rounding: str = "nearest"
+    statistics: tuple[str, ...] = ()
+    tie_groups: tuple[tuple[str, ...], ...] = ()
+    # The base's tensor names in data order, which the encoding of `tie_groups` refers to.
+    names: tuple[str, ...] = ()
+
+    def is_statistic(self, name: str) -> bool:
+        return name.endswith(self.statistics)
+
+    def get_key_name(self, name: str) -> str:
+        return next((group[0] for group in self.tie_groups if name in group), name)
+
+    def list_tie_indexes(self) -> list[list[int]]:
+        return [[self.names.index(name) for name in group] for group in self.tie_groups]
+
+
+def find_tie_groups(base: Payload) -> tuple[tuple[str, ...], ...]:
+    groups: dict[Tensor, list[str]] = {}
+    for name in sort_names(base):
+        tensor = base[name]
+        first_element = tensor.data[: ELEMENT_SIZES[tensor.dtype]]
+        if tensor.dtype in FLOAT_DTYPES and tensor.data != first_element * tensor.element_count:
+            groups.setdefault(tensor, []).append(name)
+    return tuple(tuple(names) for names in groups.values() if len(names) > 1)
 
 
 def create_recipe(
@@ -52,14 +80,18 @@ def create_recipe(
     lambda_: float | None = None,
     normalize: bool | None = None,
     mask: str | None = None,
+    rounding: str | None = None,
+    spec_version: int | None = None,
 ) -> Recipe:
     """Apply the default to each parameter that is None, and reset those without an effect."""
     if strategy in ("average", "task_arithmetic"):
         density_percent = 100
     if density_percent is None or not 1 <= density_percent <= 100:
         raise ValueError(f"{strategy} needs a density_percent in 1..100, got {density_percent}")
-    if mask is None or strategy not in DARE_STRATEGIES or density_percent == 100:
+    if strategy not in DARE_STRATEGIES or density_percent == 100:
         mask = "auto"
+    if mask is None:
+        mask = "auto" if spec_version == 1 else "rotate"
     if normalize is None:
         normalize = strategy != "task_arithmetic"
     if lambda_ is None:
@@ -67,7 +99,39 @@ def create_recipe(
     if not abs(lambda_) <= 2.0**20:
         raise ValueError(f"lambda {lambda_} is outside [-2^20, 2^20]")
     # Adding +0 turns -0 into +0 and preserves every other value.
-    return Recipe(hash_payload(base), strategy, density_percent, lambda_ + 0.0, normalize, mask)
+    recipe = Recipe(hash_payload(base), strategy, density_percent, lambda_ + 0.0, normalize, mask)
+    if spec_version == 1:
+        if rounding == "stochastic":
+            raise ValueError("rounding must be nearest in spec version 1")
+        return recipe
+    return replace(
+        recipe,
+        spec_version=SPEC_VERSION,
+        rounding=rounding or "stochastic",
+        statistics=STATISTICS,
+        tie_groups=find_tie_groups(base),
+        names=tuple(sort_names(base)),
+    )
+
+
+def encode_varint(value: int) -> bytes:
+    if value < 128:
+        return bytes([value])
+    return bytes([value % 128 + 128]) + encode_varint(value // 128)
+
+
+def encode_list(items: Sequence[bytes]) -> bytes:
+    return encode_varint(len(items)) + b"".join(items)
+
+
+def encode_extension(recipe: Recipe) -> bytes:
+    """Return the bytes that follow `lambda` in a recipe of spec version 2."""
+    suffixes = [encode_varint(len(text)) + text for text in map(str.encode, recipe.statistics)]
+    groups = [
+        encode_list([encode_varint(high - low) for low, high in itertools.pairwise([0, *indexes])])
+        for indexes in recipe.list_tie_indexes()
+    ]
+    return bytes([ROUNDINGS.index(recipe.rounding)]) + encode_list(suffixes) + encode_list(groups)
 
 
 def hash_recipe(recipe: Recipe) -> bytes:
@@ -79,20 +143,28 @@ def hash_recipe(recipe: Recipe) -> bytes:
         MASK_MODES.index(recipe.mask),
         recipe.lambda_,
     )
-    version = struct.pack("<I", SPEC_VERSION)
+    if recipe.spec_version > 1:
+        parameters += encode_extension(recipe)
+    version = struct.pack("<I", recipe.spec_version)
     return hash_bytes(b"mergemesh recipe", version, recipe.base_payload_hash, parameters)
 
 
 def format_recipe(recipe: Recipe) -> dict[str, object]:
     """Return `recipe` as the JSON object of a manifest."""
+    extension = {
+        "rounding": recipe.rounding,
+        "statistics": list(recipe.statistics),
+        "tie_groups": recipe.list_tie_indexes(),
+    }
     return {
-        "spec_version": SPEC_VERSION,
+        "spec_version": recipe.spec_version,
         "base_payload_hash": recipe.base_payload_hash.hex(),
         "strategy": recipe.strategy,
         "density": recipe.density_percent / 100,
         "lambda": recipe.lambda_,
         "normalize": recipe.normalize,
         "mask": recipe.mask,
+        **(extension if recipe.spec_version > 1 else {}),
     }
 
 

@@ -1,11 +1,11 @@
-"""The pseudorandom masks of `dare_linear` and `dare_ties`."""
+"""The pseudorandom masks of `dare_linear` and `dare_ties`, and the dither."""
 
 import struct
 
 import numpy as np
 from numpy.typing import NDArray
 
-from reference.inputs import Recipe
+from reference.inputs import Recipe, hash_recipe
 from reference.payload import hash_bytes
 
 BLOCK_SIZE = 65_536
@@ -41,7 +41,7 @@ def compute_mask(
     name: str,
     element_count: int,
 ) -> NDArray[np.bool_]:
-    """Return which elements of tensor `name` are kept. `mask_mode` is `redraw` or `rotate`."""
+    """Return which elements are kept, for key `name`. `mask_mode` is `redraw` or `rotate`."""
     threshold = density_percent * 2**32 // 100
     rotation_count = count_rotations(density_percent)
     mask = np.empty(element_count, dtype=np.bool_)
@@ -59,3 +59,13 @@ def compute_mask(
             samples = (positions - rotations * (2**32 // rotation_count)) % 2**32
         mask[start : start + size] = samples < threshold
     return mask
+
+
+def compute_dithers(recipe: Recipe, name: str, element_count: int) -> NDArray[np.int64]:
+    prefix = b"mergemesh dither v2\0" + hash_recipe(recipe)
+    dithers = np.empty(element_count, dtype=np.int64)
+    for block, start in enumerate(range(0, element_count, BLOCK_SIZE)):
+        size = min(BLOCK_SIZE, element_count - start)
+        key = hash_bytes(prefix, struct.pack("<Q", block), recipe.get_key_name(name).encode())
+        dithers[start : start + size] = evaluate_prf(key, size) >> 16
+    return dithers

@@ -6,7 +6,13 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from reference.floats import FLOAT_DTYPES, FloatArray, decode_floats, encode_floats
+from reference.floats import (
+    FLOAT_DTYPES,
+    FloatArray,
+    decode_floats,
+    encode_floats,
+    round_stochastically,
+)
 from reference.inputs import (
     DARE_STRATEGIES,
     Contribution,
@@ -14,7 +20,7 @@ from reference.inputs import (
     compute_set_digest,
     validate_contribution,
 )
-from reference.masks import compute_mask, resolve_mask_mode
+from reference.masks import compute_dithers, compute_mask, resolve_mask_mode
 from reference.payload import ELEMENT_SIZES, Payload, Tensor, encode_payload, hash_bytes
 
 # The elements are Python integers, which are unbounded.
@@ -51,12 +57,19 @@ def compute_terms(
         if name not in contribution.delta:
             continue
         values = decode_floats(contribution.delta[name].data, contribution.delta[name].dtype)
-        if recipe.strategy == "ties":
+        if recipe.is_statistic(name):
+            mask = np.ones(element_count, dtype=np.bool_)
+        elif recipe.strategy == "ties":
             mask = select_largest(values, density_percent)
         elif recipe.strategy in DARE_STRATEGIES and density_percent < 100:
             mode = resolve_mask_mode(recipe, len(contributions))
             mask = compute_mask(
-                mode, density_percent, set_digest, contribution.contribution_id, name, element_count
+                mode,
+                density_percent,
+                set_digest,
+                contribution.contribution_id,
+                recipe.get_key_name(name),
+                element_count,
             )
         else:
             mask = np.ones(element_count, dtype=np.bool_)
@@ -91,21 +104,28 @@ def merge_tensor(
         return base
     terms = compute_terms(recipe, contributions, name, base.element_count)
     weights = np.array([[int(item.weight * 2**33)] for item in contributions], dtype=np.object_)
-    if recipe.strategy in ("ties", "dare_ties"):
+    if recipe.strategy in ("ties", "dare_ties") and not recipe.is_statistic(name):
         terms = np.where(find_agreeing_terms(terms), terms, 0)
     sums = terms.sum(axis=0)
 
     base_values = decode_floats(base.data, base.dtype)
     is_updated = (sums != 0) & np.isfinite(base_values)
-    updates = convert_to_f64(sums[is_updated]) * compute_scale(recipe, weights.sum())
-    if recipe.normalize and recipe.strategy == "ties":
-        agreeing_weights = np.where(terms != 0, weights, 0).sum(axis=0)
-        updates = updates / convert_to_f64(agreeing_weights[is_updated])
+    if recipe.is_statistic(name):
+        updates = convert_to_f64(sums[is_updated]) * 2.0**-9 / float(weights.sum())
+    else:
+        updates = convert_to_f64(sums[is_updated]) * compute_scale(recipe, weights.sum())
+        if recipe.normalize and recipe.strategy == "ties":
+            agreeing_weights = np.where(terms != 0, weights, 0).sum(axis=0)
+            updates = updates / convert_to_f64(agreeing_weights[is_updated])
+
+    values = base_values[is_updated] + updates
+    if recipe.rounding == "stochastic" and base.dtype != "F32":
+        dithers = compute_dithers(recipe, name, base.element_count)
+        values = round_stochastically(values, base.dtype, dithers[is_updated])
 
     bits_dtype = f"<u{ELEMENT_SIZES[base.dtype]}"
     bits = np.frombuffer(base.data, bits_dtype).copy()
-    encoded = encode_floats(base_values[is_updated] + updates, base.dtype)
-    bits[is_updated] = np.frombuffer(encoded, bits_dtype)
+    bits[is_updated] = np.frombuffer(encode_floats(values, base.dtype), bits_dtype)
     return Tensor(base.dtype, base.shape, bits.tobytes())
 
 

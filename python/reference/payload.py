@@ -63,11 +63,16 @@ def decode_payload(file_bytes: bytes) -> Payload:
     return payload
 
 
+def sort_names(payload: Payload) -> list[str]:
+    """Return the tensor names in data order."""
+    return sorted(payload, key=lambda name: (DTYPE_ORDER.index(payload[name].dtype), name))
+
+
 def encode_payload(payload: Payload, metadata: dict[str, str] | None = None) -> bytes:
     """Return the canonical form of `payload`. Only a model file has `metadata`."""
     if not payload:
         raise ValueError("payload has no tensors")
-    names = sorted(payload, key=lambda name: (DTYPE_ORDER.index(payload[name].dtype), name))
+    names = sort_names(payload)
     header: dict[str, object] = {} if metadata is None else {"__metadata__": metadata}
     offset = 0
     for name in names:

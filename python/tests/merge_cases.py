@@ -2,7 +2,7 @@
 
 import itertools
 from collections.abc import Callable
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, fields, replace
 from functools import cache, partial
 
 import merge_datasets
@@ -22,6 +22,8 @@ class Parameters:
     lambda_: float | None = None
     normalize: bool | None = None
     mask: str | None = None
+    rounding: str | None = None
+    spec_version: int | None = None
 
     def create_recipe(self, base):
         return create_recipe(base, *(getattr(self, field.name) for field in fields(self)))
@@ -33,6 +35,8 @@ class Parameters:
             "lambda": self.lambda_,
             "normalize": self.normalize,
             "mask": self.mask,
+            "rounding": self.rounding,
+            "spec-version": self.spec_version,
         }
         return [f"--{key}={value}".lower() for key, value in values.items() if value is not None]
 
@@ -45,8 +49,10 @@ class Case:
 
     @property
     def name(self):
-        flags = (flag.removeprefix("--") for flag in self.parameters.format_flags())
-        return f"{self.dataset_name}:{','.join(flags).removeprefix('strategy=')}"
+        parameters = replace(self.parameters, spec_version=None)
+        flags = (flag.removeprefix("--") for flag in parameters.format_flags())
+        prefix = "" if self.parameters.spec_version == 1 else "v2/"
+        return f"{prefix}{self.dataset_name}:{','.join(flags).removeprefix('strategy=')}"
 
     def create_recipe(self):
         return self.parameters.create_recipe(self.build_dataset().base)
@@ -76,7 +82,7 @@ def list_boundary_parameters():
     yield Parameters("ties", 40, mask="redraw")
 
 
-def list_cases():
+def list_common_cases():
     for dtype_mode, profile in itertools.product(
         merge_datasets.DTYPE_MODES, merge_datasets.WEIGHT_PROFILES
     ):
@@ -118,6 +124,23 @@ def list_cases():
         arguments = (strategy, 70, 0.9, normalize)
         build_dataset = partial(merge_datasets.build_cancellation_dataset, *arguments)
         yield Case("cancellation", build_dataset, Parameters(*arguments))
+
+
+def list_cases():
+    for case in list_common_cases():
+        yield replace(case, parameters=replace(case.parameters, spec_version=1))
+        if case.dataset_name.startswith(("edge-mixed", "empty", "multichunk", "set33-mixed")):
+            yield case
+    for dtype in ("BF16", "F16"):
+        for profile in merge_datasets.WEIGHT_PROFILES:
+            build_dataset = partial(merge_datasets.build_edge_dataset, dtype, profile)
+            for lambda_ in (None, 2.0**20, -1e-30):
+                parameters = Parameters("task_arithmetic", lambda_=lambda_)
+                yield Case(f"edge-{dtype}-{profile}", build_dataset, parameters)
+    for dtype, rounding in (("F32", None), ("BF16", None), ("F16", None), ("BF16", "nearest")):
+        build_dataset = partial(merge_datasets.build_tied_dataset, dtype)
+        for parameters in list_strategy_parameters(30, 0.7):
+            yield Case(f"tied-{dtype}", build_dataset, replace(parameters, rounding=rounding))
 
 
 CASES = {case.name: case for case in list_cases()}

@@ -236,3 +236,29 @@ def build_cancellation_dataset(strategy, density_percent, lambda_, normalize):
     deltas = [{"weight": create_tensor("F32", row)} for row in rows]
     base = {"weight": create_tensor("F32", -updates)}
     return Dataset(base, tuple(map(Contribution, deltas, weights)))
+
+
+@cache
+def build_tied_dataset(dtype):
+    """Tie groups, equal tensors that are not tied, and running statistics."""
+
+    def generate_tensors(seed, min_exponent, max_exponent):
+        def generate_values(name, count):
+            return generate_floats(f"{seed}/{name}", count, min_exponent, max_exponent)
+
+        matrix = generate_values("matrix", 600).reshape(20, 30)
+        values = dict.fromkeys(("embedding", "head", "z.third_copy"), matrix)
+        values["other_shape"] = matrix.reshape(30, 20)
+        values |= dict.fromkeys(("bias", "head.bias"), generate_values("bias", 20))
+        # With these, the last gap of a tie group needs a varint of two bytes.
+        values |= {f"layer.{index}": generate_values(f"layer{index}", 5) for index in range(130)}
+        for name in ("bn.running_mean", "bn.running_var", "running_var.weight", "norm.0", "norm.1"):
+            values[name] = generate_values(name, 50)
+        return {name: create_tensor(dtype, array) for name, array in values.items()}
+
+    base = generate_tensors("tied/base", -4, 0)
+    base |= dict.fromkeys(("norm.0", "norm.1"), create_tensor(dtype, np.ones(50)))
+    deltas = [generate_tensors(f"tied/{index}", -12, -6) for index in range(3)]
+    del deltas[2]["bn.running_mean"], deltas[2]["z.third_copy"]
+    weights = map(parse_weight, ("1", "0.3", "2.5"))
+    return Dataset(base, tuple(map(Contribution, deltas, weights)))

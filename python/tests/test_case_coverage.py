@@ -254,3 +254,9 @@ def test_golden_hashes_detect_mutation(monkeypatch, function_name, mutant, case_
     _, golden_model_hash = load_golden_hashes()[case_name]
     monkeypatch.setattr(merge, function_name, mutant)
     assert merge_case(case_name).model_hash.hex() != golden_model_hash
+
+
+def test_tied_dataset_has_tie_groups_and_statistics():
+    recipe = CASES["v2/tied-BF16:average,lambda=0.7"].create_recipe()
+    assert recipe.tie_groups == (("bias", "head.bias"), ("embedding", "head", "z.third_copy"))
+    assert list(filter(recipe.is_statistic, recipe.names)) == ["bn.running_mean", "bn.running_var"]

@@ -13,7 +13,12 @@ from blake3 import blake3
 from generators import encode_noncanonical_file, generate_floats
 from manifests import assert_manifests_equal, assert_model_files_equal, create_manifest
 from merge_cases import Parameters
-from merge_datasets import build_edge_dataset, build_large_set_dataset, build_multichunk_dataset
+from merge_datasets import (
+    build_edge_dataset,
+    build_large_set_dataset,
+    build_multichunk_dataset,
+    build_tied_dataset,
+)
 from product import wait_until
 from reference.floats import parse_weight
 from reference.inputs import DARE_STRATEGIES, STRATEGIES, Contribution
@@ -23,7 +28,7 @@ from reference.payload import encode_payload
 PARAMETER_LIST = [
     Parameters("average"),
     Parameters("task_arithmetic", lambda_=0.7),
-    Parameters("ties", 29),
+    Parameters("ties", 29, rounding="nearest"),
     Parameters("ties", 50, -1.3, normalize=False),
     Parameters("dare_linear", 30, mask="redraw"),
     Parameters("dare_linear", 30, 0.7, normalize=False, mask="rotate"),
@@ -117,10 +122,19 @@ def test_multichunk_tensors_match_reference(cluster, tmp_path, strategy):
     pool.assert_nodes_match_reference()
 
 
+@pytest.mark.parametrize("strategy", ["ties", "dare_ties"])
+def test_tie_groups_and_statistics_match_reference(cluster, tmp_path, strategy):
+    dataset = build_tied_dataset("BF16")
+    pool = PoolClient(cluster, tmp_path, dataset.base, Parameters(strategy, 30))
+    for contribution in dataset.contributions:
+        pool.push_contribution(contribution)
+    pool.assert_nodes_match_reference()
+
+
 @pytest.mark.parametrize("strategy", DARE_STRATEGIES)
 def test_auto_mask_switches_in_both_directions(cluster, tmp_path, strategy):
     dataset = build_large_set_dataset("mixed", 33)
-    pool = PoolClient(cluster, tmp_path, dataset.base, Parameters(strategy, 50))
+    pool = PoolClient(cluster, tmp_path, dataset.base, Parameters(strategy, 50, mask="auto"))
     for contribution in dataset.contributions[:32]:
         pool.push_contribution(contribution)
     pool.assert_nodes_match_reference()

@@ -11,7 +11,7 @@ from generators import create_tensor, encode_noncanonical_file, generate_choices
 from golden import load_golden_hashes
 from manifests import assert_manifests_equal, assert_model_files_equal, create_manifest
 from merge_cases import CASES, Parameters, get_reference_model, list_boundary_parameters
-from merge_datasets import build_edge_dataset
+from merge_datasets import build_edge_dataset, build_tied_dataset
 from product import run_command
 from reference.inputs import STRATEGIES, Contribution
 from reference.merge import merge_model
@@ -63,6 +63,8 @@ def test_merge_with_lockfile_matches_reference_and_golden_hashes(tmp_path, name)
         *(Parameters(strategy, 20) for strategy in STRATEGIES),
         *(Parameters(strategy, 60, 0.1, strategy == "task_arithmetic") for strategy in STRATEGIES),
         *list_boundary_parameters(),
+        *(Parameters(strategy, 20, spec_version=1) for strategy in STRATEGIES),
+        Parameters("average", rounding="nearest"),
     ],
     ids=lambda parameters: " ".join(parameters.format_flags()),
 )
@@ -77,6 +79,18 @@ def test_merge_with_flags_and_duplicate_deltas_matches_reference(tmp_path, param
     manifest = create_manifest(recipe, contributions, model)
     arguments += parameters.format_flags()
     assert_merge_matches(tmp_path, arguments, manifest, model, duplicate_count=1)
+
+
+@pytest.mark.parametrize("spec_version", [1, None])
+def test_merge_with_weights_finds_the_tie_groups_of_the_reference(tmp_path, spec_version):
+    dataset = build_tied_dataset("BF16")
+    parameters = Parameters("dare_ties", 30, spec_version=spec_version)
+    recipe = parameters.create_recipe(dataset.base)
+    model = merge_model(recipe, dataset.base, dataset.contributions)
+    base_flag, *delta_paths = write_inputs(tmp_path, "tied", dataset.base, dataset.contributions)
+    arguments = [base_flag, "--weights=1,0.3,2.5", *parameters.format_flags(), *sorted(delta_paths)]
+    manifest = create_manifest(recipe, dataset.contributions, model)
+    assert_merge_matches(tmp_path, arguments, manifest, model)
 
 
 def test_merge_with_revisions_matches_reference(tmp_path):

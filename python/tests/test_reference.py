@@ -1,5 +1,7 @@
 """The reference implementation against the golden hashes and results computed independently."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 import safetensors
@@ -54,8 +56,10 @@ def test_reference_matches_worked_example(parameters, expected):
         Parameters("dare_ties", 30, mask="rotate"),
     ],
 )
-def test_reference_reproduces_example_of_specification(parameters):
-    base = {"w": create_tensor("F32", [1, 2, 3, 4])}
+@pytest.mark.parametrize(("spec_version", "dtype"), [(1, "F32"), (2, "BF16")])
+def test_reference_reproduces_example_of_specification(parameters, spec_version, dtype):
+    parameters = replace(parameters, spec_version=spec_version)
+    base = {"w": create_tensor(dtype, [1, 2, 3, 4])}
     contributions = [
         Contribution({"w": create_tensor("F32", [0.5, -0.25, 0.25, 0])}, weight=1),
         Contribution({"w": create_tensor("F32", [-1, 0.75, 0.125, 0.5])}, weight=2),

@@ -18,8 +18,10 @@ pub struct PoolParameters {
     pub lambda: Option<String>,
     /// `true` or `false`. Default true, except for `task_arithmetic`.
     pub normalize: Option<String>,
-    /// `auto` (default), `redraw` or `rotate`.
+    /// `rotate` (default), `redraw` or `auto`.
     pub mask: Option<String>,
+    /// `stochastic` (default) or `nearest`, for BF16 and F16 tensors.
+    pub rounding: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -32,6 +32,12 @@ pub struct MergeArguments {
     base: PathBuf,
     #[command(flatten)]
     recipe: RecipeArguments,
+    /// The merge spec version. 1 gives the bytes of a pool that has it [default: 2]
+    #[arg(long, value_name = "N")]
+    spec_version: Option<u32>,
+    /// One weight for each DELTA, in their order [default: 1 for each]
+    #[arg(long, value_name = "W,...", value_delimiter = ',', conflicts_with = "lockfile")]
+    weights: Vec<Weight>,
     /// Does not affect the result [default: the core count]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -48,8 +54,25 @@ pub struct MergeArguments {
 }
 
 pub fn run_merge(arguments: MergeArguments, output: Output) -> Result<()> {
-    let MergeArguments { base, recipe, threads, lockfile, output: output_path, input, deltas } =
-        arguments;
+    let MergeArguments {
+        base,
+        recipe,
+        spec_version,
+        mut weights,
+        threads,
+        lockfile,
+        output: output_path,
+        input,
+        deltas,
+    } = arguments;
+    let options = RecipeOptions { spec_version, ..recipe.into() };
+    ensure!(
+        weights.is_empty() || weights.len() == deltas.len(),
+        "--weights has {} weights for {} deltas; give one for each",
+        weights.len(),
+        deltas.len()
+    );
+    weights.resize(deltas.len(), Weight::ONE);
     let thread_count = threads.map_or(0, NonZeroUsize::get);
     let thread_pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?;
     let base = Source::open_base(&base)?;
@@ -60,7 +83,7 @@ pub fn run_merge(arguments: MergeArguments, output: Output) -> Result<()> {
     let OfflineMerge { manifest, skipped_deltas } = match lockfile {
         Some(path) => {
             let manifest: Manifest = read_json_file(&path).context("cannot read lockfile")?;
-            check_recipe_flags(recipe, &manifest.recipe)?;
+            check_recipe_flags(options, &manifest.recipe)?;
             merge_locked_files(
                 &manifest,
                 &base,
@@ -71,8 +94,8 @@ pub fn run_merge(arguments: MergeArguments, output: Output) -> Result<()> {
         }
         None => {
             let deltas: Vec<_> =
-                deltas.map(|paths| DeltaFile { paths, weight: Weight::ONE }).collect();
-            merge_files(&recipe.into(), &base, &deltas, thread_count, &output_path)?
+                deltas.zip(weights).map(|(paths, weight)| DeltaFile { paths, weight }).collect();
+            merge_files(&options, &base, &deltas, thread_count, &output_path)?
         }
     };
     write_module_files(&output_path)?;
@@ -181,16 +204,19 @@ fn prepare_inputs<'a>(
 }
 
 /// Recipe flags may accompany a lockfile only if they agree with its `recipe`.
-fn check_recipe_flags(flags: RecipeArguments, recipe: &Recipe) -> Result<()> {
+fn check_recipe_flags(flags: RecipeOptions, recipe: &Recipe) -> Result<()> {
+    let locked = recipe.to_options();
     let options = RecipeOptions {
-        strategy: flags.strategy.or(Some(recipe.get_strategy().to_string())),
-        density: flags.density.or(Some(recipe.get_density().to_f64().to_string())),
-        lambda: flags.lambda.or(Some(recipe.get_lambda().to_string())),
-        normalize: flags.normalize.or(Some(recipe.is_normalized().to_string())),
-        mask: flags.mask.or(Some(recipe.get_mask().to_string())),
+        strategy: flags.strategy.or(locked.strategy),
+        density: flags.density.or(locked.density),
+        lambda: flags.lambda.or(locked.lambda),
+        normalize: flags.normalize.or(locked.normalize),
+        mask: flags.mask.or(locked.mask),
+        rounding: flags.rounding.or(locked.rounding),
+        spec_version: flags.spec_version,
     };
     ensure!(
-        Recipe::new(recipe.get_base_payload_hash(), &options)? == *recipe,
+        recipe.matches_options(&options)?,
         "the recipe flags contradict the lockfile's recipe {}",
         json!(recipe)
     );

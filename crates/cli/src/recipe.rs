@@ -18,21 +18,24 @@ pub struct RecipeArguments {
     /// Divide by the weights [default: true, but false for task_arithmetic]
     #[arg(long, value_name = "true|false")]
     pub normalize: Option<String>,
-    /// auto, redraw or rotate [default: auto]
+    /// rotate, redraw or auto [default: rotate]
     #[arg(long, value_name = "M")]
     pub mask: Option<String>,
+    /// How BF16 and F16 elements are rounded [default: stochastic]
+    #[arg(long, value_name = "stochastic|nearest")]
+    pub rounding: Option<String>,
 }
 
 impl From<RecipeArguments> for PoolParameters {
     fn from(arguments: RecipeArguments) -> Self {
-        let RecipeArguments { strategy, density, lambda, normalize, mask } = arguments;
-        Self { strategy, density, lambda, normalize, mask }
+        let RecipeArguments { strategy, density, lambda, normalize, mask, rounding } = arguments;
+        Self { strategy, density, lambda, normalize, mask, rounding }
     }
 }
 
 impl From<RecipeArguments> for RecipeOptions {
     fn from(arguments: RecipeArguments) -> Self {
-        let RecipeArguments { strategy, density, lambda, normalize, mask } = arguments;
-        Self { strategy, density, lambda, normalize, mask }
+        let RecipeArguments { strategy, density, lambda, normalize, mask, rounding } = arguments;
+        Self { strategy, density, lambda, normalize, mask, rounding, spec_version: None }
     }
 }

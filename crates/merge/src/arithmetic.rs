@@ -50,19 +50,10 @@ impl Finalizer {
         Self { scale, uses_agreeing_weight }
     }
 
-    /// Replaces the base's `element` with the model's.
-    pub fn update_element(
-        &self,
-        dtype: FloatDtype,
-        element: &mut [u8],
-        sum: i128,
-        agreeing_weight: i128,
-    ) {
-        if let Some(value) =
-            self.compute_value(dtype, dtype.decode_element(element), sum, agreeing_weight)
-        {
-            dtype.encode_element(value, element);
-        }
+    /// Returns the finalizer of running statistics, whose agreeing weight is the set's total. With a
+    /// division instead of a rounded reciprocal, deltas that take a variance to 0 give exactly 0.
+    pub fn for_statistics() -> Self {
+        Self { scale: Weight::INTEGER_SCALE / TERM_SCALE, uses_agreeing_weight: true }
     }
 
     /// Returns the model's element before it is rounded to `dtype`, or `None` to keep the base's bits.

@@ -6,6 +6,7 @@
 
 mod arithmetic;
 mod buffer;
+mod dither;
 mod engine;
 mod error;
 mod manifest;
@@ -16,6 +17,7 @@ mod payload;
 mod plan;
 mod recipe;
 pub mod reference;
+mod tie_groups;
 
 pub use buffer::AlignedBuffer;
 pub use engine::{
@@ -27,10 +29,11 @@ pub use manifest::{Manifest, compute_set_digest, hash_set};
 pub use offline::{
     CheckpointPaths, DeltaFile, OfflineError, OfflineMerge, merge_files, merge_locked_files,
 };
-pub use parameters::{Density, MaskMode, RecipeError, Strategy};
+pub use parameters::{Density, MaskMode, RecipeError, Rounding, Strategy};
 pub use payload::{
     ElementRange, OpenPayload, PayloadReader, PayloadScan, PayloadTensor, ScanDigests,
     VisitElements,
 };
 pub use plan::{MAX_CONTRIBUTION_COUNT, compute_model_size};
 pub use recipe::{Recipe, RecipeOptions, SPEC_VERSION};
+pub use tie_groups::TieGroups;

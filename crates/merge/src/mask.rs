@@ -22,7 +22,7 @@ pub(crate) const POSITION_ALIGNMENT: usize = INTERLEAVED_COUNT * 16;
 pub(crate) struct Prf([u32; 4]);
 
 impl Prf {
-    fn new(key: Hash) -> Self {
+    pub fn new(key: Hash) -> Self {
         Self(std::array::from_fn(|index| u32::from_le_bytes(key.0.as_chunks().0[index])))
     }
 
@@ -121,9 +121,9 @@ impl Masks {
         self.rotation_count.unwrap_or(1) as usize
     }
 
-    pub fn derive_block(&self, tensor_name: &str, block_index: u64) -> BlockMask {
+    pub fn derive_block(&self, key_name: &str, block_index: u64) -> BlockMask {
         let derive_key = |domain: &[u8], digest: &[u8]| {
-            Hash::hash_parts(&[domain, digest, &block_index.to_le_bytes(), tensor_name.as_bytes()])
+            Hash::hash_parts(&[domain, digest, &block_index.to_le_bytes(), key_name.as_bytes()])
         };
         let digest = &self.set_digest.0;
         let position_key = match self.rotation_count {

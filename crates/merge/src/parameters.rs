@@ -2,7 +2,7 @@
 
 use std::{fmt, str::FromStr};
 
-use crate::SPEC_VERSION;
+use crate::{SPEC_VERSION, recipe::MAX_RECIPE_SIZE};
 
 /// An invalid recipe. The API's error code is `invalid_parameter`.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -13,10 +13,19 @@ pub enum RecipeError {
     MissingStrategy,
     #[error("density is required for strategy {0}: the fraction of elements to keep, such as 0.5")]
     MissingDensity(Strategy),
-    #[error("merge spec version {0} is unknown; this build implements version {SPEC_VERSION}")]
+    #[error("merge spec version {0} is unknown; this build implements 1 to {SPEC_VERSION}")]
     UnknownSpecVersion(u32),
     #[error("the recipe's {0} bytes are not a canonical recipe encoding")]
     MalformedBytes(usize),
+    #[error(
+        "a recipe of spec version 2 has rounding, statistics and tie_groups, and one of version 1 has none"
+    )]
+    MismatchedFields,
+    #[error(
+        "the recipe has {0} bytes, and the limit is {MAX_RECIPE_SIZE}: too many of the base's \
+         tensors are copies of each other"
+    )]
+    TooLarge(usize),
 }
 
 impl RecipeError {
@@ -110,6 +119,33 @@ impl FromStr for MaskMode {
 impl fmt::Display for MaskMode {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.pad(self.get_name())
+    }
+}
+
+/// How an element is rounded to a 16-bit dtype.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rounding {
+    Nearest = 0,
+    Stochastic = 1,
+}
+
+impl Rounding {
+    pub const ALL: [Self; 2] = [Self::Nearest, Self::Stochastic];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Nearest => "nearest",
+            Self::Stochastic => "stochastic",
+        }
+    }
+}
+
+impl FromStr for Rounding {
+    type Err = RecipeError;
+
+    fn from_str(text: &str) -> Result<Self, RecipeError> {
+        let rounding = Self::ALL.into_iter().find(|rounding| rounding.get_name() == text);
+        rounding.ok_or_else(|| RecipeError::for_value("rounding", "stochastic or nearest", text))
     }
 }
 

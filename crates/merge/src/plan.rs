@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use mergemesh_tensor::{Layout, PayloadError};
 use mergemesh_types::{Contribution, ContributionSet, Hash};
 
-use crate::{Density, MergeError, Recipe, arithmetic::Finalizer, hash_set, mask::Masks};
+use crate::{
+    Density, MergeError, Recipe, arithmetic::Finalizer, dither::Dither, hash_set, mask::Masks,
+};
 
 /// The limit on a set's size. It keeps every sum inside an i128.
 pub const MAX_CONTRIBUTION_COUNT: usize = 1 << 24;
@@ -45,10 +47,39 @@ pub(crate) fn create_set(contributions: &[Contribution]) -> Result<ContributionS
     duplicate_id.flatten().map_or(Ok(set), |id| Err(MergeError::DuplicateContribution(id)))
 }
 
+/// What the recipe says about one tensor of the base.
+#[derive(Clone, Copy)]
+pub(crate) struct TensorRule {
+    /// The tensor whose name keys the masks and the dither: the first of the tie group, or itself.
+    pub key_index: usize,
+    pub is_statistic: bool,
+}
+
+/// Returns a rule for each tensor of `layout`.
+pub(crate) fn list_tensor_rules(recipe: &Recipe, layout: &Layout) -> Vec<TensorRule> {
+    let mut rules: Vec<TensorRule> = (layout.get_tensors().iter().enumerate())
+        .map(|(key_index, tensor)| TensorRule {
+            key_index,
+            is_statistic: recipe.is_statistic(&tensor.name),
+        })
+        .collect();
+    for group in recipe.get_tie_groups().get_groups() {
+        // A recipe from gossip or a lockfile may have indexes that the base lacks.
+        for &index in group {
+            if let Some(rule) = rules.get_mut(index as usize) {
+                rule.key_index = group[0] as usize;
+            }
+        }
+    }
+    rules
+}
+
 pub(crate) struct SetPlan {
     pub set_digest: Hash,
     pub masks: Option<Masks>,
     pub finalizer: Finalizer,
+    pub dither: Option<Dither>,
+    pub total_weight: i128,
 }
 
 impl SetPlan {
@@ -56,9 +87,11 @@ impl SetPlan {
         if contributions.len() > MAX_CONTRIBUTION_COUNT {
             return Err(MergeError::TooManyContributions(contributions.len()));
         }
-        let set_digest = hash_set(&recipe.compute_hash(), contributions);
+        let (recipe_hash, total_weight) = (recipe.compute_hash(), contributions.get_total_weight());
+        let set_digest = hash_set(&recipe_hash, contributions);
         let masks = Masks::new(recipe, set_digest, contributions.len());
-        let finalizer = Finalizer::new(recipe, contributions.get_total_weight());
-        Ok(Self { set_digest, masks, finalizer })
+        let finalizer = Finalizer::new(recipe, total_weight);
+        let dither = Dither::new(recipe, recipe_hash);
+        Ok(Self { set_digest, masks, finalizer, dither, total_weight })
     }
 }

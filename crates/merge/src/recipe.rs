@@ -1,11 +1,17 @@
+use std::sync::Arc;
+
 use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 
-use crate::{Density, MaskMode, RecipeError, Strategy};
+use crate::{Density, MaskMode, RecipeError, Rounding, Strategy, TieGroups};
 
-/// The version of `docs/merge-spec.md` that this build implements.
-pub const SPEC_VERSION: u32 = 1;
+/// The newest version of `docs/merge-spec.md`, and the default.
+pub const SPEC_VERSION: u32 = 2;
+/// Leaves room for the rest of a pool's record, which has at most 64 KiB.
+pub(crate) const MAX_RECIPE_SIZE: usize = 60 << 10;
 
+/// The buffers of PyTorch's BatchNorm and InstanceNorm.
+const STATISTIC_SUFFIXES: [&str; 2] = ["running_mean", "running_var"];
 const MAGIC: &[u8] = b"mergemesh recipe";
 const MAX_LAMBDA: f64 = (1 << 20) as f64;
 
@@ -17,26 +23,33 @@ pub struct RecipeOptions {
     pub lambda: Option<String>,
     pub normalize: Option<String>,
     pub mask: Option<String>,
+    pub rounding: Option<String>,
+    pub spec_version: Option<u32>,
 }
 
 impl RecipeOptions {
     /// Checks the parameters before the base's hash is known.
     pub fn validate(&self) -> Result<(), RecipeError> {
-        Recipe::new(Hash::default(), self).map(drop)
+        Recipe::new(Hash::default(), self, TieGroups::default()).map(drop)
     }
 }
 
 /// Everything except the contributions that determines a model's bytes. It is always valid and
-/// normalized: a parameter without effect has its default value.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// normalized: a parameter without effect has one fixed value.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "RecipeFields", into = "RecipeFields")]
 pub struct Recipe {
+    spec_version: u32,
     base_payload_hash: Hash,
     strategy: Strategy,
     density: Density,
     lambda: f64,
     normalize: bool,
     mask: MaskMode,
+    rounding: Rounding,
+    /// A tensor whose name ends with one of these is a running statistic.
+    statistics: Arc<[String]>,
+    tie_groups: Arc<TieGroups>,
 }
 
 // `lambda` is never NaN.
@@ -44,7 +57,15 @@ impl Eq for Recipe {}
 
 impl Recipe {
     /// Applies the defaults, refuses invalid parameters and resets those that have no effect.
-    pub fn new(base_payload_hash: Hash, options: &RecipeOptions) -> Result<Self, RecipeError> {
+    /// `tie_groups` are those of the base, which spec version 1 ignores.
+    pub fn new(
+        base_payload_hash: Hash,
+        options: &RecipeOptions,
+        tie_groups: TieGroups,
+    ) -> Result<Self, RecipeError> {
+        let spec_version = options.spec_version.unwrap_or(SPEC_VERSION);
+        check_spec_version(spec_version)?;
+        let is_version_1 = spec_version == 1;
         let strategy: Strategy =
             options.strategy.as_deref().ok_or(RecipeError::MissingStrategy)?.parse()?;
         let density = match options.density.as_deref().map(str::parse).transpose()? {
@@ -52,8 +73,21 @@ impl Recipe {
             density => density.ok_or(RecipeError::MissingDensity(strategy))?,
         };
         let mask = match options.mask.as_deref().map(str::parse).transpose()? {
-            Some(mask) if strategy.has_random_drop() && density != Density::FULL => mask,
-            _ => MaskMode::Auto,
+            _ if !strategy.has_random_drop() || density == Density::FULL => MaskMode::Auto,
+            Some(mask) => mask,
+            None if is_version_1 => MaskMode::Auto,
+            None => MaskMode::Rotate,
+        };
+        let rounding = match options.rounding.as_deref().map(str::parse).transpose()? {
+            Some(Rounding::Stochastic) if is_version_1 => {
+                return Err(RecipeError::for_value(
+                    "rounding",
+                    "nearest in spec version 1",
+                    "stochastic",
+                ));
+            }
+            _ if is_version_1 => Rounding::Nearest,
+            rounding => rounding.unwrap_or(Rounding::Stochastic),
         };
         let lambda = options.lambda.as_deref().map_or(Ok(1.0), parse_lambda)?;
         let normalize = match options.normalize.as_deref() {
@@ -64,7 +98,39 @@ impl Recipe {
                 .parse()
                 .map_err(|_| RecipeError::for_value("normalize", "true or false", text))?,
         };
-        Ok(Self { base_payload_hash, strategy, density, lambda, normalize, mask })
+        let (statistics, tie_groups) = match is_version_1 {
+            true => Default::default(),
+            false => (STATISTIC_SUFFIXES.map(str::to_owned).into(), Arc::new(tie_groups)),
+        };
+        let recipe = Self {
+            spec_version,
+            base_payload_hash,
+            strategy,
+            density,
+            lambda,
+            normalize,
+            mask,
+            rounding,
+            statistics,
+            tie_groups,
+        };
+        match recipe.to_bytes().len() {
+            size if size > MAX_RECIPE_SIZE => Err(RecipeError::TooLarge(size)),
+            _ => Ok(recipe),
+        }
+    }
+
+    /// Returns whether `options` give this recipe for its own base and spec version.
+    pub fn matches_options(&self, options: &RecipeOptions) -> Result<bool, RecipeError> {
+        let spec_version = options.spec_version.or(Some(self.spec_version));
+        let options = RecipeOptions { spec_version, ..options.clone() };
+        let other = Self::new(self.base_payload_hash, &options, (*self.tie_groups).clone())?;
+        Ok(Self { statistics: self.statistics.clone(), ..other } == *self)
+    }
+
+    /// Returns the options that name every parameter of this recipe.
+    pub fn to_options(&self) -> RecipeOptions {
+        RecipeFields::from(self.clone()).to_options()
     }
 
     pub fn get_base_payload_hash(&self) -> Hash {
@@ -92,12 +158,24 @@ impl Recipe {
         self.mask
     }
 
+    pub fn get_rounding(&self) -> Rounding {
+        self.rounding
+    }
+
+    pub fn get_tie_groups(&self) -> &TieGroups {
+        &self.tie_groups
+    }
+
+    pub fn is_statistic(&self, tensor_name: &str) -> bool {
+        self.statistics.iter().any(|suffix| tensor_name.ends_with(suffix))
+    }
+
     /// Returns the recipe hash: the BLAKE3 hash of [`Self::to_bytes`].
     pub fn compute_hash(&self) -> Hash {
         Hash::hash_bytes(&self.to_bytes())
     }
 
-    /// Returns the canonical encoding, which has 64 bytes.
+    /// Returns the canonical encoding.
     pub fn to_bytes(&self) -> Vec<u8> {
         let codes = [
             self.strategy as u8,
@@ -105,8 +183,13 @@ impl Recipe {
             self.normalize.into(),
             self.mask as u8,
         ];
-        let (version, lambda) = (SPEC_VERSION.to_le_bytes(), self.lambda.to_le_bytes());
-        [MAGIC, &version, &self.base_payload_hash.0, &codes, &lambda].concat()
+        let (version, lambda) = (self.spec_version.to_le_bytes(), self.lambda.to_le_bytes());
+        let bytes = [MAGIC, &version, &self.base_payload_hash.0, &codes, &lambda].concat();
+        if self.spec_version == 1 {
+            return bytes;
+        }
+        let extension = (self.rounding as u8, &*self.statistics, self.tie_groups.to_gaps());
+        postcard::to_extend(&extension, bytes).expect("sequences serialize to a Vec")
     }
 
     /// Accepts exactly the results of [`Self::to_bytes`].
@@ -114,22 +197,32 @@ impl Recipe {
         let malformed = || RecipeError::MalformedBytes(bytes.len());
         let (version, fields) =
             bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk).ok_or_else(malformed)?;
-        check_spec_version(u32::from_le_bytes(*version))?;
-        Self::decode_fields(fields)
+        let spec_version = u32::from_le_bytes(*version);
+        check_spec_version(spec_version)?;
+        Self::decode_fields(spec_version, fields)
             .filter(|recipe| recipe.to_bytes() == bytes)
             .ok_or_else(malformed)
     }
 
-    fn decode_fields(bytes: &[u8]) -> Option<Self> {
+    fn decode_fields(spec_version: u32, bytes: &[u8]) -> Option<Self> {
         let (base_payload_hash, bytes) = bytes.split_first_chunk()?;
-        let (&[strategy, density, normalize, mask], lambda) = bytes.split_first_chunk()?;
+        let (&[strategy, density, normalize, mask], bytes) = bytes.split_first_chunk()?;
+        let (lambda, extension) = bytes.split_first_chunk()?;
+        let (rounding, statistics, gaps): (u8, Vec<String>, _) = match spec_version {
+            1 => Default::default(),
+            _ => postcard::from_bytes(extension).ok()?,
+        };
         let unchecked = Self {
+            spec_version,
             base_payload_hash: Hash(*base_payload_hash),
             strategy: *Strategy::ALL.get(usize::from(strategy))?,
             density: Density::from_percent(density)?,
-            lambda: f64::from_le_bytes(lambda.try_into().ok()?),
+            lambda: f64::from_le_bytes(*lambda),
             normalize: normalize != 0,
             mask: *MaskMode::ALL.get(usize::from(mask))?,
+            rounding: *Rounding::ALL.get(usize::from(rounding))?,
+            statistics: statistics.into(),
+            tie_groups: TieGroups::from_gaps(gaps)?.into(),
         };
         RecipeFields::from(unchecked).try_into().ok()
     }
@@ -144,7 +237,10 @@ fn parse_lambda(text: &str) -> Result<f64, RecipeError> {
 }
 
 fn check_spec_version(version: u32) -> Result<(), RecipeError> {
-    if version == SPEC_VERSION { Ok(()) } else { Err(RecipeError::UnknownSpecVersion(version)) }
+    (1..=SPEC_VERSION)
+        .contains(&version)
+        .then_some(())
+        .ok_or(RecipeError::UnknownSpecVersion(version))
 }
 
 /// The `recipe` object of a manifest.
@@ -157,18 +253,43 @@ struct RecipeFields {
     lambda: f64,
     normalize: bool,
     mask: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rounding: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    statistics: Option<Vec<String>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    tie_groups: Option<TieGroups>,
+}
+
+impl RecipeFields {
+    fn to_options(&self) -> RecipeOptions {
+        // Formatting an f64 round-trips, so the one constructor can validate these values too.
+        RecipeOptions {
+            strategy: Some(self.strategy.clone()),
+            density: Some(self.density.to_string()),
+            lambda: Some(self.lambda.to_string()),
+            normalize: Some(self.normalize.to_string()),
+            mask: Some(self.mask.clone()),
+            rounding: self.rounding.clone(),
+            spec_version: Some(self.spec_version),
+        }
+    }
 }
 
 impl From<Recipe> for RecipeFields {
     fn from(recipe: Recipe) -> Self {
+        let has_extension = recipe.spec_version > 1;
         Self {
-            spec_version: SPEC_VERSION,
+            spec_version: recipe.spec_version,
             base_payload_hash: recipe.base_payload_hash,
             strategy: recipe.strategy.to_string(),
             density: recipe.density.to_f64(),
             lambda: recipe.lambda,
             normalize: recipe.normalize,
             mask: recipe.mask.to_string(),
+            rounding: has_extension.then(|| recipe.rounding.get_name().to_owned()),
+            statistics: has_extension.then(|| recipe.statistics.to_vec()),
+            tie_groups: has_extension.then(|| (*recipe.tie_groups).clone()),
         }
     }
 }
@@ -178,14 +299,13 @@ impl TryFrom<RecipeFields> for Recipe {
 
     fn try_from(fields: RecipeFields) -> Result<Self, RecipeError> {
         check_spec_version(fields.spec_version)?;
-        // Formatting an f64 round-trips, so the one constructor can validate these values too.
-        let options = RecipeOptions {
-            strategy: Some(fields.strategy),
-            density: Some(fields.density.to_string()),
-            lambda: Some(fields.lambda.to_string()),
-            normalize: Some(fields.normalize.to_string()),
-            mask: Some(fields.mask),
-        };
-        Self::new(fields.base_payload_hash, &options)
+        let options = fields.to_options();
+        let RecipeFields { spec_version, rounding, statistics, tie_groups, .. } = fields;
+        if [rounding.is_some(), statistics.is_some(), tie_groups.is_some()] != [spec_version > 1; 3]
+        {
+            return Err(RecipeError::MismatchedFields);
+        }
+        let recipe = Self::new(fields.base_payload_hash, &options, tie_groups.unwrap_or_default())?;
+        Ok(Self { statistics: statistics.unwrap_or_default().into(), ..recipe })
     }
 }

@@ -4,15 +4,19 @@
 use std::{cmp::Reverse, io, sync::Arc};
 
 use mergemesh_tensor::{
-    ChunkSource, IngestError, Layout, PayloadError, TERM_LIMIT, chunk::visit_ranges,
+    ChunkSource, FloatDtype, IngestError, Layout, PayloadError, TERM_LIMIT, chunk::visit_ranges,
 };
 use mergemesh_types::{Contribution, Hash};
 
 use crate::{
     MergeError, Recipe, Strategy,
-    arithmetic::compute_term,
+    arithmetic::{Finalizer, compute_term},
+    dither::round_stochastically,
     mask::BLOCK_LENGTH,
-    plan::{SetPlan, count_kept, create_model_layout, create_set, get_magnitude},
+    plan::{
+        SetPlan, TensorRule, count_kept, create_model_layout, create_set, get_magnitude,
+        list_tensor_rules,
+    },
 };
 
 /// Opens a payload's canonical bytes, so that the oracle shares no reader with the engine.
@@ -40,41 +44,81 @@ pub fn fold_set(
         Layout::read(base).map_err(|error| MergeError::for_payload(base_hash, error))?;
     let model_layout = create_model_layout(&base_layout, &plan.set_digest)
         .map_err(|error| MergeError::for_payload(base_hash, error))?;
-    let tensors = model_layout.get_tensors();
+    let (tensors, rules) = (model_layout.get_tensors(), list_tensor_rules(recipe, &base_layout));
     let mut sums: Vec<Vec<ElementSums>> = (tensors.iter())
         .map(|tensor| vec![ElementSums::default(); tensor.count_elements() as usize])
         .collect();
     for contribution in contributions.iter() {
-        add_contribution(recipe, &plan, &base_layout, contribution, open_payload, &mut sums)
-            .map_err(|error| MergeError::for_payload(contribution.payload_hash, error))?;
+        add_contribution(
+            recipe,
+            &plan,
+            &base_layout,
+            &rules,
+            contribution,
+            open_payload,
+            &mut sums,
+        )
+        .map_err(|error| MergeError::for_payload(contribution.payload_hash, error))?;
     }
 
     let base_bytes =
         read_payload(base).map_err(|error| MergeError::for_payload(base_hash, error))?;
     let base_data = &base_bytes[base_layout.get_header().len()..];
     let mut model = [model_layout.get_header(), base_data].concat();
-    for (tensor, sums) in tensors.iter().zip(sums) {
+    for ((tensor, rule), sums) in tensors.iter().zip(rules).zip(sums) {
         let Some(dtype) = tensor.dtype.to_float() else { continue };
         let data = &mut model[tensor.range.start as usize..tensor.range.end as usize];
-        for (element, sums) in data.chunks_mut(dtype.get_size()).zip(sums) {
-            let total = sums.positive_terms + sums.negative_terms;
-            let (sum, agreeing_weight) = if !recipe.get_strategy().has_sign_election() {
-                (total, 0)
-            } else if total >= 0 {
-                (sums.positive_terms, sums.positive_weight)
-            } else {
-                (sums.negative_terms, sums.negative_weight)
-            };
-            plan.finalizer.update_element(dtype, element, sum, agreeing_weight);
+        let dither = plan.dither.as_ref().filter(|_| dtype != FloatDtype::F32);
+        let mut prf = None;
+        for ((index, element), sums) in (0..).zip(data.chunks_mut(dtype.get_size())).zip(sums) {
+            let (block_index, counter) = (index / BLOCK_LENGTH, (index % BLOCK_LENGTH) as u32);
+            if counter == 0 {
+                let key_name = &tensors[rule.key_index].name;
+                prf = dither.map(|dither| dither.derive_block(key_name, block_index));
+            }
+            let base = dtype.decode_element(element);
+            match (finalize_element(recipe, &plan, rule, dtype, base, sums), prf) {
+                (None, _) => {}
+                (Some(value), None) => dtype.encode_element(value, element),
+                (Some(value), Some(prf)) => {
+                    let dither = (prf.evaluate(counter) >> 16) as u16;
+                    element
+                        .copy_from_slice(&round_stochastically(dtype, value, dither).to_le_bytes());
+                }
+            }
         }
     }
     Ok(model)
+}
+
+/// Returns the model's element before it is rounded to `dtype`, or `None` to keep the base's bits.
+fn finalize_element(
+    recipe: &Recipe,
+    plan: &SetPlan,
+    rule: TensorRule,
+    dtype: FloatDtype,
+    base: f32,
+    sums: ElementSums,
+) -> Option<f32> {
+    let total = sums.positive_terms + sums.negative_terms;
+    if rule.is_statistic {
+        return Finalizer::for_statistics().compute_value(dtype, base, total, plan.total_weight);
+    }
+    let (sum, agreeing_weight) = if !recipe.get_strategy().has_sign_election() {
+        (total, 0)
+    } else if total >= 0 {
+        (sums.positive_terms, sums.positive_weight)
+    } else {
+        (sums.negative_terms, sums.negative_weight)
+    };
+    plan.finalizer.compute_value(dtype, base, sum, agreeing_weight)
 }
 
 fn add_contribution(
     recipe: &Recipe,
     plan: &SetPlan,
     base_layout: &Layout,
+    rules: &[TensorRule],
     contribution: &Contribution,
     open_payload: &OpenCanonical<'_>,
     sums: &mut [Vec<ElementSums>],
@@ -90,7 +134,9 @@ fn add_contribution(
         let data = &payload[tensor.range.start as usize..tensor.range.end as usize];
         let values: Vec<f32> =
             data.chunks(dtype.get_size()).map(|element| dtype.decode_element(element)).collect();
-        let is_kept = select_elements(recipe, plan, contribution, &tensor.name, &values);
+        let TensorRule { key_index, is_statistic } = rules[base_index];
+        let key_name = &base_layout.get_tensors()[key_index].name;
+        let is_kept = select_elements(recipe, plan, contribution, key_name, &values);
         for (index, &value) in values.iter().enumerate() {
             if value.is_nan() || f64::from(value.abs()) * f64::from(weight.to_f32()) >= TERM_LIMIT {
                 let (index, weight) = (index as u64, weight.to_f32());
@@ -98,7 +144,7 @@ fn add_contribution(
                     PayloadError::for_refused_element(&tensor.name, index, value, weight).into()
                 );
             }
-            let term = if is_kept[index] { compute_term(weight, value) } else { 0 };
+            let term = if is_statistic || is_kept[index] { compute_term(weight, value) } else { 0 };
             let sums = &mut sums[base_index][index];
             if term > 0 {
                 sums.positive_terms += term;
@@ -117,7 +163,7 @@ fn select_elements(
     recipe: &Recipe,
     plan: &SetPlan,
     contribution: &Contribution,
-    tensor_name: &str,
+    key_name: &str,
     values: &[f32],
 ) -> Vec<bool> {
     let mut is_kept = vec![true; values.len()];
@@ -130,7 +176,7 @@ fn select_elements(
         }
     } else if let Some(masks) = &plan.masks {
         for (block_index, is_kept) in (0..).zip(is_kept.chunks_mut(BLOCK_LENGTH as usize)) {
-            let block = masks.derive_block(tensor_name, block_index);
+            let block = masks.derive_block(key_name, block_index);
             let prf = block.derive_position_prf(&contribution.contribution_id);
             for (counter, is_kept) in (0..).zip(is_kept) {
                 *is_kept = block.is_kept(prf.evaluate(counter), block.compute_offset(counter));

@@ -62,6 +62,7 @@ class Client:
         lambda_: float | None = None,
         normalize: bool | None = None,
         mask: Literal["auto", "redraw", "rotate"] | None = None,
+        rounding: Literal["stochastic", "nearest"] | None = None,
     ) -> Pool:
         """Create `pool` from a file, a model directory or a state dict. Needs the admin role."""
         options = {
@@ -70,6 +71,7 @@ class Client:
             "lambda": lambda_,
             "normalize": None if normalize is None else str(normalize).lower(),
             "mask": mask,
+            "rounding": rounding,
         }
         with provide_path(base) as path:
             return Pool.from_json(self._run_command("pool create", pool, base=path, **options))

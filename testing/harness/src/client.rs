@@ -166,7 +166,9 @@ impl Client {
         let request = self.fleet.build_request(Method::PUT, node, &path, None);
         let request = request.query(&self.workload.recipe.build_query()).body(base);
         let result = send_request(request.timeout(self.get_timeout())).await;
-        result.map(drop).with_context(|| format!("cannot create pool {}", self.fleet.pool))
+        result.with_context(|| format!("cannot create pool {}", self.fleet.pool))?;
+        self.recorder.append(Record::SpecVersion(self.fleet.get_spec_version(node).await?));
+        Ok(())
     }
 
     /// Generates and hashes a delta on a blocking thread.

@@ -152,6 +152,11 @@ impl Fleet {
         self.get_json(node, "/v1/status").await
     }
 
+    pub async fn get_spec_version(&self, node: usize) -> Result<u32> {
+        let summary: serde_json::Value = self.get_json(node, &self.format_pool_path("")).await?;
+        Ok(u32::deserialize(&summary["recipe"]["spec_version"])?)
+    }
+
     pub async fn get_version(&self, node: usize) -> Result<ServedVersion> {
         self.get_json(node, &self.format_pool_path("/version")).await
     }

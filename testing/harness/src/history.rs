@@ -75,6 +75,8 @@ impl NodeHistory {
 #[derive(Clone, Debug)]
 pub struct History {
     pub run: RunInfo,
+    /// The merge spec version of the pool, which depends on the release that created it.
+    pub spec_version: u32,
     pub load_start: Option<Micros>,
     pub writes: Vec<Timed<Write>>,
     pub downloads: Vec<Timed<Download>>,
@@ -95,6 +97,7 @@ impl History {
         Self {
             nodes: vec![NodeHistory::default(); run.regions.len()],
             run,
+            spec_version: mergemesh_merge::SPEC_VERSION,
             load_start: None,
             writes: Vec::new(),
             downloads: Vec::new(),
@@ -162,6 +165,7 @@ impl History {
                 run.workload
             ),
             Record::Request(_, record) => self.insert_record(time, *record, fault_indexes)?,
+            Record::SpecVersion(version) => self.spec_version = version,
             Record::LoadStart => self.load_start = self.load_start.or(Some(time)),
             Record::Write(value) => self.writes.push(Timed { time, value }),
             Record::Download(value) => self.downloads.push(Timed { time, value }),

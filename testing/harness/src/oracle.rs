@@ -4,7 +4,7 @@
 use std::{collections::HashMap, io, sync::Arc};
 
 use anyhow::Result;
-use mergemesh_merge::{Recipe, compute_set_digest, reference::fold_set};
+use mergemesh_merge::{Recipe, TieGroups, compute_set_digest, reference::fold_set};
 use mergemesh_tensor::{ChunkSource, Ingest, IngestLimits, canonicalize};
 use mergemesh_types::{Contribution, Hash};
 
@@ -21,15 +21,25 @@ pub fn hash_payload(file: &[u8]) -> Result<Hash> {
     Ok(Hash::hash_bytes(&canonicalize_file(file)?))
 }
 
-pub fn build_recipe(base_payload_hash: Hash, options: &RecipeOptions) -> Result<Recipe> {
-    let options = mergemesh_merge::RecipeOptions {
+pub fn convert_options(
+    options: &RecipeOptions,
+    spec_version: u32,
+) -> mergemesh_merge::RecipeOptions {
+    mergemesh_merge::RecipeOptions {
         strategy: Some(options.strategy.clone()),
         density: options.get_density().map(str::to_owned),
         lambda: options.lambda.clone(),
         normalize: options.normalize.map(|value| value.to_string()),
         mask: options.mask.clone(),
-    };
-    Ok(Recipe::new(base_payload_hash, &options)?)
+        rounding: None,
+        spec_version: Some(spec_version),
+    }
+}
+
+/// `base` is in canonical form.
+pub fn build_recipe(base: &Vec<u8>, options: &RecipeOptions, spec_version: u32) -> Result<Recipe> {
+    let options = convert_options(options, spec_version);
+    Ok(Recipe::new(Hash::hash_bytes(base), &options, TieGroups::find_in_base(base)?)?)
 }
 
 pub struct Oracle {
@@ -39,10 +49,10 @@ pub struct Oracle {
 }
 
 impl Oracle {
-    pub fn new(workload: &Workload) -> Result<Self> {
+    pub fn new(workload: &Workload, spec_version: u32) -> Result<Self> {
         let generator = DeltaGenerator::new(workload)?;
         let base = canonicalize_file(&generator.generate_base())?;
-        let recipe = build_recipe(Hash::hash_bytes(&base), &workload.recipe)?;
+        let recipe = build_recipe(&base, &workload.recipe, spec_version)?;
         Ok(Self { generator, base, recipe })
     }
 

@@ -58,6 +58,8 @@ pub enum Record {
     /// A request with an unknown outcome, or the same request with its response. The second record
     /// with an id replaces the first.
     Request(u64, Box<Record>),
+    /// The merge spec version that the product gave the pool.
+    SpecVersion(u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

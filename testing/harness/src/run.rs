@@ -268,7 +268,7 @@ pub fn create_client(
     options: ClientOptions,
     recorder: Recorder,
 ) -> Result<Arc<Client>> {
-    oracle::build_recipe(Hash::default(), &workload.recipe)?;
+    oracle::convert_options(&workload.recipe, mergemesh_merge::SPEC_VERSION).validate()?;
     let nodes_per_machine = count_nodes_per_machine(&nodes);
     let regions = nodes.iter().map(|node| node.region.clone()).collect();
     let run = RunInfo { workload: workload.clone(), regions, nodes_per_machine };

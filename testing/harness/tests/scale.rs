@@ -28,7 +28,8 @@ fn get_node_id(node: usize) -> ShortHash {
 fn fleet_sized_history_fits_in_60_megabytes_and_passes() -> Result<()> {
     let directory = tempfile::tempdir()?;
     let workload = Workload { seed: 1, delta_size: 1024, tensor_count: 4, ..Workload::default() };
-    let (generator, oracle) = (DeltaGenerator::new(&workload)?, Oracle::new(&workload)?);
+    let (generator, oracle) =
+        (DeltaGenerator::new(&workload)?, Oracle::new(&workload, mergemesh_merge::SPEC_VERSION)?);
     let driver = Recorder::create(directory.path(), "drive", "machine")?;
     let regions = (0..NODE_COUNT).map(|node| format!("region-{}", node % 4)).collect();
     driver.append(Record::Run(Box::new(RunInfo { workload, regions, nodes_per_machine: 1 })));

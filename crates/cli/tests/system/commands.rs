@@ -94,8 +94,16 @@ fn merges_offline_to_the_bytes_of_a_node() {
         assert!(read_file("merged") == read_file("pulled.safetensors"));
     };
     assert_same_model(&format!("{recipe} --threads 3 b a b"));
+    for (flags, expected_text) in [
+        ("--weights 1", "1 weights for 2"),
+        ("--weights 1,0", "weight"),
+        ("--spec-version 3", "version 3 is unknown"),
+    ] {
+        let arguments = format!("merge --base base --output rejected {recipe} {flags} a b");
+        assert_command_fails(&mut cluster.build_command(&arguments), expected_text);
+    }
 
-    // A lockfile also carries weights and revisions, which the flags cannot express.
+    // A lockfile also carries revisions, which the flags cannot express.
     cluster.run_json(&format!("retract chat {}", get_text(&id)));
     cluster.wait_for_contribution_count(1);
     cluster.run_json("push chat b --resubmit --weight 0.3");
@@ -106,6 +114,8 @@ fn merges_offline_to_the_bytes_of_a_node() {
         ("--base base a", "no delta file matches 1"),
         ("--base other a b", "lockfile's base"),
         ("--base base --density 0.5 a b", "contradict"),
+        ("--base base --spec-version 1 a b", "spec version 1"),
+        ("--base base --rounding nearest a b", "contradict"),
     ] {
         let arguments = format!("merge --lockfile lock.json --output rejected {arguments}");
         assert_command_fails(&mut cluster.build_command(&arguments), expected_text);

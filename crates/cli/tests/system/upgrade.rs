@@ -44,6 +44,7 @@ fn a_directory_of_format_1_gives_the_responses_of_the_release_that_wrote_it() {
     run_command(Command::new("tar").args(arguments).current_dir(&directory));
     let read_file = |name: &str| fs::read(directory.path().join(name)).unwrap();
     let responses: Vec<Value> = serde_json::from_slice(&read_file("responses.json")).unwrap();
+    let commands: Vec<Value> = serde_json::from_slice(&read_file("commands.json")).unwrap();
     assert_eq!(read_file("data/node-0/format"), b"mergemesh data directory, format 1\n");
     let node_id = Hash(*read_file("data/node-0/node-id").first_chunk().unwrap());
 
@@ -57,4 +58,23 @@ fn a_directory_of_format_1_gives_the_responses_of_the_release_that_wrote_it() {
         let node_count = if is_local { 1 } else { NODE_COUNT };
         (0..node_count).for_each(|node_index| assert_same_response(&cluster, node_index, expected));
     }
+
+    for command in &commands {
+        let arguments = get_text(&command["arguments"]);
+        let flag = if arguments.starts_with("merge") && !arguments.contains("--lockfile") {
+            " --spec-version 1"
+        } else {
+            ""
+        };
+        let (actual, expected) =
+            (cluster.run_json(&format!("{arguments}{flag}")), &command["json"]);
+        assert!(contains_json(&actual, expected), "{arguments}: got {actual}, expected {expected}");
+    }
+    let recipe = "--base inputs/base --strategy dare_ties --density 0.5";
+    for flags in ["--rounding stochastic", "--mask rotate"] {
+        let mut command = cluster.build_command(&format!("pool create half {recipe} {flags}"));
+        assert_command_fails(&mut command, "another recipe");
+    }
+    cluster.run_json(&format!("pool create new {recipe}"));
+    assert_eq!(cluster.run_json("pool show new")["recipe"]["spec_version"], 2);
 }

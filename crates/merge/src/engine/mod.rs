@@ -59,7 +59,7 @@ use crate::{
     MaskMode, MergeError, OpenPayload, PayloadScan, PayloadTensor, Recipe,
     arithmetic::Finalizer,
     mask::{Masks, REDRAWN_SET_SIZE_PER_ROTATION},
-    plan::{SetPlan, create_model_layout, create_set},
+    plan::{SetPlan, TensorRule, create_model_layout, create_set, list_tensor_rules},
 };
 
 /// The sums that one delta updates in one tile. With the delta's bytes, they fit in the L2 cache.
@@ -105,6 +105,7 @@ pub struct Engine {
     indexer: Indexer,
     base_index: PayloadIndex,
     base_tensors: Vec<PayloadTensor>,
+    tensor_rules: Vec<TensorRule>,
     /// Its header has the zero digest, at `digest_offset`.
     model_layout: Layout,
     digest_offset: usize,
@@ -195,7 +196,8 @@ impl Engine {
             base_tensors: base_tensors
                 .map(|(index, tensor)| PayloadTensor::new(index, tensor))
                 .collect(),
-            recipe: *recipe,
+            tensor_rules: list_tensor_rules(recipe, &model_layout),
+            recipe: recipe.clone(),
             indexer,
             base_index,
             digest_offset,
@@ -376,7 +378,7 @@ impl Engine {
     fn create_tile(&self, tile_index: usize) -> Tile<'_> {
         let start = tile_index as u64 * self.tile_size;
         let range = start..self.get_model_size().min(start + self.tile_size);
-        Tile::new(self.indexer.tuning.simd_level, &self.model_layout, range)
+        Tile::new(self.indexer.tuning.simd_level, &self.model_layout, &self.tensor_rules, range)
     }
 
     fn count_groups(&self) -> usize {

@@ -206,7 +206,7 @@ impl<'a> Pass<'a> {
         let Self { engine, plan, .. } = self;
         match accumulators.filter(|_| !self.is_redrawn) {
             Some(sums) if mask.is_none() => {
-                tile.finalize_bytes(sums, &plan.finalizer, bytes, &mut scratch.batch);
+                tile.finalize_bytes(sums, plan, bytes, &mut scratch.batch);
             }
             accumulators => {
                 let shape = Shape { group_count: 1, ..engine.get_shape(tile) };
@@ -223,7 +223,7 @@ impl<'a> Pass<'a> {
                         )?;
                     }
                 }
-                tile.finalize_bytes(&sums, &plan.finalizer, bytes, &mut scratch.batch);
+                tile.finalize_bytes(&sums, plan, bytes, &mut scratch.batch);
                 scratch.release_sums(sums);
             }
         }

@@ -314,6 +314,29 @@ impl TileSums {
         }
     }
 
+    /// Returns the sum at `index` of a plane of the first group.
+    fn get_sum(&self, plane: usize, index: usize) -> i128 {
+        let index = self.shape.get_sum_index(0, plane, index);
+        i128::from(self.get_narrow()[index]) + self.get_wide().get(index).unwrap_or(&0)
+    }
+
+    /// Like [`Self::finalize_values`] for a running statistic, which is too short to vectorize.
+    #[inline(never)]
+    pub fn finalize_statistics(
+        &self,
+        total_weight: i128,
+        dtype: FloatDtype,
+        start: usize,
+        values: &mut [f32],
+    ) {
+        let term_planes = 0..self.shape.planes.min(Planes::SignedTerms) as usize;
+        let finalizer = Finalizer::for_statistics();
+        for (index, value) in (start..).zip(values) {
+            let sum = term_planes.clone().map(|plane| self.get_sum(plane, index)).sum();
+            *value = finalizer.compute_value(dtype, *value, sum, total_weight).unwrap_or(*value);
+        }
+    }
+
     #[inline(never)]
     fn finalize_wide_values(
         &self,
@@ -322,12 +345,9 @@ impl TileSums {
         start: usize,
         values: &mut [f32],
     ) {
-        let (planes, narrow, wide) = (self.shape.planes, self.get_narrow(), self.get_wide());
+        let planes = self.shape.planes;
         for (index, value) in (start..).zip(values) {
-            let get_sum = |plane: usize| {
-                let index = self.shape.get_sum_index(0, plane, index);
-                i128::from(narrow[index]) + wide[index]
-            };
+            let get_sum = |plane: usize| self.get_sum(plane, index);
             let side = usize::from(planes != Planes::Terms && get_sum(0) + get_sum(1) < 0);
             let weight = match planes {
                 Planes::Terms | Planes::SignedTerms => 0,

@@ -16,8 +16,8 @@ use super::{
 };
 use crate::{
     AlignedBuffer, ElementRange, PayloadReader,
-    arithmetic::Finalizer,
     mask::{BLOCK_LENGTH, BlockMask, Masks, POSITION_ALIGNMENT, Prf},
+    plan::{SetPlan, TensorRule},
 };
 
 /// Values are decoded and summed in batches that stay in the L1 cache.
@@ -26,6 +26,7 @@ const BATCH_LENGTH: usize = 2048;
 /// Consecutive elements of one float tensor, inside one tile and one mask block.
 struct Span {
     tensor_index: usize,
+    rule: TensorRule,
     dtype: FloatDtype,
     elements: Range<u64>,
     /// The offset of the span's bytes in the tile.
@@ -37,6 +38,10 @@ struct Span {
 impl Span {
     fn count_elements(&self) -> usize {
         (self.elements.end - self.elements.start) as usize
+    }
+
+    fn get_block_index(&self) -> u64 {
+        self.elements.start / BLOCK_LENGTH
     }
 
     fn get_first_counter(&self) -> u32 {
@@ -86,7 +91,7 @@ struct PieceMask<'a> {
 
 impl<'a> Tile<'a> {
     /// `range` is a range of the file that `model` describes, and splits no element.
-    pub fn new(level: Level, model: &'a Layout, range: Range<u64>) -> Self {
+    pub fn new(level: Level, model: &'a Layout, rules: &[TensorRule], range: Range<u64>) -> Self {
         let (mut spans, mut plane_length) = (Vec::new(), 0);
         for (tensor_index, overlap) in model.find_overlaps(range.clone()) {
             let tensor = &model.get_tensors()[tensor_index];
@@ -99,8 +104,14 @@ impl<'a> Tile<'a> {
                 let byte_offset =
                     (tensor.range.start + start * element_size - range.start) as usize;
                 start = elements.end;
-                let span =
-                    Span { tensor_index, dtype, elements, byte_offset, sum_index: plane_length };
+                let span = Span {
+                    tensor_index,
+                    rule: rules[tensor_index],
+                    dtype,
+                    elements,
+                    byte_offset,
+                    sum_index: plane_length,
+                };
                 plane_length += span.count_elements().next_multiple_of(MAX_LANE_COUNT);
                 spans.push(span);
             }
@@ -108,12 +119,14 @@ impl<'a> Tile<'a> {
         Self { level, model, spans, plane_length }
     }
 
+    fn get_key_name(&self, span: &Span) -> &str {
+        &self.model.get_tensors()[span.rule.key_index].name
+    }
+
     /// Without `has_rotations`, the mask serves `redraw` or the update of `rotate`'s accumulators.
     pub fn derive_mask(&self, masks: &Masks, has_rotations: bool) -> TileMask {
-        let derive_block = |span: &Span| {
-            let name = &self.model.get_tensors()[span.tensor_index].name;
-            masks.derive_block(name, span.elements.start / BLOCK_LENGTH)
-        };
+        let derive_block =
+            |span: &Span| masks.derive_block(self.get_key_name(span), span.get_block_index());
         let blocks: Vec<BlockMask> = self.spans.iter().map(derive_block).collect();
         let mut rotations = vec![0; if has_rotations { self.plane_length } else { 0 }];
         for (span, block) in self.spans.iter().zip(&blocks).filter(|_| has_rotations) {
@@ -140,13 +153,15 @@ impl<'a> Tile<'a> {
                 tensor: &table.payload_tensors[index],
                 elements: span.elements.clone(),
             };
-            let mask = mask.map(|TileMask { blocks, rotations }| PieceMask {
-                block: &blocks[span_index],
-                prf: blocks[span_index].derive_position_prf(delta.contribution_id),
-                rotations: rotations.get(span.sum_index..).unwrap_or_default(),
-            });
-            let (dtype, trim) = (table.tensors[index].dtype, trims.get(index).copied());
-            pieces.push(Piece { span, dtype, trim, mask, range });
+            let is_selective = !span.rule.is_statistic;
+            let mask =
+                mask.filter(|_| is_selective).map(|TileMask { blocks, rotations }| PieceMask {
+                    block: &blocks[span_index],
+                    prf: blocks[span_index].derive_position_prf(delta.contribution_id),
+                    rotations: rotations.get(span.sum_index..).unwrap_or_default(),
+                });
+            let trim = trims.get(index).copied().filter(|_| is_selective);
+            pieces.push(Piece { span, dtype: table.tensors[index].dtype, trim, mask, range });
         }
         // A delta with other dtypes than the base has another data order.
         pieces
@@ -165,14 +180,16 @@ impl<'a> Tile<'a> {
     pub fn finalize_bytes(
         &self,
         sums: &TileSums,
-        finalizer: &Finalizer,
+        plan: &SetPlan,
         bytes: &mut [u8],
         scratch: &mut BatchScratch,
     ) {
         for span in &self.spans {
             let size = span.count_elements() * span.dtype.get_size();
             let bytes = &mut bytes[span.byte_offset..][..size];
-            dispatch!(self.level, simd => finalize_span(simd, span, sums, finalizer, bytes, scratch));
+            let dither = (plan.dither.as_ref().filter(|_| span.dtype != FloatDtype::F32))
+                .map(|dither| dither.derive_block(self.get_key_name(span), span.get_block_index()));
+            dispatch!(self.level, simd => finalize_span(simd, span, sums, plan, dither, bytes, scratch));
         }
     }
 }
@@ -198,8 +215,10 @@ impl Piece<'_> {
                     sums.add_values(simd, (0, sum_index), values, selector, addend);
                 } else {
                     let is_kept = S::mask32s::splat(simd, true);
-                    let selector = |_, _| is_kept;
-                    sums.add_values(simd, (0, sum_index), values, selector, addend);
+                    // Only a running statistic has several groups here: it is kept at every offset.
+                    for group in 0..sums.shape.group_count {
+                        sums.add_values(simd, (group, sum_index), values, |_, _| is_kept, addend);
+                    }
                 }
                 continue;
             };
@@ -221,32 +240,45 @@ impl Piece<'_> {
 #[inline(always)]
 fn finalize_span<S: Simd>(
     simd: S,
-    &Span { dtype, sum_index, .. }: &Span,
+    span: &Span,
     sums: &TileSums,
-    finalizer: &Finalizer,
+    plan: &SetPlan,
+    dither: Option<Prf>,
     bytes: &mut [u8],
-    BatchScratch { decoded, rounded, .. }: &mut BatchScratch,
+    BatchScratch { decoded, rounded, positions }: &mut BatchScratch,
 ) {
+    let dtype = span.dtype;
     if dtype == FloatDtype::F32 {
-        return sums.finalize_values(
-            simd,
-            finalizer,
-            dtype,
-            sum_index,
-            bytemuck::cast_slice_mut(bytes),
-        );
+        return finalize_batch(simd, span, 0, sums, plan, bytemuck::cast_slice_mut(bytes));
     }
-    for (start, batch) in
-        (sum_index..).step_by(BATCH_LENGTH).zip(bytes.chunks_mut(2 * BATCH_LENGTH))
-    {
+    for (start, batch) in (0..).step_by(BATCH_LENGTH).zip(bytes.chunks_mut(2 * BATCH_LENGTH)) {
         let length = decode_values(dtype, batch, decoded).len();
-        let values = &mut decoded[..length];
-        sums.finalize_values(simd, finalizer, dtype, start, values);
-        kernels::encode_halves(
-            dtype,
-            values,
-            bytemuck::cast_slice_mut(batch),
-            rounded.ensure_length(length),
-        );
+        let (values, elements) = (&mut decoded[..length], bytemuck::cast_slice_mut(batch));
+        finalize_batch(simd, span, start, sums, plan, values);
+        if let Some(prf) = dither {
+            let positions = positions.ensure_length(length.next_multiple_of(POSITION_ALIGNMENT));
+            prf.generate_positions(simd, span.get_first_counter() + start as u32, positions);
+            kernels::encode_dithered_halves(dtype, values, positions, elements);
+        } else {
+            kernels::encode_halves(dtype, values, elements, rounded.ensure_length(length));
+        }
+    }
+}
+
+/// Replaces the base's `values`, which are those of `span` from index `start` on, with the model's.
+#[inline(always)]
+fn finalize_batch<S: Simd>(
+    simd: S,
+    span: &Span,
+    start: usize,
+    sums: &TileSums,
+    plan: &SetPlan,
+    values: &mut [f32],
+) {
+    let sum_index = span.sum_index + start;
+    if span.rule.is_statistic {
+        sums.finalize_statistics(plan.total_weight, span.dtype, sum_index, values);
+    } else {
+        sums.finalize_values(simd, &plan.finalizer, span.dtype, sum_index, values);
     }
 }

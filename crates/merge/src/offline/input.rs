@@ -11,7 +11,7 @@ use std::{
 use mergemesh_tensor::{CheckpointLayout, CheckpointReader, IngestError};
 use mergemesh_types::Hash;
 
-use crate::{OfflineError, PayloadReader, engine::PayloadIndex};
+use crate::{OfflineError, PayloadReader, TieGroups, engine::PayloadIndex};
 
 /// The files of one checkpoint: a safetensors file, or all of its shards.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,6 +60,13 @@ impl Input {
             scan_files().map_err(|cause| OfflineError::Input { paths: paths.clone(), cause })?;
         let payload_hash = index.computed_hash.expect("the scan has `must_hash`");
         Ok((Self { paths: paths.clone(), payload_hash, layout }, index))
+    }
+
+    pub fn find_tie_groups(&self) -> Result<TieGroups, OfflineError> {
+        let find_groups = || {
+            TieGroups::find_in_base(&CheckpointReader::reopen(&self.paths.0, self.layout.clone())?)
+        };
+        find_groups().map_err(|cause| OfflineError::Input { paths: self.paths.clone(), cause })
     }
 
     pub fn open_source(&self) -> io::Result<Arc<dyn PayloadReader>> {

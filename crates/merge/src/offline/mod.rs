@@ -74,7 +74,7 @@ pub fn merge_files(
     options.validate()?;
     let output = Output::create(output_path, base, deltas)?;
     let (base, indexer, base_index) = scan_base(base, thread_count)?;
-    let recipe = Recipe::new(base.payload_hash, options)?;
+    let recipe = Recipe::new(base.payload_hash, options, base.find_tie_groups()?)?;
     let (engine, inputs) = scan_deltas(&recipe, &base, indexer, base_index, deltas)?;
 
     let (mut distinct_deltas, mut skipped_deltas) = (BTreeMap::new(), Vec::new());
@@ -138,7 +138,8 @@ pub fn merge_locked_files(
         return Err(OfflineError::MissingDeltas { missing_count: missing.len(), first });
     }
 
-    let manifest = output.write_model(&engine, *recipe, contributions.clone(), &base, &inputs)?;
+    let manifest =
+        output.write_model(&engine, recipe.clone(), contributions.clone(), &base, &inputs)?;
     check_field("model_hash", *model_hash, manifest.model_hash)?;
     output.persist_model()?;
     let skipped_deltas = skipped.into_iter().map(|input| input.paths).collect();

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use mergemesh_merge::{
-    Engine, EngineOptions, MergeError, MergedModel, PayloadReader, Recipe, RecipeOptions, Tuning,
-    compute_model_size, reference,
+    Engine, EngineOptions, MergeError, MergedModel, PayloadReader, Recipe, RecipeOptions,
+    TieGroups, Tuning, compute_model_size, reference,
 };
 use mergemesh_tensor::{ChunkSource, Dtype, Layout, MemorySink, TensorSpec};
 use mergemesh_types::{Contribution, Hash, derive_contribution_id};
@@ -40,9 +40,13 @@ pub fn build_vector(values: &[f32]) -> Vec<u8> {
     build_payload(&[("w", Dtype::F32, values.to_vec())])
 }
 
-/// Decodes tensor `w` of `model`, which the `safetensors` library must accept.
 pub fn read_vector(model: &[u8]) -> Vec<f32> {
-    let tensor = SafeTensors::deserialize(model).unwrap().tensor("w").unwrap();
+    read_tensor(model, "w")
+}
+
+/// Decodes tensor `name` of `model`, which the `safetensors` library must accept.
+pub fn read_tensor(model: &[u8], name: &str) -> Vec<f32> {
+    let tensor = SafeTensors::deserialize(model).unwrap().tensor(name).unwrap();
     let dtype = Dtype::from_name(&tensor.dtype().to_string()).unwrap().to_float().unwrap();
     let mut values = Vec::new();
     dtype.decode_elements(tensor.data(), &mut values);
@@ -62,6 +66,8 @@ pub fn parse_options(text: &str) -> RecipeOptions {
         lambda: find_value("lambda"),
         normalize: find_value("normalize"),
         mask: find_value("mask"),
+        rounding: find_value("rounding"),
+        spec_version: find_value("spec_version").map(|text| text.parse().unwrap()),
     }
 }
 
@@ -74,7 +80,9 @@ pub struct TestSet {
 
 impl TestSet {
     pub fn new(options: &str, base: Vec<u8>) -> Self {
-        let recipe = Recipe::new(Hash::hash_bytes(&base), &parse_options(options)).unwrap();
+        let tie_groups = TieGroups::find_in_base(&base).unwrap();
+        let recipe =
+            Recipe::new(Hash::hash_bytes(&base), &parse_options(options), tie_groups).unwrap();
         let payloads = BTreeMap::from([(recipe.get_base_payload_hash(), Arc::new(base.clone()))]);
         Self { recipe, base, contributions: Vec::new(), payloads }
     }

@@ -378,9 +378,12 @@ fn every_simd_level_updates_a_model_of_many_chunks_in_parallel() {
 
 #[test]
 fn a_write_or_a_restart_reads_only_the_changed_deltas() {
-    for options in
-        ["average", "ties density=0.2", "dare_linear density=0.2", "dare_ties density=0.5"]
-    {
+    for options in [
+        "average",
+        "ties density=0.2",
+        "dare_linear density=0.2 mask=auto",
+        "dare_ties density=0.5 mask=auto",
+    ] {
         for memory_limit in [usize::MAX, 1 << 20, 0] {
             let mut subject = Subject::with_vectors(options, 90, memory_limit);
             assert!(subject.update_snapshot().unwrap());
@@ -450,7 +453,7 @@ fn weights_outgrow_32_bits_without_a_rebuild() {
 
 #[test]
 fn crossing_the_switch_of_auto_rebuilds_only_once() {
-    let mut subject = Subject::with_vectors("dare_linear density=0.5", 33, usize::MAX);
+    let mut subject = Subject::with_vectors("dare_linear density=0.5 mask=auto", 33, usize::MAX);
     for _ in 0..2 {
         subject.retract_contribution(0);
         assert_eq!(subject.merge_checked().delta_count, 33, "32 redrawn and 1 subtracted");
@@ -461,7 +464,9 @@ fn crossing_the_switch_of_auto_rebuilds_only_once() {
 
 #[test]
 fn a_set_that_grows_past_the_direct_limit_builds_its_accumulators_in_steps() {
-    for (options, direct_limit) in [("ties density=0.2", 6), ("dare_linear density=0.5", 32)] {
+    for (options, direct_limit) in
+        [("ties density=0.2", 6), ("dare_linear density=0.5 mask=auto", 32)]
+    {
         let mut subject = Subject::with_vectors(options, direct_limit, usize::MAX);
         subject.options.tuning =
             Tuning { tile_size: Some(4096), min_build_size: 0, ..Tuning::default() };
@@ -562,9 +567,11 @@ fn a_snapshot_that_is_written_during_merges_restores_right_sums() {
 
 #[test]
 fn derives_another_set_from_its_difference_and_keeps_the_accumulators() {
-    for (options, memory_limit) in
-        [("ties density=0.2", usize::MAX), ("dare_ties density=0.5", usize::MAX), ("average", 0)]
-    {
+    for (options, memory_limit) in [
+        ("ties density=0.2", usize::MAX),
+        ("dare_ties density=0.5 mask=auto", usize::MAX),
+        ("average", 0),
+    ] {
         let mut subject = Subject::with_vectors(options, 60, memory_limit);
         subject.update_snapshot().unwrap();
         let served = subject.set.contributions.clone();

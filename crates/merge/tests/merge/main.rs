@@ -7,4 +7,5 @@ mod offline;
 mod oracle;
 mod recipe;
 mod spec;
+mod spec_2;
 mod theory;

@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use crate::fixture::{TestSet, TestTensor, build_payload, build_vector, merge_vectors};
 
 const FLOAT_DTYPES: [Dtype; 3] = [Dtype::F32, Dtype::BF16, Dtype::F16];
-const NAMES: [&str; 6] = ["A", "a.bias", "a.weight", "b", "z\"\n", "é"];
+const NAMES: [&str; 6] = ["A", "a.running_var", "a.weight", "b", "z\"\n", "é"];
 pub const STRATEGIES: [&str; 9] = [
     "average",
     "task_arithmetic",
@@ -65,6 +65,7 @@ pub fn generate_set(
         }
         base.push((name, dtype, values));
     }
+    base.push(("tied", base[2].1, base[2].2.clone()));
     let mut set = TestSet::new(options, build_payload(&base));
     for _ in 0..delta_count {
         base.shuffle(rng);
@@ -84,7 +85,7 @@ pub fn generate_set(
 
 proptest! {
     #![proptest_config(ProptestConfig {
-        cases: 600,
+        cases: 900,
         rng_seed: RngSeed::Fixed(1),
         failure_persistence: None,
         ..ProptestConfig::default()
@@ -96,12 +97,13 @@ proptest! {
         percent in prop_oneof![1..=100, Just(50), Just(100)],
         lambda in prop::sample::select(&[1.0, 0.3, -2.0, 0.0, 1e6][..]),
         normalize: bool,
+        variant in prop::sample::select(&["rounding=stochastic", "rounding=nearest", "spec_version=1"][..]),
         delta_count in prop_oneof![0..5usize, 0..70usize],
         thread_count in 1..=8usize,
         seed: u64,
     ) {
         let density = f64::from(percent) / 100.0;
-        let options = format!("{strategy} density={density} lambda={lambda} normalize={normalize}");
+        let options = format!("{strategy} {variant} density={density} lambda={lambda} normalize={normalize}");
         generate_set(&options, seed, 1..300, delta_count).merge_checked(thread_count);
     }
 }

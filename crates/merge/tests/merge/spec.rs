@@ -19,12 +19,15 @@ fn reproduces_the_example_in_the_spec() {
         "dare_linear density=0.5 mask=redraw",
         "dare_ties density=0.3 mask=rotate",
     ] {
-        let mut set = TestSet::new(options, build_vector(&[1.0, 2.0, 3.0, 4.0]));
-        assert_listed(set.add_delta(build_vector(&[0.5, -0.25, 0.25, 0.0]), 1.0));
-        assert_listed(set.add_delta(build_vector(&[-1.0, 0.75, 0.125, 0.5]), 2.0));
-        assert_listed(set.recipe.get_base_payload_hash());
-        assert_listed(compute_set_digest(&set.recipe.compute_hash(), &set.contributions));
-        assert_listed(Hash::hash_bytes(&set.merge_checked(1)));
+        for (spec_version, dtype) in [(1, Dtype::F32), (2, Dtype::BF16)] {
+            let base = build_payload(&[("w", dtype, vec![1.0, 2.0, 3.0, 4.0])]);
+            let mut set = TestSet::new(&format!("{options} spec_version={spec_version}"), base);
+            assert_listed(set.add_delta(build_vector(&[0.5, -0.25, 0.25, 0.0]), 1.0));
+            assert_listed(set.add_delta(build_vector(&[-1.0, 0.75, 0.125, 0.5]), 2.0));
+            assert_listed(set.recipe.get_base_payload_hash());
+            assert_listed(compute_set_digest(&set.recipe.compute_hash(), &set.contributions));
+            assert_listed(Hash::hash_bytes(&set.merge_checked(1)));
+        }
     }
 }
 
@@ -72,7 +75,7 @@ fn keeps_the_bits_of_the_base_for_zero_sums_and_non_finite_elements() {
 #[test]
 fn rounds_through_f32_and_saturates() {
     let base = build_payload(&[("w", Dtype::F16, vec![65504.0, -1.0, 1.0])]);
-    let mut set = TestSet::new("task_arithmetic", base);
+    let mut set = TestSet::new("task_arithmetic rounding=nearest", base);
     // 1 + 2^-11 + 2^-30 is above an F16 midpoint, but rounds to that midpoint in f32.
     set.add_delta(build_vector(&[16.0, -1e9, 1.0 / 2048.0 + 1.0 / (1 << 30) as f32]), 1.0);
     assert_eq!(read_vector(&set.merge_checked(1)), [65504.0, -65504.0, 1.0]);

@@ -59,7 +59,7 @@ impl ResolvedVersion {
             pool_id,
             set_digest: version.set_digest,
             model_hash: version.get_model_hash(),
-            recipe: version.recipe,
+            recipe: version.recipe.clone(),
             contributions: version.contributions.clone(),
             retracted: Vec::new(),
         };

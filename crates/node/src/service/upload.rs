@@ -77,7 +77,7 @@ pub(super) fn convert_disk_error(error: io::Error) -> ApiError {
     ApiError::new(code, format!("this node cannot store the payload: {error}; nothing was changed"))
 }
 
-fn convert_ingest_error(error: IngestError) -> ApiError {
+pub(super) fn convert_ingest_error(error: IngestError) -> ApiError {
     match error {
         IngestError::Payload(error) if error.is_too_large() => {
             ApiError::new(ErrorCode::TooLarge, error)

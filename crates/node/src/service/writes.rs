@@ -8,14 +8,14 @@ use mergemesh_api::{
     ApiError, ErrorCode, PoolAddress, PoolCreated, PoolParameters, Principal, PushParameters,
     PushResponse, RetractResponse, Revision, Role,
 };
-use mergemesh_merge::{Recipe, RecipeOptions};
+use mergemesh_merge::{Recipe, RecipeOptions, TieGroups};
 use mergemesh_protocol::{Event, Requester, WriteAck, WriteError, WriteRequest};
 use mergemesh_tensor::{Ingest, IngestLimits, Layout};
 use mergemesh_types::{Hash, Weight};
 
 use super::{
     check_caught_up, convert_write_error, describe_missing_pool,
-    upload::{UploadedFile, convert_disk_error},
+    upload::{UploadedFile, convert_disk_error, convert_ingest_error},
 };
 use crate::{
     Node,
@@ -74,15 +74,31 @@ impl Node {
         parameters: PoolParameters,
         body: impl Stream<Item = Result<Bytes, ApiError>>,
     ) -> Result<PoolCreated, ApiError> {
-        let PoolParameters { strategy, density, lambda, normalize, mask } = parameters;
-        let options = RecipeOptions { strategy, density, lambda, normalize, mask };
+        let PoolParameters { strategy, density, lambda, normalize, mask, rounding } = parameters;
+        let options = RecipeOptions {
+            strategy,
+            density,
+            lambda,
+            normalize,
+            mask,
+            rounding,
+            spec_version: None,
+        };
         let convert_error = |error| ApiError::new(ErrorCode::InvalidParameter, error);
         options.validate().map_err(convert_error)?;
         check_caught_up(&self.read_state().core)?;
         let upload = self.receive_upload(Ingest::for_base(IngestLimits::default()), body).await?;
         let base = upload.file.blob;
         self.admit_new_pool(name, base.size).await?;
-        let recipe = Recipe::new(base.hash, &options).map_err(convert_error)?;
+        let recipe = match self.find_existing_recipe(name, base.hash, &options) {
+            Some(recipe) => recipe,
+            None => {
+                let (disk, file) = (self.0.components.disk.clone(), upload.file);
+                let find_groups = move || TieGroups::find_in_base(&disk.blobs.open_reader(file)?);
+                let tie_groups = run_and_wait(find_groups).await.map_err(convert_ingest_error)?;
+                Recipe::new(base.hash, &options, tie_groups).map_err(convert_error)?
+            }
+        };
         let request =
             WriteRequest::CreatePool { name: name.to_owned(), recipe: recipe.to_bytes(), base };
         let ack = self.write_upload(upload, request).await?;
@@ -93,6 +109,20 @@ impl Node {
             duplicate: ack.is_duplicate,
             replicas: ack.replicas.to_vec(),
         })
+    }
+
+    /// Returns the recipe of a pool `name` that the same request created, under the defaults of
+    /// that pool's spec version.
+    fn find_existing_recipe(
+        &self,
+        name: &str,
+        base_hash: Hash,
+        options: &RecipeOptions,
+    ) -> Option<Recipe> {
+        (self.read_state().core.get_pools().iter_existing())
+            .filter(|pool| pool.1.name == name && pool.1.base.hash == base_hash)
+            .filter_map(|pool| Recipe::from_bytes(&pool.1.recipe).ok())
+            .find(|recipe| recipe.matches_options(options) == Ok(true))
     }
 
     pub async fn push(

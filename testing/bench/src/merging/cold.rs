@@ -117,7 +117,7 @@ impl Files {
 
 pub fn run_benchmark(arguments: &MergeArguments) -> Result<()> {
     let mut dataset = Dataset::generate(arguments.delta_size, arguments.delta_count)?;
-    // The command line has no other weight without a lockfile.
+    // The command gets no `--weights`, which earlier releases lack.
     dataset.contributions.iter_mut().for_each(|entry| entry.weight = Weight::ONE);
     let directory =
         TempDir::with_prefix_in("mergemesh-bench-", &arguments.product.scratch_directory)?;
@@ -136,7 +136,7 @@ pub fn run_benchmark(arguments: &MergeArguments) -> Result<()> {
             measure_memory_rate(thread_count)? / 1e9
         );
         for (name, options) in arguments.recipes.list_options() {
-            let recipe = files.dataset.build_recipe(&options)?;
+            let recipe = files.dataset.build_recipe(&arguments.recipes, &options)?;
             let mut rates: [Samples; 3] = Default::default();
             for _ in 0..arguments.repeats {
                 let mut runs = vec![files.time_command(&binary, &options, thread_count)?];
@@ -149,7 +149,7 @@ pub fn run_benchmark(arguments: &MergeArguments) -> Result<()> {
                 }
                 for (rates, (seconds, model_hash)) in rates.iter_mut().zip(runs) {
                     rates.add(gigabytes / seconds);
-                    results.push((recipe, model_hash));
+                    results.push((recipe.clone(), model_hash));
                 }
             }
             println!("{name}: {:.2} | {:.2} | {:.2}", rates[0], rates[1], rates[2]);
@@ -169,7 +169,7 @@ pub fn run_benchmark(arguments: &MergeArguments) -> Result<()> {
     }
     let all_options: Vec<_> = arguments.recipes.list_options().collect();
     all_options.par_iter().try_for_each(|(_, options)| {
-        let recipe = files.dataset.build_recipe(options)?;
+        let recipe = files.dataset.build_recipe(&arguments.recipes, options)?;
         let own_results = results.iter().filter(|(other, _)| *other == recipe);
         let hashes: Vec<Hash> = own_results.map(|(_, hash)| *hash).collect();
         files.dataset.check_model(

@@ -56,6 +56,9 @@ struct RecipeArguments {
     strategies: Vec<String>,
     #[arg(long, default_value = "0.2")]
     density: String,
+    /// The merge spec version of the engine, and the one that the product's binary uses by default
+    #[arg(long, default_value_t = mergemesh_merge::SPEC_VERSION)]
+    spec_version: u32,
     /// Larger sets are checked against a direct merge, since the reference fold takes minutes
     #[arg(long, default_value = "300MB", value_parser = crate::local::parse_size)]
     max_reference_size: u64,
@@ -124,8 +127,8 @@ impl Dataset {
         &self.payloads[&self.base_hash]
     }
 
-    fn build_recipe(&self, options: &RecipeOptions) -> Result<Recipe> {
-        build_recipe(self.base_hash, options)
+    fn build_recipe(&self, arguments: &RecipeArguments, options: &RecipeOptions) -> Result<Recipe> {
+        build_recipe(self.get_base(), options, arguments.spec_version)
     }
 
     fn get_payload(&self, hash: &Hash) -> io::Result<Arc<Vec<u8>>> {

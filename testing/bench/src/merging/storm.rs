@@ -160,7 +160,11 @@ pub async fn run_benchmark(arguments: &StormArguments) -> Result<()> {
             let model_hash = nodes.wait_for_count(&pool.name, live_count).await?;
             let live =
                 [&shared[pair_indexes.end..live_count], &pool.pushes[..pair_indexes.end]].concat();
-            served.push((dataset.build_recipe(&pool.options)?, live, model_hash));
+            served.push((
+                dataset.build_recipe(&arguments.recipes, &pool.options)?,
+                live,
+                model_hash,
+            ));
         }
     }
 

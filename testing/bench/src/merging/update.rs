@@ -62,7 +62,7 @@ pub fn run_benchmark(arguments: &UpdateArguments) -> Result<()> {
 
     for (name, options) in arguments.recipes.list_options() {
         for &live_count in &arguments.live_counts {
-            let recipe = dataset.build_recipe(&options)?;
+            let recipe = dataset.build_recipe(&arguments.recipes, &options)?;
             let engine_options = EngineOptions {
                 thread_count: arguments.threads,
                 memory_budget: MemoryBudget::new(usize::MAX),

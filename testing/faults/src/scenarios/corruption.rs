@@ -20,7 +20,7 @@ use crate::{
 pub const DAMAGED_PATHS: [&str; 4] = ["payloads", "records.log", "models", "pools"];
 
 pub fn configure_setup(setup: &mut Setup) {
-    // A set this small has no snapshot with the default mask of the other strategies.
+    // A set this small has no snapshot with the `auto` mask of the other strategies.
     let workload = &mut setup.options.workload;
     workload.recipe.strategy = ["average", "ties"][workload.seed as usize % 2].into();
     setup.use_large_set();

@@ -73,6 +73,8 @@ impl Setup {
         };
         workload.live_count = if load == Load::Normal { 10 } else { 100 };
         workload.recipe.strategy = STRATEGIES[seed as usize % STRATEGIES.len()].into();
+        // It redraws the small sets and rotates the large ones, so the scenarios cover both modes.
+        workload.recipe.mask = Some("auto".into());
         let mut options = RunOptions { workload, ..RunOptions::default() };
         options.observer.payload_probe_fraction = if load == Load::Normal { 1.0 } else { 0.1 };
         let mut cluster = ClusterOptions { node_count: 8, region_count: 4, ..Default::default() };

@@ -149,7 +149,7 @@ pub fn check_history(history: &History) -> Result<Verdict> {
     let clones = nodes_by_id.values().filter(|nodes| nodes.len() > 1).flatten().copied().collect();
     let checker = Checker {
         history,
-        oracle: Oracle::new(&history.run.workload)?,
+        oracle: Oracle::new(&history.run.workload, history.spec_version)?,
         faults: history.build_fault_index(),
         timelines: build_timelines(history),
         contributions: index_contributions(history),

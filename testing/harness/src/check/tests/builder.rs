@@ -50,7 +50,7 @@ impl Builder {
         });
         let regions = ["east", "west", "east", "west"].map(String::from).to_vec();
         let mut builder = Self {
-            oracle: Oracle::new(&workload).unwrap(),
+            oracle: Oracle::new(&workload, mergemesh_merge::SPEC_VERSION).unwrap(),
             history: History::new(RunInfo { workload, regions, nodes_per_machine: 1 }),
             contributions: contributions.collect(),
             sets: vec![Vec::new(); 4],
