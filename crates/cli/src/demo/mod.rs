@@ -177,7 +177,8 @@ impl Demo<'_> {
             .download_model(
                 &self.pool,
                 &Default::default(),
-                &self.directory.join("model.safetensors"),
+                // A download is skipped if its output already has the version.
+                &self.directory.join(format!("model-{node_index}.safetensors")),
             )
             .await?)
     }
