@@ -2,7 +2,7 @@ use mergemesh_types::{Hash, Weight};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::quote_text;
+use crate::{ApiError, ErrorCode, SlotOutcome, quote_text, validate_label, validate_slot_name};
 
 pub const DEFAULT_PAGE_LIMIT: usize = 1000;
 pub const MAX_PAGE_LIMIT: usize = 10_000;
@@ -46,7 +46,7 @@ impl From<Revision> for String {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct PushParameters {
-    /// From 2^-10 to 2^20. Default 1.
+    /// From 2^-10 to 2^20. Default: the slot's weight, or 1.
     #[param(value_type = Option<f32>)]
     pub weight: Option<Weight>,
     /// One line of text, at most 1,024 bytes.
@@ -54,6 +54,32 @@ pub struct PushParameters {
     /// An integer or `next`, to resubmit retracted bytes. Default 0.
     #[param(value_type = Option<String>)]
     pub revision: Option<Revision>,
+    /// Makes it the only live contribution of the team's slot of this name.
+    pub slot: Option<String>,
+    /// The same, in the slot of this contribution id.
+    #[param(value_type = Option<String>)]
+    pub replaces: Option<Hash>,
+    /// Saves it as `inactive`. An activation then puts it in its slot.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub stage: bool,
+    /// From `GET head`. The push gets `conflict` if the head has changed since.
+    #[param(value_type = Option<String>)]
+    pub head: Option<Hash>,
+    /// Any text that all attempts of this request share, and no other request has.
+    pub request_id: Option<String>,
+}
+
+impl PushParameters {
+    pub fn validate(&self) -> Result<(), ApiError> {
+        validate_label(self.label.as_deref().unwrap_or_default())?;
+        self.slot.as_deref().map(validate_slot_name).transpose()?;
+        let message = match (&self.slot, self.replaces) {
+            (Some(_), Some(_)) => "give slot or replaces, not both",
+            (None, None) if self.head.is_some() => "head requires slot or replaces",
+            _ => return Ok(()),
+        };
+        Err(ApiError::new(ErrorCode::InvalidParameter, message))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -63,7 +89,9 @@ pub struct PushResponse {
     #[schema(value_type = String)]
     pub payload_hash: Hash,
     pub revision: u32,
-    /// True if the contribution existed. The status is then 200 instead of 201.
+    #[serde(flatten)]
+    pub outcome: SlotOutcome,
+    /// True if the push changed nothing. The status is then 200 instead of 201.
     pub duplicate: bool,
     /// The nodes on which the write is durable.
     #[schema(value_type = Vec<String>)]
@@ -105,13 +133,23 @@ pub struct ContributionEntry {
     #[schema(value_type = String)]
     pub payload_hash: Hash,
     pub revision: u32,
+    /// The team that pushed it first, and may retract it.
     pub team: String,
+    /// Every team that has pushed it, in that order.
+    #[serde(default)]
+    pub owners: Vec<String>,
+    /// The Unix time of its first push, by the entry node's clock.
+    #[serde(default)]
+    pub pushed_at_ms: u64,
+    /// Null for an implicit slot. Of several slots, one that selects it.
+    pub slot: Option<String>,
     #[schema(value_type = f32)]
     pub weight: Weight,
     /// Empty if the push had none.
     pub label: String,
     pub state: ContributionState,
-    /// True if concurrent pushes of this contribution had different weights.
+    /// True if concurrent pushes of this contribution had different weights, or if it is
+    /// inactive because a concurrent write won its slot.
     pub conflict: bool,
 }
 
@@ -119,8 +157,12 @@ pub struct ContributionEntry {
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum ContributionState {
-    /// This node has no verified payload yet.
+    /// Selected, but this node has no verified payload yet.
     Pending,
     Live,
+    /// Out of the model, and kept until it is retracted.
+    Inactive,
+    /// Another contribution has its slot. Its payload is retained for a limited time.
+    Replaced,
     Retracted,
 }

@@ -9,6 +9,7 @@ mod name;
 mod pin;
 mod pool;
 mod principal;
+mod slot;
 mod status;
 mod token;
 mod version;
@@ -30,7 +31,8 @@ pub use fleet::{
 pub use history::{DiffParameters, LogParameters, VersionDiff, VersionEntry, VersionPage};
 pub use name::{
     MAX_LABEL_LENGTH, MAX_NAME_LENGTH, PoolAddress, parse_hash, quote_text, validate_label,
-    validate_pin_name, validate_pool_name, validate_region_name, validate_team_name,
+    validate_pin_name, validate_pool_name, validate_region_name, validate_slot_name,
+    validate_team_name,
 };
 pub use pin::{
     PinCreated, PinDeleted, PinEntry, PinList, PinParameters, PinState, UnpinParameters,
@@ -40,6 +42,10 @@ pub use pool::{
     PoolListParameters, PoolParameters, PoolRestored, PoolSummary, RestoreParameters,
 };
 pub use principal::{Principal, Role};
+pub use slot::{
+    ActivationParameters, ActivationResponse, DeactivationParameters, HeadParameters, HeadResponse,
+    RollbackParameters, RollbackPlan, RollbackPlanParameters, RollbackResponse, SlotOutcome,
+};
 pub use status::{ByteCounts, NodeStatus};
 pub use token::{
     RevocationEntry, RevocationList, RevocationParameters, RevocationResponse, TokenClaims,

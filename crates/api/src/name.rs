@@ -51,6 +51,10 @@ pub fn validate_pin_name(name: &str) -> Result<(), ApiError> {
     validate_name("pin", name)
 }
 
+pub fn validate_slot_name(name: &str) -> Result<(), ApiError> {
+    validate_name("slot", name)
+}
+
 pub fn validate_team_name(name: &str) -> Result<(), ApiError> {
     validate_name("team", name)
 }

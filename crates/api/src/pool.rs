@@ -55,6 +55,10 @@ pub struct PoolSummary {
     pub live_count: u64,
     /// The payloads, pinned files and other files of the pool that this node lacks.
     pub pending_count: u64,
+    #[serde(default)]
+    pub inactive_count: u64,
+    #[serde(default)]
+    pub replaced_count: u64,
     pub retracted_count: u64,
     /// What stops the pool on this node, and the first few payloads that no node supplies.
     #[serde(default)]

@@ -19,7 +19,8 @@ pub struct VersionParameters {
     /// A contribution id that `latest` must contain. The node waits up to 5 s for that.
     #[param(value_type = Option<String>)]
     pub includes: Option<Hash>,
-    /// A contribution id whose retraction `latest` must reflect. The node waits up to 5 s for that.
+    /// A contribution id whose retraction, replacement or deactivation `latest` must reflect. The
+    /// node waits up to 5 s for that.
     #[param(value_type = Option<String>)]
     pub excludes: Option<Hash>,
     /// Comma-separated contribution ids to add to the version, each in place of its slot's other one.

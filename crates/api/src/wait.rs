@@ -20,9 +20,15 @@ pub struct WaitParameters {
     /// A contribution id that the served version must contain.
     #[param(value_type = Option<String>)]
     pub includes: Option<Hash>,
-    /// A contribution id whose retraction the served version must reflect.
+    /// A contribution id whose retraction, replacement or deactivation the served version must reflect.
     #[param(value_type = Option<String>)]
     pub excludes: Option<Hash>,
+    /// A `write_id`. In each of its slots, the served version must reflect it or a later write.
+    #[param(value_type = Option<String>)]
+    pub write: Option<Hash>,
+    /// A contribution id whose payload the node must hold, such as a staged one.
+    #[param(value_type = Option<String>)]
+    pub holds: Option<Hash>,
     /// `node` (default), or `fleet` for every member that is not marked down.
     #[param(inline)]
     pub scope: Option<WaitScope>,

@@ -12,6 +12,7 @@ mod operations;
 mod output;
 mod partial;
 mod requests;
+mod slots;
 mod transfer;
 mod versions;
 

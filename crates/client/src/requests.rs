@@ -110,8 +110,10 @@ impl Client {
             Some(Revision::Next) => Operation::NonIdempotentWrite,
             _ => Operation::IdempotentWrite,
         };
+        parameters.validate()?;
+        let parameters = self.guard_push(pool, parameters).await?;
         let segments = ["pools", &pool.to_string(), "contributions"];
-        self.call_json(operation, Method::POST, &segments, parameters, Some(delta_path)).await
+        self.call_json(operation, Method::POST, &segments, &parameters, Some(delta_path)).await
     }
 
     /// Returns the lowest revision of `payload_hash` that is not known to be retracted.

@@ -62,8 +62,15 @@ fn create_error_response(code: ErrorCode) -> Response {
 fn create_push_response() -> Response {
     let (contribution_id, payload_hash) = Default::default();
     let replicas = Vec::new();
-    Json(PushResponse { contribution_id, payload_hash, revision: 0, duplicate: false, replicas })
-        .into_response()
+    Json(PushResponse {
+        contribution_id,
+        payload_hash,
+        revision: 0,
+        outcome: Default::default(),
+        duplicate: false,
+        replicas,
+    })
+    .into_response()
 }
 
 fn create_model_response(advertised_bytes: &[u8], body: &'static [u8]) -> Response {
@@ -85,7 +92,7 @@ fn get_pool() -> PoolAddress {
 async fn push_delta(client: &Client, revision: Option<Revision>) -> Result<(), ClientError> {
     let file = tempfile::NamedTempFile::new().unwrap();
     fs::write(&file, b"delta").unwrap();
-    let parameters = PushParameters { revision, label: Some("a&b=c".into()), weight: None };
+    let parameters = PushParameters { revision, label: Some("a&b=c".into()), ..Default::default() };
     client.push_contribution(&get_pool(), &parameters, file.path()).await.map(drop)
 }
 

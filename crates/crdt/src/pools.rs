@@ -3,8 +3,8 @@ use std::collections::BTreeMap;
 use mergemesh_types::{BlobRef, Hash};
 
 use crate::{
-    ChannelSet, Lifecycle, LiveContribution, Operation, OrSet, PinElement, PinSet, PoolDefinition,
-    PoolFiles, Record, Stage,
+    ChannelSet, ContributionChange, Lifecycle, Operation, OrSet, PinElement, PinSet,
+    PoolDefinition, PoolFiles, Record, Stage,
 };
 
 /// The state that a set of records describes.
@@ -28,8 +28,8 @@ pub struct Pool {
     pub channels: ChannelSet,
 }
 
-/// What a record changed. `Files`, `Element` and `Pin` concern only pools that exist.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What a record changed. `Files`, `Contributions` and `Pin` concern only pools that exist.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Change {
     /// The pool was created or restored.
     PoolCreated(Hash),
@@ -42,11 +42,7 @@ pub enum Change {
     /// The pool got its first record of an unknown kind.
     UpgradeRequired(Hash),
     Files(Hash),
-    Element {
-        pool_id: Hash,
-        before: Option<LiveContribution>,
-        after: Option<LiveContribution>,
-    },
+    Contributions(Hash, ContributionChange),
     Pin {
         before: Option<[BlobRef; 2]>,
         after: Option<[BlobRef; 2]>,
@@ -108,18 +104,6 @@ impl Pool {
         Some(Change::Files(pool_id))
     }
 
-    fn update_element(
-        &mut self,
-        pool_id: Hash,
-        payload_hash: &Hash,
-        update: impl FnOnce(&mut OrSet),
-    ) -> Option<Change> {
-        let before = self.contributions.get_live(payload_hash);
-        update(&mut self.contributions);
-        let after = self.contributions.get_live(payload_hash);
-        (before != after).then_some(Change::Element { pool_id, before, after })
-    }
-
     fn update_pin(
         &mut self,
         key: (String, Hash),
@@ -153,18 +137,21 @@ impl Pool {
                     record.replace_if_prevailing(revision, &mut element.unpin)
                 });
             }
-            Operation::WriteSlots(part) => drop(self.contributions.apply_batch_part(record, &part)),
+            Operation::WriteSlots(part) => {
+                let change = self.contributions.apply_batch_part(record, &part);
+                return Some(Change::Contributions(part.pool_id, change));
+            }
             Operation::Keep(keep) => {
-                drop(self.contributions.apply_keep(record, keep.contribution_id))
+                let change = self.contributions.apply_keep(record, keep.contribution_id);
+                return Some(Change::Contributions(keep.pool_id, change));
             }
             Operation::Add(add) | Operation::Stage(Stage { add, .. }) => {
-                let update = |set: &mut OrSet| drop(set.apply_add(record, &add));
-                return self.update_element(add.pool_id, &add.payload.hash, update);
+                let change = self.contributions.apply_add(record, &add);
+                return Some(Change::Contributions(add.pool_id, change));
             }
             Operation::Retract { pool_id, payload_hash, revision, .. } => {
-                return self.update_element(pool_id, &payload_hash, |set| {
-                    set.apply_retraction(record, payload_hash, revision);
-                });
+                let change = self.contributions.apply_retraction(record, payload_hash, revision);
+                return Some(Change::Contributions(pool_id, change));
             }
         }
         None

@@ -17,6 +17,8 @@ pub enum BlobUse {
         is_base: bool,
         /// The wall clock of the node that coordinated the removal.
         removed_at_ms: u64,
+        /// Whether replacements are its only removals, which have their own retention period.
+        is_replaced: bool,
     },
     /// Belongs to a deleted pool, and to a write that the deletion had not observed, or is the base
     /// or the config files of such a write. It stays until the pool is purged.
@@ -26,13 +28,18 @@ pub enum BlobUse {
 }
 
 impl BlobUse {
-    /// A blob of two deleted pools is retained from the later deletion, whichever pool has pinned it.
+    /// A blob of two pools is retained from the later removal, whichever pool has pinned it.
     fn combine_uses(self, other: Self) -> Self {
         match (self.max(other), self.min(other)) {
             (
-                Self::Retained { is_pinned, is_base, removed_at_ms },
-                Self::Retained { removed_at_ms: other_ms, .. },
-            ) => Self::Retained { is_pinned, is_base, removed_at_ms: removed_at_ms.max(other_ms) },
+                Self::Retained { is_pinned, is_base, removed_at_ms, is_replaced },
+                Self::Retained { removed_at_ms: other_ms, is_replaced: is_other_replaced, .. },
+            ) => Self::Retained {
+                is_pinned,
+                is_base,
+                removed_at_ms: removed_at_ms.max(other_ms),
+                is_replaced: is_replaced && is_other_replaced,
+            },
             (higher, _) => higher,
         }
     }
@@ -102,6 +109,7 @@ impl Pool {
                 is_pinned: false,
                 is_base: false,
                 removed_at_ms: replaced_at_ms,
+                is_replaced: true,
             },
             _ => BlobUse::Unused,
         }
@@ -127,7 +135,7 @@ impl Pool {
         match self.lifecycle.get_deletion_time_ms() {
             // A record of an unknown kind may have restored the pool.
             Some(removed_at_ms) if is_evictable && !self.requires_upgrade() => {
-                BlobUse::Retained { is_pinned, is_base, removed_at_ms }
+                BlobUse::Retained { is_pinned, is_base, removed_at_ms, is_replaced: false }
             }
             _ => BlobUse::Kept,
         }

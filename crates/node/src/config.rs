@@ -6,6 +6,7 @@ use mergemesh_auth::ClusterKey;
 
 pub const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
 pub const DEFAULT_DELETED_POOL_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
+pub const DEFAULT_REPLACED_RETENTION: Duration = Duration::from_secs(24 * 3600);
 pub const DEFAULT_RETENTION_PERCENT: u8 = 20;
 pub const DEFAULT_MERGE_MEMORY: usize = 512 << 20;
 pub const DEFAULT_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(45);
@@ -31,6 +32,8 @@ pub struct NodeConfig {
     pub scrub_interval: Duration,
     /// How long the files of a deleted pool are retained.
     pub deleted_pool_retention: Duration,
+    /// How long the payload of a replaced contribution is retained.
+    pub replaced_retention: Duration,
     /// The share of the file system that retained files may take.
     pub retention_percent: u8,
     /// The most bytes of model files to keep for versions that clients asked for recently.

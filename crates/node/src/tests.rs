@@ -168,6 +168,7 @@ fn create_config(data_directory: &Path, cluster_key: ClusterKey) -> NodeConfig {
         merge_memory: crate::DEFAULT_MERGE_MEMORY,
         snapshot_interval: crate::DEFAULT_SNAPSHOT_INTERVAL,
         scrub_interval: crate::DEFAULT_SCRUB_INTERVAL,
+        replaced_retention: crate::DEFAULT_REPLACED_RETENTION,
         deleted_pool_retention: crate::DEFAULT_DELETED_POOL_RETENTION,
         retention_percent: crate::DEFAULT_RETENTION_PERCENT,
         version_cache_size: crate::DEFAULT_VERSION_CACHE_SIZE,

@@ -173,6 +173,8 @@ impl Core {
             }
             Event::FileSynced { file, is_durable } => self.handle_file_synced(file, is_durable),
             Event::SpaceNeeded { size } => self.evict_retained_blobs(size),
+            Event::RetainedBlobsNeeded(blobs) => self.fetch_retained_blobs(blobs),
+            Event::PinnedPayloadsChanged(hashes) => self.collector.set_pinned_payloads(hashes),
             Event::SyncAllBlobs => {
                 self.blobs.end_sync_delays(context.now);
                 self.start_background_syncs();

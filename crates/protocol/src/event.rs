@@ -1,7 +1,7 @@
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use mergemesh_crdt::Record;
-use mergemesh_types::{BlobFile, Hash};
+use mergemesh_types::{BlobFile, BlobRef, Hash};
 
 use crate::{ChunkSet, Identity, LinkId, Message, QueryId, QueryRequest, RequestId, WriteRequest};
 
@@ -109,6 +109,10 @@ pub enum Event {
     SpaceNeeded {
         size: u64,
     },
+    /// A read needs replaced payloads that this node lacks. They are fetched if a peer retains them.
+    RetainedBlobsNeeded(Vec<BlobRef>),
+    /// The payloads of all pinned versions, which only a driver can read from their manifests.
+    PinnedPayloadsChanged(BTreeSet<Hash>),
     /// Starts the fsyncs of held blobs without their usual delay.
     SyncAllBlobs,
     /// The served model file failed verification.

@@ -62,7 +62,8 @@ pub use self::{
         Summary,
     },
     write::{
-        BlobOwner, GoneBlobs, PinError, PoolError, Requester, WriteAck, WriteError, WriteRequest,
+        BlobOwner, GONE_TIMEOUT, GoneBlobs, PinError, PoolError, Requester, SlotAck, SlotError,
+        SlotGuard, SlotPush, SlotTarget, WriteAck, WriteError, WriteRequest,
     },
 };
 

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use mergemesh_crdt::{Add, Operation, PoolDefinition, Record};
-use mergemesh_types::{BlobFile, BlobRef, CHUNK_SIZE, Hash, Weight};
+use mergemesh_crdt::{
+    Add, Operation, PoolDefinition, Record, SlotKey, SlotName, Stage, split_batch,
+};
+use mergemesh_types::{BlobFile, BlobRef, CHUNK_SIZE, Hash, Weight, derive_contribution_id};
 
 use crate::{
     Effect, Identity, LinkId, Message, Now, Summary, blobs::Blobs, context::Context, peers::Peers,
@@ -98,4 +100,35 @@ macro_rules! assert_effects {
         let effects = $crate::test_support::take_effects($context);
         assert!(matches!(effects[..], [$($pattern),*] $(if $guard)?), "{effects:?}");
     }};
+}
+
+/// Returns the records of one batch, in which each named slot selects its payload.
+pub fn create_slot_records(
+    records: &Records,
+    pool_id: Hash,
+    selections: &[(&str, BlobRef)],
+) -> Vec<Record> {
+    let set = &records.get_pools().get_pool(&pool_id).unwrap().contributions;
+    let (mut operations, mut writes) = (Vec::new(), Vec::new());
+    for &(name, payload) in selections {
+        let slot = SlotKey { team: "a".into(), name: SlotName::Named(name.into()) };
+        let add = Add {
+            pool_id,
+            payload,
+            revision: 0,
+            weight: Weight::ONE,
+            team: "a".into(),
+            label: None,
+        };
+        operations.push(Operation::Stage(Stage { add, slot: slot.name.clone() }));
+        writes.push(set.create_major_write(
+            slot,
+            derive_contribution_id(&payload.hash, 0),
+            Weight::ONE,
+        ));
+    }
+    operations.extend(
+        split_batch(pool_id, Hash::default(), writes).into_iter().map(Operation::WriteSlots),
+    );
+    operations.iter().map(|operation| Record::new(5, operation)).collect()
 }

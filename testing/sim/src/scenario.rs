@@ -128,6 +128,7 @@ impl Scenario {
             faults: Fault::list_all().filter(|_| rng.random_bool(fault_probability)).collect(),
             mean_fault_gap: Duration::from_millis(choose_option(rng, &[1000, 4000, 4000, 15_000])),
             retention: RetentionConfig {
+                replaced_period: Duration::MAX,
                 deleted_pool_period: Duration::from_secs(choose_option(
                     rng,
                     &[5, 30, 604_800, 604_800],

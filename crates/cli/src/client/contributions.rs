@@ -14,6 +14,8 @@ use serde_json::json;
 
 use super::{
     prefix::{resolve_contribution, resolve_generation, resolve_pool},
+    slots::{format_outcome, select_condition},
+    versions::{create_table, format_time},
     wait::WaitArguments,
 };
 use crate::{
@@ -28,7 +30,7 @@ pub struct PushArguments {
     path: PathBuf,
     #[command(flatten)]
     input: InputArguments,
-    /// From 2^-10 to 2^20 [default: 1]
+    /// From 2^-10 to 2^20 [default: the slot's weight, or 1]
     #[arg(long, value_name = "W", allow_negative_numbers = true)]
     weight: Option<Weight>,
     /// One line of text for the listing
@@ -37,25 +39,32 @@ pub struct PushArguments {
     /// Push retracted bytes again, as a new contribution
     #[arg(long)]
     resubmit: bool,
-    /// Retract this contribution once every reachable node serves the new one
+    /// Become the only live contribution of this slot of your team
+    #[arg(long, value_name = "NAME", conflicts_with = "replaces")]
+    slot: Option<String>,
+    /// Become the only live contribution of this contribution's slot
     #[arg(long, value_name = "ID")]
     replaces: Option<String>,
+    /// Save and spread the contribution, but leave it inactive until `activate`
+    #[arg(long)]
+    stage: bool,
     #[command(flatten)]
     wait: WaitArguments,
 }
 
 pub async fn push_delta(client: &Client, arguments: PushArguments, output: Output) -> Result<()> {
-    let PushArguments { pool, path, input, weight, label, resubmit, replaces, wait } = arguments;
+    let PushArguments { pool, path, input, weight, label, resubmit, slot, replaces, stage, wait } =
+        arguments;
     let pool = resolve_generation(client, &pool).await?;
-    let mut replaced_id = None;
+    let mut parameters = PushParameters { weight, label, slot, stage, ..Default::default() };
+    parameters.validate()?;
     if let Some(id) = replaces {
         // A wrong id fails the command before anything is pushed.
         let id = resolve_contribution(client, &pool, &id).await?;
-        replaced_id = Some(client.get_contribution(&pool, &id).await?.contribution_id);
+        parameters.replaces = Some(client.get_contribution(&pool, &id).await?.contribution_id);
     }
     let payload = input.prepare_push(client, &pool, &path).await?;
     let path = &payload.path;
-    let mut parameters = PushParameters { weight, label, revision: None };
     if resubmit {
         // The number is fixed before the first attempt, so a retry cannot undo a later retraction.
         let payload_hash =
@@ -68,21 +77,20 @@ pub async fn push_delta(client: &Client, arguments: PushArguments, output: Outpu
         "contribution id" => pushed.contribution_id,
         "payload hash" => pushed.payload_hash,
         "revision" => pushed.revision,
+    );
+    rows.extend(format_outcome(&pushed.outcome));
+    rows.extend(format_fields!(
         "duplicate" => pushed.duplicate,
         "replicas" => join_values(&pushed.replicas, " "),
-    );
+    ));
     rows.extend(payload.format_report());
     let mut value = json!(pushed);
     value["conversion"] = json!(payload.report);
-    if let Some(replaced_id) = replaced_id {
-        wait.replace_contribution(client, &pool, replaced_id, pushed.contribution_id).await?;
-        rows.extend(format_fields!("replaced" => replaced_id));
-        value["replaced"] = json!(replaced_id);
-    }
-    let write = WaitParameters {
-        includes: Some(pushed.contribution_id),
-        excludes: replaced_id,
-        ..Default::default()
+    let id = Some(pushed.contribution_id);
+    let write = if stage {
+        WaitParameters { holds: id, ..Default::default() }
+    } else {
+        select_condition(&pushed.outcome, WaitParameters { includes: id, ..Default::default() })
     };
     wait.finish_write(client, &pool, write, (value, rows), output).await
 }
@@ -116,19 +124,23 @@ pub async fn retract_contribution(
 
 pub async fn list_contributions(client: &Client, pool: &str, output: Output) -> Result<()> {
     let contributions = client.list_contributions(&resolve_pool(client, pool).await?).await?;
-    let header = ["ID", "STATE", "TEAM", "WEIGHT", "REVISION", "LABEL"];
-    let mut rows = vec![header.map(String::from).to_vec()];
-    rows.extend(contributions.iter().map(format_contribution_row));
+    let rows =
+        create_table(&CONTRIBUTION_HEADER, contributions.iter().map(format_contribution_row));
     output.print_result(&ContributionPage { contributions, next_cursor: None }, rows)
 }
+
+pub const CONTRIBUTION_HEADER: [&str; 8] =
+    ["ID", "STATE", "TEAM", "WEIGHT", "REVISION", "SLOT", "PUSHED", "LABEL"];
 
 pub fn format_contribution_row(entry: &ContributionEntry) -> Vec<String> {
     vec![
         format!("{:.12}", entry.contribution_id),
-        entry.state.to_string(),
-        entry.team.clone(),
-        format!("{}{}", entry.weight, if entry.conflict { " (conflict)" } else { "" }),
+        format!("{}{}", entry.state, if entry.conflict { " (conflict)" } else { "" }),
+        entry.owners.join(","),
+        entry.weight.to_string(),
         entry.revision.to_string(),
+        entry.slot.clone().unwrap_or_else(|| "-".to_owned()),
+        format_time(entry.pushed_at_ms),
         entry.label.clone(),
     ]
 }

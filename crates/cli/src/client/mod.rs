@@ -7,6 +7,7 @@ mod pool;
 mod prefix;
 mod progress;
 mod pull;
+mod slots;
 mod versions;
 mod wait;
 mod watch;
@@ -46,7 +47,7 @@ pub enum ClientCommand {
     Pool(pool::PoolCommand),
     /// Add a delta, a fine-tuned checkpoint or a LoRA adapter to a pool
     Push(contributions::PushArguments),
-    /// Remove a contribution from a pool
+    /// Remove a contribution from a pool for good
     Retract {
         pool: String,
         /// The contribution id, or a unique prefix of it
@@ -54,6 +55,8 @@ pub enum ClientCommand {
         #[command(flatten)]
         wait: wait::WaitArguments,
     },
+    #[command(flatten)]
+    Slot(slots::SlotCommand),
     /// Download and verify a pool's merged model
     Pull(pull::PullArguments),
     /// Print each version that is published, until interrupted
@@ -84,6 +87,7 @@ pub async fn run_command(
         ClientCommand::Retract { pool, id, wait } => {
             contributions::retract_contribution(client, &pool, &id, wait, output).await
         }
+        ClientCommand::Slot(command) => slots::run_command(client, command, output).await,
         ClientCommand::Pull(arguments) => pull::pull_model(client, arguments, output).await,
         ClientCommand::Watch { pool } => watch::watch_versions(client, &pool, output).await,
         ClientCommand::List { pool } => {

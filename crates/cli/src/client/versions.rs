@@ -12,7 +12,7 @@ use mergemesh_client::Client;
 use mergemesh_types::Hash;
 
 use super::{
-    contributions::format_contribution_row,
+    contributions::{CONTRIBUTION_HEADER, format_contribution_row},
     prefix::{resolve_generation, resolve_pool, resolve_version},
 };
 use crate::output::{Output, format_fields, join_values};
@@ -122,7 +122,7 @@ pub async fn run_command(client: &Client, command: VersionCommand, output: Outpu
             let rows = (removed.chain(diff.added.iter().map(|entry| ("+", entry)))).map(
                 |(sign, entry)| [vec![sign.to_owned()], format_contribution_row(entry)].concat(),
             );
-            let header = ["", "ID", "STATE", "TEAM", "WEIGHT", "REVISION", "LABEL"];
+            let header = [&[""][..], &CONTRIBUTION_HEADER].concat();
             output.print_result(&diff, create_table(&header, rows))
         }
     }

@@ -1,4 +1,4 @@
-//! What `push` and `retract` do after their acknowledgement: `--wait` and `--replaces`.
+//! What a write does after its acknowledgement: `--wait`.
 
 use std::time::Duration;
 
@@ -6,7 +6,6 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use mergemesh_api::{NodeIdentity, PoolAddress, WaitParameters, WaitResult, WaitScope};
 use mergemesh_client::Client;
-use mergemesh_types::Hash;
 use serde::Serialize;
 use serde_json::json;
 
@@ -25,7 +24,7 @@ pub struct WaitArguments {
     /// Return when this node, or every reachable node, serves the write
     #[arg(long, value_name = "SCOPE", num_args = 0..=1, default_missing_value = "node")]
     wait: Option<Scope>,
-    /// How long each wait may take
+    /// How long the wait may take
     #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = humantime::parse_duration)]
     wait_timeout: Duration,
 }
@@ -56,31 +55,6 @@ impl WaitArguments {
         Ok(result)
     }
 
-    /// Retracts `old_id` once every reachable node serves `new_id`, so that no version lacks both.
-    pub async fn replace_contribution(
-        &self,
-        client: &Client,
-        pool: &PoolAddress,
-        old_id: Hash,
-        new_id: Hash,
-    ) -> Result<()> {
-        ensure!(
-            old_id != new_id,
-            "the delta is contribution {old_id} itself, so nothing was replaced"
-        );
-        let scope = Some(WaitScope::Fleet);
-        let parameters = WaitParameters { includes: Some(new_id), scope, ..Default::default() };
-        self.wait_for_write(client, pool, parameters).await.with_context(|| {
-            SavedWrite(format!("contribution {new_id} is saved, but {old_id} was not retracted"))
-        })?;
-        client.retract_contribution(pool, &old_id).await.with_context(|| {
-            SavedWrite(format!(
-                "contribution {new_id} is saved, but the retraction of {old_id} failed"
-            ))
-        })?;
-        Ok(())
-    }
-
     /// Prints an acknowledged write, after the wait that `--wait` asks for.
     pub async fn finish_write(
         &self,
@@ -90,12 +64,15 @@ impl WaitArguments {
         (response, mut rows): (impl Serialize, Vec<Vec<String>>),
         output: Output,
     ) -> Result<()> {
-        let Some(scope) = self.wait else { return output.print_result(&response, rows) };
+        let contribution_id = parameters.includes.or(parameters.excludes).or(parameters.holds);
+        let subject = (contribution_id.map(|id| format!("the write of contribution {id}")))
+            .or(parameters.write.map(|id| format!("write {id}")));
+        let Some((scope, subject)) = self.wait.zip(subject) else {
+            return output.print_result(&response, rows);
+        };
         parameters.scope = (scope == Scope::Fleet).then_some(WaitScope::Fleet);
-        let id = parameters.includes.or(parameters.excludes).unwrap_or_default();
-        let result = (self.wait_for_write(client, pool, parameters).await).with_context(|| {
-            SavedWrite(format!("the write of contribution {id} is saved, but the wait failed"))
-        })?;
+        let result = (self.wait_for_write(client, pool, parameters).await)
+            .with_context(|| SavedWrite(format!("{subject} is saved, but the wait failed")))?;
         rows.extend(format_fields!("serving nodes" => result.serving_count));
         if !result.unreachable.is_empty() {
             rows.extend(format_fields!("unreachable" => format_nodes(&result.unreachable)));

@@ -177,7 +177,9 @@ impl NodeSpawner<'_> {
         // These variables may configure another cluster's node.
         for (variable, _) in std::env::vars_os() {
             let bytes = variable.as_encoded_bytes();
-            if bytes.starts_with(b"MERGEMESH_") && !bytes.starts_with(b"MERGEMESH_LOG_") {
+            let is_inherited =
+                bytes.starts_with(b"MERGEMESH_LOG_") || bytes.ends_with(b"_RETENTION");
+            if bytes.starts_with(b"MERGEMESH_") && !is_inherited {
                 command.env_remove(variable);
             }
         }

@@ -17,9 +17,9 @@ use mergemesh_api::{quote_text, validate_region_name};
 use mergemesh_auth::{ClusterKey, TokenAuthority};
 use mergemesh_http::{HttpConfig, Limits, load_tls_config, serve_http};
 use mergemesh_node::{
-    DEFAULT_DELETED_POOL_RETENTION, DEFAULT_MERGE_MEMORY, DEFAULT_RETENTION_PERCENT,
-    DEFAULT_SCRUB_INTERVAL, DEFAULT_SNAPSHOT_INTERVAL, DEFAULT_VERSION_CACHE_SIZE, Node,
-    NodeConfig, bind_listener, limit_allocator_arenas,
+    DEFAULT_DELETED_POOL_RETENTION, DEFAULT_MERGE_MEMORY, DEFAULT_REPLACED_RETENTION,
+    DEFAULT_RETENTION_PERCENT, DEFAULT_SCRUB_INTERVAL, DEFAULT_SNAPSHOT_INTERVAL,
+    DEFAULT_VERSION_CACHE_SIZE, Node, NodeConfig, bind_listener, limit_allocator_arenas,
 };
 use settings::{LogFormat, NodeSettings};
 use tokio::net::unix::pipe;
@@ -141,6 +141,9 @@ fn create_node_config(settings: &NodeSettings, is_whole_fleet_start: bool) -> Re
     );
     Ok(NodeConfig {
         retention_percent,
+        replaced_retention: settings
+            .replaced_retention
+            .map_or(DEFAULT_REPLACED_RETENTION, |seconds| Duration::from_secs(seconds.into())),
         deleted_pool_retention: settings
             .deleted_pool_retention
             .map_or(DEFAULT_DELETED_POOL_RETENTION, |seconds| Duration::from_secs(seconds.into())),

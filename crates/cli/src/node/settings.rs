@@ -63,6 +63,9 @@ pub struct NodeSettings {
     /// How long the files of a deleted pool are retained for `pool restore` [default: 604800]
     #[arg(long, env = "MERGEMESH_DELETED_POOL_RETENTION", value_name = "SECONDS")]
     pub deleted_pool_retention: Option<u32>,
+    /// How long a replaced contribution is retained for `activate` and `rollback` [default: 86400]
+    #[arg(long, env = "MERGEMESH_REPLACED_RETENTION", value_name = "SECONDS")]
+    pub replaced_retention: Option<u32>,
     /// The share of the file system that retained files may take [default: 20]
     #[arg(long, env = "MERGEMESH_RETENTION_PERCENT", value_name = "N")]
     pub retention_percent: Option<u8>,
@@ -113,6 +116,7 @@ impl NodeSettings {
             io_threads: self.io_threads.or(file.io_threads),
             scrub_interval: self.scrub_interval.or(file.scrub_interval),
             deleted_pool_retention: self.deleted_pool_retention.or(file.deleted_pool_retention),
+            replaced_retention: self.replaced_retention.or(file.replaced_retention),
             retention_percent: self.retention_percent.or(file.retention_percent),
             version_cache_mib: self.version_cache_mib.or(file.version_cache_mib),
             tls_cert: self.tls_cert.or(file.tls_cert.map(resolve)),

@@ -214,7 +214,10 @@ fn describes_itself_in_metrics_and_openapi() {
     let operation = &document["paths"]["/v1/pools/{pool}/contributions"]["post"];
     let parameters = operation["parameters"].as_array().unwrap();
     let names: Vec<_> = parameters.iter().map(|parameter| get_text(&parameter["name"])).collect();
-    assert_eq!(names, ["pool", "weight", "label", "revision"]);
+    assert_eq!(
+        names,
+        ["pool", "weight", "label", "revision", "slot", "replaces", "stage", "head", "request_id"]
+    );
     for suffix in document.to_string().split(r##""$ref":"#"##).skip(1) {
         let pointer = suffix.split('"').next().unwrap();
         assert!(document.pointer(pointer).is_some(), "{pointer} is undefined");

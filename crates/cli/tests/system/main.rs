@@ -12,6 +12,7 @@ mod node;
 mod pools;
 mod rights;
 mod shutdown;
+mod slots;
 mod support;
 mod tokens;
 mod upgrade;

@@ -139,9 +139,15 @@ pub const NODE_COUNT: usize = 3;
 
 impl TestCluster {
     pub fn start_in(directory: TempDir) -> Self {
+        Self::start_with_variables(directory, &[])
+    }
+
+    /// The nodes inherit the environment `variables`.
+    pub fn start_with_variables(directory: TempDir, variables: &[(&str, &str)]) -> Self {
         let arguments =
             format!("cluster up --nodes {NODE_COUNT} --regions 2 --data-dir data --json");
         let mut command = build_command(directory.path(), &arguments);
+        command.envs(variables.iter().copied());
         let mut process = Process(command.stdout(Stdio::piped()).spawn().unwrap());
         let mut line = String::new();
         BufReader::new(process.0.stdout.take().unwrap()).read_line(&mut line).unwrap();

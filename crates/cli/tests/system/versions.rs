@@ -211,34 +211,6 @@ fn refuses_a_retry_that_would_undo_an_unpin_or_a_repin() {
 }
 
 #[test]
-fn replaces_a_contribution_without_a_version_that_lacks_both() {
-    let cluster = TestCluster::start_with_pool();
-    let old_id = push_version(&cluster, 2.0).contribution_id;
-    let replace_command =
-        format!("push chat delta.safetensors --replaces {} --wait fleet", &old_id[..8]);
-    assert_command_fails(&mut cluster.build_command(&replace_command), "nothing was replaced");
-    cluster.write_checkpoint("delta.safetensors", 4.0);
-    let pushed = cluster.run_json(&replace_command);
-    for node_index in 0..NODE_COUNT {
-        let log = cluster.get_json(node_index, "/v1/pools/chat/log");
-        assert_eq!(list_field(&log["versions"], "contribution_count"), [1, 2, 1, 0]);
-    }
-
-    let new_id = get_text(&pushed["contribution_id"]);
-    let build_request =
-        |query: String| cluster.build_request(1, &format!("GET /v1/pools/chat/manifest?{query}"));
-    assert_eq!(send_request(build_request(format!("includes={new_id}&excludes={old_id}"))).0, 200);
-    assert_error(build_request(format!("includes={old_id}")), 409, "retracted", &old_id);
-    assert_error(build_request(format!("excludes={new_id}")), 503, "catching_up", new_id);
-    assert_error(
-        build_request(format!("includes={new_id}&version=a")),
-        422,
-        "invalid_parameter",
-        "latest",
-    );
-}
-
-#[test]
 fn names_the_nodes_that_do_not_serve_a_write() {
     let cluster = TestCluster::start_with_pool();
     let id = push_version(&cluster, 2.0).contribution_id;

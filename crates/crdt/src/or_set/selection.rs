@@ -42,6 +42,16 @@ impl Membership {
         self.status == Status::Live
     }
 
+    /// Orders a contribution's slots by how well they describe it.
+    pub fn get_precedence(&self) -> impl Ord + use<> {
+        (self.status, self.slot.get_name().is_some(), self.order)
+    }
+
+    /// Returns whether a push without a slot selects the contribution.
+    pub fn is_plain(&self) -> bool {
+        self.is_live() && self.order == Some(SlotOrder::default())
+    }
+
     /// Returns the head that the slot had after its last write to the contribution.
     pub fn compute_own_head(&self) -> Hash {
         let order = self.order.filter(|order| *order != SlotOrder::default());
@@ -125,6 +135,34 @@ impl OrSet {
         }
         let memberships = self.list_memberships(contribution_id);
         Some(memberships.iter().map(|membership| membership.status).max().unwrap_or(INACTIVE))
+    }
+
+    /// Returns the slot that gives the contribution its status, with the weight that it has in the model.
+    pub fn get_deciding_membership(&self, contribution_id: &Hash) -> Option<Membership> {
+        let memberships = self.list_memberships(contribution_id);
+        let live = memberships.iter().filter(|membership| membership.is_live());
+        let weight = live.rev().max_by_key(|membership| membership.order).map(|live| live.weight);
+        let deciding = memberships.into_iter().rev().max_by_key(Membership::get_precedence)?;
+        Some(Membership { weight: weight.unwrap_or(deciding.weight), ..deciding })
+    }
+
+    /// Returns whether `slot` has a write to the contribution, or one that has replaced it.
+    pub fn has_slot_write(&self, contribution_id: &Hash, slot: &SlotKey) -> bool {
+        let history = self.slots.get_history(contribution_id);
+        history.is_some_and(|history| history.slots.iter().any(|(other, _)| other == slot))
+    }
+
+    /// Returns whether a slot in which the payload was replaced selects one that is not `is_held`.
+    pub fn lacks_successor(&self, payload_hash: &Hash, is_held: impl Fn(&Hash) -> bool) -> bool {
+        let Some(saved) = self.get_saved(payload_hash) else { return false };
+        let memberships = self.list_memberships(&saved.contribution.contribution_id);
+        let replaced =
+            memberships.iter().filter(|other| matches!(other.status, Status::Replaced { .. }));
+        replaced.filter_map(|membership| self.get_selection(&membership.slot)).any(|successor| {
+            self.get_tag(&successor.contribution_id).is_none_or(|tag| {
+                !self.is_removed(&tag.payload_hash, tag.revision) && !is_held(&tag.payload_hash)
+            })
+        })
     }
 
     /// Returns the weight of the highest-ordered write that selects the contribution, ignoring

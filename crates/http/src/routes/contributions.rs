@@ -1,7 +1,7 @@
 use axum::{Extension, Json, body::Body, http::StatusCode, response::Response};
 use mergemesh_api::{
     ContributionEntry, ContributionPage, PageParameters, Principal, PushParameters, PushResponse,
-    RetractResponse, Role, validate_label,
+    RetractResponse, Role,
 };
 
 use super::{get_creation_status, validate_page_limit};
@@ -31,7 +31,7 @@ pub async fn push_contribution(
     body: Body,
 ) -> HttpResult<(StatusCode, Json<PushResponse>)> {
     principal.require_role(Role::Write)?;
-    validate_label(parameters.label.as_deref().unwrap_or_default())?;
+    parameters.validate()?;
     let body = stream_upload(body, state.limits);
     let pushed = state
         .run_write(async move |node| node.push(&pool, &principal, parameters, body).await)

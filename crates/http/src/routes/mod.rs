@@ -11,6 +11,7 @@ mod hub_commit;
 mod pins;
 mod pools;
 mod revocations;
+mod slots;
 mod status;
 mod versions;
 
@@ -42,6 +43,10 @@ fn define_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(base::get_file))
         .routes(routes!(contributions::push_contribution, contributions::list_contributions))
         .routes(routes!(contributions::get_contribution, contributions::retract_contribution))
+        .routes(routes!(slots::get_head))
+        .routes(routes!(slots::activate_contribution))
+        .routes(routes!(slots::deactivate_contribution))
+        .routes(routes!(slots::plan_rollback, slots::roll_back_pool))
         .routes(routes!(versions::get_version))
         .routes(routes!(versions::get_manifest))
         .routes(routes!(versions::get_model))

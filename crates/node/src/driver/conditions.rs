@@ -42,7 +42,7 @@ impl StateCondition {
             Self::PayloadHeldOrRetracted { pool_id, payload_hash } => {
                 let pool = core.get_pools().get_pool(pool_id);
                 core.get_file(payload_hash).is_some()
-                    || pool.is_none_or(|pool| pool.contributions.get_live(payload_hash).is_none())
+                    || pool.is_none_or(|pool| pool.contributions.get_saved(payload_hash).is_none())
             }
             Self::BlobSynced(hash) => !core.is_blob_unsynced(hash),
             Self::PoolServedOrStopped(pool_id) => {

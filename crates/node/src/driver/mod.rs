@@ -201,6 +201,7 @@ impl Driver {
             scrub_interval: config.scrub_interval,
             retention: RetentionConfig {
                 deleted_pool_period: config.deleted_pool_retention,
+                replaced_period: config.replaced_retention,
                 max_size: disk.get_space()?.1 / 100 * u64::from(config.retention_percent),
             },
         };

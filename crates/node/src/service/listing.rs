@@ -6,14 +6,14 @@ use mergemesh_api::{
     ApiError, ByteCounts, ConflictingFiles, ContributionEntry, ContributionPage, ContributionState,
     DEFAULT_PAGE_LIMIT, DeletionSummary, NodeStatus, PageParameters, PoolAddress, PoolSummary,
 };
-use mergemesh_crdt::{OrSet, Pool, Tag};
+use mergemesh_crdt::{Add, Operation, OrSet, Pool, Status, Tag};
 use mergemesh_merge::Recipe;
 use mergemesh_protocol::{Core, Counters, WriteError};
 use mergemesh_types::{BlobRef, Hash};
 
 use super::{
     base::list_entries, check_caught_up, convert_write_error, describe_missing_pool,
-    describe_pool_problems, find_pool,
+    describe_pool_problems, find_pool, slots::convert_status,
 };
 use crate::Node;
 
@@ -31,14 +31,13 @@ pub struct NodeMetrics {
     pub withdrawn_pool_count: usize,
 }
 
-fn get_state(core: &Core, set: &OrSet, tag: &Tag) -> ContributionState {
-    if set.is_removed(&tag.payload_hash, tag.revision) {
-        ContributionState::Retracted
-    } else if core.get_file(&tag.payload_hash).is_some() {
-        ContributionState::Live
-    } else {
-        ContributionState::Pending
-    }
+/// Returns whether concurrent pushes without a slot had different weights.
+fn has_weight_conflict(tag: &Tag) -> bool {
+    let plain_adds = tag
+        .decode_adds()
+        .filter(|(record, _)| matches!(record.decode_operation(), Some(Operation::Add(_))));
+    let weights: Vec<_> = plain_adds.map(|(_, add)| add.weight).collect();
+    weights.iter().any(|weight| *weight != weights[0])
 }
 
 /// Returns `None` for a tag of which only the retraction has arrived.
@@ -48,17 +47,28 @@ pub(super) fn create_entry(
     contribution_id: &Hash,
     tag: &Tag,
 ) -> Option<ContributionEntry> {
-    let mut adds = tag.decode_adds().map(|(_, add)| add);
-    let prevailing = adds.next()?;
+    let mut adds = tag.decode_adds();
+    let (record, prevailing) = adds.next()?;
+    let mut owners = vec![prevailing.team.clone()];
+    for (_, Add { team, .. }) in adds {
+        owners.extend((!owners.contains(&team)).then_some(team));
+    }
+    let status = set.get_status(contribution_id)?;
+    let membership = set.get_deciding_membership(contribution_id);
+    let is_pending = status == Status::Live && core.get_file(&tag.payload_hash).is_none();
     Some(ContributionEntry {
         contribution_id: *contribution_id,
         payload_hash: tag.payload_hash,
         revision: tag.revision,
-        conflict: adds.any(|add| add.weight != prevailing.weight),
         team: prevailing.team,
-        weight: prevailing.weight,
+        owners,
+        pushed_at_ms: record.get_timestamp_ms(),
+        slot: membership.as_ref().and_then(|own| own.slot.get_name()).map(str::to_owned),
+        weight: membership.as_ref().map_or(prevailing.weight, |own| own.weight),
         label: prevailing.label.unwrap_or_default(),
-        state: get_state(core, set, tag),
+        state: if is_pending { ContributionState::Pending } else { convert_status(status) },
+        conflict: status == Status::Inactive { is_conflict: true }
+            || membership.is_some_and(|own| own.is_plain()) && has_weight_conflict(tag),
     })
 }
 
@@ -88,7 +98,9 @@ fn create_summary(core: &Core, pool_id: &Hash, pool: &Pool) -> Option<PoolSummar
         base_size: definition.base.size,
         live_count: (set.get_live_count() - missing_payload_count) as u64,
         pending_count: pending_count as u64,
-        retracted_count: (set.count_tags() - set.get_live_count()) as u64,
+        inactive_count: set.get_counts().inactive as u64,
+        replaced_count: set.get_counts().replaced as u64,
+        retracted_count: set.get_counts().retracted as u64,
         problems: describe_pool_problems(core, pool_id),
         conflicting_files: conflicting_files.collect(),
         deletion: pool.is_deleted().then(|| DeletionSummary {

@@ -9,11 +9,13 @@ mod listing;
 mod log;
 mod monitoring;
 mod node;
+mod pinned_payloads;
 mod pins;
 mod pools;
 mod reads;
 mod resolve;
 mod revocations;
+mod slots;
 mod upload;
 mod variants;
 mod versions;
@@ -25,7 +27,7 @@ pub use base::OpenPoolFile;
 pub use fleet::{FleetAnswers, NodeReport, PoolReport, ServedReport};
 pub use listing::NodeMetrics;
 use mergemesh_api::{ApiError, ErrorCode, PoolAddress};
-use mergemesh_protocol::{Core, PinError, PoolError, WriteError};
+use mergemesh_protocol::{Core, PinError, PoolError, SlotError, WriteError};
 use mergemesh_types::Hash;
 use monitoring::describe_pool_problems;
 pub use node::Node;
@@ -42,7 +44,9 @@ fn convert_write_error(error: WriteError) -> ApiError {
         WriteError::OutcomeUnknown { .. } => ErrorCode::OutcomeUnknown,
         WriteError::PoolNotFound | WriteError::Pool(PoolError::Purged) => ErrorCode::PoolNotFound,
         WriteError::Pool(PoolError::TooManyBlobs { .. }) => ErrorCode::TooLarge,
-        WriteError::Pool(_) => ErrorCode::Conflict,
+        WriteError::Slot(SlotError::TooManyChanges { .. }) => ErrorCode::TooLarge,
+        WriteError::Slot(SlotError::PayloadsChanged) => ErrorCode::Refused,
+        WriteError::Pool(_) | WriteError::Slot(_) => ErrorCode::Conflict,
         WriteError::PayloadsGone(_) => ErrorCode::VersionGone,
         WriteError::RecipeConflict { .. } | WriteError::WeightConflict { .. } => {
             ErrorCode::Conflict

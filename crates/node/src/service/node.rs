@@ -67,7 +67,9 @@ impl Node {
             config.scrub_interval,
         )?;
         context.driver.start_tasks(listener, config.scrub_interval);
-        Ok(Self(context, Account::default()))
+        let node = Self(context, Account::default());
+        node.0.components.tasks.spawn_task(node.clone().track_pinned_payloads());
+        Ok(node)
     }
 
     pub fn clone_for_account(&self, account: Account) -> Self {

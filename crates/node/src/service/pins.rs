@@ -62,7 +62,7 @@ fn stage_blob(
     Ok((file, node.0.components.disk.blobs.sync_upload(file, path)?))
 }
 
-fn read_contributions(manifest: &OpenBlob) -> io::Result<Vec<Contribution>> {
+pub(super) fn read_contributions(manifest: &OpenBlob) -> io::Result<Vec<Contribution>> {
     let (mut bytes, mut buffer) = (Vec::new(), Vec::new());
     for index in 0..count_chunks(manifest.get_blob().size) {
         bytes.extend_from_slice(manifest.get_reader().read_chunk(index, &mut buffer)?);

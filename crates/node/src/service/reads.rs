@@ -12,7 +12,7 @@ use crate::{Node, PublishedVersion, Subscription, driver::StateCondition, versio
 const VERSION_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Node {
-    /// Calls `read` with the served version and the count of live contributions and missing files,
+    /// Calls `read` with the served version and the count of what the node lacks of the pool,
     /// under the lock that publishing takes.
     async fn read_served<T>(
         &self,
@@ -38,8 +38,12 @@ impl Node {
                 if let Some((version, versions)) =
                     served.filter(|(version, _)| !version.model.is_corrupt())
                 {
+                    // A slot's predecessor stands in for a live contribution until that is published.
+                    let unpublished_count = (live_count
+                        .saturating_sub(version.contributions.len()))
+                    .max(state.core.count_unpublished_contributions(&pool_id));
                     let missing_file_count = state.core.count_missing_files(&pool_id);
-                    return Ok(read(version, versions, live_count + missing_file_count));
+                    return Ok(read(version, versions, unpublished_count + missing_file_count));
                 }
                 let stop_cause = state.core.get_stop_cause(&pool_id);
                 let reason = match stop_cause {
@@ -65,12 +69,12 @@ impl Node {
     }
 
     pub async fn get_version_info(&self, pool: &PoolAddress) -> Result<VersionInfo, ApiError> {
-        self.read_served(pool, |version, _, expected_count| VersionInfo {
+        self.read_served(pool, |version, _, pending_count| VersionInfo {
             set_digest: version.set_digest,
             model_hash: version.get_model_hash(),
             sequence: version.sequence,
             contribution_count: version.contributions.len() as u64,
-            pending_count: expected_count.saturating_sub(version.contributions.len()) as u64,
+            pending_count: pending_count as u64,
         })
         .await
     }

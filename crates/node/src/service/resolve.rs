@@ -68,7 +68,11 @@ impl Node {
         parameters: &VersionParameters,
     ) -> Result<Target, ApiError> {
         let selector = VersionSelector::parse(parameters.version.as_deref())?;
-        let condition = Condition { includes: parameters.includes, excludes: parameters.excludes };
+        let condition = Condition {
+            includes: parameters.includes,
+            excludes: parameters.excludes,
+            ..Default::default()
+        };
         let has_condition = condition.includes.or(condition.excludes).is_some();
         if has_condition && selector != VersionSelector::Latest {
             let message = "includes and excludes apply only to version=latest";
@@ -78,7 +82,7 @@ impl Node {
         let version = match selector {
             VersionSelector::Latest if has_condition => {
                 let deadline = Instant::now() + CONDITION_TIMEOUT;
-                self.wait_for_condition(pool_id, condition, deadline).await?
+                self.wait_unless_contradicted(pool_id, condition, deadline).await?
             }
             VersionSelector::Latest => self.get_version(address).await?,
             VersionSelector::Digest(set_digest) => {

@@ -25,9 +25,7 @@ fn find_addition(set: &OrSet, id: Hash) -> Result<(SlotKey, Contribution), ApiEr
         let message = format!("with names contribution {id}, which was retracted");
         return Err(ApiError::new(ErrorCode::Retracted, message));
     }
-    let memberships = set.list_memberships(&id).into_iter().rev();
-    let membership = memberships.max_by_key(|membership| (membership.is_live(), membership.order));
-    let membership = membership.ok_or_else(|| describe_unknown(id))?;
+    let membership = set.get_deciding_membership(&id).ok_or_else(|| describe_unknown(id))?;
     let (payload_hash, weight) = (tag.payload_hash, membership.weight);
     Ok((membership.slot, Contribution { contribution_id: id, payload_hash, weight }))
 }

@@ -5,17 +5,19 @@ use std::{io, time::Duration};
 use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_crdt::OrSet;
 use mergemesh_merge::{Recipe, hash_set};
-use mergemesh_protocol::Core;
+use mergemesh_protocol::{Core, Event, GONE_TIMEOUT};
 use mergemesh_store::VersionLog;
-use mergemesh_types::{ContributionSet, Hash};
+use mergemesh_types::{Contribution, ContributionSet, Hash};
 use tokio::time::Instant;
 
-use crate::{Node, OpenBlob, VersionDescription, driver::StateCondition};
+use crate::{Node, OpenBlob, VersionDescription, driver::StateCondition, events::EventSink};
 
 /// How many contributions a request looks up before it lets the publisher take the lock.
 const LOOKUP_BATCH_SIZE: usize = 256;
 /// How long a derivation waits for payloads that this node is still fetching.
 const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(5);
+/// The state machine's clock advances with its ticks, which are at most 500 ms apart.
+const GONE_TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
 
 impl Node {
     /// Returns `None` unless `contributions` are the set of `set_digest`.
@@ -75,27 +77,42 @@ impl Node {
         .await
     }
 
-    async fn wait_for_payloads(&self, description: &VersionDescription) -> Result<(), ApiError> {
-        let deadline = Instant::now() + PAYLOAD_TIMEOUT;
-        let mut missing = description.contributions.to_vec();
+    /// Returns once this node holds the payloads that are not retracted. It fetches replaced ones.
+    pub(super) async fn wait_for_payloads(
+        &self,
+        pool_id: Hash,
+        contributions: Vec<Contribution>,
+    ) -> Result<(), ApiError> {
+        // A retracted payload will not arrive, and fails the merge.
+        let find_missing = |core: &Core, set: &OrSet, entry: &Contribution| {
+            let hash =
+                core.get_file(&entry.payload_hash).is_none().then_some(&entry.payload_hash)?;
+            Some((*entry, set.get_saved(hash)?.get_payload(), !set.is_required(hash)))
+        };
+        let (start_time, mut missing) = (Instant::now(), contributions);
         loop {
-            // A retracted payload will not arrive, and fails the merge.
-            missing = self
-                .map_in_batches(description.pool_id, &missing, |core, set, entry| {
-                    let hash = &entry.payload_hash;
-                    (core.get_file(hash).is_none() && set.get_live(hash).is_some())
-                        .then_some(*entry)
-                })
-                .await;
-            let Some(first) = missing.first() else { return Ok(()) };
-            let condition = StateCondition::PayloadHeldOrRetracted {
-                pool_id: description.pool_id,
-                payload_hash: first.payload_hash,
+            let found = self.map_in_batches(pool_id, &missing, find_missing).await;
+            let replaced: Vec<_> = found.iter().filter(|(.., is_replaced)| *is_replaced).collect();
+            let Some((first, ..)) = replaced.first().copied().or(found.first()) else {
+                return Ok(());
             };
-            if !self.0.driver.wait_with_deadline(condition, deadline).await {
-                let id = first.contribution_id;
-                let message =
-                    format!("this node is still fetching contribution {id} of the version");
+            let mut deadline = start_time + PAYLOAD_TIMEOUT;
+            if !replaced.is_empty() {
+                let blobs = replaced.iter().map(|(_, payload, _)| *payload).collect();
+                self.0.driver.send_event(Event::RetainedBlobsNeeded(blobs));
+                deadline = start_time + GONE_TIMEOUT + GONE_TIMEOUT_MARGIN;
+            }
+            let Contribution { contribution_id: id, payload_hash, .. } = *first;
+            let condition = StateCondition::PayloadHeldOrRetracted { pool_id, payload_hash };
+            if self.0.driver.wait_with_deadline(condition, deadline).await {
+                missing = found.into_iter().map(|(entry, ..)| entry).collect();
+            } else if !replaced.is_empty() && self.read_state().core.is_blob_gone(&payload_hash) {
+                let message = format!(
+                    "contribution {id} was replaced, and no reachable node retains its payload"
+                );
+                return Err(ApiError::new(ErrorCode::VersionGone, message));
+            } else {
+                let message = format!("this node is still fetching contribution {id}");
                 return Err(ApiError::new(ErrorCode::CatchingUp, message));
             }
         }
@@ -107,7 +124,9 @@ impl Node {
         expected_hash: Option<Hash>,
     ) -> Result<OpenBlob, ApiError> {
         let (node, awaited) = (self.clone(), description.clone());
-        let wait_for_payloads = async move { node.wait_for_payloads(&awaited).await };
+        let wait_for_payloads = async move {
+            node.wait_for_payloads(awaited.pool_id, awaited.contributions.to_vec()).await
+        };
         self.0
             .components
             .archive

@@ -9,12 +9,15 @@ use mergemesh_api::{
     PushResponse, RetractResponse, Revision, Role,
 };
 use mergemesh_merge::{Recipe, RecipeOptions, TieGroups};
-use mergemesh_protocol::{Event, Requester, WriteAck, WriteError, WriteRequest};
+use mergemesh_protocol::{
+    Event, Requester, SlotPush, SlotTarget, WriteAck, WriteError, WriteRequest,
+};
 use mergemesh_tensor::{Ingest, IngestLimits, Layout};
 use mergemesh_types::{Hash, Weight};
 
 use super::{
     check_caught_up, convert_write_error, describe_missing_pool,
+    slots::{create_guard, create_outcome},
     upload::{UploadedFile, convert_disk_error, convert_ingest_error},
 };
 use crate::{
@@ -24,7 +27,7 @@ use crate::{
     threads::run_and_wait,
 };
 
-fn create_requester(principal: &Principal) -> Requester {
+pub(super) fn create_requester(principal: &Principal) -> Requester {
     Requester { team: principal.team.clone(), is_admin: principal.role == Role::Admin }
 }
 
@@ -134,16 +137,45 @@ impl Node {
     ) -> Result<PushResponse, ApiError> {
         let pool_id = self.resolve_pool(address).await?;
         let base_layout = self.load_base_layout(address, pool_id).await?;
-        let weight = parameters.weight.unwrap_or(Weight::ONE);
-        let ingest = Ingest::for_delta(base_layout, weight, IngestLimits::default());
+        let PushParameters { weight, label, revision, slot, replaces, stage, head, request_id } =
+            parameters;
+        let target = slot.map(SlotTarget::Named).or(replaces.map(SlotTarget::Replaces));
+        // The slot's weight is known only at the commit, so the elements must fit with any.
+        let max_weight = weight.unwrap_or(if target.is_some() { Weight::MAX } else { Weight::ONE });
+        let ingest = Ingest::for_delta(base_layout, max_weight, IngestLimits::default());
         let upload = self.receive_upload(ingest, body).await?;
         let payload = upload.file.blob;
-        let revision = match parameters.revision.unwrap_or(Revision::Number(0)) {
+        let revision = match revision.unwrap_or(Revision::Number(0)) {
             Revision::Number(number) => Some(number),
             Revision::Next => None,
         };
-        let (label, requester) = (parameters.label, create_requester(principal));
-        let request = WriteRequest::Push { pool_id, payload, revision, weight, label, requester };
+        let requester = create_requester(principal);
+        let request = match target.or(stage.then_some(SlotTarget::Implicit)) {
+            None => WriteRequest::Push {
+                pool_id,
+                payload,
+                revision,
+                weight: max_weight,
+                label,
+                requester,
+            },
+            Some(target) => {
+                // A staged push without a slot inherits no weight.
+                let weight = weight.or((target == SlotTarget::Implicit).then_some(max_weight));
+                let guard = create_guard(head, request_id.as_deref());
+                WriteRequest::SlotPush(SlotPush {
+                    pool_id,
+                    payload,
+                    revision,
+                    weight,
+                    label,
+                    requester,
+                    target,
+                    is_staged: stage,
+                    guard,
+                })
+            }
+        };
         let ack = self.write_upload(upload, request).await?;
         let (contribution_id, team, size) = (ack.subject_id, &principal.team, payload.size);
         tracing::info!(pool = %address, %contribution_id, team, size, "pushed a contribution");
@@ -151,6 +183,7 @@ impl Node {
             contribution_id,
             payload_hash: payload.hash,
             revision: ack.revision,
+            outcome: create_outcome(&ack.slots),
             duplicate: ack.is_duplicate,
             replicas: ack.replicas.to_vec(),
         })

@@ -1,7 +1,10 @@
 //! Selects the blobs to delete: those that no record, write or merge needs, and retained ones that
 //! must make room. Each method that returns hashes has forgotten them, and the caller deletes them.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use mergemesh_crdt::{BlobUse, Pools};
 use mergemesh_types::{BlobRef, Hash};
@@ -9,15 +12,17 @@ use mergemesh_types::{BlobRef, Hash};
 use super::{
     Blobs,
     retention::{Retention, RetentionConfig},
-    tuning::{COLLECTION_DELAY, ORPHAN_RETENTION, RECHECK_INTERVAL},
+    tuning::{COLLECTION_DELAY, ORPHAN_RETENTION, RECHECK_INTERVAL, REQUEST_LIFETIME},
 };
 use crate::context::Context;
 
 /// What uses a blob apart from the records.
 pub(crate) trait BlobUsers {
-    /// Returns whether a write or an offer protects the blob.
+    /// Returns whether a write, an offer or a publisher that is fetching it protects the blob.
     fn is_reserved(&self, hash: &Hash) -> bool;
     fn is_needed_by_merge(&self, hash: &Hash) -> bool;
+    /// Returns whether a published version, or the next one, has the payload.
+    fn is_in_version(&self, hash: &Hash) -> bool;
     /// Returns the blob, if it is being transferred.
     fn get_transferred_blob(&self, hash: &Hash) -> Option<BlobRef>;
 }
@@ -48,6 +53,8 @@ pub(crate) struct Collector {
     candidates: BTreeMap<Hash, Duration>,
     is_review_due: bool,
     retention: Retention,
+    /// Retained blobs that are fetched for a read, with the time until which they are protected.
+    requests: BTreeMap<Hash, Duration>,
 }
 
 impl Collector {
@@ -57,6 +64,7 @@ impl Collector {
             candidates: BTreeMap::new(),
             is_review_due: false,
             retention: Retention::default(),
+            requests: BTreeMap::new(),
         }
     }
 
@@ -93,7 +101,7 @@ impl Collector {
             return false;
         }
         let is_saved = view.blobs.is_held(&hash) || view.blobs.repaired_files.contains_key(&hash);
-        if is_saved || view.users.is_reserved(&hash) {
+        if is_saved || view.users.is_reserved(&hash) || self.is_requested(view, &hash) {
             self.candidates.insert(hash, now + COLLECTION_DELAY);
             return false;
         }
@@ -130,6 +138,30 @@ impl Collector {
         std::mem::take(&mut self.is_review_due)
     }
 
+    pub fn set_pinned_payloads(&mut self, hashes: BTreeSet<Hash>) {
+        self.retention.set_pinned_payloads(hashes);
+    }
+
+    /// Protects a retained blob that a read needs, and checks it afterwards.
+    pub fn request_blob(&mut self, now: Duration, hash: Hash) {
+        self.requests.insert(hash, now + REQUEST_LIFETIME);
+        self.candidates.entry(hash).or_insert(now + COLLECTION_DELAY);
+    }
+
+    /// A retraction ends a request.
+    fn is_requested(&self, view: &CollectorView<impl BlobUsers>, hash: &Hash) -> bool {
+        self.requests.contains_key(hash) && view.pools.get_blob_use(hash) != BlobUse::Unused
+    }
+
+    fn is_evictable(&self, view: &CollectorView<impl BlobUsers>, hash: &Hash) -> bool {
+        let is_held = |successor: &Hash| view.blobs.is_held(successor);
+        let mut sets = view.pools.iter_existing().map(|(.., pool)| &pool.contributions);
+        !view.is_in_use(hash)
+            && !self.requests.contains_key(hash)
+            && !view.users.is_in_version(hash)
+            && !sets.any(|set| set.lacks_successor(hash, is_held))
+    }
+
     /// Notes that a record needs the blob again.
     pub fn end_retention(&mut self, hash: &Hash) {
         self.retention.remove_blob(hash);
@@ -146,20 +178,22 @@ impl Collector {
         for (hash, _) in due {
             if self.update_retention(context, view, hash, false) {
                 continue;
-            } else if view.is_in_use(&hash) {
+            } else if view.is_in_use(&hash) || self.is_requested(view, &hash) {
                 self.candidates.insert(hash, now + RECHECK_INTERVAL);
             } else {
                 garbage.push(hash);
             }
         }
-        if self.retention.is_check_due(now) {
-            self.update_changed_retentions(context, view);
-            let max_size = self.config.max_size;
-            let excess = self.retention.select_excess(now, max_size, |hash| !view.is_in_use(hash));
-            self.record_evictions(context, &excess);
-            self.retention.schedule_check(max_size, now + RECHECK_INTERVAL);
-            garbage.extend(excess);
-        }
+        self.requests.retain(|_, end_time| *end_time > now);
+        let mut changed = Vec::new();
+        let excess = self.retention.select_excess(now, self.config.max_size, |hash| {
+            let is_current = self.retention.get_use(hash) == Some(view.pools.get_blob_use(hash));
+            changed.extend((!is_current).then_some(*hash));
+            is_current && self.is_evictable(view, hash)
+        });
+        self.record_evictions(context, &excess);
+        garbage.extend(excess);
+        changed.into_iter().for_each(|hash| _ = self.update_retention(context, view, hash, false));
         garbage
     }
 
@@ -171,7 +205,7 @@ impl Collector {
         size: u64,
     ) -> Vec<Hash> {
         self.update_changed_retentions(context, view);
-        let hashes = self.retention.select_for_space(size, |hash| !view.is_in_use(hash));
+        let hashes = self.retention.select_for_space(size, |hash| self.is_evictable(view, hash));
         self.record_evictions(context, &hashes);
         hashes
     }
@@ -208,10 +242,16 @@ impl Collector {
     ) -> bool {
         let blob_use = view.pools.get_blob_use(&hash);
         let saved_blob = view.get_saved_blob(&hash);
-        if let (BlobUse::Retained { removed_at_ms, .. }, Some(blob)) = (blob_use, saved_blob) {
+        if let (BlobUse::Retained { removed_at_ms, is_replaced, .. }, Some(blob)) =
+            (blob_use, saved_blob)
+        {
             let age_ms =
                 if was_restored { context.unix_ms.saturating_sub(removed_at_ms) } else { 0 };
-            let period = self.config.deleted_pool_period;
+            let period = if is_replaced {
+                self.config.replaced_period
+            } else {
+                self.config.deleted_pool_period
+            };
             let expiry =
                 context.now.saturating_add(period.saturating_sub(Duration::from_millis(age_ms)));
             self.retention.insert_blob(blob, blob_use, expiry);

@@ -1,8 +1,12 @@
 //! The blobs that users have removed but may want back, and the order in which they are evicted.
 //!
 //! Nodes need not agree on what they retain: a write that brings a blob back leases it first.
+//! Every replacement adds a blob, so no routine check visits more blobs than it evicts or skips.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use mergemesh_crdt::BlobUse;
 use mergemesh_types::{BlobRef, Hash};
@@ -11,6 +15,8 @@ use mergemesh_types::{BlobRef, Hash};
 pub struct RetentionConfig {
     /// How long the blobs of a deleted pool are retained.
     pub deleted_pool_period: Duration,
+    /// How long the payload of a replaced contribution is retained.
+    pub replaced_period: Duration,
     /// The most bytes of retained blobs.
     pub max_size: u64,
 }
@@ -18,15 +24,22 @@ pub struct RetentionConfig {
 /// Retains everything without limit.
 impl Default for RetentionConfig {
     fn default() -> Self {
-        Self { deleted_pool_period: Duration::MAX, max_size: u64::MAX }
+        Self {
+            deleted_pool_period: Duration::MAX,
+            replaced_period: Duration::MAX,
+            max_size: u64::MAX,
+        }
     }
 }
 
 #[derive(Default)]
 pub(super) struct Retention {
     entries: BTreeMap<Hash, Entry>,
-    /// No entry expires, and the size stays within its limit, until this time.
-    next_check: Option<Duration>,
+    eviction_order: BTreeSet<(BlobUse, Hash)>,
+    expiry_order: BTreeSet<(Duration, Hash)>,
+    size: u64,
+    /// The payloads of pinned versions. They are evicted last, so that a rollback to a pin works.
+    pinned_payloads: BTreeSet<Hash>,
 }
 
 struct Entry {
@@ -36,16 +49,40 @@ struct Entry {
 }
 
 impl Retention {
+    fn get_eviction_key(&self, hash: Hash, mut blob_use: BlobUse) -> (BlobUse, Hash) {
+        if let BlobUse::Retained { is_pinned, .. } = &mut blob_use {
+            *is_pinned |= self.pinned_payloads.contains(&hash);
+        }
+        (blob_use, hash)
+    }
+
     /// Keeps the earlier `expiry` of a blob whose use has not changed.
     pub fn insert_blob(&mut self, blob: BlobRef, blob_use: BlobUse, expiry: Duration) {
-        if self.entries.get(&blob.hash).is_none_or(|entry| entry.blob_use != blob_use) {
+        if self.get_use(&blob.hash) != Some(blob_use) {
+            self.remove_blob(&blob.hash);
             self.entries.insert(blob.hash, Entry { size: blob.size, blob_use, expiry });
-            self.next_check = Some(Duration::ZERO);
+            self.eviction_order.insert(self.get_eviction_key(blob.hash, blob_use));
+            self.expiry_order.insert((expiry, blob.hash));
+            self.size += blob.size;
         }
     }
 
     pub fn remove_blob(&mut self, hash: &Hash) {
-        self.entries.remove(hash);
+        if let Some(entry) = self.entries.remove(hash) {
+            self.eviction_order.remove(&self.get_eviction_key(*hash, entry.blob_use));
+            self.expiry_order.remove(&(entry.expiry, *hash));
+            self.size -= entry.size;
+        }
+    }
+
+    pub fn set_pinned_payloads(&mut self, hashes: BTreeSet<Hash>) {
+        self.pinned_payloads = hashes;
+        let keys = self.iter_uses().map(|(hash, blob_use)| self.get_eviction_key(hash, blob_use));
+        self.eviction_order = keys.collect();
+    }
+
+    pub fn get_use(&self, hash: &Hash) -> Option<BlobUse> {
+        self.entries.get(hash).map(|entry| entry.blob_use)
     }
 
     pub fn iter_uses(&self) -> impl Iterator<Item = (Hash, BlobUse)> {
@@ -53,31 +90,31 @@ impl Retention {
     }
 
     pub fn get_size(&self) -> u64 {
-        self.entries.values().map(|entry| entry.size).sum()
+        self.size
     }
 
-    /// Returns the blobs that `is_evictable` in eviction order, with their entries.
-    fn list_candidates(&self, is_evictable: impl Fn(&Hash) -> bool) -> Vec<(Hash, &Entry)> {
-        let evictable = self.entries.iter().filter(|(hash, _)| is_evictable(hash));
-        let mut candidates: Vec<_> = evictable.map(|(hash, entry)| (*hash, entry)).collect();
-        candidates.sort_by_key(|(_, entry)| entry.blob_use);
-        candidates
+    /// Returns the first blobs in eviction order that free `size` bytes, and the bytes that they free.
+    fn select_in_order(
+        &self,
+        size: u64,
+        mut is_evictable: impl FnMut(&Hash) -> bool,
+    ) -> (Vec<Hash>, u64) {
+        let (mut hashes, mut freed_size) = (Vec::new(), 0);
+        for (_, hash) in &self.eviction_order {
+            if freed_size >= size {
+                break;
+            } else if is_evictable(hash) {
+                hashes.push(*hash);
+                freed_size += self.entries[hash].size;
+            }
+        }
+        (hashes, freed_size)
     }
 
     /// Returns the blobs whose eviction frees `size` bytes, or none if even all would not.
     pub fn select_for_space(&self, size: u64, is_evictable: impl Fn(&Hash) -> bool) -> Vec<Hash> {
-        let (mut hashes, mut freed_size) = (Vec::new(), 0);
-        for (hash, entry) in self.list_candidates(is_evictable) {
-            if freed_size < size {
-                hashes.push(hash);
-                freed_size += entry.size;
-            }
-        }
+        let (hashes, freed_size) = self.select_in_order(size, is_evictable);
         if freed_size < size { Vec::new() } else { hashes }
-    }
-
-    pub fn is_check_due(&self, now: Duration) -> bool {
-        self.next_check.is_some_and(|time| now >= time)
     }
 
     /// Returns the blobs that have expired or exceed `max_size`.
@@ -85,25 +122,15 @@ impl Retention {
         &self,
         now: Duration,
         max_size: u64,
-        is_evictable: impl Fn(&Hash) -> bool,
+        mut is_evictable: impl FnMut(&Hash) -> bool,
     ) -> Vec<Hash> {
-        let mut candidates = self.list_candidates(is_evictable);
-        candidates.sort_by_key(|(_, entry)| entry.expiry > now);
-        let mut size = self.get_size();
-        let is_excess = |(_, entry): &(Hash, &Entry)| {
-            let is_excess = entry.expiry <= now || size > max_size;
-            size -= entry.size;
-            is_excess
-        };
-        candidates.into_iter().take_while(is_excess).map(|(hash, _)| hash).collect()
-    }
-
-    /// A blob in use that has expired or exceeds `max_size` is checked again at `retry_time`.
-    pub fn schedule_check(&mut self, max_size: u64, retry_time: Duration) {
-        let first_expiry = self.entries.values().map(|entry| entry.expiry).min();
-        let is_too_large = self.get_size() > max_size;
-        self.next_check =
-            first_expiry.map(|time| if is_too_large { retry_time } else { time.max(retry_time) });
+        let expired = self.expiry_order.iter().take_while(|(expiry, _)| *expiry <= now);
+        let mut hashes: Vec<_> = expired.map(|(_, hash)| *hash).filter(&mut is_evictable).collect();
+        let expired_size: u64 = hashes.iter().map(|hash| self.entries[hash].size).sum();
+        let excess_size = (self.size - expired_size).saturating_sub(max_size);
+        let is_selectable = |hash: &Hash| self.entries[hash].expiry > now && is_evictable(hash);
+        hashes.extend(self.select_in_order(excess_size, is_selectable).0);
+        hashes
     }
 }
 
@@ -116,8 +143,12 @@ mod tests {
         let mut retention = Retention::default();
         for index in [3, 1, 2] {
             let removed_at_ms = u64::from(index);
-            let blob_use =
-                BlobUse::Retained { is_pinned: index == 1, is_base: false, removed_at_ms };
+            let blob_use = BlobUse::Retained {
+                is_pinned: index == 1,
+                is_base: false,
+                removed_at_ms,
+                is_replaced: true,
+            };
             let blob = BlobRef { hash: Hash([index; 32]), size: 10 };
             retention.insert_blob(blob, blob_use, Duration::from_secs(index.into()));
         }
@@ -126,6 +157,21 @@ mod tests {
 
     fn list_indexes(hashes: Vec<Hash>) -> Vec<u8> {
         hashes.iter().map(|hash| hash.0[0]).collect()
+    }
+
+    #[test]
+    fn evicts_the_payloads_of_pinned_versions_after_other_blobs() {
+        let mut retention = create_retention();
+        retention.set_pinned_payloads([Hash([2; 32])].into());
+        assert_eq!(list_indexes(retention.select_for_space(30, |_| true)), [3, 1, 2]);
+        retention.remove_blob(&Hash([2; 32]));
+        assert_eq!(list_indexes(retention.select_excess(Duration::ZERO, 0, |_| true)), [3, 1]);
+    }
+
+    #[test]
+    fn a_check_within_the_limits_visits_no_blob() {
+        let is_evictable = |_: &Hash| panic!("the check has visited a blob");
+        assert_eq!(create_retention().select_excess(Duration::ZERO, 30, is_evictable), []);
     }
 
     #[test]

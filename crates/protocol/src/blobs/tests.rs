@@ -14,7 +14,7 @@ use crate::{
     Effect,
     test_support::{
         advance_time, create_add_record, create_blobs, create_context, create_file,
-        create_pool_record, create_records, take_effects,
+        create_pool_record, create_records, create_slot_records, take_effects,
     },
 };
 
@@ -22,6 +22,7 @@ use crate::{
 struct FixedUsers {
     is_reserved: bool,
     is_needed_by_merge: bool,
+    is_in_version: bool,
 }
 
 impl BlobUsers for FixedUsers {
@@ -31,6 +32,10 @@ impl BlobUsers for FixedUsers {
 
     fn is_needed_by_merge(&self, _: &Hash) -> bool {
         self.is_needed_by_merge
+    }
+
+    fn is_in_version(&self, _: &Hash) -> bool {
+        self.is_in_version
     }
 
     fn get_transferred_blob(&self, _: &Hash) -> Option<BlobRef> {
@@ -125,7 +130,7 @@ fn a_released_blob_is_deleted_once_no_record_write_or_merge_needs_it() {
     let create_view = |is_reserved, is_needed_by_merge| CollectorView {
         blobs: &blobs,
         pools: records.get_pools(),
-        users: FixedUsers { is_reserved, is_needed_by_merge },
+        users: FixedUsers { is_reserved, is_needed_by_merge, is_in_version: false },
     };
     let mut collector = Collector::new(RetentionConfig::default());
     assert_eq!(
@@ -163,4 +168,33 @@ fn the_blobs_of_a_deleted_pool_are_retained_until_their_period_ends() {
     context.now += deleted_pool_period;
     assert_eq!(collector.collect_garbage(context, &view), [base.blob.hash]);
     assert_eq!((collector.get_retained_size(), context.counters.evicted_blobs), (0, 1));
+}
+
+#[test]
+fn a_replaced_payload_is_evicted_only_once_its_successor_is_held_and_no_version_has_it() {
+    let (context, mut blobs) = (&mut create_context(), create_blobs());
+    let [base, old, new] = [1, 2, 3].map(|number| create_file(number, 1));
+    let (pool_id, creation) = create_pool_record(base.blob);
+    let mut records = create_records(&[creation]);
+    for file in [old, new] {
+        records.restore_records(&create_slot_records(&records, pool_id, &[("run", file.blob)]));
+    }
+    blobs.restore_file(old);
+    let replaced_period = Duration::from_secs(100);
+    let mut collector =
+        Collector::new(RetentionConfig { replaced_period, ..RetentionConfig::default() });
+    let view =
+        CollectorView { blobs: &blobs, pools: records.get_pools(), users: FixedUsers::default() };
+    assert!(!collector.release_blob(context.now, &view, old.blob.hash));
+    for delay in [COLLECTION_DELAY, replaced_period] {
+        context.now += delay;
+        assert_eq!(collector.collect_garbage(context, &view), []);
+        assert_eq!(collector.evict_for_space(context, &view, 1), []);
+    }
+    blobs.restore_file(new);
+    for (is_in_version, expected) in [(true, vec![]), (false, vec![old.blob.hash])] {
+        let users = FixedUsers { is_in_version, ..FixedUsers::default() };
+        let view = CollectorView { blobs: &blobs, pools: records.get_pools(), users };
+        assert_eq!(collector.collect_garbage(context, &view), expected);
+    }
 }

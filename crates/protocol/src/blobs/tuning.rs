@@ -28,3 +28,6 @@ pub const SCRUB_BYTES_PER_SECOND: f64 = 64e6;
 pub const SCRUB_FILE_OVERHEAD: u64 = 64 * 1024;
 /// Unused rate carries over this long, since the timer is coarse.
 pub const MAX_SCRUB_BURST: Duration = Duration::from_secs(1);
+/// A retained blob that a read has requested is fetched and kept this long, which covers a client's
+/// pause between two attempts. Each attempt renews the request.
+pub const REQUEST_LIFETIME: Duration = Duration::from_secs(30);

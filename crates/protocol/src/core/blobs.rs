@@ -1,6 +1,6 @@
 //! Routes a blob between its transfer, its held file, the collector and those that wait for it.
 
-use mergemesh_types::{BlobFile, Hash};
+use mergemesh_types::{BlobFile, BlobRef, Hash};
 
 use super::{BLOB_MAINTENANCE_INTERVAL, Core, views::is_leased};
 use crate::{
@@ -50,7 +50,7 @@ impl Core {
         let (context, hash) = (&mut self.context, file.blob.hash);
         self.blobs.hold_file(context, file, is_durable, self.transfers.get_partial_file(&hash));
         self.transfers.finish_transfer(context, transfer_view!(self), file);
-        self.publishers.handle_blob_held(self.records.get_pools(), hash);
+        self.publishers.handle_blob_held(self.context.now, publish_view!(self), hash);
         self.advance_blob_leases(&hash);
     }
 
@@ -157,6 +157,14 @@ impl Core {
             self.transfers.iter_hashes(),
         );
         self.delete_blobs(garbage);
+    }
+
+    /// No other node of the region is importing these blobs, so they are fetched like leased ones.
+    pub(super) fn fetch_retained_blobs(&mut self, blobs: Vec<BlobRef>) {
+        for blob in blobs {
+            self.collector.request_blob(self.context.now, blob.hash);
+            self.transfers.fetch_leased_blob(&self.context, transfer_view!(self), blob);
+        }
     }
 
     pub(super) fn evict_retained_blobs(&mut self, size: u64) {

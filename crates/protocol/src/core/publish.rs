@@ -1,6 +1,6 @@
 //! Routes the changes of pools to their publishers and blobs, and the results of merges.
 
-use mergemesh_crdt::Change;
+use mergemesh_crdt::{Change, ContributionChange};
 use mergemesh_types::Hash;
 
 use super::Core;
@@ -32,11 +32,12 @@ impl Core {
         let (context, view) = (&mut self.context, transfer_view!(self));
         match change {
             Change::PoolCreated(pool_id) => self.start_pool(pool_id, false),
-            Change::PoolDeleted(pool_id) => {
+            // The purge of a deleted pool removes it again, which deletes its history.
+            Change::PoolDeleted(pool_id) | Change::PoolPurged(pool_id) => {
                 self.publishers.remove_publisher(context, pool_id);
                 self.collector.schedule_review();
             }
-            Change::PoolPurged(_) | Change::BlobUse(_) => self.collector.schedule_review(),
+            Change::BlobUse(_) => self.collector.schedule_review(),
             Change::UpgradeRequired(pool_id) => self.publishers.stop_for_upgrade(context, &pool_id),
             Change::Files(pool_id) => {
                 if let Some(pool) = self.records.get_pools().get_pool(&pool_id) {
@@ -49,25 +50,27 @@ impl Core {
                 }
                 self.release_blobs(before.into_iter().flatten().map(|blob| blob.hash));
             }
-            Change::Element { pool_id, before, after } => {
-                if !self.publishers.update_element(
-                    context.now,
-                    &self.blobs,
-                    &pool_id,
-                    before,
-                    after,
-                ) {
-                    return;
-                }
-                if let Some(payload) = after.map(|live| live.get_payload()) {
-                    self.collector.end_retention(&payload.hash);
-                    self.transfers.end_offer_protection(&payload.hash);
-                    self.transfers.fetch_blob(context, view, payload);
-                } else {
-                    self.release_blobs(before.map(|live| live.get_payload().hash));
-                }
+            Change::Contributions(pool_id, change) => {
+                self.route_contribution_change(pool_id, change)
             }
         }
+    }
+
+    fn route_contribution_change(&mut self, pool_id: Hash, change: ContributionChange) {
+        let Some(pool) = self.records.get_pools().get_pool(&pool_id) else { return };
+        let (set, mut released) = (&pool.contributions, Vec::new());
+        for tag in change.contribution_ids.iter().filter_map(|id| set.get_tag(id)) {
+            let hash = tag.payload_hash;
+            if let Some(saved) = set.get_saved(&hash).filter(|_| set.is_required(&hash)) {
+                self.collector.end_retention(&hash);
+                self.transfers.end_offer_protection(&hash);
+                self.transfers.fetch_blob(&self.context, transfer_view!(self), saved.get_payload());
+            } else {
+                released.push(hash);
+            }
+        }
+        self.publishers.apply_change(self.context.now, publish_view!(self), &pool_id, change);
+        self.release_blobs(released);
     }
 
     pub(super) fn schedule_merges(&mut self) {

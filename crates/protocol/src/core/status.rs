@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use mergemesh_crdt::{Pools, Record, RecordSet, Revocations};
+use mergemesh_crdt::{AppliedWrite, Pools, Record, RecordSet, Revocations};
 use mergemesh_types::{BlobFile, Hash};
 
 use super::Core;
-use crate::{Counters, Identity, NotReady, PoolProblem, WriteError, write::check_upload};
+use crate::{
+    Counters, Identity, NotReady, PoolProblem, WriteError,
+    write::{GONE_TIMEOUT, check_upload},
+};
 
 /// The node and its peers.
 impl Core {
@@ -90,6 +93,16 @@ impl Core {
         self.publishers.get_lag(self.context.now, pool_id)
     }
 
+    /// Returns the number of the pool's live contributions that no version has had since their write.
+    pub fn count_unpublished_contributions(&self, pool_id: &Hash) -> usize {
+        self.publishers.count_unpublished_contributions(pool_id)
+    }
+
+    /// Returns whether the published version reflects a stored `write`, or a later one of its slot.
+    pub fn is_slot_write_published(&self, pool_id: &Hash, write: &AppliedWrite) -> bool {
+        self.publishers.is_slot_write_published(pool_id, write)
+    }
+
     /// Returns why the node cannot publish the pool, if waiting is unlikely to change that.
     pub fn get_stop_cause(&self, pool_id: &Hash) -> Option<PoolProblem> {
         self.publishers.get_stop_cause(publish_view!(self), pool_id)
@@ -146,6 +159,11 @@ impl Core {
     /// Returns how long a transfer of the blob has made no progress, if there is one.
     pub fn get_transfer_idle_time(&self, hash: &Hash) -> Option<Duration> {
         self.transfers.get_last_progress(hash).map(|time| self.context.now - time)
+    }
+
+    /// Returns whether this node has asked for the blob in vain for [`GONE_TIMEOUT`].
+    pub fn is_blob_gone(&self, hash: &Hash) -> bool {
+        self.transfers.is_idle(&self.blobs, self.context.now, hash, GONE_TIMEOUT)
     }
 
     /// Returns the number of blobs that are held, and the number being transferred.

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use mergemesh_crdt::Pools;
 use mergemesh_types::{BlobRef, Hash};
 
 use crate::{
@@ -54,6 +55,7 @@ macro_rules! collector_view {
             pools: $core.records.get_pools(),
             users: $crate::core::views::Users {
                 now: $core.context.now,
+                pools: $core.records.get_pools(),
                 transfers: &$core.transfers,
                 coordinator: &$core.coordinator,
                 leases: &$core.leases,
@@ -71,6 +73,7 @@ pub(super) fn is_leased(coordinator: &Coordinator, leases: &Leases, hash: &Hash)
 /// The components that use blobs, as the collector sees them.
 pub(super) struct Users<'a> {
     pub now: Duration,
+    pub pools: &'a Pools,
     pub transfers: &'a Transfers,
     pub coordinator: &'a Coordinator,
     pub leases: &'a Leases,
@@ -79,11 +82,17 @@ pub(super) struct Users<'a> {
 
 impl BlobUsers for Users<'_> {
     fn is_reserved(&self, hash: &Hash) -> bool {
-        is_leased(self.coordinator, self.leases, hash) || self.transfers.is_offered(hash)
+        is_leased(self.coordinator, self.leases, hash)
+            || self.transfers.is_offered(hash)
+            || self.publishers.is_waiting_for_payload(self.pools, hash)
     }
 
     fn is_needed_by_merge(&self, hash: &Hash) -> bool {
         self.publishers.is_needed_by_merge(self.now, hash)
+    }
+
+    fn is_in_version(&self, hash: &Hash) -> bool {
+        self.publishers.is_in_version(self.pools, hash)
     }
 
     fn get_transferred_blob(&self, hash: &Hash) -> Option<BlobRef> {

@@ -25,7 +25,7 @@ pub(super) struct Jobs {
 struct RunningJob {
     start_time: Duration,
     is_rebuild: bool,
-    /// Whether a contribution of its set has left the ready set.
+    /// Whether a contribution of its set has been retracted or lost.
     is_obsolete: bool,
     is_cancelled: bool,
 }
@@ -60,7 +60,7 @@ impl Jobs {
         self.must_rebuild = true;
     }
 
-    /// Notes that a contribution of the running job has left the ready set.
+    /// Notes that a contribution of the running job has been retracted or lost.
     pub fn mark_obsolete(&mut self) {
         if let Some(job) = &mut self.running {
             job.is_obsolete = true;

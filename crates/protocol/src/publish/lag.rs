@@ -37,6 +37,10 @@ impl UnpublishedWrites {
         }
     }
 
+    pub fn count_live(&self) -> usize {
+        self.writes.values().filter(|(is_live, _)| *is_live).count()
+    }
+
     pub fn get_lag(&self, now: Duration) -> Duration {
         self.writes.values().map(|(_, time)| now - *time).max().unwrap_or_default()
     }

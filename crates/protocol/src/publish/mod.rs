@@ -2,7 +2,8 @@
 //!
 //! The ready set is the live contributions whose payloads are held. Changes that arrive during a
 //! merge are coalesced into the next one, so timing selects which sets are published, never their
-//! bytes.
+//! bytes. A slot keeps its old contribution in the set until the new one is held (`transitions`). A
+//! replacement or a deactivation is no retraction: it cancels no job, and is never deferred.
 //!
 //! A job whose set has a contribution that has since been retracted is cancelled. If retractions
 //! arrived faster than merges finish, nothing would ever be published. So once cancelled jobs have
@@ -19,6 +20,7 @@ mod publisher;
 mod ready_set;
 #[cfg(test)]
 mod tests;
+mod transitions;
 mod tuning;
 
 use std::{
@@ -27,7 +29,7 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_crdt::{LiveContribution, Pool, Pools, Record};
+use mergemesh_crdt::{AppliedWrite, ContributionChange, OrSet, Pool, Pools, Record};
 use mergemesh_types::{Hash, derive_contribution_id};
 
 use self::{publisher::Publisher, tuning::POOLS_PER_SUMMARY};
@@ -72,6 +74,36 @@ impl Publishers {
             .is_some_and(|publisher| publisher.is_published(contribution_id))
     }
 
+    pub fn is_slot_write_published(&self, pool_id: &Hash, write: &AppliedWrite) -> bool {
+        self.publishers
+            .get(pool_id)
+            .is_some_and(|publisher| publisher.is_slot_write_published(write))
+    }
+
+    pub fn count_unpublished_contributions(&self, pool_id: &Hash) -> usize {
+        self.publishers.get(pool_id).map_or(0, Publisher::count_unpublished_contributions)
+    }
+
+    fn iter_with_sets<'a>(
+        &'a self,
+        pools: &'a Pools,
+    ) -> impl Iterator<Item = (&'a Publisher, &'a OrSet)> {
+        (self.publishers.iter()).filter_map(|(pool_id, publisher)| {
+            Some((publisher, &pools.get_pool(pool_id)?.contributions))
+        })
+    }
+
+    /// Returns whether a payload must be fetched even if it has been replaced.
+    pub fn is_waiting_for_payload(&self, pools: &Pools, hash: &Hash) -> bool {
+        self.iter_with_sets(pools)
+            .any(|(publisher, set)| publisher.is_waiting_for_payload(set, hash))
+    }
+
+    /// Returns whether a published version, or the next one, has the payload.
+    pub fn is_in_version(&self, pools: &Pools, hash: &Hash) -> bool {
+        self.iter_with_sets(pools).any(|(publisher, set)| publisher.is_in_version(set, hash))
+    }
+
     pub fn get_lag(&self, now: Duration, pool_id: &Hash) -> Duration {
         self.publishers.get(pool_id).map_or(Duration::ZERO, |publisher| publisher.get_lag(now))
     }
@@ -89,7 +121,7 @@ impl Publishers {
     pub fn list_pool_problems(&self, view: PublishView, pool_id: &Hash) -> Vec<PoolProblem> {
         let Some(pool) = view.pools.get_pool(pool_id) else { return Vec::new() };
         let is_in_pool = |hash: &Hash| {
-            pool.contributions.get_live(hash).is_some()
+            pool.contributions.is_required(hash)
                 || pool.pins.is_referenced(hash)
                 || pool.iter_files().any(|(_, files)| files.bundle.hash == *hash)
         };
@@ -163,24 +195,25 @@ impl Publishers {
         context.emit_effect(Effect::RemovePool { pool_id });
     }
 
-    /// Notes a change of one payload's live contribution. Returns whether the pool exists.
-    pub fn update_element(
+    /// Must be called after the transfers of the change's payloads have started.
+    pub fn apply_change(
         &mut self,
         now: Duration,
-        blobs: &Blobs,
+        view: PublishView,
         pool_id: &Hash,
-        before: Option<LiveContribution>,
-        after: Option<LiveContribution>,
-    ) -> bool {
-        let Some(publisher) = self.publishers.get_mut(pool_id) else { return false };
-        let [before, after] = [before, after].map(|live| live.map(|live| live.contribution));
-        publisher.update_element(now, blobs, before, after);
-        true
+        change: ContributionChange,
+    ) {
+        if let Some((publisher, pool)) =
+            self.publishers.get_mut(pool_id).zip(view.pools.get_pool(pool_id))
+        {
+            publisher.apply_change(now, view, &pool.contributions, change);
+        }
     }
 
-    pub fn handle_blob_held(&mut self, pools: &Pools, hash: Hash) {
-        self.iter_with_pools(pools)
-            .for_each(|(publisher, pool)| publisher.handle_blob_held(pool, hash));
+    pub fn handle_blob_held(&mut self, now: Duration, view: PublishView, hash: Hash) {
+        self.iter_with_pools(view.pools).for_each(|(publisher, pool)| {
+            publisher.handle_blob_held(now, view, &pool.contributions, hash)
+        });
     }
 
     pub fn handle_blob_lost(&mut self, pools: &Pools, hash: Hash) {
@@ -266,6 +299,9 @@ impl Publishers {
     }
 
     pub fn handle_tick(&mut self, context: &mut Context, view: PublishView) {
+        for (publisher, pool) in self.iter_with_pools(view.pools) {
+            publisher.advance_steps(context.now, view, &pool.contributions);
+        }
         self.publishers.values_mut().for_each(|publisher| publisher.check_timeouts(context, view));
         self.publishers.values_mut().for_each(|publisher| publisher.tick_divergence(context));
     }

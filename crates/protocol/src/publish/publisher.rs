@@ -1,8 +1,10 @@
 //! The publisher of one pool.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use mergemesh_crdt::{LiveContribution, Pool, Pools};
+use mergemesh_crdt::{
+    AppliedWrite, ContributionChange, LiveContribution, OrSet, Pool, Pools, Status,
+};
 use mergemesh_types::{Contribution, ContributionSet, Hash, defects::Defect};
 
 use super::{
@@ -11,19 +13,22 @@ use super::{
     jobs::Jobs,
     lag::UnpublishedWrites,
     ready_set::ReadySet,
+    transitions::Transitions,
     tuning::{
         MAX_BLOCKED_RETRACTION_TIME, MAX_UNSTORED_REMOVAL_TIME, RETRACTION_FETCH_TIMEOUT,
         SNAPSHOT_LOAD_TIMEOUT,
     },
 };
 use crate::{
-    Effect, MergeFailure, MergeJob, MergeOutput, PoolProblem, blobs::Blobs, context::Context,
+    Effect, MergeFailure, MergeJob, MergeOutput, PoolProblem, UNAVAILABLE_TIMEOUT, blobs::Blobs,
+    context::Context,
 };
 
 #[derive(Default)]
 pub(super) struct Publisher {
     pool_id: Hash,
     ready: ReadySet,
+    transitions: Transitions,
     jobs: Jobs,
     divergence: Divergence,
     unpublished: UnpublishedWrites,
@@ -33,8 +38,8 @@ pub(super) struct Publisher {
     retraction_time: Option<Duration>,
     /// The base, while the node lacks it.
     missing_base: Option<Hash>,
-    /// Missing payloads that were published, or may have been before the start.
-    awaited_blobs: BTreeSet<Hash>,
+    /// Missing payloads that were published, or may have been before the start, with their ids.
+    awaited_blobs: BTreeMap<Hash, Hash>,
     requires_upgrade: bool,
     /// Since when the backlog has had a record that removes something from the pool.
     unstored_removal_time: Option<Duration>,
@@ -63,11 +68,14 @@ impl Publisher {
         };
         publisher.jobs.request_merge();
         for LiveContribution { contribution, .. } in pool.contributions.iter_live() {
-            if blobs.is_held(&contribution.payload_hash) {
-                publisher.set_ready(contribution.contribution_id, Some(contribution));
+            let Contribution { contribution_id, payload_hash, .. } = contribution;
+            if blobs.is_held(&payload_hash) {
+                publisher.ready.set_entry(contribution_id, Some(contribution));
             } else {
-                publisher.record_write(contribution.contribution_id, true, context.now);
-                publisher.awaited_blobs.extend(is_catch_up.then_some(contribution.payload_hash));
+                publisher.unpublished.record_write(contribution_id, true, false, context.now);
+                publisher
+                    .awaited_blobs
+                    .extend(is_catch_up.then_some((payload_hash, contribution_id)));
             }
         }
         if pool.requires_upgrade() {
@@ -76,50 +84,87 @@ impl Publisher {
         Some(publisher)
     }
 
-    fn set_ready(&mut self, id: Hash, contribution: Option<Contribution>) {
-        if self.ready.set_entry(id, contribution) {
+    /// Returns the contribution if a slot shows it, whether or not its payload is held.
+    fn get_shown(&self, set: &OrSet, id: &Hash) -> Option<Contribution> {
+        let saved = set.get_saved_by_id(id)?;
+        let weight = set.select_weight(*id, |slot| self.transitions.get_shown(slot))?;
+        Some(Contribution { weight, ..saved.contribution })
+    }
+
+    fn remove_entry(&mut self, id: Hash) {
+        if self.ready.remove_entry(id) {
             self.jobs.mark_obsolete();
         }
     }
 
-    fn record_write(&mut self, id: Hash, is_live: bool, now: Duration) {
-        let is_published = self.is_published(&id);
-        self.unpublished.record_write(id, is_live, is_published, now);
-        if is_published && !is_live {
-            self.retraction_time.get_or_insert(now);
+    /// Derives the contribution's entry in the ready set again.
+    fn update_entry(&mut self, now: Duration, blobs: &Blobs, set: &OrSet, id: Hash) {
+        let Some(tag) = set.get_tag(&id) else { return };
+        let (hash, shown) = (tag.payload_hash, self.get_shown(set, &id));
+        if shown.is_none() && self.awaited_blobs.get(&hash) == Some(&id) {
+            self.awaited_blobs.remove(&hash);
+        }
+        if set.is_removed(&hash, tag.revision) {
+            if self.is_published(&id) {
+                self.retraction_time.get_or_insert(now);
+            }
+            self.remove_entry(id);
+        } else {
+            let is_held = blobs.is_held(&hash) || Defect::PublishUnverified.is_active();
+            self.ready.set_entry(id, shown.filter(|_| is_held));
         }
     }
 
-    /// Notes that the live contribution of one payload has changed from `before` to `after`.
-    pub fn update_element(
+    /// Must be called after the transfers of the change's payloads have started.
+    pub fn apply_change(
         &mut self,
         now: Duration,
-        blobs: &Blobs,
-        before: Option<Contribution>,
-        after: Option<Contribution>,
+        view: PublishView,
+        set: &OrSet,
+        change: ContributionChange,
     ) {
-        let new_id = after.map(|contribution| contribution.contribution_id);
-        if let Some(removed) = before.filter(|before| Some(before.contribution_id) != new_id) {
-            self.record_write(removed.contribution_id, false, now);
-            self.set_ready(removed.contribution_id, None);
-            self.awaited_blobs.remove(&removed.payload_hash);
-        }
-        if let Some(Contribution { contribution_id, payload_hash, .. }) = after {
-            self.record_write(contribution_id, true, now);
-            if blobs.is_held(&payload_hash)
-                || self.ready.contains_id(&contribution_id)
-                || Defect::PublishUnverified.is_active()
-            {
-                self.set_ready(contribution_id, after);
-            }
+        let is_arriving = |id: &Hash| {
+            set.get_saved_by_id(id).map(|saved| saved.get_payload()).is_some_and(|payload| {
+                view.transfers.has_holder(&payload.hash)
+                    || view.transfers.count_present_chunks(&payload) > 0
+            })
+        };
+        self.transitions.start_step(change.slots, now, is_arriving);
+        self.advance_steps(now, view, set);
+        for id in change.contribution_ids {
+            let is_live = set.get_status(&id) == Some(Status::Live);
+            self.unpublished.record_write(id, is_live, self.is_published(&id), now);
+            self.update_entry(now, view.blobs, set, id);
         }
     }
 
-    pub fn handle_blob_held(&mut self, pool: &Pool, hash: Hash) {
+    /// Shows each slot's new contribution once it is held. If it is retracted or no node supplies
+    /// it, that leaves the slot empty.
+    pub fn advance_steps(&mut self, now: Duration, view: PublishView, set: &OrSet) {
+        let PublishView { blobs, transfers, .. } = view;
+        let is_settled = |id: &Hash, start_time: Duration| {
+            // An earlier alarm does not count, since the write has just leased the payload.
+            let is_overdue = now > start_time + UNAVAILABLE_TIMEOUT;
+            let Some(tag) = set.get_tag(id) else { return is_overdue };
+            let hash = &tag.payload_hash;
+            blobs.is_held(hash)
+                || set.is_removed(hash, tag.revision)
+                || is_overdue
+                    && set.get_live(hash).is_some()
+                    && transfers.is_unavailable(blobs, hash)
+                    && !transfers.lacks_space_for_blob(hash)
+        };
+        for id in self.transitions.advance_steps(is_settled) {
+            self.update_entry(now, blobs, set, id);
+        }
+    }
+
+    pub fn handle_blob_held(&mut self, now: Duration, view: PublishView, set: &OrSet, hash: Hash) {
         self.missing_base.take_if(|base| *base == hash);
         self.awaited_blobs.remove(&hash);
-        if let Some(LiveContribution { contribution, .. }) = pool.contributions.get_live(&hash) {
-            self.set_ready(contribution.contribution_id, Some(contribution));
+        if let Some(saved) = set.get_saved(&hash) {
+            self.advance_steps(now, view, set);
+            self.update_entry(now, view.blobs, set, saved.contribution.contribution_id);
         }
     }
 
@@ -127,12 +172,42 @@ impl Publisher {
         if pool.get_definition().is_some_and(|definition| definition.base.hash == hash) {
             self.missing_base = Some(hash);
         }
-        let Some(live) = pool.contributions.get_live(&hash) else { return };
-        let id = live.contribution.contribution_id;
-        if self.published.as_ref().is_none_or(|published| published.contains_id(&id)) {
-            self.awaited_blobs.insert(hash);
+        let Some(saved) = pool.contributions.get_saved(&hash) else { return };
+        let id = saved.contribution.contribution_id;
+        // A slot's predecessor may be in the published version instead of this contribution.
+        let is_replacement = || {
+            pool.contributions
+                .list_memberships(&id)
+                .iter()
+                .any(|slot| self.transitions.get_shown(&slot.slot).is_some())
+        };
+        if self.get_shown(&pool.contributions, &id).is_some()
+            && (self.published.as_ref().is_none_or(|published| published.contains_id(&id))
+                || is_replacement())
+        {
+            self.awaited_blobs.insert(hash, id);
         }
-        self.set_ready(id, None);
+        self.remove_entry(id);
+    }
+
+    /// Returns whether the payload must be fetched even if it has been replaced.
+    pub fn is_waiting_for_payload(&self, set: &OrSet, hash: &Hash) -> bool {
+        let is_pending = |saved: LiveContribution| {
+            let id = saved.contribution.contribution_id;
+            (set.list_memberships(&id).iter())
+                .any(|membership| self.transitions.is_pending(&membership.slot, &id))
+        };
+        self.awaited_blobs.contains_key(hash)
+            || self.transitions.has_steps() && set.get_saved(hash).is_some_and(is_pending)
+    }
+
+    /// Returns whether the published version, the running job or the ready set has the payload.
+    pub fn is_in_version(&self, set: &OrSet, hash: &Hash) -> bool {
+        set.get_saved(hash).map(|saved| saved.contribution.contribution_id).is_some_and(|id| {
+            self.is_published(&id)
+                || self.ready.get_merged().contains_id(&id)
+                || self.ready.contains_id(&id)
+        })
     }
 }
 
@@ -140,6 +215,14 @@ impl Publisher {
 impl Publisher {
     pub fn is_published(&self, contribution_id: &Hash) -> bool {
         self.published.as_ref().is_some_and(|set| set.contains_id(contribution_id))
+    }
+
+    pub fn is_slot_write_published(&self, write: &AppliedWrite) -> bool {
+        self.transitions.is_published(write)
+    }
+
+    pub fn count_unpublished_contributions(&self) -> usize {
+        self.unpublished.count_live()
     }
 
     pub fn delays_readiness(&self) -> bool {
@@ -180,6 +263,14 @@ impl Publisher {
         if self.jobs.poll_cancellation() {
             context.emit_effect(Effect::CancelMerge { pool_id });
         }
+        if self.transitions.has_unpublished_writes()
+            && !self.ready.has_changes()
+            && self.published.as_ref() == Some(self.ready.get_merged())
+        {
+            // The writes have not changed the set, so no job will publish them.
+            self.transitions.record_job();
+            self.transitions.record_publication();
+        }
         if !self.jobs.is_due(context.now, self.ready.has_changes(), is_storing_released_records)
             || self.is_blocked()
         {
@@ -191,6 +282,7 @@ impl Publisher {
         let (must_rebuild, has_removal) =
             (self.jobs.start_job(context.now), self.ready.has_removal());
         self.ready.apply_changes(job_number);
+        self.transitions.record_job();
         context.emit_effect(Effect::Merge(MergeJob {
             pool_id,
             number: job_number,
@@ -230,6 +322,7 @@ impl Publisher {
     fn publish_version(&mut self, context: &mut Context, output: MergeOutput) {
         let (pool_id, merged) = (self.pool_id, self.ready.get_merged());
         self.published = Some(merged.clone());
+        self.transitions.record_publication();
         (self.delays_readiness, self.is_withdrawn, self.retraction_time) = (false, false, None);
         let histogram = &mut context.counters.publish_latency;
         self.unpublished.record_publication(|id| merged.contains_id(id), context.now, histogram);
@@ -322,13 +415,13 @@ impl Publisher {
     /// Ends the waits for payloads, and withdraws a version that a retraction cannot replace.
     pub fn check_timeouts(&mut self, context: &mut Context, view: PublishView) {
         let (now, PublishView { blobs, transfers, .. }) = (context.now, view);
-        let has_timed_out = |hash: &Hash| {
+        let has_timed_out = |hash: &Hash, _: &mut Hash| {
             transfers.is_unavailable(blobs, hash)
                 || self.retraction_time.is_some()
                     && transfers.is_idle(blobs, now, hash, RETRACTION_FETCH_TIMEOUT)
                     && !transfers.has_holder(hash)
         };
-        for hash in self.awaited_blobs.extract_if(.., has_timed_out) {
+        for (hash, _) in self.awaited_blobs.extract_if(.., has_timed_out) {
             tracing::error!(pool_id = %self.pool_id, payload_hash = %hash, "publishing without a payload");
         }
         let is_stopped = self.get_stop_cause(view).is_some();

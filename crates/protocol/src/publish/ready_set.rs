@@ -10,6 +10,8 @@ pub(super) struct ReadySet {
     merged: ContributionSet,
     /// How the ready set differs from `merged`, by contribution id.
     changes: BTreeMap<Hash, Option<Contribution>>,
+    /// The ids in `merged` that were retracted, lost or found invalid, so it must not be published.
+    removed_ids: BTreeSet<Hash>,
     /// Payloads that match their hash but not the base. Every node leaves out the same ones.
     invalid_payloads: BTreeSet<Hash>,
     /// Payloads that left the set, with the first job that does not include them.
@@ -30,22 +32,31 @@ impl ReadySet {
         !self.changes.is_empty()
     }
 
-    /// Returns whether a contribution of the last job has left the set.
+    /// Returns whether the set of the last job must not be published.
     pub fn has_removal(&self) -> bool {
-        self.changes.values().any(Option::is_none)
+        !self.removed_ids.is_empty()
     }
 
-    /// Inserts, updates or removes the entry of `id`. Returns whether that removes it from the set
-    /// of the last job.
-    pub fn set_entry(&mut self, id: Hash, contribution: Option<Contribution>) -> bool {
+    /// Inserts, updates or drops the entry of `id`. The set of the last job stays valid.
+    pub fn set_entry(&mut self, id: Hash, contribution: Option<Contribution>) {
         let contribution =
             contribution.filter(|entry| !self.invalid_payloads.contains(&entry.payload_hash));
         if self.merged.find_contribution(&id) == contribution.as_ref() {
             self.changes.remove(&id);
-            return false;
+        } else {
+            self.changes.insert(id, contribution);
         }
-        self.changes.insert(id, contribution);
-        contribution.is_none()
+        if contribution.is_some() {
+            self.removed_ids.remove(&id);
+        }
+    }
+
+    /// Drops an entry that must not be published. Returns whether the set of the last job has it.
+    pub fn remove_entry(&mut self, id: Hash) -> bool {
+        self.set_entry(id, None);
+        let is_merged = self.merged.contains_id(&id);
+        self.removed_ids.extend(is_merged.then_some(id));
+        is_merged
     }
 
     /// Leaves the payload out for good. Returns whether it was included until now.
@@ -55,7 +66,7 @@ impl ReadySet {
         }
         let invalid = self.merged.iter().find(|entry| entry.payload_hash == hash);
         if let Some(id) = invalid.map(|entry| entry.contribution_id) {
-            self.set_entry(id, None);
+            self.remove_entry(id);
         }
         true
     }
@@ -63,6 +74,7 @@ impl ReadySet {
     /// Makes the ready set that of job `job_number`.
     pub fn apply_changes(&mut self, job_number: u64) {
         let changes = std::mem::take(&mut self.changes);
+        self.removed_ids.clear();
         for previous in changes.keys().filter_map(|id| self.merged.find_contribution(id)) {
             self.retired_payloads.insert(previous.payload_hash, job_number);
         }

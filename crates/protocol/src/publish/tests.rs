@@ -14,7 +14,8 @@ use crate::{
     records::Records,
     test_support::{
         create_add_record, create_blobs, create_context, create_file, create_peers,
-        create_pool_record, create_records, create_retraction_record, take_effects,
+        create_pool_record, create_records, create_retraction_record, create_slot_records,
+        take_effects,
     },
     transfer::{TransferView, Transfers},
 };
@@ -51,21 +52,46 @@ impl Node {
 
     fn apply_record(&mut self, record: &Record) {
         for change in self.records.apply_record(record, true) {
-            if let Change::Element { pool_id, before, after } = change {
-                self.publishers.update_element(
-                    self.context.now,
-                    &self.blobs,
-                    &pool_id,
-                    before,
-                    after,
-                );
+            if let Change::Contributions(pool_id, change) = change {
+                let view = PublishView {
+                    pools: self.records.get_pools(),
+                    blobs: &self.blobs,
+                    transfers: &self.transfers,
+                };
+                self.publishers.apply_change(self.context.now, view, &pool_id, change);
             }
         }
     }
 
     fn hold_payload(&mut self, number: u8) {
         self.blobs.restore_file(create_file(number, 1));
-        self.publishers.handle_blob_held(self.records.get_pools(), Hash([number; 32]));
+        let view = PublishView {
+            pools: self.records.get_pools(),
+            blobs: &self.blobs,
+            transfers: &self.transfers,
+        };
+        self.publishers.handle_blob_held(self.context.now, view, Hash([number; 32]));
+    }
+
+    fn write_slots(&mut self, selections: &[(&str, u8)]) {
+        let selections: Vec<_> =
+            selections.iter().map(|&(name, number)| (name, create_file(number, 1).blob)).collect();
+        for record in create_slot_records(&self.records, self.pool_id, &selections) {
+            self.apply_record(&record);
+        }
+    }
+
+    /// Returns a node that has published payload 1 in slot `a`, and payload 2 in slot `b`.
+    fn with_slots() -> Self {
+        let mut node = Self::new(&[]);
+        (1..=2).for_each(|number| node.hold_payload(number));
+        node.write_slots(&[("a", 1), ("b", 2)]);
+        assert_eq!(node.publish_version(), Some(vec![1, 2]));
+        node
+    }
+
+    fn publish_version(&mut self) -> Option<Vec<u8>> {
+        self.start_merge().inspect(|_| assert!(self.finish_merge(Ok(OUTPUT))))
     }
 
     fn push_payload(&mut self, number: u8) {
@@ -225,4 +251,70 @@ fn an_outvoted_model_is_withdrawn_and_rebuilt_until_a_peer_confirms_it() {
     node.run_tick();
     node.start_merge();
     assert!(node.finish_merge(Ok(correct_output)));
+}
+
+#[test]
+fn a_slot_keeps_its_contribution_until_the_next_is_held_and_cancels_no_job() {
+    let mut node = Node::with_slots();
+    node.write_slots(&[("a", 3)]);
+    node.push_payload(4);
+    assert_eq!(node.start_merge(), Some(vec![1, 2, 4]));
+    node.hold_payload(3);
+    node.schedule_merges();
+    assert!(node.finish_merge(Ok(OUTPUT)));
+    let is_in_version =
+        |node: &Node| node.publishers.is_in_version(node.records.get_pools(), &Hash([1; 32]));
+    assert!(is_in_version(&node));
+    assert_eq!(node.publish_version(), Some(vec![2, 3, 4]));
+    assert!(!is_in_version(&node));
+}
+
+#[test]
+fn the_retraction_of_a_replaced_contribution_discards_the_job_that_has_it() {
+    let mut node = Node::with_slots();
+    node.push_payload(4);
+    node.start_merge();
+    node.write_slots(&[("a", 3)]);
+    node.apply_record(&node.create_retraction(1));
+    assert!(!node.finish_merge(Ok(OUTPUT)));
+    assert_eq!(node.publish_version(), Some(vec![2, 4]));
+}
+
+#[test]
+fn a_slot_is_empty_once_its_new_contribution_is_retracted_or_unavailable() {
+    let mut node = Node::with_slots();
+    node.write_slots(&[("a", 3)]);
+    node.write_slots(&[("b", 4)]);
+    node.apply_record(&node.create_retraction(3));
+    node.run_tick();
+    assert_eq!(node.publish_version(), Some(vec![2]));
+    node.context.now += 2 * UNAVAILABLE_TIMEOUT;
+    node.run_tick();
+    assert_eq!(node.publish_version(), Some(vec![]));
+    node.hold_payload(4);
+    assert_eq!(node.publish_version(), Some(vec![4]));
+}
+
+#[test]
+fn a_batch_is_published_together_and_delays_no_other_write() {
+    let mut node = Node::with_slots();
+    node.hold_payload(3);
+    node.write_slots(&[("a", 3), ("b", 4)]);
+    node.push_payload(5);
+    assert_eq!(node.publish_version(), Some(vec![1, 2, 5]));
+    node.hold_payload(4);
+    assert_eq!(node.publish_version(), Some(vec![3, 4, 5]));
+}
+
+#[test]
+fn after_a_start_a_missing_head_is_awaited_until_a_later_one_is_held() {
+    let mut node = Node::with_slots();
+    node.write_slots(&[("a", 3)]);
+    let pool = node.records.get_pools().get_pool(&node.pool_id).unwrap();
+    node.publishers.start_publisher(&mut node.context, &node.blobs, node.pool_id, pool, true);
+    node.write_slots(&[("a", 4)]);
+    assert_eq!(node.start_merge(), None);
+    assert!(node.publishers.is_waiting_for_payload(node.records.get_pools(), &Hash([3; 32])));
+    node.hold_payload(4);
+    assert_eq!(node.publish_version(), Some(vec![2, 4]));
 }

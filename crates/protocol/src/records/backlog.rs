@@ -83,10 +83,8 @@ impl Backlog {
     }
 
     pub fn list_added_payloads(&self) -> BTreeSet<Hash> {
-        let get_payload = |record: &Record| match record.decode_operation()? {
-            Operation::Add(add) => Some(add.payload.hash),
-            _ => None,
-        };
+        let get_payload =
+            |record: &Record| Some(record.decode_operation()?.into_add()?.payload.hash);
         self.records.values().filter_map(get_payload).collect()
     }
 
@@ -165,9 +163,9 @@ impl<F: IsPresent> Urgency<'_, F> {
             return true;
         };
         let Some(pool) = self.pools.get_pool(&pool_id) else { return false };
-        pool.contributions.get_live(&payload_hash).is_some_and(|live| {
+        pool.contributions.get_saved(&payload_hash).is_some_and(|saved| {
             revision >= pool.contributions.get_open_revision(&payload_hash)
-                && (self.is_present)(&pool_id, &live.contribution)
+                && (self.is_present)(&pool_id, &saved.contribution)
         })
     }
 

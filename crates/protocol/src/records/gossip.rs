@@ -99,8 +99,10 @@ pub(crate) fn decode_removal(record: &Record) -> Option<(Hash, Hash, u32)> {
         Operation::Retract { pool_id, payload_hash, revision, .. } => {
             Some((pool_id, payload_hash, revision))
         }
-        Operation::Add(add) => Some((add.pool_id, add.payload.hash, add.revision.checked_sub(1)?)),
-        _ => None,
+        operation => {
+            let add = operation.into_add()?;
+            Some((add.pool_id, add.payload.hash, add.revision.checked_sub(1)?))
+        }
     }
 }
 

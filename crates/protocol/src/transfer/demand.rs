@@ -7,11 +7,11 @@ use super::{TransferView, Transfers};
 use crate::context::Context;
 
 impl Transfers {
-    /// Fetches what an existing pool needs: its files, its base, its live payloads and its pins.
+    /// Fetches what an existing pool needs: its files, its base, its live and inactive payloads, and its pins.
     pub fn fetch_pool_blobs(&mut self, context: &Context, view: TransferView, pool: &Pool) {
         self.fetch_pool_files(context, view, pool);
         let base = pool.get_definition().map(|definition| definition.base);
-        let payloads = pool.contributions.iter_live().map(|live| live.get_payload());
+        let payloads = pool.contributions.iter_required().map(|saved| saved.get_payload());
         let pinned_blobs = pool.pins.iter_live().flat_map(Pin::get_blobs);
         for blob in base.into_iter().chain(payloads).chain(pinned_blobs) {
             self.fetch_blob(context, view, blob);

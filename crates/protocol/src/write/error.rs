@@ -33,7 +33,7 @@ pub enum WriteError {
     )]
     FilesConflict,
     #[error(
-        "contribution {contribution_id} exists with weight {weight}; retract it and resubmit to change the weight"
+        "contribution {contribution_id} exists with weight {weight}; use `activate --weight` to change it"
     )]
     WeightConflict { contribution_id: Hash, weight: Weight },
     #[error(
@@ -47,7 +47,7 @@ pub enum WriteError {
     #[error("neither this node nor its peers have seen contribution {contribution_id}")]
     NotObserved { contribution_id: Hash },
     #[error(
-        "contribution {contribution_id} belongs to team {owner:?}; only that team or an admin may retract it"
+        "contribution {contribution_id} belongs to team {owner:?}; only that team or an admin may change or retract it"
     )]
     Forbidden { contribution_id: Hash, owner: String },
     #[error(
@@ -62,6 +62,8 @@ pub enum WriteError {
     PayloadsGone(GoneBlobs),
     #[error(transparent)]
     Pool(#[from] PoolError),
+    #[error(transparent)]
+    Slot(#[from] SlotError),
     #[error(transparent)]
     Pin(#[from] PinError),
 }
@@ -82,6 +84,7 @@ impl WriteError {
                         | PoolError::NameConflict { .. }
                         | PoolError::NotDeleted
                 )
+                | Self::Slot(SlotError::HeadMismatch { .. } | SlotError::Replaced { .. })
                 | Self::Pin(PinError::NotObserved { .. } | PinError::NameConflict { .. })
         )
     }
@@ -117,6 +120,27 @@ pub enum PinError {
     NotObserved { name: String },
     #[error("the pool has {MAX_PINS_PER_POOL} pins, which is the limit; an admin must unpin one")]
     TooManyPins,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SlotError {
+    #[error(
+        "another write has changed the slot, whose head is {current_head} instead of {head}; nothing was changed"
+    )]
+    HeadMismatch { head: Hash, current_head: Hash },
+    #[error("the slot of contribution {contribution_id} now has {}; nothing was changed",
+        .occupant_id.map_or("no contribution".to_owned(), |id| format!("contribution {id}")))]
+    Replaced { contribution_id: Hash, occupant_id: Option<Hash> },
+    #[error("the delta is contribution {contribution_id} itself, so nothing was replaced")]
+    ReplacesItself { contribution_id: Hash },
+    #[error(
+        "other writes arrived during this one, which now needs more payloads; nothing was changed"
+    )]
+    PayloadsChanged,
+    #[error(
+        "the rollback changes {change_count} slots, whose records exceed {limit} bytes; roll back to a later version first"
+    )]
+    TooManyChanges { change_count: usize, limit: usize },
 }
 
 /// What a blob belongs to, in a client's terms.

@@ -24,8 +24,9 @@ pub(crate) use self::{
     replica::{CommitOutcome, LeaseKey, Leases},
 };
 pub use self::{
-    error::{BlobOwner, GoneBlobs, PinError, PoolError, WriteError},
-    request::{Requester, WriteAck, WriteRequest},
+    error::{BlobOwner, GoneBlobs, PinError, PoolError, SlotError, WriteError},
+    request::{Requester, SlotAck, SlotGuard, SlotPush, SlotTarget, WriteAck, WriteRequest},
+    tuning::GONE_TIMEOUT,
 };
 use crate::{
     blobs::Blobs,

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use mergemesh_crdt::{Pin, PoolFiles};
-use mergemesh_types::{BlobRef, Hash, Weight};
+use mergemesh_crdt::{Membership, Pin, PoolFiles};
+use mergemesh_types::{BlobRef, ContributionSet, Hash, Weight};
+use serde::Serialize;
 
 use crate::REPLICA_COUNT;
 
@@ -11,6 +12,51 @@ use crate::REPLICA_COUNT;
 pub struct Requester {
     pub team: String,
     pub is_admin: bool,
+}
+
+/// What a client fixes before its first attempt, so that no attempt undoes a later write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SlotGuard {
+    /// The head of the slot, or of the contribution that the request names.
+    pub head: Option<Hash>,
+    pub request_id: Option<Hash>,
+}
+
+/// What a write has made of its contribution, or of a rollback's slots.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SlotAck {
+    /// The id of the batch that has the write's effect.
+    pub write_id: Option<Hash>,
+    /// The slot that decides the contribution's status. `None` for a rollback.
+    pub membership: Option<Membership>,
+    pub replaced_id: Option<Hash>,
+    pub changed_count: usize,
+    /// The slots that a rollback leaves out, because their heads have changed.
+    pub concurrent_count: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub enum SlotTarget {
+    /// The contribution's own implicit slot.
+    Implicit,
+    Named(String),
+    /// The slot of this contribution.
+    Replaces(Hash),
+}
+
+#[derive(Clone, Debug)]
+pub struct SlotPush {
+    pub pool_id: Hash,
+    pub payload: BlobRef,
+    /// `None` selects the lowest revision that has not been retracted.
+    pub revision: Option<u32>,
+    /// `None` selects the slot's weight.
+    pub weight: Option<Weight>,
+    pub label: Option<String>,
+    pub requester: Requester,
+    pub target: SlotTarget,
+    pub is_staged: bool,
+    pub guard: SlotGuard,
 }
 
 /// A blob in a request must have been given to the core with `FileUploaded`.
@@ -39,6 +85,7 @@ pub enum WriteRequest {
         /// The blobs that the client accepts as gone.
         skipped_blobs: BTreeSet<Hash>,
     },
+    /// A push without a slot.
     Push {
         pool_id: Hash,
         payload: BlobRef,
@@ -47,6 +94,28 @@ pub enum WriteRequest {
         weight: Weight,
         label: Option<String>,
         requester: Requester,
+    },
+    SlotPush(SlotPush),
+    Activate {
+        pool_id: Hash,
+        contribution_id: Hash,
+        /// `None` keeps the contribution's last weight.
+        weight: Option<Weight>,
+        requester: Requester,
+        guard: SlotGuard,
+    },
+    Deactivate {
+        pool_id: Hash,
+        contribution_id: Hash,
+        requester: Requester,
+        guard: SlotGuard,
+    },
+    Rollback {
+        pool_id: Hash,
+        contributions: ContributionSet,
+        /// The observed heads of `OrSet::plan_rollback`. A slot with another head is left unchanged.
+        heads: BTreeSet<Hash>,
+        request_id: Hash,
     },
     Retract {
         pool_id: Hash,
@@ -72,12 +141,16 @@ impl WriteRequest {
         match self {
             Self::CreatePool { base: blob, .. } | Self::Push { payload: blob, .. } => vec![*blob],
             Self::Pin { pin, .. } => pin.get_blobs().to_vec(),
+            Self::SlotPush(push) => vec![push.payload],
             Self::SetFiles(files) => vec![files.bundle],
             Self::Revoke(_)
             | Self::SoftDeletePool { .. }
             | Self::PurgePool { .. }
             | Self::RestorePool { .. }
             | Self::Retract { .. }
+            | Self::Activate { .. }
+            | Self::Deactivate { .. }
+            | Self::Rollback { .. }
             | Self::Unpin { .. } => Vec::new(),
         }
     }
@@ -88,6 +161,13 @@ impl WriteRequest {
             self,
             Self::CreatePool { .. }
                 | Self::Push { revision: None, .. }
+                | Self::SlotPush(
+                    SlotPush { revision: None, .. }
+                        | SlotPush { guard: SlotGuard { head: None, .. }, .. }
+                )
+                | Self::Activate { guard: SlotGuard { head: None, .. }, .. }
+                | Self::Deactivate { guard: SlotGuard { head: None, .. }, .. }
+                | Self::Rollback { .. }
                 | Self::Pin { .. }
                 | Self::Unpin { revision: None, .. }
                 | Self::SetFiles(_)
@@ -101,10 +181,11 @@ impl WriteRequest {
 pub struct WriteAck {
     /// The distinct node ids that hold the write durably.
     pub replicas: [Hash; REPLICA_COUNT],
-    /// The contribution id of a push or retraction, otherwise the pool id.
+    /// The id of the contribution that the write concerns, otherwise the pool id.
     pub subject_id: Hash,
     /// The revision of a push, otherwise 0.
     pub revision: u32,
     /// Whether this node already knew of an equal write.
     pub is_duplicate: bool,
+    pub slots: Box<SlotAck>,
 }

@@ -233,6 +233,10 @@ impl World {
     fn check_success(&mut self, write: &PendingWrite, ack: &WriteAck) {
         self.report.ack_count += 1;
         let subject = match write.attempt.request {
+            WriteRequest::SlotPush(_)
+            | WriteRequest::Activate { .. }
+            | WriteRequest::Deactivate { .. }
+            | WriteRequest::Rollback { .. } => unreachable!("the workload writes to no slot"),
             WriteRequest::CreatePool { base, .. } => {
                 let ledger = &self.oracle.ledger;
                 let is_known =

@@ -149,6 +149,8 @@ async fn show_pool(client: &Client, pool: &str, output: Output) -> Result<()> {
         "base bytes" => summary.base_size,
         "live" => summary.live_count,
         "pending" => summary.pending_count,
+        "inactive" => summary.inactive_count,
+        "replaced" => summary.replaced_count,
         "retracted" => summary.retracted_count,
     ));
     rows.extend(summary.problems.iter().flat_map(|problem| format_fields!("problem" => problem)));

@@ -1,5 +1,6 @@
 //! The questions that a node asks the fleet, and its answers to them.
 
+mod condition;
 mod digest_search;
 mod manifest;
 mod report;
@@ -9,13 +10,13 @@ mod wait;
 
 use std::time::Duration;
 
+pub(crate) use condition::Condition;
 use mergemesh_protocol::{
     Event, MAX_QUERY_TIMEOUT, QueryId, QueryRequest, QueryResult, QueryScope,
 };
 use mergemesh_types::Hash;
 pub use report::{FleetAnswers, NodeReport, PoolReport, ServedReport};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-pub(crate) use wait::Condition;
 
 use crate::{Node, events::EventSink};
 
@@ -41,6 +42,11 @@ enum Question {
     FindDigest {
         pool_id: Hash,
         prefix: u64,
+    },
+    /// Answered by a node whose records don't contradict the condition.
+    MayServe {
+        pool_id: Hash,
+        condition: Condition,
     },
 }
 
@@ -82,6 +88,9 @@ impl Node {
             Question::Report => encode_value(&self.create_report()),
             Question::Serves { pool_id, condition, timeout } => {
                 encode_value(&self.answer_serves(pool_id, condition, timeout).await)
+            }
+            Question::MayServe { pool_id, condition } => {
+                self.answer_may_serve(pool_id, condition).then(Vec::new)?
             }
             Question::HasManifest { pool_id, set_digest } => {
                 self.has_manifest(pool_id, set_digest).await.then(Vec::new)?

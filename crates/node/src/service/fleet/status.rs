@@ -6,6 +6,7 @@ use mergemesh_api::{
     ApiError, FleetNode, FleetPool, FleetStatus, FleetVersion, NodePoolStatus, NodeState,
     RecentPush, TeamContributions, format_time, get_unix_time_ms,
 };
+use mergemesh_crdt::Status;
 use mergemesh_types::Hash;
 
 use super::{FleetAnswers, NodeReport, PoolReport, ServedReport, wait::convert_identity};
@@ -111,11 +112,12 @@ impl Node {
             for (&contribution_id, tag) in pool.contributions.iter_tags(cursor).take(BATCH_SIZE) {
                 cursor = Some(contribution_id);
                 let Some((record, add)) = tag.decode_adds().next() else { continue };
-                let retracted = pool.contributions.is_removed(&tag.payload_hash, tag.revision);
+                let status = pool.contributions.get_status(&contribution_id);
+                let retracted = status == Some(Status::Retracted);
                 let counts = teams.entry(add.team.clone()).or_default();
                 if retracted {
                     counts.retracted_count += 1;
-                } else {
+                } else if status == Some(Status::Live) {
                     counts.live_count += 1;
                     counts.live_size = counts.live_size.saturating_add(add.payload.size);
                 }

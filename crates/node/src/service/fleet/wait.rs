@@ -6,12 +6,11 @@ use mergemesh_api::{
     ApiError, ErrorCode, MAX_WAIT_SECONDS, NodeIdentity, PoolAddress, WaitParameters, WaitResult,
     WaitScope,
 };
-use mergemesh_protocol::{Identity, QueryScope};
+use mergemesh_protocol::{Identity, QueryScope, REPLICA_COUNT};
 use mergemesh_types::Hash;
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Question, decode_rows};
+use super::{Condition, Question, condition::describe_lag, decode_rows};
 use crate::{Node, PublishedVersion};
 
 /// A record can decide a condition without a publication, which would wake the waiter.
@@ -19,14 +18,9 @@ const RECHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a node delays a negative answer, so that one flood usually covers a write's spread.
 const ROUND_DURATION: Duration = Duration::from_secs(3);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// A write that was just acknowledged elsewhere usually arrives within this time, without a flood.
+const GOSSIP_DELAY: Duration = Duration::from_millis(500);
 const ROUND_INTERVAL: Duration = Duration::from_millis(250);
-
-/// The writes that a version must reflect: a push and a retraction, by contribution id.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Condition {
-    pub includes: Option<Hash>,
-    pub excludes: Option<Hash>,
-}
 
 pub(super) fn convert_identity(identity: Identity) -> NodeIdentity {
     let Identity { node_id, address, region } = identity;
@@ -40,38 +34,23 @@ impl Node {
         pool_id: Hash,
         condition: Condition,
     ) -> Result<Arc<PublishedVersion>, ApiError> {
-        let describe_lag = |reason: &str| {
-            ApiError::new(ErrorCode::CatchingUp, format!("this node does not serve {reason} yet"))
-        };
         let state = self.read_state();
         let served = state.pools.get(&pool_id).and_then(|versions| versions.get_served());
         let served = served.filter(|version| !version.model.is_corrupt());
         let (version, pool) = served
             .zip(state.core.get_pools().get_pool(&pool_id))
             .ok_or_else(|| describe_lag("the pool"))?;
-        for (id, is_push) in [(condition.includes, true), (condition.excludes, false)] {
-            let Some(id) = id else { continue };
-            let tag = pool.contributions.get_tag(&id).ok_or_else(|| {
-                let message = format!("this node has not seen contribution {id}");
-                ApiError::new(ErrorCode::NotObserved, message)
-            })?;
-            let is_retracted = pool.contributions.is_removed(&tag.payload_hash, tag.revision);
-            let is_served = version.contributions.contains_id(&id);
-            if is_push && is_retracted {
-                let message =
-                    format!("contribution {id} was retracted, so no version will include it");
-                return Err(ApiError::new(ErrorCode::Retracted, message));
-            } else if is_push && !is_served {
-                return Err(describe_lag(&format!("contribution {id}")));
-            } else if !is_push && (is_served || !is_retracted) {
-                return Err(describe_lag(&format!("the retraction of contribution {id}")));
-            }
-        }
+        condition.check_version(
+            &state.core,
+            &pool_id,
+            &pool.contributions,
+            &version.contributions,
+        )?;
         Ok(version.clone())
     }
 
     /// Returns the served version as soon as it satisfies `condition`.
-    pub(crate) async fn wait_for_condition(
+    async fn wait_for_condition(
         &self,
         pool_id: Hash,
         condition: Condition,
@@ -84,6 +63,51 @@ impl Node {
                 result => return result,
             }
             let _ = timeout_at(deadline.min(Instant::now() + RECHECK_INTERVAL), publication).await;
+        }
+    }
+
+    fn find_contradiction(&self, pool_id: Hash, condition: Condition) -> Option<String> {
+        condition.find_contradiction(
+            &self.read_state().core.get_pools().get_pool(&pool_id)?.contributions,
+        )
+    }
+
+    pub(super) fn answer_may_serve(&self, pool_id: Hash, condition: Condition) -> bool {
+        self.find_contradiction(pool_id, condition).is_none()
+    }
+
+    /// Returns `conflict` if no acknowledged write can satisfy `condition`: no node that answers has
+    /// one, and fewer nodes are down than a write needs.
+    async fn check_contradiction(
+        &self,
+        pool_id: Hash,
+        condition: Condition,
+    ) -> Result<(), ApiError> {
+        let Some(reason) = self.find_contradiction(pool_id, condition) else { return Ok(()) };
+        let question = Question::MayServe { pool_id, condition };
+        let result = self.query_fleet(QueryScope::AnyNode, &question, ANSWER_TIMEOUT).await;
+        let down_count =
+            self.read_state().core.iter_members().filter(|(_, is_live)| !is_live).count();
+        if result.rows.is_empty() && !result.is_partial && down_count < REPLICA_COUNT {
+            return Err(ApiError::new(ErrorCode::Conflict, reason));
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::wait_for_condition`], but fails early if the client has made no such write.
+    pub(crate) async fn wait_unless_contradicted(
+        &self,
+        pool_id: Hash,
+        condition: Condition,
+        deadline: Instant,
+    ) -> Result<Arc<PublishedVersion>, ApiError> {
+        let check_later = async {
+            sleep(GOSSIP_DELAY).await;
+            self.check_contradiction(pool_id, condition).await
+        };
+        tokio::select! {
+            result = self.wait_for_condition(pool_id, condition, deadline) => result,
+            Err(error) = check_later => Err(error),
         }
     }
 
@@ -104,19 +128,24 @@ impl Node {
         address: &PoolAddress,
         parameters: WaitParameters,
     ) -> Result<WaitResult, ApiError> {
-        let WaitParameters { includes, excludes, scope, timeout } = parameters;
+        let WaitParameters { includes, excludes, write, holds, scope, timeout } = parameters;
+        let condition = Condition { includes, excludes, write, holds };
         let timeout = timeout.unwrap_or(MAX_WAIT_SECONDS);
         if timeout > MAX_WAIT_SECONDS {
             let message = format!("timeout must be 0 to {MAX_WAIT_SECONDS} seconds, got {timeout}");
             return Err(ApiError::new(ErrorCode::InvalidParameter, message));
-        } else if includes == excludes {
-            let message = "give includes, excludes or both, as different contribution ids";
+        } else if condition == Condition::default() || includes.is_some() && includes == excludes {
+            let message = "give includes, excludes, write or holds; the first two must be different contribution ids";
             return Err(ApiError::new(ErrorCode::InvalidParameter, message));
         }
         let deadline = Instant::now() + Duration::from_secs(timeout);
-        let (pool_id, condition) =
-            (self.resolve_pool(address).await?, Condition { includes, excludes });
-        let is_served = match self.wait_for_condition(pool_id, condition, deadline).await {
+        let pool_id = self.resolve_pool(address).await?;
+        // A client may wait for a removal that it has yet to make.
+        let result = match excludes {
+            Some(_) => self.wait_for_condition(pool_id, condition, deadline).await,
+            None => self.wait_unless_contradicted(pool_id, condition, deadline).await,
+        };
+        let is_served = match result {
             Err(error) if error.code != ErrorCode::CatchingUp => return Err(error),
             result => result.is_ok(),
         };
@@ -171,6 +200,7 @@ impl Node {
             {
                 return Err(error);
             }
+            self.check_contradiction(pool_id, Condition { excludes: None, ..condition }).await?;
             sleep(ROUND_INTERVAL).await;
         }
     }

@@ -12,7 +12,7 @@ use crate::{
     wire::ReplicaStatus,
     write::{
         WriteView,
-        error::WriteError,
+        error::{SlotError, WriteError},
         plan::{Plan, Planner},
         request::WriteAck,
         tuning::{
@@ -72,11 +72,20 @@ impl Write {
                 return None;
             } else if self.phase == Phase::Committing {
                 let Plan { subject_id, revision, is_duplicate, .. } = self.plan;
-                return Some(Ok(WriteAck { replicas, subject_id, revision, is_duplicate }));
+                let slots = Box::new(std::mem::take(&mut self.plan.slots));
+                return Some(Ok(WriteAck { replicas, subject_id, revision, is_duplicate, slots }));
             }
             // Records that arrived during phase one may refuse the write, or make it a duplicate.
             self.plan = match Planner::new(view.records, context.unix_ms).plan_write(&self.request)
             {
+                // A slot must not select a payload that no replica has leased.
+                Ok(plan)
+                    if plan.slots.changed_count > 0
+                        && !plan.is_duplicate
+                        && !plan.recalled.is_subset(&self.plan.recalled) =>
+                {
+                    return Some(Err(SlotError::PayloadsChanged.into()));
+                }
                 Ok(plan) => plan,
                 Err(error) => return Some(Err(error)),
             };

@@ -3,10 +3,10 @@
 //! A contribution belongs to the team of its prevailing add. Only the entry node checks rights, so
 //! every stored record stays valid.
 
-use mergemesh_crdt::{Add, Operation, OrSet, Record, Tag};
+use mergemesh_crdt::{Add, Membership, Operation, OrSet, Record, SlotKey, SlotOrder, Status, Tag};
 use mergemesh_types::{Hash, derive_contribution_id};
 
-use super::{Plan, Planner};
+use super::{Plan, Planner, slots::SlotPlanner};
 use crate::write::{error::WriteError, request::Requester};
 
 fn get_prevailing_add<'a>(set: &'a OrSet, contribution_id: &Hash) -> Option<(&'a Record, Add)> {
@@ -27,54 +27,78 @@ fn is_retracted_by_admin(set: &OrSet, payload_hash: &Hash, revision: u32) -> boo
     !teams.is_empty() && !teams.contains(&team)
 }
 
-impl Planner<'_> {
-    pub(super) fn plan_push(
-        &self,
-        mut plan: Plan,
-        set: &OrSet,
-        mut add: Add,
-        open_revision: u32,
-        requester: &Requester,
-    ) -> Result<Plan, WriteError> {
-        let Add { payload, revision, weight, .. } = add;
-        let contribution_id = derive_contribution_id(&payload.hash, revision);
-        if revision < open_revision || set.is_removed(&payload.hash, revision) {
+impl SlotPlanner<'_> {
+    /// Checks the revision, and gives an admin's resubmission the previous revision's team and label.
+    pub(super) fn check_add(&self, mut add: Add, requester: &Requester) -> Result<Add, WriteError> {
+        let (set, Add { payload, revision, .. }) = (self.set, &add);
+        let (payload_hash, revision) = (payload.hash, *revision);
+        let contribution_id = derive_contribution_id(&payload_hash, revision);
+        let open_revision = (self.get_open_revision)(&payload_hash);
+        if revision < open_revision || set.is_removed(&payload_hash, revision) {
             return Err(WriteError::Retracted { contribution_id, open_revision });
         } else if revision > open_revision {
             return Err(WriteError::RevisionNotObserved { revision, open_revision });
         }
-        let adds: Vec<_> =
-            set.get_tag(&contribution_id).into_iter().flat_map(Tag::decode_adds).collect();
-        if let Some(previous_revision) = revision.checked_sub(1) {
-            let previous_id = derive_contribution_id(&payload.hash, previous_revision);
-            if !requester.is_admin
-                && adds.is_empty()
-                && is_retracted_by_admin(set, &payload.hash, previous_revision)
-            {
-                return Err(WriteError::ResubmissionForbidden { contribution_id: previous_id });
-            }
-            let previous = get_prevailing_add(set, &previous_id).map(|(_, previous)| previous);
-            if let Some(previous) = previous.filter(|_| requester.is_admin) {
-                (add.team, add.label) = (previous.team, add.label.or(previous.label));
-            }
+        let Some(previous_revision) = revision.checked_sub(1) else { return Ok(add) };
+        let previous_id = derive_contribution_id(&payload_hash, previous_revision);
+        if !requester.is_admin
+            && get_prevailing_add(set, &contribution_id).is_none()
+            && is_retracted_by_admin(set, &payload_hash, previous_revision)
+        {
+            return Err(WriteError::ResubmissionForbidden { contribution_id: previous_id });
         }
-        let mut timestamp_ms = self.unix_ms;
-        if let Some((record, prevailing)) = adds.first() {
-            if prevailing.weight != weight {
-                let weight = prevailing.weight;
-                return Err(WriteError::WeightConflict { contribution_id, weight });
-            }
-            // A duplicate must not prevail, whatever this node's clock says or a survivor lacks.
-            timestamp_ms = timestamp_ms.max(record.get_timestamp_ms() + 1);
-            plan.records.extend((prevailing.team != add.team).then(|| (*record).clone()));
+        if let Some((_, previous)) =
+            get_prevailing_add(set, &previous_id).filter(|_| requester.is_admin)
+        {
+            (add.team, add.label) = (previous.team, add.label.or(previous.label));
         }
-        let own_add =
-            adds.iter().find(|(_, other)| other.team == add.team && other.weight == weight);
-        let create_record = || Record::new(timestamp_ms, &Operation::Add(add));
-        plan.records.push(own_add.map_or_else(create_record, |own| own.0.clone()));
-        Ok(Plan { subject_id: contribution_id, revision, is_duplicate: !adds.is_empty(), ..plan })
+        Ok(add)
     }
 
+    /// A duplicate must not prevail, whatever this node's clock says.
+    pub(super) fn get_add_time_ms(&self, contribution_id: &Hash) -> u64 {
+        let prevailing = get_prevailing_add(self.set, contribution_id);
+        self.unix_ms.max(prevailing.map_or(0, |(record, _)| record.get_timestamp_ms() + 1))
+    }
+
+    pub(super) fn plan_push(mut self, add: Add, requester: &Requester) -> Result<Plan, WriteError> {
+        let (set, add) = (self.set, self.check_add(add, requester)?);
+        let Add { payload, revision, weight, .. } = add;
+        let contribution_id = derive_contribution_id(&payload.hash, revision);
+        (self.plan.subject_id, self.plan.revision) = (contribution_id, revision);
+        let adds: Vec<_> =
+            set.get_tag(&contribution_id).into_iter().flat_map(Tag::decode_adds).collect();
+        let current = set.get_deciding_membership(&contribution_id);
+        // The retry of a push stays a duplicate after a change of the weight.
+        if let Some((current, (_, prevailing))) = current.as_ref().zip(adds.first())
+            && ![prevailing.weight, current.weight].contains(&weight)
+        {
+            return Err(WriteError::WeightConflict { contribution_id, weight: current.weight });
+        }
+        let slot = SlotKey::for_implicit(add.team.clone(), contribution_id);
+        let is_plain = (set.list_memberships(&contribution_id).iter())
+            .any(|membership| membership.slot == slot && membership.is_plain());
+        if !is_plain && adds.iter().any(|(_, other)| other.team == add.team) {
+            return Ok(self.confirm_contribution(contribution_id, None));
+        }
+        // A survivor must not take a duplicate for the prevailing add.
+        let prevailing = adds.first().filter(|(_, prevailing)| prevailing.team != add.team);
+        self.plan.records.extend(prevailing.map(|(record, _)| (*record).clone()));
+        let own_add =
+            adds.iter().find(|(_, other)| other.team == add.team && other.weight == weight);
+        let timestamp_ms = self.get_add_time_ms(&contribution_id);
+        let create_record = || Record::new(timestamp_ms, &Operation::Add(add));
+        self.plan.records.push(own_add.map_or_else(create_record, |own| own.0.clone()));
+        let live = current.filter(Membership::is_live);
+        self.plan.is_duplicate = live.is_some();
+        let own =
+            Membership { slot, status: Status::Live, weight, order: Some(SlotOrder::default()) };
+        self.plan.slots.membership = live.or(Some(own));
+        Ok(self.plan)
+    }
+}
+
+impl Planner<'_> {
     pub(super) fn plan_retraction(
         &self,
         pool_id: Hash,

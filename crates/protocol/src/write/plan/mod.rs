@@ -7,13 +7,18 @@ mod files;
 mod pins;
 mod pools;
 mod recall;
+mod slots;
 #[cfg(test)]
 mod tests;
 
 use mergemesh_crdt::{Add, Operation, Pools, Record};
 use mergemesh_types::Hash;
 
-use super::{error::WriteError, request::WriteRequest};
+use self::slots::SlotPlanner;
+use super::{
+    error::WriteError,
+    request::{SlotAck, WriteRequest},
+};
 use crate::{records::Records, wire::LeasedBlob};
 
 #[derive(Clone, Default)]
@@ -27,6 +32,7 @@ pub(super) struct Plan {
     pub subject_id: Hash,
     pub revision: u32,
     pub is_duplicate: bool,
+    pub slots: SlotAck,
 }
 
 pub(super) struct Planner<'a> {
@@ -62,21 +68,37 @@ impl<'a> Planner<'a> {
             WriteRequest::RestorePool { pool_id, revision, skipped_blobs } => {
                 self.plan_restore(*pool_id, *revision, skipped_blobs)?
             }
-            WriteRequest::Push { pool_id, payload, revision, weight, label, requester } => {
-                let (plan, set) = self.plan_pool_copy(pool_id)?;
-                let open_revision = (set.get_open_revision(&payload.hash)).max(
-                    self.records.get_gossip().get_deferred_open_revision(pool_id, &payload.hash),
-                );
-                let add = Add {
-                    pool_id: *pool_id,
-                    payload: *payload,
-                    revision: revision.unwrap_or(open_revision),
-                    weight: *weight,
-                    team: requester.team.clone(),
-                    label: label.clone(),
-                };
-                self.plan_push(plan, set, add, open_revision, requester)?
+            WriteRequest::Push { pool_id, payload, revision, weight, label, requester } => self
+                .plan_slots(*pool_id, |planner| {
+                    let revision =
+                        revision.unwrap_or_else(|| (planner.get_open_revision)(&payload.hash));
+                    let (team, label) = (requester.team.clone(), label.clone());
+                    let add = Add {
+                        pool_id: *pool_id,
+                        payload: *payload,
+                        revision,
+                        weight: *weight,
+                        team,
+                        label,
+                    };
+                    planner.plan_push(add, requester)
+                })?,
+            WriteRequest::SlotPush(push) => {
+                self.plan_slots(push.pool_id, |planner| planner.plan_slot_push(push))?
             }
+            WriteRequest::Activate { pool_id, contribution_id, weight, requester, guard } => {
+                self.plan_slots(*pool_id, |planner| {
+                    planner.plan_activation(*contribution_id, *weight, requester, *guard)
+                })?
+            }
+            WriteRequest::Deactivate { pool_id, contribution_id, requester, guard } => self
+                .plan_slots(*pool_id, |planner| {
+                    planner.plan_deactivation(*contribution_id, requester, *guard)
+                })?,
+            WriteRequest::Rollback { pool_id, contributions, heads, request_id } => self
+                .plan_slots(*pool_id, |planner| {
+                    planner.plan_rollback(contributions, heads, *request_id)
+                })?,
             WriteRequest::Pin { pin, is_digest_explicit } => {
                 self.plan_pin(pin, *is_digest_explicit)?
             }
@@ -94,6 +116,20 @@ impl<'a> Planner<'a> {
                 .map(|blob| LeasedBlob { blob, must_reverify: true }),
         );
         Ok(plan)
+    }
+
+    fn plan_slots(
+        &self,
+        pool_id: Hash,
+        plan_write: impl FnOnce(SlotPlanner) -> Result<Plan, WriteError>,
+    ) -> Result<Plan, WriteError> {
+        let (plan, set) = self.plan_pool_copy(&pool_id)?;
+        let get_open_revision = &|payload_hash: &Hash| {
+            let gossip = self.records.get_gossip();
+            set.get_open_revision(payload_hash)
+                .max(gossip.get_deferred_open_revision(&pool_id, payload_hash))
+        };
+        plan_write(SlotPlanner { pool_id, set, plan, unix_ms: self.unix_ms, get_open_revision })
     }
 
     fn create_record(&self, operation: &Operation) -> Record {

@@ -20,7 +20,9 @@ fn check_revision(pool: &Pool, revision: u32) -> Result<(), PoolError> {
     (revision == current_revision).then_some(()).ok_or(error)
 }
 
-fn limit_record_size(records: impl Iterator<Item = Record>) -> impl Iterator<Item = Record> {
+pub(super) fn limit_record_size(
+    records: impl Iterator<Item = Record>,
+) -> impl Iterator<Item = Record> {
     records.scan(0, |size, record| {
         *size += record.as_bytes().len();
         (*size <= MAX_BULK_RECORD_SIZE).then_some(record)
@@ -171,14 +173,21 @@ impl Planner<'_> {
             return Err(PoolError::NotDeleted.into());
         }
         records.push(creation.clone());
-        // A replica keeps a leased blob only if it has the record that names it.
-        records.extend(limit_record_size(pool.iter_blob_records().cloned()));
+        // A replica keeps a leased blob only if it has the record that names it. The heads of the
+        // slots are first, so that it takes no other contribution for live.
+        let (set, mut record_ids) = (&pool.contributions, BTreeSet::new());
+        let heads =
+            set.list_head_batches().into_iter().flat_map(|batch| set.iter_batch_records(batch));
+        let needed = heads
+            .chain(pool.iter_blob_records())
+            .filter(|record| record_ids.insert(*record.get_id()));
+        records.extend(limit_record_size(needed.cloned()));
         let is_duplicate = !pool.is_deleted();
         let mut plan = Plan { records, subject_id: pool_id, is_duplicate, ..Plan::default() };
         let bundles = pool.iter_files().map(|(_, files)| (files.bundle, BlobOwner::Files));
         let pinned_blobs = (pool.pins.iter_live())
             .flat_map(|pin| pin.get_blobs().map(|blob| (blob, BlobOwner::Pin(pin.name.clone()))));
-        let payloads = pool.contributions.iter_live().map(|live| {
+        let payloads = pool.contributions.iter_required().map(|live| {
             (live.get_payload(), BlobOwner::Contribution(live.contribution.contribution_id))
         });
         let blobs = [(definition.base, BlobOwner::Base)].into_iter().chain(bundles);

@@ -1,7 +1,7 @@
 //! Writes that bring back retained bytes. Phase one leases them on 3 nodes like any other blob, so
 //! nodes need not agree on what they retain. If no node supplies one, the write names what is gone.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use mergemesh_types::{BlobRef, Hash};
 
@@ -37,6 +37,11 @@ impl Plan {
 }
 
 impl RecalledBlobs {
+    pub fn is_subset(&self, other: &Self) -> bool {
+        let hashes: BTreeSet<_> = other.owners.iter().map(|(hash, _)| hash).collect();
+        self.owners.iter().all(|(hash, _)| hashes.contains(hash))
+    }
+
     /// Returns the blobs that this node has been fetching in vain since `lease_time`.
     pub fn find_gone_blobs(
         &self,

@@ -1,0 +1,115 @@
+//! `activate`, `deactivate` and `rollback`.
+
+use anyhow::Result;
+use clap::Subcommand;
+use mergemesh_api::{ActivationResponse, PoolAddress, SlotOutcome, WaitParameters};
+use mergemesh_client::Client;
+use mergemesh_types::Weight;
+
+use super::{
+    prefix::{resolve_contribution, resolve_generation, resolve_version},
+    wait::WaitArguments,
+};
+use crate::output::{Output, format_fields, join_values};
+
+#[derive(Subcommand)]
+pub enum SlotCommand {
+    /// Make an inactive or replaced contribution live, or change a live one's weight
+    Activate {
+        pool: String,
+        /// The contribution id, or a unique prefix of it
+        id: String,
+        /// From 2^-10 to 2^20 [default: the contribution's last weight]
+        #[arg(long, value_name = "W", allow_negative_numbers = true)]
+        weight: Option<Weight>,
+        #[command(flatten)]
+        wait: WaitArguments,
+    },
+    /// Take a contribution out of the model, and keep it until it is retracted
+    Deactivate {
+        pool: String,
+        /// The contribution id, or a unique prefix of it
+        id: String,
+        #[command(flatten)]
+        wait: WaitArguments,
+    },
+    /// Make a pool's live set that of an earlier version (admin)
+    Rollback {
+        pool: String,
+        /// A set digest, a unique prefix of one, a pin or a channel
+        version: String,
+        #[command(flatten)]
+        wait: WaitArguments,
+    },
+}
+
+pub async fn run_command(client: &Client, command: SlotCommand, output: Output) -> Result<()> {
+    match command {
+        SlotCommand::Activate { pool, id, weight, wait } => {
+            let pool = resolve_generation(client, &pool).await?;
+            let id = resolve_contribution(client, &pool, &id).await?;
+            let response = client.activate_contribution(&pool, id, weight).await?;
+            let condition = WaitParameters { includes: Some(id), ..Default::default() };
+            finish_activation(client, &pool, response, condition, wait, output).await
+        }
+        SlotCommand::Deactivate { pool, id, wait } => {
+            let pool = resolve_generation(client, &pool).await?;
+            let id = resolve_contribution(client, &pool, &id).await?;
+            let response = client.deactivate_contribution(&pool, id).await?;
+            let condition = WaitParameters { excludes: Some(id), ..Default::default() };
+            finish_activation(client, &pool, response, condition, wait, output).await
+        }
+        SlotCommand::Rollback { pool, version, wait } => {
+            let pool = resolve_generation(client, &pool).await?;
+            let version = resolve_version(client, &pool, version).await?;
+            let response = client.roll_back_pool(&pool, version).await?;
+            let mut rows = format_fields!(
+                "set digest" => response.set_digest,
+                "changed slots" => response.changed_count,
+                "duplicate" => response.duplicate,
+                "replicas" => join_values(&response.replicas, " "),
+            );
+            if let count @ 1.. = response.concurrent_count {
+                let note =
+                    format!("{count} slots have later writes, so the pool has another digest");
+                rows.extend(format_fields!("concurrent" => note));
+            }
+            let condition = WaitParameters { write: response.write_id, ..Default::default() };
+            wait.finish_write(client, &pool, condition, (response, rows), output).await
+        }
+    }
+}
+
+pub fn format_outcome(outcome: &SlotOutcome) -> Vec<Vec<String>> {
+    let mut rows = format_fields!("state" => outcome.state, "weight" => outcome.weight);
+    rows.extend(outcome.slot.iter().flat_map(|slot| format_fields!("slot" => slot)));
+    rows.extend(outcome.replaced.iter().flat_map(|id| format_fields!("replaced" => id)));
+    rows
+}
+
+/// Returns the condition of the write's id if it has one, which a later write of the slot also meets.
+pub fn select_condition(
+    outcome: &SlotOutcome,
+    default_condition: WaitParameters,
+) -> WaitParameters {
+    let create_condition = |id| WaitParameters { write: Some(id), ..Default::default() };
+    outcome.write_id.map_or(default_condition, create_condition)
+}
+
+async fn finish_activation(
+    client: &Client,
+    pool: &PoolAddress,
+    response: ActivationResponse,
+    default_condition: WaitParameters,
+    wait: WaitArguments,
+    output: Output,
+) -> Result<()> {
+    let mut rows = format_fields!("contribution id" => response.contribution_id);
+    rows.extend(format_outcome(&response.outcome));
+    rows.extend(format_fields!(
+        "duplicate" => response.duplicate,
+        "replicas" => join_values(&response.replicas, " "),
+    ));
+    let condition = select_condition(&response.outcome, default_condition);
+    wait.finish_write(client, pool, condition, (response, rows), output).await
+}

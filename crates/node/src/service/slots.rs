@@ -1,0 +1,238 @@
+//! Heads, activations, deactivations and rollbacks.
+
+use std::{collections::BTreeSet, io};
+
+use mergemesh_api::{
+    ActivationParameters, ActivationResponse, ApiError, ContributionState, DeactivationParameters,
+    ErrorCode, HeadParameters, HeadResponse, PoolAddress, Principal, RollbackParameters,
+    RollbackPlan, RollbackResponse, SlotOutcome, VersionParameters, validate_slot_name,
+};
+use mergemesh_crdt::{OrSet, SlotKey, SlotName, Status};
+use mergemesh_protocol::{SlotAck, SlotGuard, WriteAck, WriteError, WriteRequest};
+use mergemesh_tensor::{ChunkSource, Ingest, IngestError, IngestLimits};
+use mergemesh_types::{Hash, Weight, count_chunks};
+
+use super::{convert_write_error, describe_missing_pool, writes::create_requester};
+use crate::{Node, OpenBlob, VersionDescription, threads::run_and_wait};
+
+pub(super) fn create_guard(head: Option<Hash>, request_id: Option<&str>) -> SlotGuard {
+    SlotGuard { head, request_id: request_id.map(|text| Hash::hash_bytes(text.as_bytes())) }
+}
+
+pub(super) fn convert_status(status: Status) -> ContributionState {
+    match status {
+        Status::Live => ContributionState::Live,
+        Status::Inactive { .. } => ContributionState::Inactive,
+        Status::Replaced { .. } => ContributionState::Replaced,
+        Status::Retracted => ContributionState::Retracted,
+    }
+}
+
+pub(super) fn create_outcome(ack: &SlotAck) -> SlotOutcome {
+    let membership = ack.membership.as_ref();
+    SlotOutcome {
+        state: membership.map_or(ContributionState::Inactive, |own| convert_status(own.status)),
+        weight: membership.map_or(Weight::ONE, |own| own.weight),
+        slot: membership.and_then(|own| own.slot.get_name()).map(str::to_owned),
+        replaced: ack.replaced_id,
+        write_id: ack.write_id,
+    }
+}
+
+fn create_response(ack: WriteAck) -> ActivationResponse {
+    ActivationResponse {
+        contribution_id: ack.subject_id,
+        outcome: create_outcome(&ack.slots),
+        duplicate: ack.is_duplicate,
+        replicas: ack.replicas.to_vec(),
+    }
+}
+
+fn validate_payload(mut ingest: Ingest, payload: &OpenBlob) -> Result<(), IngestError> {
+    let mut buffer = Vec::new();
+    for index in 0..count_chunks(payload.get_blob().size) {
+        let chunk = payload.get_reader().read_chunk(index, &mut buffer)?;
+        ingest.feed(chunk, &mut |_, _| io::Result::Ok(()))?;
+    }
+    ingest.finish().map(drop)
+}
+
+impl Node {
+    fn read_set<T>(
+        &self,
+        address: &PoolAddress,
+        pool_id: &Hash,
+        read: impl FnOnce(&OrSet) -> T,
+    ) -> Result<T, ApiError> {
+        let state = self.read_state();
+        let pool = state.core.get_pools().get_pool(pool_id);
+        pool.map(|pool| read(&pool.contributions)).ok_or_else(|| describe_missing_pool(address))
+    }
+
+    /// Asks the peers first, since the client may have just written through another node.
+    pub async fn get_head(
+        &self,
+        address: &PoolAddress,
+        principal: &Principal,
+        parameters: HeadParameters,
+    ) -> Result<HeadResponse, ApiError> {
+        if parameters.slot.is_some() == parameters.contribution.is_some() {
+            let message = "give either slot or contribution";
+            return Err(ApiError::new(ErrorCode::InvalidParameter, message));
+        }
+        parameters.slot.as_deref().map(validate_slot_name).transpose()?;
+        let pool_id = self.resolve_pool(address).await?;
+        self.0.driver.refresh_records().await;
+        let head = self.read_set(address, &pool_id, |set| match parameters.contribution {
+            Some(contribution_id) if set.get_tag(&contribution_id).is_none() => {
+                Err(convert_write_error(WriteError::NotObserved { contribution_id }))
+            }
+            Some(contribution_id) => Ok(set.get_contribution_head(&contribution_id)),
+            None => {
+                let name = SlotName::Named(parameters.slot.unwrap_or_default());
+                Ok(set.get_slot_head(&SlotKey { team: principal.team.clone(), name }))
+            }
+        });
+        Ok(HeadResponse { head: head?? })
+    }
+
+    /// A push has checked that its elements times its weight fit the merge's sums. A higher weight
+    /// needs that check again.
+    async fn validate_weight(
+        &self,
+        address: &PoolAddress,
+        pool_id: Hash,
+        contribution_id: Hash,
+        weight: Weight,
+    ) -> Result<(), ApiError> {
+        if self.read_set(address, &pool_id, |set| set.get_saved_by_id(&contribution_id))?.is_none()
+        {
+            self.0.driver.refresh_records().await;
+        }
+        let unchecked = self.read_set(address, &pool_id, |set| {
+            let saved = set.get_saved_by_id(&contribution_id);
+            let not_observed = WriteError::NotObserved { contribution_id };
+            set.get_tag(&contribution_id).ok_or_else(|| convert_write_error(not_observed))?;
+            let memberships = set.list_memberships(&contribution_id);
+            let is_checked = memberships.iter().any(|own| own.weight.to_f32() >= weight.to_f32());
+            Ok::<_, ApiError>(saved.filter(|_| !is_checked))
+        })??;
+        let Some(saved) = unchecked else { return Ok(()) };
+        let base_layout = self.load_base_layout(address, pool_id).await?;
+        self.wait_for_payloads(pool_id, vec![saved.contribution]).await?;
+        let convert_read_error =
+            |error: &dyn ToString| ApiError::new(ErrorCode::CatchingUp, error.to_string());
+        let payload = (self.open_payload(saved.contribution.payload_hash).await)
+            .map_err(|error| convert_read_error(&error.message))?;
+        let (node, ingest) =
+            (self.clone(), Ingest::for_delta(base_layout, weight, IngestLimits::default()));
+        run_and_wait(move || match validate_payload(ingest, &payload) {
+            Err(IngestError::Io(error)) => {
+                payload.report_read_error(&*node.0.driver, &error);
+                Err(convert_read_error(&error))
+            }
+            result => result.map_err(|error| ApiError::new(ErrorCode::InvalidParameter, error)),
+        })
+        .await
+    }
+
+    pub async fn activate_contribution(
+        &self,
+        address: &PoolAddress,
+        contribution_id: Hash,
+        principal: &Principal,
+        ActivationParameters { weight, head, request_id }: ActivationParameters,
+    ) -> Result<ActivationResponse, ApiError> {
+        let (pool_id, requester) = (self.resolve_pool(address).await?, create_requester(principal));
+        if let Some(weight) = weight {
+            self.validate_weight(address, pool_id, contribution_id, weight).await?;
+        }
+        let guard = create_guard(head, request_id.as_deref());
+        let request = WriteRequest::Activate { pool_id, contribution_id, weight, requester, guard };
+        let (response, team) = (create_response(self.write(request).await?), &principal.team);
+        tracing::info!(pool = %address, %contribution_id, team, "activated a contribution");
+        Ok(response)
+    }
+
+    pub async fn deactivate_contribution(
+        &self,
+        address: &PoolAddress,
+        contribution_id: Hash,
+        principal: &Principal,
+        DeactivationParameters { head, request_id }: DeactivationParameters,
+    ) -> Result<ActivationResponse, ApiError> {
+        let (pool_id, requester) = (self.resolve_pool(address).await?, create_requester(principal));
+        let guard = create_guard(head, request_id.as_deref());
+        let request = WriteRequest::Deactivate { pool_id, contribution_id, requester, guard };
+        let (response, team) = (create_response(self.write(request).await?), &principal.team);
+        tracing::info!(pool = %address, %contribution_id, team, "deactivated a contribution");
+        Ok(response)
+    }
+
+    async fn describe_named_version(
+        &self,
+        address: &PoolAddress,
+        version: String,
+    ) -> Result<VersionDescription, ApiError> {
+        let parameters = VersionParameters { version: Some(version), ..Default::default() };
+        self.describe_version(address, &parameters).await
+    }
+
+    async fn list_rollback_heads(
+        &self,
+        address: &PoolAddress,
+        version: &VersionDescription,
+    ) -> Result<Vec<Hash>, ApiError> {
+        self.0.driver.refresh_records().await;
+        let writes = self
+            .read_set(address, &version.pool_id, |set| set.plan_rollback(&version.contributions))?;
+        Ok(writes.iter().map(|write| write.observed_head).collect())
+    }
+
+    pub async fn plan_rollback(
+        &self,
+        address: &PoolAddress,
+        version: String,
+    ) -> Result<RollbackPlan, ApiError> {
+        let version = self.describe_named_version(address, version).await?;
+        let heads = self.list_rollback_heads(address, &version).await?;
+        Ok(RollbackPlan { set_digest: Some(version.set_digest), heads })
+    }
+
+    pub async fn roll_back_pool(
+        &self,
+        address: &PoolAddress,
+        RollbackParameters { version, request_id }: RollbackParameters,
+        plan: Option<RollbackPlan>,
+    ) -> Result<RollbackResponse, ApiError> {
+        let version = self.describe_named_version(address, version).await?;
+        let heads = match plan {
+            Some(RollbackPlan { set_digest: Some(planned), .. })
+                if planned != version.set_digest =>
+            {
+                let message =
+                    format!("the body is for version {planned}, not {}", version.set_digest);
+                return Err(ApiError::new(ErrorCode::Conflict, message));
+            }
+            Some(plan) => plan.heads,
+            None => self.list_rollback_heads(address, &version).await?,
+        };
+        let VersionDescription { pool_id, set_digest, contributions, .. } = version;
+        let heads = BTreeSet::from_iter(heads);
+        // Without a request id, attempts that name the same heads are one request.
+        let request_bytes = request_id
+            .map_or_else(|| heads.iter().flat_map(|head| head.0).collect(), String::into_bytes);
+        let request_id = Hash::hash_parts(&[&set_digest.0, &request_bytes]);
+        let request = WriteRequest::Rollback { pool_id, contributions, heads, request_id };
+        let WriteAck { replicas, is_duplicate, slots, .. } = self.write(request).await?;
+        tracing::info!(pool = %address, %set_digest, slots.changed_count, "rolled back a pool");
+        Ok(RollbackResponse {
+            set_digest,
+            changed_count: slots.changed_count as u64,
+            concurrent_count: slots.concurrent_count as u64,
+            write_id: slots.write_id,
+            duplicate: is_duplicate,
+            replicas: replicas.to_vec(),
+        })
+    }
+}

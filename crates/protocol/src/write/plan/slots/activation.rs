@@ -1,0 +1,113 @@
+//! `activate` and `deactivate`.
+
+use mergemesh_crdt::{Keep, Membership, Operation, SlotAction, Status};
+use mergemesh_types::{Hash, Weight};
+
+use super::{SlotPlanner, compute_write_id};
+use crate::write::{
+    error::WriteError,
+    plan::Plan,
+    request::{Requester, SlotGuard},
+};
+
+const INACTIVE: Status = Status::Inactive { is_conflict: false };
+
+impl SlotPlanner<'_> {
+    pub(in crate::write) fn plan_activation(
+        mut self,
+        id: Hash,
+        requested_weight: Option<Weight>,
+        requester: &Requester,
+        guard: SlotGuard,
+    ) -> Result<Plan, WriteError> {
+        let saved = self.get_saved(id)?;
+        let own_memberships = self.list_own_memberships(id, requester)?;
+        let head = self.set.get_contribution_head(&id);
+        let request = ("activate", &requester.team, id, requested_weight);
+        let write_id =
+            compute_write_id(&(request, guard.request_id.or(guard.head).unwrap_or(head)));
+        if let Some(batch) = self.set.find_batch(write_id) {
+            if self.set.is_required(&saved.contribution.payload_hash) {
+                self.recall_payloads(&[saved])?;
+            }
+            return Ok(self.confirm_contribution(id, Some(batch)));
+        }
+        guard.check_head(head)?;
+        self.recall_payloads(&[saved])?;
+
+        let own = own_memberships.into_iter().max_by_key(Membership::get_precedence);
+        let own = own.ok_or(WriteError::NotObserved { contribution_id: id })?;
+        let live_weight = self.set.select_weight(id, |_| None);
+        let weight = requested_weight.or(live_weight).unwrap_or(own.weight);
+        self.check_shared_weight(id, weight, requester)?;
+        let is_weight_changed = live_weight != Some(weight);
+        if own.is_live() && !is_weight_changed {
+            return Ok(self.confirm_contribution(id, None));
+        }
+        // The orders of different slots are unrelated, so each live one needs the new weight.
+        let others = (self.set.list_memberships(&id).into_iter())
+            .filter(|other| is_weight_changed && other.is_live() && other.slot != own.slot);
+        let slots = [own.slot.clone()].into_iter().chain(others.map(|other| other.slot)).collect();
+        self.plan.subject_id = id;
+        self.plan.records.extend(self.list_add_records(&id));
+        Ok(self.select_contribution(write_id, id, weight, slots))
+    }
+
+    pub(in crate::write) fn plan_deactivation(
+        mut self,
+        id: Hash,
+        requester: &Requester,
+        guard: SlotGuard,
+    ) -> Result<Plan, WriteError> {
+        let saved = self.get_saved(id)?;
+        let all_memberships = self.set.list_memberships(&id);
+        let memberships = if self.has_authority(&id, requester) {
+            all_memberships.clone()
+        } else {
+            self.list_own_memberships(id, requester)?
+        };
+        let head = self.set.get_contribution_head(&id);
+        let request = ("deactivate", &requester.team, id);
+        let write_id =
+            compute_write_id(&(request, guard.request_id.or(guard.head).unwrap_or(head)));
+        if let Some(batch) = self.set.find_batch(write_id) {
+            return Ok(self.confirm_contribution(id, Some(batch)));
+        }
+        guard.check_head(head)?;
+        if !memberships.iter().any(Membership::is_live) {
+            if !self.set.is_required(&saved.contribution.payload_hash) {
+                self.recall_payloads(&[saved])?;
+            }
+            return Ok(self.plan_keeping(id, &memberships));
+        }
+        let remaining =
+            all_memberships.iter().find(|other| other.is_live() && !memberships.contains(other));
+        let remaining = remaining.cloned();
+        let writes = (memberships.into_iter().filter(Membership::is_live))
+            .map(|live| {
+                self.set.create_minor_write(live.slot, SlotAction::Deselect, id, live.weight)
+            })
+            .collect();
+        self.add_batch(write_id, writes, INACTIVE);
+        self.plan.records.extend(self.list_add_records(&id));
+        self.plan.slots.membership = remaining.or(self.plan.slots.membership);
+        Ok(Plan { subject_id: id, ..self.plan })
+    }
+
+    /// Ends the retention period of a replaced contribution, and the report of a lost conflict.
+    fn plan_keeping(self, contribution_id: Hash, memberships: &[Membership]) -> Plan {
+        let changed = memberships.iter().filter(|membership| membership.status != INACTIVE);
+        let heads: Vec<_> = changed.map(Membership::compute_own_head).collect();
+        let is_duplicate = heads.is_empty();
+        let keep = Keep { pool_id: self.pool_id, contribution_id, heads };
+        let record = self.create_record(&Operation::Keep(keep));
+        let mut plan = self.confirm_contribution(contribution_id, None);
+        if !is_duplicate {
+            plan.records.push(record);
+            let membership =
+                plan.slots.membership.as_mut().filter(|membership| !membership.is_live());
+            membership.into_iter().for_each(|membership| membership.status = INACTIVE);
+        }
+        Plan { is_duplicate, ..plan }
+    }
+}

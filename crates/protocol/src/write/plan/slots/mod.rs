@@ -1,0 +1,201 @@
+//! The plans of writes to slots: pushes, activations, deactivations and rollbacks.
+//!
+//! A request's **write id** is the same in all its attempts. If the pool has a batch with that id,
+//! the request is a duplicate, and only confirms 3 copies again. Otherwise it must name the current
+//! head, or none.
+
+mod activation;
+mod push;
+mod rollback;
+#[cfg(test)]
+mod tests;
+
+use mergemesh_crdt::{
+    BatchKey, LiveContribution, Membership, Operation, OrSet, Record, SlotAction, SlotKey,
+    SlotOrder, SlotWrite, Status, split_batch,
+};
+use mergemesh_types::{Hash, Weight};
+use serde::Serialize;
+
+use super::Plan;
+use crate::write::{
+    error::{BlobOwner, SlotError, WriteError},
+    request::{Requester, SlotAck, SlotGuard},
+};
+
+/// Extends the plan that copies a pool with one write to its slots.
+pub(super) struct SlotPlanner<'a> {
+    pub pool_id: Hash,
+    pub set: &'a OrSet,
+    pub plan: Plan,
+    pub unix_ms: u64,
+    /// Returns the lowest revision of a payload that no stored or deferred record removes.
+    pub get_open_revision: &'a dyn Fn(&Hash) -> u32,
+}
+
+fn compute_write_id(request: &impl Serialize) -> Hash {
+    let bytes = postcard::to_stdvec(request).expect("a request's parameters are serializable");
+    Hash::hash_parts(&[b"mergemesh slot request v1\0", &bytes])
+}
+
+impl SlotGuard {
+    fn check_head(&self, current_head: Hash) -> Result<(), SlotError> {
+        let head = self.head.filter(|head| *head != current_head);
+        head.map_or(Ok(()), |head| Err(SlotError::HeadMismatch { head, current_head }))
+    }
+}
+
+impl SlotPlanner<'_> {
+    /// Fails if the contribution is unknown or retracted.
+    fn get_saved(&self, contribution_id: Hash) -> Result<LiveContribution, WriteError> {
+        let not_observed = WriteError::NotObserved { contribution_id };
+        let tag = self.set.get_tag(&contribution_id).ok_or(not_observed.clone())?;
+        let open_revision = (self.get_open_revision)(&tag.payload_hash);
+        if tag.revision < open_revision || self.set.is_removed(&tag.payload_hash, tag.revision) {
+            return Err(WriteError::Retracted { contribution_id, open_revision });
+        }
+        self.set.get_saved_by_id(&contribution_id).ok_or(not_observed)
+    }
+
+    fn get_owner(&self, contribution_id: &Hash) -> Option<String> {
+        Some(self.set.get_tag(contribution_id)?.decode_adds().next()?.1.team)
+    }
+
+    /// Returns whether the requester may change the contribution in every team's slots.
+    fn has_authority(&self, contribution_id: &Hash, requester: &Requester) -> bool {
+        requester.is_admin
+            || self.get_owner(contribution_id).is_none_or(|team| team == requester.team)
+    }
+
+    /// Lists the contribution's slots in the requester's team or, for an admin without one, the owner's.
+    fn list_own_memberships(
+        &self,
+        contribution_id: Hash,
+        requester: &Requester,
+    ) -> Result<Vec<Membership>, WriteError> {
+        let mut memberships = self.set.list_memberships(&contribution_id);
+        let owner = self.get_owner(&contribution_id).filter(|_| !memberships.is_empty());
+        let owner = owner.ok_or(WriteError::NotObserved { contribution_id })?;
+        let has_slot = memberships.iter().any(|membership| membership.slot.team == requester.team);
+        let team = if requester.is_admin && !has_slot { &owner } else { &requester.team };
+        memberships.retain(|membership| membership.slot.team == *team);
+        if memberships.is_empty() {
+            return Err(WriteError::Forbidden { contribution_id, owner });
+        }
+        Ok(memberships)
+    }
+
+    /// A team that has only pushed a duplicate must not change the weight of another team's slot.
+    fn check_shared_weight(
+        &self,
+        contribution_id: Hash,
+        weight: Weight,
+        requester: &Requester,
+    ) -> Result<(), WriteError> {
+        let memberships = self.set.list_memberships(&contribution_id);
+        let is_shared = (memberships.iter())
+            .any(|membership| membership.is_live() && membership.slot.team != requester.team);
+        match self.set.select_weight(contribution_id, |_| None) {
+            Some(current)
+                if is_shared
+                    && current != weight
+                    && !self.has_authority(&contribution_id, requester) =>
+            {
+                Err(WriteError::WeightConflict { contribution_id, weight: current })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn create_record(&self, operation: &Operation) -> Record {
+        Record::new(self.unix_ms, operation)
+    }
+
+    fn create_batch(&self, write_id: Hash, writes: Vec<SlotWrite>) -> Vec<Record> {
+        let parts = split_batch(self.pool_id, write_id, writes).into_iter();
+        parts.map(|part| self.create_record(&Operation::WriteSlots(part))).collect()
+    }
+
+    fn list_add_records(&self, contribution_id: &Hash) -> Vec<Record> {
+        let adds = self.set.get_tag(contribution_id).into_iter().flat_map(|tag| tag.decode_adds());
+        adds.map(|(record, _)| record.clone()).collect()
+    }
+
+    fn recall_payloads(&mut self, contributions: &[LiveContribution]) -> Result<(), WriteError> {
+        let blobs = contributions.iter().map(|saved| {
+            (saved.get_payload(), BlobOwner::Contribution(saved.contribution.contribution_id))
+        });
+        Ok(self.plan.recall_blobs(blobs)?)
+    }
+
+    /// Selects the contribution in `slots`, and moves it out of their teams' other implicit slots.
+    fn select_contribution(
+        mut self,
+        write_id: Hash,
+        contribution_id: Hash,
+        weight: Weight,
+        slots: Vec<SlotKey>,
+    ) -> Plan {
+        let set = self.set;
+        let is_absorbed = |Membership { slot, order, .. }: &Membership| {
+            slot.get_name().is_none()
+                && order.is_some_and(|order| order != SlotOrder::default())
+                && set.get_occupant(slot).is_some_and(|(id, _)| id == contribution_id)
+                && !slots.contains(slot)
+                && slots.iter().any(|other| other.team == slot.team)
+        };
+        let absorbed = set.list_memberships(&contribution_id).into_iter().filter(is_absorbed);
+        let writes: Vec<_> = (slots.iter())
+            .map(|slot| set.create_major_write(slot.clone(), contribution_id, weight))
+            .chain(absorbed.map(|Membership { slot, .. }| {
+                set.create_minor_write(slot, SlotAction::Vacate, contribution_id, weight)
+            }))
+            .collect();
+        self.plan.slots.replaced_id = writes.first().and_then(|write| write.previous_id);
+        self.add_batch(write_id, writes, Status::Live);
+        self.plan
+    }
+
+    /// The first of `writes` gives the contribution `status`.
+    fn add_batch(&mut self, write_id: Hash, writes: Vec<SlotWrite>, status: Status) {
+        self.plan.slots.write_id = Some(write_id);
+        self.plan.slots.changed_count = writes.len();
+        self.plan.slots.membership = writes.first().map(|write| Membership {
+            slot: write.slot.clone(),
+            status,
+            weight: write.weight,
+            order: Some(write.compute_order(&write_id)),
+        });
+        self.plan.records.extend(self.create_batch(write_id, writes));
+    }
+
+    /// Plans a request that changes nothing. `batch` is that of an earlier attempt.
+    pub(super) fn confirm_contribution(
+        mut self,
+        contribution_id: Hash,
+        batch: Option<BatchKey>,
+    ) -> Plan {
+        let set = self.set;
+        let membership = set.get_deciding_membership(&contribution_id);
+        let head = membership.as_ref().and_then(|membership| set.get_head_write(&membership.slot));
+        let own_head = head.filter(|head| head.write.contribution_id == contribution_id);
+        let write =
+            batch.and_then(|batch| set.iter_batch_writes(batch).next()).or(own_head.cloned());
+        // The adds are last, so that a node without the slot records never takes one for live.
+        let slot_records = set.list_deciding_records(&contribution_id).into_iter();
+        let batch_records = batch.into_iter().flat_map(|batch| set.iter_batch_records(batch));
+        for record in slot_records.chain(batch_records) {
+            if !self.plan.records.contains(record) {
+                self.plan.records.push(record.clone());
+            }
+        }
+        self.plan.records.extend(self.list_add_records(&contribution_id));
+        let slots = SlotAck {
+            write_id: write.as_ref().map(|write| write.batch.write_id),
+            replaced_id: write.and_then(|write| write.write.previous_id),
+            membership,
+            ..SlotAck::default()
+        };
+        Plan { subject_id: contribution_id, is_duplicate: true, slots, ..self.plan }
+    }
+}

@@ -1,0 +1,156 @@
+//! A push with a slot, or a staged one.
+
+use mergemesh_crdt::{Add, Membership, Operation, Record, SlotKey, SlotName, Stage, Status};
+use mergemesh_types::{Hash, Weight, derive_contribution_id};
+
+use super::{SlotPlanner, compute_write_id};
+use crate::write::{
+    error::{SlotError, WriteError},
+    plan::Plan,
+    request::{SlotPush, SlotTarget},
+};
+
+impl SlotPlanner<'_> {
+    pub(in crate::write) fn plan_slot_push(mut self, push: &SlotPush) -> Result<Plan, WriteError> {
+        let SlotPush { pool_id, payload, requester, target, guard, .. } = push;
+        let (team, label) = (requester.team.clone(), push.label.clone());
+        let revision = push.revision.unwrap_or_else(|| (self.get_open_revision)(&payload.hash));
+        let add = Add {
+            pool_id: *pool_id,
+            payload: *payload,
+            revision,
+            weight: Weight::ONE,
+            team,
+            label,
+        };
+        let add = self.check_add(add, requester)?;
+        let id = derive_contribution_id(&payload.hash, revision);
+        (self.plan.subject_id, self.plan.revision) = (id, revision);
+
+        let mut slots = self.list_target_slots(push, id, &add.team)?;
+        let request = ("push", &requester.team, id, target, push.weight);
+        let write_id = compute_write_id(&(request, guard.request_id.or(guard.head)));
+        let batch = self.set.find_batch(write_id).filter(|_| !push.is_staged);
+        let is_known = (push.is_staged || guard.head.is_none())
+            && slots.iter().any(|slot| self.set.has_slot_write(&id, slot));
+        if batch.is_some() || is_known {
+            return Ok(self.confirm_contribution(id, batch));
+        }
+        let current_head = match *target {
+            SlotTarget::Replaces(replaced_id) => {
+                slots = self.select_replaced_slots(replaced_id, id, slots)?;
+                self.set.get_contribution_head(&replaced_id)
+            }
+            _ => self.set.get_slot_head(&slots[0]),
+        };
+        let weight = (push.weight.or_else(|| Some(self.set.get_occupant(&slots[0])?.1)))
+            .or_else(|| self.set.select_weight(id, |_| None))
+            .unwrap_or(Weight::ONE);
+        let add = Add { team: slots[0].team.clone(), weight, ..add };
+        if push.is_staged {
+            return self.plan_staging(add, slots.swap_remove(0), push.weight);
+        }
+        guard.check_head(current_head)?;
+        self.check_shared_weight(id, weight, requester)?;
+        let is_selected = |slot| {
+            let selection = self.set.get_head_write(slot).and_then(|head| head.get_selection());
+            selection
+                .is_some_and(|selected| (selected.contribution_id, selected.weight) == (id, weight))
+        };
+        if slots.iter().all(is_selected) {
+            return Ok(self.confirm_contribution(id, None));
+        }
+        self.plan.records.extend(self.list_add_records(&id));
+        let mut adds = self.set.get_tag(&id).into_iter().flat_map(|tag| tag.decode_adds());
+        if adds.all(|(_, other)| other.team != add.team) {
+            self.plan.records.push(self.create_stage(add, slots[0].name.clone()));
+        }
+        Ok(self.select_contribution(write_id, id, weight, slots))
+    }
+
+    /// Returns at least one slot. All belong to one team.
+    fn list_target_slots(
+        &self,
+        push: &SlotPush,
+        contribution_id: Hash,
+        owner: &str,
+    ) -> Result<Vec<SlotKey>, WriteError> {
+        Ok(match &push.target {
+            SlotTarget::Implicit => vec![SlotKey::for_implicit(owner.to_owned(), contribution_id)],
+            SlotTarget::Named(name) => {
+                let (team, name) = (push.requester.team.clone(), SlotName::Named(name.clone()));
+                vec![SlotKey { team, name }]
+            }
+            SlotTarget::Replaces(id) if *id == contribution_id => {
+                return Err(SlotError::ReplacesItself { contribution_id }.into());
+            }
+            SlotTarget::Replaces(id) => {
+                let memberships = self.list_own_memberships(*id, &push.requester)?;
+                memberships.into_iter().map(|membership| membership.slot).collect()
+            }
+        })
+    }
+
+    /// Returns those of `slots` in which nothing else has replaced `replaced_id`.
+    fn select_replaced_slots(
+        &self,
+        replaced_id: Hash,
+        new_id: Hash,
+        slots: Vec<SlotKey>,
+    ) -> Result<Vec<SlotKey>, SlotError> {
+        let get_occupant_id = |slot: &SlotKey| self.set.get_occupant(slot).map(|(id, _)| id);
+        let is_occupied = |slot: &&SlotKey| {
+            get_occupant_id(slot).is_some_and(|id| id == replaced_id || id == new_id)
+        };
+        let mut selected: Vec<_> = slots.iter().filter(is_occupied).cloned().collect();
+        if selected.is_empty() {
+            // The contribution is staged for a slot that has had no write.
+            selected.extend(
+                slots
+                    .iter()
+                    .find(|slot| {
+                        self.set.get_head_write(slot).is_none() && get_occupant_id(slot).is_none()
+                    })
+                    .cloned(),
+            );
+        }
+        let occupant_id = slots.iter().find_map(get_occupant_id);
+        let error = SlotError::Replaced { contribution_id: replaced_id, occupant_id };
+        if selected.is_empty() { Err(error) } else { Ok(selected) }
+    }
+
+    fn plan_staging(
+        self,
+        add: Add,
+        slot: SlotKey,
+        requested_weight: Option<Weight>,
+    ) -> Result<Plan, WriteError> {
+        let contribution_id = self.plan.subject_id;
+        let memberships = self.set.list_memberships(&contribution_id);
+        let is_implicit = slot.name == SlotName::Implicit(contribution_id);
+        let existing = (memberships.iter())
+            .find(|other| other.slot == slot || is_implicit && other.slot.team == slot.team);
+        if let Some(&Membership { weight, .. }) = existing {
+            return match requested_weight {
+                Some(requested) if requested != weight => {
+                    Err(WriteError::WeightConflict { contribution_id, weight })
+                }
+                _ => Ok(self.confirm_contribution(contribution_id, None)),
+            };
+        }
+        let status = Status::Inactive { is_conflict: false };
+        let membership = Membership { slot: slot.clone(), status, weight: add.weight, order: None };
+        let record = self.create_stage(add, slot.name);
+        let mut plan = self.confirm_contribution(contribution_id, None);
+        plan.records.push(record);
+        plan.slots.membership =
+            plan.slots.membership.filter(Membership::is_live).or(Some(membership));
+        (plan.is_duplicate, plan.slots.write_id, plan.slots.replaced_id) = (false, None, None);
+        Ok(plan)
+    }
+
+    fn create_stage(&self, add: Add, slot: SlotName) -> Record {
+        let timestamp_ms = self.get_add_time_ms(&self.plan.subject_id);
+        Record::new(timestamp_ms, &Operation::Stage(Stage { add, slot }))
+    }
+}

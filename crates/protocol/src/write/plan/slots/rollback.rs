@@ -1,0 +1,83 @@
+//! A rollback: one batch that gives the slots the selections of an earlier version.
+
+use std::{cmp::Reverse, collections::BTreeSet};
+
+use mergemesh_crdt::{BatchKey, Record, SlotAction, SlotWrite};
+use mergemesh_types::{ContributionSet, Hash};
+
+use super::{SlotPlanner, compute_write_id};
+use crate::write::{
+    error::{SlotError, WriteError},
+    plan::{Plan, pools::limit_record_size},
+    tuning::MAX_BULK_RECORD_SIZE,
+};
+
+impl SlotPlanner<'_> {
+    pub(in crate::write) fn plan_rollback(
+        mut self,
+        target: &ContributionSet,
+        heads: &BTreeSet<Hash>,
+        request_id: Hash,
+    ) -> Result<Plan, WriteError> {
+        let write_id = compute_write_id(&("rollback", request_id));
+        let batch = self.set.find_batch(write_id);
+        let mut writes = self.set.plan_rollback(target);
+        let difference_count = writes.len();
+        if batch.is_none() {
+            target.iter().try_for_each(|entry| self.get_saved(entry.contribution_id).map(drop))?;
+        }
+        writes.retain(|write| batch.is_none() && heads.contains(&write.observed_head));
+        self.plan.subject_id = self.pool_id;
+        self.plan.slots.concurrent_count = difference_count - writes.len();
+        if writes.is_empty() {
+            return self.confirm_rollback(batch);
+        }
+        let (change_count, limit) = (writes.len(), MAX_BULK_RECORD_SIZE);
+        let records = self.create_batch(write_id, writes.clone());
+        if records.iter().map(|record| record.as_bytes().len()).sum::<usize>() > limit {
+            return Err(SlotError::TooManyChanges { change_count, limit }.into());
+        }
+        (self.plan.slots.write_id, self.plan.slots.changed_count) = (Some(write_id), change_count);
+        self.add_rollback_records(records, writes.iter())
+    }
+
+    /// Without the `batch` of an earlier attempt, it confirms the newest one that has a head, since
+    /// that may be a rollback whose outcome was unknown.
+    fn confirm_rollback(mut self, batch: Option<BatchKey>) -> Result<Plan, WriteError> {
+        let set = self.set;
+        let get_time_ms =
+            |key: &BatchKey| set.iter_batch_records(*key).next().map(Record::get_timestamp_ms);
+        self.plan.is_duplicate = true;
+        let Some(confirmed) = batch.or_else(|| {
+            set.list_head_batches().into_iter().min_by_key(|key| Reverse(get_time_ms(key)))
+        }) else {
+            return Ok(self.plan);
+        };
+        let writes: Vec<_> = set.iter_batch_writes(confirmed).collect();
+        self.plan.slots.write_id = Some(confirmed.write_id);
+        self.plan.slots.changed_count = batch.map_or(0, |_| writes.len());
+        let heads = (writes
+            .iter()
+            .filter(|applied| set.get_slot_head(&applied.write.slot) == applied.order.id))
+        .map(|applied| &applied.write);
+        self.add_rollback_records(set.iter_batch_records(confirmed).cloned().collect(), heads)
+    }
+
+    /// Leases the payloads that `writes` select. A replica keeps one only if it has its add.
+    fn add_rollback_records<'a>(
+        mut self,
+        batch_records: Vec<Record>,
+        writes: impl Iterator<Item = &'a SlotWrite>,
+    ) -> Result<Plan, WriteError> {
+        let selecting = writes.filter(|write| write.action == SlotAction::Select);
+        let ids: BTreeSet<_> = selecting.map(|write| write.contribution_id).collect();
+        let contributions: Vec<_> =
+            ids.iter().filter_map(|id| self.set.get_saved_by_id(id)).collect();
+        self.recall_payloads(&contributions)?;
+        let add_records = ids.iter().flat_map(|id| self.list_add_records(id));
+        let records: Vec<_> =
+            limit_record_size(batch_records.into_iter().chain(add_records)).collect();
+        self.plan.records.extend(records);
+        Ok(self.plan)
+    }
+}

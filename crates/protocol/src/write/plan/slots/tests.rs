@@ -1,0 +1,284 @@
+use std::collections::BTreeSet;
+
+use mergemesh_crdt::{
+    Add, Operation, OrSet, PoolDefinition, Pools, Record, SlotKey, SlotName, Status,
+};
+use mergemesh_types::{BlobRef, ContributionSet, Hash, Weight, derive_contribution_id};
+
+use super::SlotPlanner;
+use crate::{Requester, SlotError, SlotGuard, SlotPush, SlotTarget, WriteError, write::plan::Plan};
+
+const INACTIVE: Status = Status::Inactive { is_conflict: false };
+const REPLACED: Status = Status::Replaced { replaced_at_ms: 0 };
+
+fn create_blob(payload: u8) -> BlobRef {
+    BlobRef { hash: Hash([payload; 32]), size: 8 }
+}
+
+fn get_id(payload: u8) -> Hash {
+    derive_contribution_id(&create_blob(payload).hash, 0)
+}
+
+fn create_definition() -> PoolDefinition {
+    PoolDefinition { name: "pool".into(), recipe: vec![1], base: create_blob(0), generation: 0 }
+}
+
+fn create_requester(team: &str) -> Requester {
+    Requester { team: team.into(), is_admin: team == "admin" }
+}
+
+fn create_weight(value: f32) -> Option<Weight> {
+    Some(value.try_into().unwrap())
+}
+
+fn create_push(payload: u8, team: &str, target: SlotTarget) -> SlotPush {
+    SlotPush {
+        pool_id: create_definition().compute_pool_id(),
+        payload: create_blob(payload),
+        revision: Some(0),
+        weight: None,
+        label: None,
+        requester: create_requester(team),
+        target,
+        is_staged: false,
+        guard: SlotGuard::default(),
+    }
+}
+
+/// A push of team `a` to its slot `run`.
+fn create_run_push(payload: u8) -> SlotPush {
+    create_push(payload, "a", SlotTarget::Named("run".into()))
+}
+
+#[derive(Clone)]
+struct Node(Pools);
+
+impl Node {
+    fn new() -> Self {
+        let mut node = Self(Pools::default());
+        node.store_records(&[Record::new(0, &Operation::CreatePool(create_definition()))]);
+        node
+    }
+
+    fn store_records(&mut self, records: &[Record]) {
+        records.iter().for_each(|record| _ = self.0.apply(record));
+    }
+
+    fn get_set(&self) -> &OrSet {
+        &self.0.get_pool(&create_definition().compute_pool_id()).unwrap().contributions
+    }
+
+    fn write(
+        &mut self,
+        plan_write: impl FnOnce(SlotPlanner) -> Result<Plan, WriteError>,
+    ) -> Result<Plan, WriteError> {
+        let (pool_id, set) = (create_definition().compute_pool_id(), self.get_set());
+        let get_open_revision = &|hash: &Hash| set.get_open_revision(hash);
+        let plan = plan_write(SlotPlanner {
+            pool_id,
+            set,
+            plan: Plan::default(),
+            unix_ms: 0,
+            get_open_revision,
+        })?;
+        self.store_records(&plan.records);
+        Ok(plan)
+    }
+
+    fn push(&mut self, push: SlotPush) -> Result<Plan, WriteError> {
+        self.write(|planner| planner.plan_slot_push(&push))
+    }
+
+    fn push_plain(&mut self, payload: u8, team: &str) -> Plan {
+        let (pool_id, payload) = (create_definition().compute_pool_id(), create_blob(payload));
+        let add = Add {
+            pool_id,
+            payload,
+            revision: 0,
+            weight: Weight::ONE,
+            team: team.into(),
+            label: None,
+        };
+        self.write(|planner| planner.plan_push(add, &create_requester(team))).unwrap()
+    }
+
+    fn activate(
+        &mut self,
+        payload: u8,
+        team: &str,
+        weight: Option<Weight>,
+    ) -> Result<Plan, WriteError> {
+        self.write(|planner| {
+            planner.plan_activation(
+                get_id(payload),
+                weight,
+                &create_requester(team),
+                SlotGuard::default(),
+            )
+        })
+    }
+
+    fn deactivate(&mut self, payload: u8, team: &str) -> Result<Plan, WriteError> {
+        self.write(|planner| {
+            planner.plan_deactivation(
+                get_id(payload),
+                &create_requester(team),
+                SlotGuard::default(),
+            )
+        })
+    }
+
+    /// Returns `push` with the head of the slot `run`.
+    fn guard_push(&self, push: SlotPush, request_number: u8) -> SlotPush {
+        let slot = SlotKey { team: "a".into(), name: SlotName::Named("run".into()) };
+        let (head, request_id) =
+            (Some(self.get_set().get_slot_head(&slot)), Some(Hash([request_number; 32])));
+        SlotPush { guard: SlotGuard { head, request_id }, ..push }
+    }
+
+    fn get_live_set(&self) -> ContributionSet {
+        self.get_set().iter_live().map(|live| live.contribution).collect()
+    }
+
+    fn get_weight(&self, payload: u8) -> Option<Weight> {
+        self.get_set().get_live(&create_blob(payload).hash).map(|live| live.contribution.weight)
+    }
+
+    fn list_statuses<const COUNT: usize>(&self, payloads: [u8; COUNT]) -> [Status; COUNT] {
+        payloads.map(|payload| self.get_set().get_status(&get_id(payload)).unwrap())
+    }
+}
+
+#[test]
+fn a_delayed_attempt_undoes_no_later_write_even_at_a_stale_node() {
+    let mut node = Node::new();
+    let (mut stale_node, first) = (node.clone(), node.guard_push(create_run_push(1), 1));
+    let outdated = node.guard_push(create_run_push(3), 3);
+    node.push(first.clone()).unwrap();
+    node.push(node.guard_push(create_run_push(2), 2)).unwrap();
+
+    for retry in [first.clone(), create_run_push(1)] {
+        let plan = node.push(retry).unwrap();
+        assert_eq!((plan.is_duplicate, plan.slots.membership.unwrap().status), (true, REPLACED));
+    }
+    node.store_records(&stale_node.push(first).unwrap().records);
+    assert_eq!(node.list_statuses([1, 2]), [REPLACED, Status::Live]);
+    assert!(matches!(node.push(outdated), Err(WriteError::Slot(SlotError::HeadMismatch { .. }))));
+
+    node.push(node.guard_push(create_run_push(1), 4)).unwrap();
+    assert_eq!(node.list_statuses([1, 2]), [Status::Live, REPLACED]);
+}
+
+#[test]
+fn a_replacement_inherits_the_weight_and_succeeds_once() {
+    let mut node = Node::new();
+    node.push_plain(1, "a");
+    node.activate(1, "a", create_weight(3.0)).unwrap();
+    let create_replacement =
+        |payload, team| create_push(payload, team, SlotTarget::Replaces(get_id(1)));
+    assert!(matches!(node.push(create_replacement(2, "b")), Err(WriteError::Forbidden { .. })));
+    assert_eq!(
+        node.push(create_replacement(2, "admin")).unwrap().slots.replaced_id,
+        Some(get_id(1))
+    );
+    assert!(node.push(create_replacement(2, "a")).unwrap().is_duplicate);
+    let error = SlotError::Replaced { contribution_id: get_id(1), occupant_id: Some(get_id(2)) };
+    assert_eq!(node.push(create_replacement(3, "a")).err(), Some(error.into()));
+    assert_eq!([node.get_weight(1), node.get_weight(2)], [None, create_weight(3.0)]);
+}
+
+#[test]
+fn a_contribution_leaves_its_implicit_slot_for_a_named_one() {
+    let mut node = Node::new();
+    node.push_plain(1, "a");
+    node.push(create_push(2, "a", SlotTarget::Replaces(get_id(1)))).unwrap();
+    node.push(create_run_push(2)).unwrap();
+    node.push(create_run_push(3)).unwrap();
+    assert_eq!(node.list_statuses([1, 2, 3]), [REPLACED, REPLACED, Status::Live]);
+    assert!(node.push(create_push(2, "a", SlotTarget::Replaces(get_id(1)))).unwrap().is_duplicate);
+}
+
+#[test]
+fn a_staged_contribution_takes_its_slot_at_its_activation() {
+    let mut node = Node::new();
+    node.push(SlotPush { weight: create_weight(2.0), ..create_run_push(1) }).unwrap();
+    let staging = SlotPush { is_staged: true, ..create_run_push(2) };
+    assert!(!node.push(staging.clone()).unwrap().is_duplicate);
+    assert_eq!(node.list_statuses([1, 2]), [Status::Live, INACTIVE]);
+    assert_eq!(node.activate(2, "a", None).unwrap().blobs[0].blob, create_blob(2));
+    assert!(node.push(staging).unwrap().is_duplicate);
+    assert_eq!([node.get_weight(1), node.get_weight(2)], [None, create_weight(2.0)]);
+
+    assert_eq!(node.deactivate(1, "a").unwrap().blobs[0].blob, create_blob(1));
+    assert!(node.deactivate(2, "a").unwrap().blobs.is_empty());
+    node.push(create_run_push(3)).unwrap();
+    assert_eq!(node.list_statuses([1, 2, 3]), [INACTIVE, INACTIVE, Status::Live]);
+}
+
+#[test]
+fn a_team_that_pushed_a_duplicate_changes_only_its_own_slot() {
+    let mut node = Node::new();
+    ["a", "b"].into_iter().for_each(|team| _ = node.push_plain(1, team));
+    assert!(matches!(
+        node.activate(1, "b", create_weight(9.0)),
+        Err(WriteError::WeightConflict { .. })
+    ));
+    assert!(matches!(node.deactivate(1, "c"), Err(WriteError::Forbidden { .. })));
+    assert!(node.deactivate(1, "b").unwrap().slots.membership.unwrap().is_live());
+    node.activate(1, "b", None).unwrap();
+    node.activate(1, "a", create_weight(2.0)).unwrap();
+    assert_eq!(node.get_weight(1), create_weight(2.0));
+    node.deactivate(1, "a").unwrap();
+    assert_eq!(node.list_statuses([1]), [INACTIVE]);
+}
+
+#[test]
+fn the_records_of_a_duplicate_give_a_sole_survivor_the_same_status() {
+    let mut node = Node::new();
+    node.push_plain(1, "a");
+    node.push(create_push(2, "a", SlotTarget::Replaces(get_id(1)))).unwrap();
+    let mut survivor = Node::new();
+    survivor.store_records(&node.push_plain(1, "a").records);
+    assert_eq!([node.list_statuses([1]), survivor.list_statuses([1])], [[REPLACED]; 2]);
+}
+
+#[test]
+fn a_rollback_skips_the_slots_whose_heads_have_changed_and_applies_once() {
+    let mut node = Node::new();
+    node.push(create_run_push(1)).unwrap();
+    node.push_plain(2, "a");
+    let version = node.get_live_set();
+    node.push(create_run_push(3)).unwrap();
+    node.push(create_push(4, "a", SlotTarget::Replaces(get_id(2)))).unwrap();
+    let writes = node.get_set().plan_rollback(&version);
+    let heads: BTreeSet<_> = writes.iter().map(|write| write.observed_head).collect();
+    let roll_back = |node: &mut Node| {
+        node.write(|planner| planner.plan_rollback(&version, &heads, Hash::default()))
+    };
+    node.push(create_run_push(5)).unwrap();
+
+    let plan = roll_back(&mut node).unwrap();
+    assert_eq!((plan.slots.changed_count, plan.slots.concurrent_count), (1, 1));
+    assert_eq!(plan.blobs.iter().map(|leased| leased.blob).collect::<Vec<_>>(), [create_blob(2)]);
+    assert_eq!(node.list_statuses([2, 4, 5]), [Status::Live, REPLACED, Status::Live]);
+    node.activate(4, "a", None).unwrap();
+    assert!(roll_back(&mut node).unwrap().is_duplicate);
+    assert_eq!(node.list_statuses([2, 4]), [REPLACED, Status::Live]);
+}
+
+#[test]
+fn nothing_brings_back_a_retracted_contribution() {
+    let mut node = Node::new();
+    node.push(create_run_push(1)).unwrap();
+    let version = node.get_live_set();
+    node.push(create_run_push(2)).unwrap();
+    let (pool_id, payload_hash) = (create_definition().compute_pool_id(), create_blob(1).hash);
+    let retraction = Operation::Retract { pool_id, payload_hash, revision: 0, team: "a".into() };
+    node.store_records(&[Record::new(0, &retraction)]);
+    let results = [
+        node.write(|planner| planner.plan_rollback(&version, &BTreeSet::new(), Hash::default())),
+        node.activate(1, "admin", None),
+        node.push(node.guard_push(create_run_push(1), 1)),
+    ];
+    assert!(results.iter().all(|result| matches!(result, Err(WriteError::Retracted { .. }))));
+}

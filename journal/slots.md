@@ -1,0 +1,48 @@
+# Slots on top of the observed-remove set
+
+**Problem.** `push --replaces` was a push, a wait for the fleet and a retraction. Nodes served both deltas in between, the weight returned
+to 1, two replacements of one id both stayed live, and the retraction destroyed every earlier version. The design asks for registers
+with one winner, no clock, safe retries and a rollback that is one write.
+
+## The order of writes
+
+| Option | Why not |
+|---|---|
+| Last writer wins, by timestamp | A wrong clock undoes a later write |
+| A multi-value register with version vectors | The vector grows with the entry nodes, of which there are 600 |
+| A hash chain of heads, the longest wins | A node cannot order two writes while a record between them is missing, and a sole survivor never can |
+| **(major, minor, id), from the observed head** | Chosen. Each record orders itself. A push raises `major`, and a rollback or a deactivation only `minor` |
+
+Two attempts without a head may observe different heads. My first idea was to give them one id and take the lower order. Then a slot's
+head can move backwards when a record arrives, to a contribution that a node has already evicted. So the id covers the observed head,
+and heads only rise. Such a retry can undo a later write only at a node that has no record of the first attempt and none that names it.
+
+"Replaced" needs a write that names the contribution's own write as its observed head. Anything else that is not the head is a
+conflict and stays. A missing record therefore keeps bytes, and never evicts them.
+
+## Implicit slots
+
+A push without a slot keeps its record, and costs no memory in the slots' tables. I first made absorption permanent: any named slot of the
+team that ever had the contribution disables its implicit slot. But then a rollback has no slot left for a version whose two
+contributions have both moved to one named slot. Now absorption only cancels the plain add. A later write to the implicit slot
+counts, and the entry node empties that slot explicitly when its contribution moves.
+
+## Rollback
+
+A comparison of one head for the whole pool would fail whenever any team pushed during the lease. So the client names the head of each slot
+that changes, and a slot that has moved is left out. The batch is split over records of 64 KiB, and the fold applies it only when all have
+arrived, so the publisher needs no knowledge of parts.
+
+## Publishing
+
+Merging overlapping steps into one was simpler, but makes a push wait for an earlier rollback. Instead each slot shows an override until
+its step is ready, and a later write is a step of its own. Waiting only for the head would starve a node whose transfers are slower than
+a team's replacements, and fetching every intermediate would multiply the bytes after a partition. A slot waits for at most two: the
+head, and the oldest one that is already arriving.
+
+The overrides are not stored. After a start, a missing head is awaited like any payload that may have been published.
+
+## Retention
+
+Each check of the retained blobs visited all of them, and every new one triggered a check. That was harmless for deleted pools, but 50
+replacements a minute retain 72,000 blobs. They are now indexed by expiry and by eviction order, and a check visits only candidates.
