@@ -52,7 +52,26 @@ def test_replaces_a_contribution(client, pool):
     old = client.push(pool, DELTA)
     new = client.push(pool, {"weight": 2 * DELTA["weight"]}, replaces=old.contribution_id)
     states = {entry.contribution_id: entry.state for entry in client.list_contributions(pool)}
-    assert states == {old.contribution_id: "retracted", new.contribution_id: "live"}
+    assert states == {old.contribution_id: "replaced", new.contribution_id: "live"}
+    with pytest.raises(mergemesh.ConflictError, match=new.contribution_id):
+        client.push(pool, {"weight": 3 * DELTA["weight"]}, replaces=old.contribution_id)
+
+
+def test_stages_activates_deactivates_and_rolls_back(client, pool):
+    first = client.push(pool, DELTA, slot="run", weight=2, wait="fleet")
+    version = client.get_version(pool)
+    staged = client.push(pool, {"weight": 2 * DELTA["weight"]}, slot="run", stage=True)
+    assert (staged.state, staged.slot, staged.weight) == ("inactive", "run", 2)
+    activated = client.activate(pool, staged.contribution_id, weight=3, wait="node")
+    assert (activated.replaced, activated.weight) == (first.contribution_id, 3)
+    assert client.deactivate(pool, staged.contribution_id, wait="node").state == "inactive"
+    assert client.get_version(pool).contribution_count == 0
+
+    assert client.rollback(pool, version.set_digest, wait="node").changed_count == 1
+    assert client.get_version(pool) == version
+    entries = {entry.state: entry for entry in client.list_contributions(pool)}
+    assert (entries["live"].slot, entries["live"].owners) == ("run", [entries["live"].team])
+    assert client.get_pool(pool).inactive_count == 1
 
 
 def test_deletes_restores_and_purges_a_pool(client, pool):

@@ -15,6 +15,7 @@ from mergemesh._errors import (
     VersionGoneError,
 )
 from mergemesh._results import (
+    Activation,
     ConflictingFiles,
     Contribution,
     FileDifference,
@@ -24,11 +25,13 @@ from mergemesh._results import (
     PulledModel,
     PushResult,
     RestoredPool,
+    Rollback,
     Version,
     VersionEvent,
 )
 
 __all__ = [
+    "Activation",
     "AuthenticationError",
     "Client",
     "ClientError",
@@ -48,6 +51,7 @@ __all__ = [
     "PushResult",
     "RestoredPool",
     "RetractedError",
+    "Rollback",
     "UnavailableError",
     "Version",
     "VersionEvent",

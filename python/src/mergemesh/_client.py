@@ -8,6 +8,7 @@ from typing import Any, Literal, TypeAlias
 from mergemesh._command import format_arguments, stream_command
 from mergemesh._errors import UnavailableError
 from mergemesh._results import (
+    Activation,
     Contribution,
     Pin,
     Pool,
@@ -15,6 +16,7 @@ from mergemesh._results import (
     PulledModel,
     PushResult,
     RestoredPool,
+    Rollback,
     Version,
     VersionEvent,
 )
@@ -104,7 +106,9 @@ class Client:
         checkpoint: bool = False,
         weight: float | None = None,
         label: str | None = None,
+        slot: str | None = None,
         replaces: str | None = None,
+        stage: bool = False,
         resubmit: bool = False,
         force: bool = False,
         wait: WaitScope | None = None,
@@ -112,7 +116,8 @@ class Client:
         """Add a delta or a LoRA adapter or, with `checkpoint`, a fine-tuned model minus the base.
 
         It returns once the contribution is durable on 3 nodes and, with `wait`, once the node or
-        the whole fleet serves it. `replaces` is a contribution id to retract afterwards.
+        the whole fleet serves it. It becomes the only live contribution of the team's `slot`, or of
+        the slot of the contribution id `replaces`. With `stage`, it is inactive until `activate`.
         """
         with provide_path(tensors) as path:
             result = self._run_command(
@@ -122,7 +127,9 @@ class Client:
                 checkpoint=checkpoint,
                 weight=weight,
                 label=label,
+                slot=slot,
                 replaces=replaces,
+                stage=stage,
                 resubmit=resubmit,
                 force=force,
                 wait=wait,
@@ -136,6 +143,29 @@ class Client:
     def retract(self, pool: str, contribution_id: str, *, wait: WaitScope | None = None) -> None:
         """Remove a contribution. It returns once the retraction is durable on 3 nodes."""
         self._run_command("retract", pool, contribution_id, wait=wait)
+
+    def activate(
+        self,
+        pool: str,
+        contribution_id: str,
+        *,
+        weight: float | None = None,
+        wait: WaitScope | None = None,
+    ) -> Activation:
+        """Make an inactive or replaced contribution live, or change a live one's `weight`."""
+        result = self._run_command("activate", pool, contribution_id, weight=weight, wait=wait)
+        return Activation.from_json(result)
+
+    def deactivate(
+        self, pool: str, contribution_id: str, *, wait: WaitScope | None = None
+    ) -> Activation:
+        """Take a contribution out of the model, and keep it until it is retracted."""
+        result = self._run_command("deactivate", pool, contribution_id, wait=wait)
+        return Activation.from_json(result)
+
+    def rollback(self, pool: str, version: str, *, wait: WaitScope | None = None) -> Rollback:
+        """Make the live set that of `version`: a digest, pin or channel. Needs the admin role."""
+        return Rollback.from_json(self._run_command("rollback", pool, version, wait=wait))
 
     def pull(
         self,

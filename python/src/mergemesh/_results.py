@@ -1,7 +1,9 @@
 from collections.abc import Mapping
 from dataclasses import dataclass, fields
 from pathlib import Path
-from typing import Any, Literal, Self
+from typing import Any, Literal, Self, TypeAlias
+
+ContributionState: TypeAlias = Literal["pending", "live", "inactive", "replaced", "retracted"]
 
 
 @dataclass(frozen=True)
@@ -44,6 +46,8 @@ class PoolInfo(_Result):
     recipe: dict[str, Any]
     live_count: int
     pending_count: int
+    inactive_count: int
+    replaced_count: int
     retracted_count: int
     conflicting_files: list[ConflictingFiles]
 
@@ -80,6 +84,10 @@ class PushResult(_Result):
     contribution_id: str
     payload_hash: str
     revision: int
+    state: ContributionState
+    weight: float
+    slot: str | None
+    replaced: str | None
     duplicate: bool
     replicas: list[str]
     file_differences: list[FileDifference]
@@ -92,14 +100,40 @@ class PushResult(_Result):
 
 
 @dataclass(frozen=True)
+class Activation(_Result):
+    """A contribution after `activate` or `deactivate`."""
+
+    contribution_id: str
+    state: ContributionState
+    weight: float
+    slot: str | None
+    replaced: str | None
+    duplicate: bool
+    replicas: list[str]
+
+
+@dataclass(frozen=True)
+class Rollback(_Result):
+    set_digest: str
+    changed_count: int
+    concurrent_count: int
+    """The slots with later writes. If it is positive, the pool has another digest."""
+    duplicate: bool
+    replicas: list[str]
+
+
+@dataclass(frozen=True)
 class Contribution(_Result):
     contribution_id: str
     payload_hash: str
     revision: int
     team: str
+    owners: list[str]
+    pushed_at_ms: int
+    slot: str | None
     weight: float
     label: str
-    state: Literal["pending", "live", "retracted"]
+    state: ContributionState
     conflict: bool
 
 
