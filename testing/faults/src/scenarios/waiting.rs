@@ -74,12 +74,12 @@ pub async fn read_own_writes(context: &Context) -> Result<()> {
     Ok(())
 }
 
-/// Runs `push --replaces old_id`, and returns the new contribution id.
+/// Runs `push --replaces old_id --wait fleet`, and returns the new contribution id.
 async fn replace_delta(context: &Context, node: usize, old_id: &str, value: f32) -> Result<String> {
     let path = context.get_cluster().get_directory().join("replacement.safetensors");
     fs::write(&path, encode_constant_tensor(value))?;
     let (url, token) = (&context.get_client().fleet.nodes[node].url, context.create_token()?.0);
-    let arguments = ["push", "side", "--force", "--url", url, "--replaces", old_id];
+    let arguments = ["push", "side", "--force", "--url", url, "--replaces", old_id, "--wait=fleet"];
     let mut command = context.build_product_command(&arguments);
     command.arg(path).env("MERGEMESH_TOKEN", token);
     let output = tokio::task::spawn_blocking(move || run_command(&mut command)).await??;
@@ -89,7 +89,7 @@ async fn replace_delta(context: &Context, node: usize, old_id: &str, value: f32)
 }
 
 /// `push --replaces` replaces a pool's only delta while a node is paused for 1 to 2 s, which is too
-/// short to be marked down. No node may publish an empty version in between.
+/// short to be marked down. Each node publishes one version for it, with one delta.
 pub async fn replace_without_gap(context: &Context) -> Result<()> {
     let nodes = context.list_nodes();
     context.create_sum_pool(0, "side", 0.0).await?;
@@ -125,7 +125,7 @@ pub async fn replace_without_gap(context: &Context) -> Result<()> {
             .filter(|version| version["sequence"].as_u64() > Some(first_sequence))
             .filter_map(|version| version["contribution_count"].as_u64())
             .collect();
-        context.require(counts.len() >= usize::from(last_value) && !counts.contains(&0), || {
+        context.require(counts == vec![1; usize::from(last_value) - 1], || {
             format!("node {node} published versions with the contribution counts {counts:?}")
         });
     }
