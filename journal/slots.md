@@ -46,3 +46,8 @@ The overrides are not stored. After a start, a missing head is awaited like any 
 
 Each check of the retained blobs visited all of them, and every new one triggered a check. That was harmless for deleted pools, but 50
 replacements a minute retain 72,000 blobs. They are now indexed by expiry and by eviction order, and a check visits only candidates.
+
+## Limits of the promises
+
+Promises 2 and 45 gain the eviction of replaced payloads. Before, `--replaces` retracted them, so they were lost at once. Promise 29 loses
+its limit to reachable nodes. Promise 8 gains a limit for the new requests without a head, which the design allows.
