@@ -2,7 +2,7 @@ use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::NodeIdentity;
+use crate::{ChannelWarning, NodeIdentity};
 
 /// The fleet as one node sees it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -14,6 +14,8 @@ pub struct FleetStatus {
     /// Ordered by region and address.
     pub nodes: Vec<FleetNode>,
     pub pools: Vec<FleetPool>,
+    #[serde(default)]
+    pub channel_warnings: Vec<ChannelWarning>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, strum::Display)]

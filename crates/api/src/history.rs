@@ -42,7 +42,7 @@ pub struct VersionEntry {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct DiffParameters {
-    /// `latest`, a set digest or a pin's name.
+    /// `latest`, a set digest, a pin or a channel.
     pub from: String,
     /// Default `latest`.
     pub to: Option<String>,

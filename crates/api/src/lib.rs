@@ -1,6 +1,7 @@
 //! Requests, responses and errors of the HTTP API, shared by the node, the server and the client.
 
 mod base;
+mod channel;
 mod contribution;
 mod error;
 mod fleet;
@@ -19,6 +20,9 @@ pub use base::{
     BaseSample, FileEntry, FileList, FilesStored, MAX_ARCHIVE_SIZE, MAX_FILE_COUNT,
     MODEL_FILE_NAME, TensorSample, is_valid_directory, validate_file_name,
 };
+pub use channel::{
+    ChannelEntry, ChannelList, ChannelWarning, EventParameters, PromoteParameters, PromoteResponse,
+};
 pub use contribution::{
     ContributionEntry, ContributionPage, ContributionState, DEFAULT_PAGE_LIMIT, MAX_PAGE_LIMIT,
     PageParameters, PushParameters, PushResponse, RetractResponse, Revision,
@@ -30,9 +34,9 @@ pub use fleet::{
 };
 pub use history::{DiffParameters, LogParameters, VersionDiff, VersionEntry, VersionPage};
 pub use name::{
-    MAX_LABEL_LENGTH, MAX_NAME_LENGTH, PoolAddress, parse_hash, quote_text, validate_label,
-    validate_pin_name, validate_pool_name, validate_region_name, validate_slot_name,
-    validate_team_name,
+    MAX_LABEL_LENGTH, MAX_NAME_LENGTH, PoolAddress, parse_hash, quote_text, validate_channel_name,
+    validate_label, validate_pin_name, validate_pool_name, validate_region_name,
+    validate_slot_name, validate_team_name,
 };
 pub use pin::{
     PinCreated, PinDeleted, PinEntry, PinList, PinParameters, PinState, UnpinParameters,

@@ -43,12 +43,20 @@ pub fn validate_pool_name(name: &str) -> Result<(), ApiError> {
 }
 
 /// Also excludes the texts that select a version otherwise. `main` is `latest` in the Hub protocol.
-pub fn validate_pin_name(name: &str) -> Result<(), ApiError> {
+fn validate_version_name(kind: &str, name: &str) -> Result<(), ApiError> {
     if matches!(name, "latest" | "main") || name.parse::<Hash>().is_ok() {
-        let message = format!("pin name must not be latest, main or a set digest, got {name:?}");
+        let message = format!("{kind} name must not be latest, main or a set digest, got {name:?}");
         return Err(create_parameter_error(message));
     }
-    validate_name("pin", name)
+    validate_name(kind, name)
+}
+
+pub fn validate_pin_name(name: &str) -> Result<(), ApiError> {
+    validate_version_name("pin", name)
+}
+
+pub fn validate_channel_name(name: &str) -> Result<(), ApiError> {
+    validate_version_name("channel", name)
 }
 
 pub fn validate_slot_name(name: &str) -> Result<(), ApiError> {

@@ -6,7 +6,7 @@ use utoipa::{IntoParams, ToSchema};
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct PinParameters {
-    /// `latest` (default), a set digest or another pin's name. Only a digest is safe to retry.
+    /// `latest` (default), a set digest, another pin or a channel. Only a digest is safe to retry.
     pub version: Option<String>,
     /// To pin an unpinned name and digest again: the unpinned revision plus 1. Default 0.
     pub revision: Option<u32>,
@@ -61,7 +61,7 @@ pub struct PinEntry {
     pub team: String,
     pub pinned_at_ms: u64,
     pub state: PinState,
-    /// True if another version was pinned concurrently under this name.
+    /// True if another version was pinned concurrently under this name, or a channel has it.
     pub conflict: bool,
 }
 

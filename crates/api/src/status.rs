@@ -2,6 +2,8 @@ use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::ChannelWarning;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NodeStatus {
     #[schema(value_type = String)]
@@ -17,6 +19,8 @@ pub struct NodeStatus {
     pub record_root: Hash,
     pub bytes_sent: ByteCounts,
     pub bytes_received: ByteCounts,
+    #[serde(default)]
+    pub channel_warnings: Vec<ChannelWarning>,
 }
 
 /// Traffic between nodes, framing included.

@@ -4,6 +4,7 @@
 //! and downloads are streamed. A download resumes, and is verified before it replaces the output file.
 
 mod base;
+mod channels;
 mod download;
 mod endpoint;
 mod error;

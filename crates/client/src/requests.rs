@@ -5,10 +5,10 @@ use std::path::Path;
 use futures::{StreamExt, TryStreamExt, future::ready, stream::BoxStream};
 use mergemesh_api::{
     ContributionEntry, ContributionPage, ContributionState, DeleteParameters, ErrorCode,
-    MAX_PAGE_LIMIT, Manifest, NodeStatus, PageParameters, PoolAddress, PoolCreated, PoolDeleted,
-    PoolList, PoolListParameters, PoolParameters, PoolRestored, PoolSummary, PushParameters,
-    PushResponse, RestoreParameters, RetractResponse, Revision, VersionEvent, VersionInfo,
-    VersionParameters, validate_pool_name,
+    EventParameters, MAX_PAGE_LIMIT, Manifest, NodeStatus, PageParameters, PoolAddress,
+    PoolCreated, PoolDeleted, PoolList, PoolListParameters, PoolParameters, PoolRestored,
+    PoolSummary, PushParameters, PushResponse, RestoreParameters, RetractResponse, Revision,
+    VersionEvent, VersionInfo, VersionParameters, validate_pool_name,
 };
 use mergemesh_types::{Hash, derive_contribution_id};
 use reqwest::Method;
@@ -198,11 +198,12 @@ impl Client {
     pub async fn subscribe_events(
         &self,
         pool: &PoolAddress,
+        parameters: &EventParameters,
     ) -> Result<BoxStream<'static, Result<VersionEvent, ClientError>>, ClientError> {
         let segments = ["pools", &pool.to_string(), "events"];
         let (endpoint, response) = self
             .run_with_failover(Operation::Read, |endpoint| {
-                let request = endpoint.build_request(Method::GET, &segments);
+                let request = endpoint.build_request(Method::GET, &segments).query(parameters);
                 async move { Ok((endpoint.clone(), endpoint.send_request(request).await?)) }
             })
             .await?;

@@ -11,7 +11,7 @@ use reqwest::Method;
 
 use crate::{Client, ClientError, failover::Operation};
 
-fn generate_request_id() -> Option<String> {
+pub(crate) fn generate_request_id() -> Option<String> {
     Some(format!("{:032x}", rand::random::<u128>()))
 }
 

@@ -208,7 +208,7 @@ async fn skips_keep_alives_in_the_event_stream() {
     let body = format!(":\n\ndata: {}\n\n:\n\n", serde_json::to_string(&event).unwrap());
     let server = start_server([body.into_response()]).await;
     let client = create_client(&[&server.url], Duration::ZERO);
-    let events = client.subscribe_events(&get_pool()).await.unwrap();
+    let events = client.subscribe_events(&get_pool(), &Default::default()).await.unwrap();
     assert_eq!(events.try_collect::<Vec<_>>().await.unwrap(), [event]);
 }
 

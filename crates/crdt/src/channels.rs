@@ -95,8 +95,13 @@ impl Channel {
         self.promotions.values()
     }
 
-    pub fn find_promotion(&self, write_id: Hash) -> Option<&(Record, Promotion)> {
-        self.iter_promotions().find(|(_, promotion)| promotion.write_id == write_id)
+    pub fn get_promotion(&self, id: &Hash) -> Option<&(Record, Promotion)> {
+        self.promotions.get(id)
+    }
+
+    pub fn find_promotion(&self, team: &str, write_id: Hash) -> Option<&(Record, Promotion)> {
+        self.iter_promotions()
+            .find(|(_, promotion)| promotion.write_id == write_id && promotion.team == team)
     }
 
     /// Iterates over the promotions that lost against a concurrent one, unless the head pins their

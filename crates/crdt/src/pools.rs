@@ -42,6 +42,8 @@ pub enum Change {
     /// The pool got its first record of an unknown kind.
     UpgradeRequired(Hash),
     Files(Hash),
+    /// One of the pool's channels got a promotion.
+    Channel(Hash),
     Contributions(Hash, ContributionChange),
     Pin {
         before: Option<[BlobRef; 2]>,
@@ -126,7 +128,11 @@ impl Pool {
                 self.contributions.apply_restriction(record, payload_hash, revision)
             }
             Operation::Revoke(_) => {}
-            Operation::Promote(promotion) => self.channels.apply_promotion(record, promotion),
+            Operation::Promote(promotion) => {
+                let pool_id = promotion.pool_id;
+                self.channels.apply_promotion(record, promotion);
+                return Some(Change::Channel(pool_id));
+            }
             Operation::SetFiles(files) => return self.apply_files(record, files),
             Operation::Pin(pin) => {
                 let key = (pin.name.clone(), pin.set_digest);

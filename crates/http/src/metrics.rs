@@ -135,8 +135,8 @@ impl Metrics {
     }
 
     /// Returns the request metrics and the node's current values as OpenMetrics text.
-    pub fn encode_text(&self, node: &Node) -> String {
-        let (status, internals) = (node.get_status(), node.get_metrics());
+    pub async fn encode_text(&self, node: &Node) -> String {
+        let (status, internals) = (node.get_status().await, node.get_metrics());
         let mut registry = Registry::with_prefix("mergemesh");
         registry.register_with_unit(
             "http_request_duration",
@@ -200,6 +200,13 @@ impl Metrics {
             ConstHistogram(counters.publish_latency),
         );
         register_pool_metrics(&mut registry, node);
+        let retractions = Family::<_, Gauge<u64, AtomicU64>>::default();
+        for warning in status.channel_warnings {
+            let labels = [("pool", warning.pool), ("channel", warning.channel)];
+            retractions.get_or_create(&labels).set(warning.retracted_count);
+        }
+        let help = "Contributions of a channel's version that were retracted after its promotion";
+        registry.register("channel_retractions", help, retractions);
         if let Some(root) = node.compute_settled_root() {
             let help =
                 "The first 12 hex digits of the root of the records older than 2 to 5 minutes";

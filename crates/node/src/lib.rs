@@ -33,7 +33,8 @@ pub use mergemesh_checkpoint::ModuleFile;
 pub use mergemesh_protocol::{Counters, LATENCY_BOUNDS, LatencyHistogram, NotReady, PoolProblem};
 pub use merger::MergeCounters;
 pub use service::{
-    Access, FleetAnswers, Node, NodeMetrics, NodeReport, OpenPoolFile, PoolReport, ServedReport,
+    Access, ChannelSubscription, FleetAnswers, Node, NodeMetrics, NodeReport, OpenPoolFile,
+    PoolReport, ServedReport,
 };
 pub use transport::bind_listener;
 pub use versions::{PublishedVersion, Subscription};

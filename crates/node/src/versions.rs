@@ -28,17 +28,25 @@ impl PublishedVersion {
     }
 
     pub(crate) fn create_event(&self, previous: &ContributionSet) -> VersionEvent {
-        let SetDifference { added, removed } = previous.compute_difference(&self.contributions);
-        let list_ids = |entries: &[Contribution], others: &ContributionSet| {
-            let ids = entries.iter().map(|entry| entry.contribution_id);
-            // An event does not list a changed weight.
-            ids.filter(|id| !others.contains_id(id)).collect()
-        };
-        let (added, removed) =
-            (list_ids(&added, previous), list_ids(&removed, &self.contributions));
-        let (set_digest, model_hash) = (self.set_digest, self.get_model_hash());
-        VersionEvent { set_digest, model_hash, sequence: self.sequence, added, removed }
+        let hashes = (self.set_digest, self.get_model_hash());
+        create_event(hashes, self.sequence, previous, &self.contributions)
     }
+}
+
+pub(crate) fn create_event(
+    (set_digest, model_hash): (Hash, Hash),
+    sequence: u64,
+    previous: &ContributionSet,
+    current: &ContributionSet,
+) -> VersionEvent {
+    let SetDifference { added, removed } = previous.compute_difference(current);
+    let list_ids = |entries: &[Contribution], others: &ContributionSet| {
+        let ids = entries.iter().map(|entry| entry.contribution_id);
+        // An event does not list a changed weight.
+        ids.filter(|id| !others.contains_id(id)).collect()
+    };
+    let (added, removed) = (list_ids(&added, previous), list_ids(&removed, current));
+    VersionEvent { set_digest, model_hash, sequence, added, removed }
 }
 
 /// The served version, then each later one.

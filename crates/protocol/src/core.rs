@@ -21,7 +21,7 @@ use crate::{
     blobs::{Blobs, Collector},
     context::Context,
     peers::Peers,
-    publish::Publishers,
+    publish::{Publishers, ServedChannels},
     query::Queries,
     records::{AntiEntropy, CatchUp, Records, RefreshPurpose, Refreshes},
     transfer::Transfers,
@@ -52,6 +52,7 @@ pub struct Core {
     coordinator: Coordinator,
     leases: Leases,
     publishers: Publishers,
+    channels: ServedChannels,
 }
 
 impl Core {
@@ -72,6 +73,7 @@ impl Core {
             coordinator: Coordinator::default(),
             leases: Leases::default(),
             publishers: Publishers::default(),
+            channels: ServedChannels::default(),
             peers,
         };
         core.records.restore_records(&restored.records);

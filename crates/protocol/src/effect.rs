@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use mergemesh_crdt::{PoolDefinition, Record};
+use mergemesh_crdt::{ChannelVersion, PoolDefinition, Record};
 use mergemesh_types::{BlobFile, ContributionSet, Hash};
 
 use crate::{LinkId, Member, Message, QueryId, QueryResult, RequestId, WriteAck, WriteError};
@@ -63,6 +63,12 @@ pub enum Effect {
     /// Stop serving the pool until the next `Publish`.
     Withdraw {
         pool_id: Hash,
+    },
+    /// Readers of the channel now get this version, whose files the node holds.
+    ServeChannel {
+        pool_id: Hash,
+        name: String,
+        version: ChannelVersion,
     },
     /// The pool was deleted: drop its versions and caches.
     RemovePool {

@@ -62,8 +62,9 @@ pub use self::{
         Summary,
     },
     write::{
-        BlobOwner, GONE_TIMEOUT, GoneBlobs, PinError, PoolError, Requester, SlotAck, SlotError,
-        SlotGuard, SlotPush, SlotTarget, WriteAck, WriteError, WriteRequest,
+        BlobOwner, ChannelError, GONE_TIMEOUT, GoneBlobs, PinError, PoolError, PromoteRequest,
+        Requester, SlotAck, SlotError, SlotGuard, SlotPush, SlotTarget, WriteAck, WriteError,
+        WriteRequest,
     },
 };
 

@@ -25,7 +25,9 @@ pub async fn show_fleet_status(client: &Client, output: Output) -> Result<()> {
         format_versions(&status),
         format_problems(&status),
     ];
-    output.print_result(&status, tables.join(&Vec::new()))
+    let mut rows = tables.join(&Vec::new());
+    rows.extend(status.channel_warnings.iter().map(|text| format_row![format!("Warning: {text}")]));
+    output.print_result(&status, rows)
 }
 
 fn get_lag_seconds(node: &FleetNode) -> f64 {

@@ -1,5 +1,6 @@
 //! The commands that call a node's HTTP API.
 
+mod channels;
 mod contributions;
 mod fleet;
 mod lockfile;
@@ -16,7 +17,7 @@ use std::{fs, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use mergemesh_api::{ApiError, ByteCounts, ErrorCode};
+use mergemesh_api::{ApiError, ByteCounts, ErrorCode, EventParameters};
 use mergemesh_client::{Client, ClientConfig};
 
 use crate::output::{Output, format_fields};
@@ -60,7 +61,16 @@ pub enum ClientCommand {
     /// Download and verify a pool's merged model
     Pull(pull::PullArguments),
     /// Print each version that is published, until interrupted
-    Watch { pool: String },
+    Watch {
+        pool: String,
+        /// Print the versions of this channel instead
+        #[arg(long, value_name = "NAME")]
+        channel: Option<String>,
+    },
+    /// Create a channel, or move it to another version in one step
+    Promote(channels::PromoteArguments),
+    /// List a pool's channels
+    Channels { pool: String },
     /// List a pool's contributions
     List { pool: String },
     #[command(flatten)]
@@ -89,7 +99,13 @@ pub async fn run_command(
         }
         ClientCommand::Slot(command) => slots::run_command(client, command, output).await,
         ClientCommand::Pull(arguments) => pull::pull_model(client, arguments, output).await,
-        ClientCommand::Watch { pool } => watch::watch_versions(client, &pool, output).await,
+        ClientCommand::Watch { pool, channel } => {
+            watch::watch_versions(client, &pool, EventParameters { channel }, output).await
+        }
+        ClientCommand::Promote(arguments) => {
+            channels::promote_version(client, arguments, output).await
+        }
+        ClientCommand::Channels { pool } => channels::list_channels(client, &pool, output).await,
         ClientCommand::List { pool } => {
             contributions::list_contributions(client, &pool, output).await
         }
@@ -118,7 +134,7 @@ async fn show_status(client: &Client, output: Output) -> Result<()> {
     let status = client.get_status().await?;
     let format_counts =
         |counts: ByteCounts| format!("{} control, {} payload", counts.control, counts.payload);
-    let rows = format_fields!(
+    let mut rows = format_fields!(
         "node id" => status.node_id,
         "region" => status.region,
         "ready" => status.ready,
@@ -128,5 +144,6 @@ async fn show_status(client: &Client, output: Output) -> Result<()> {
         "bytes sent" => format_counts(status.bytes_sent),
         "bytes received" => format_counts(status.bytes_received),
     );
+    rows.extend(status.channel_warnings.iter().flat_map(|text| format_fields!("warning" => text)));
     output.print_result(&status, rows)
 }

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use mergemesh_api::{
-    ApiError, ErrorCode, LogParameters, PinState, PoolAddress, PoolSummary, quote_text,
+    ApiError, ChannelEntry, ErrorCode, LogParameters, PinState, PoolAddress, PoolSummary,
+    quote_text,
 };
 use mergemesh_client::Client;
 use mergemesh_types::Hash;
@@ -56,7 +57,7 @@ pub async fn resolve_contribution(client: &Client, pool: &PoolAddress, text: &st
     Ok(find_unique_match("contribution id", text, ids, ErrorCode::NotObserved)?)
 }
 
-/// Expands a prefix of a digest that is pinned or in the node's history. A pin's name prevails.
+/// Expands a prefix of a digest that is pinned or in the node's history. A name prevails.
 pub async fn resolve_version(client: &Client, pool: &PoolAddress, text: String) -> Result<String> {
     if !(MIN_PREFIX_LENGTH..64).contains(&text.len())
         || !text.bytes().all(|byte| byte.is_ascii_hexdigit())
@@ -65,13 +66,16 @@ pub async fn resolve_version(client: &Client, pool: &PoolAddress, text: String) 
     }
     let mut pins = client.list_pins(pool).await?.pins;
     pins.retain(|pin| pin.state != PinState::Unpinned);
-    if pins.iter().any(|pin| pin.name == text) {
+    let channels = client.list_channels(pool).await?.channels;
+    if pins.iter().any(|pin| pin.name == text) || channels.iter().any(|entry| entry.name == text) {
         return Ok(text);
     }
     let parameters = LogParameters { prefix: Some(text.clone()), ..Default::default() };
     let versions = client.get_version_page(pool, &parameters).await?.versions;
     let published = versions.iter().map(|version| version.set_digest);
-    let digests: BTreeSet<_> = published.chain(pins.iter().map(|pin| pin.set_digest)).collect();
+    let digests: BTreeSet<_> = (published.chain(pins.iter().map(|pin| pin.set_digest)))
+        .chain(channels.iter().flat_map(ChannelEntry::iter_digests))
+        .collect();
     let kind = "set digest of this node";
     Ok(find_unique_match(kind, &text, digests.into_iter(), ErrorCode::VersionNotFound)?.to_string())
 }

@@ -23,7 +23,7 @@ pub enum VersionCommand {
     Pin {
         pool: String,
         name: String,
-        /// A set digest, a unique prefix of one, or another pin [default: latest]
+        /// A set digest, a unique prefix of one, another pin or a channel [default: latest]
         #[arg(long, value_name = "DIGEST")]
         version: Option<String>,
         /// Pin a name and version again after they were unpinned
@@ -53,7 +53,7 @@ pub enum VersionCommand {
     /// List the contributions by which two versions differ
     Diff {
         pool: String,
-        /// A set digest, a unique prefix of one, a pin or latest
+        /// A set digest, a unique prefix of one, a pin, a channel or latest
         from: String,
         #[arg(default_value = "latest")]
         to: String,
@@ -128,7 +128,7 @@ pub async fn run_command(client: &Client, command: VersionCommand, output: Outpu
     }
 }
 
-async fn resolve_digest(
+pub async fn resolve_digest(
     client: &Client,
     pool: &PoolAddress,
     version: Option<String>,

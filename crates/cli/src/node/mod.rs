@@ -98,7 +98,8 @@ async fn serve_node(
     let url = format!("{scheme}://{}", listener.local_addr()?);
 
     let node = Node::start(node_config).await?;
-    tracing::info!(node_id = %node.get_status().node_id, url, "serving the HTTP API");
+    let node_id = node.get_status().await.node_id;
+    tracing::info!(%node_id, url, "serving the HTTP API");
     serve_http(listener, node.clone(), http_config, shutdown).await;
     node.shutdown().await;
     tracing::info!("stopped");

@@ -1,6 +1,7 @@
 //! Tests of the `mergemesh` binary and its HTTP API, on real processes, sockets and disks.
 
 mod bad_input;
+mod channels;
 mod checkpoints;
 mod cluster;
 mod commands;

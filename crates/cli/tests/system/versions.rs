@@ -8,20 +8,20 @@ use serde_json::{Value, json};
 use crate::support::*;
 
 /// A version that every node serves, and the contribution that led to it.
-struct Version {
-    contribution_id: String,
-    set_digest: String,
-    model: Vec<u8>,
+pub struct Version {
+    pub contribution_id: String,
+    pub set_digest: String,
+    pub model: Vec<u8>,
 }
 
-fn download_model(cluster: &TestCluster, node_index: usize, version: &str) -> Vec<u8> {
+pub fn download_model(cluster: &TestCluster, node_index: usize, version: &str) -> Vec<u8> {
     let request_line = format!("GET /v1/pools/chat/model?version={version}");
     let response = cluster.build_request(node_index, &request_line).send().unwrap();
     assert_eq!(response.status(), 200, "{}", response.text().unwrap());
     response.bytes().unwrap().to_vec()
 }
 
-fn push_version(cluster: &TestCluster, value: f32) -> Version {
+pub fn push_version(cluster: &TestCluster, value: f32) -> Version {
     cluster.write_checkpoint("delta.safetensors", value);
     let pushed = cluster.run_json("push chat delta.safetensors --wait fleet");
     assert_eq!(pushed["wait"]["serving_count"], NODE_COUNT);

@@ -5,20 +5,20 @@ use axum::response::{
     sse::{Event, KeepAlive},
 };
 use futures::{StreamExt, stream};
-use mergemesh_api::VersionEvent;
+use mergemesh_api::{EventParameters, VersionEvent};
 
 use crate::{
     error::HttpResult,
-    extract::{EmptyQuery, PoolPath},
+    extract::{PoolPath, QueryParameters},
     state::RequestState,
 };
 
 /// Below the idle timeouts of clients and proxies.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Watch the published versions
+/// Watch the published versions, or a channel
 #[utoipa::path(
-    get, path = "/v1/pools/{pool}/events", params(PoolPath),
+    get, path = "/v1/pools/{pool}/events", params(PoolPath, EventParameters),
     responses((
         status = 200, description = "Server-sent events, each with this JSON as its data",
         body = VersionEvent, content_type = "text/event-stream",
@@ -27,13 +27,22 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(10);
 pub async fn stream_events(
     state: RequestState,
     PoolPath { pool }: PoolPath,
-    _: EmptyQuery,
+    QueryParameters(EventParameters { channel }): QueryParameters<EventParameters>,
 ) -> HttpResult<Response> {
     let permit = state.acquire_permit(&state.event_stream_limit)?;
-    let subscription = state.node.subscribe(&pool).await?;
-    let versions = stream::unfold(subscription, |mut subscription| async move {
-        Some((subscription.receive_event().await?, subscription))
-    });
+    let versions = match channel {
+        None => stream::unfold(state.node.subscribe(&pool).await?, |mut subscription| async move {
+            Some((subscription.receive_event().await?, subscription))
+        })
+        .boxed(),
+        Some(name) => {
+            let subscription = state.node.subscribe_channel(&pool, name).await?;
+            stream::unfold(subscription, |mut subscription| async move {
+                Some((subscription.receive_event().await?.into(), subscription))
+            })
+            .boxed()
+        }
+    };
     let events = versions.take_until(state.shutdown.clone().cancelled_owned()).map(move |event| {
         let _permit = &permit;
         Event::default().json_data(event)

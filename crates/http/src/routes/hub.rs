@@ -171,7 +171,7 @@ pub struct HubFile {
     oid: String,
 }
 
-/// Hub protocol: resolve `main`, a commit, a set digest or a pin to a commit
+/// Hub protocol: resolve `main`, a commit, a set digest, a pin or a channel to a commit
 #[utoipa::path(
     get, path = "/api/models/mergemesh/{pool}/revision/{revision}",
     params(("pool" = String, Path), ("revision" = String, Path)),

@@ -2,6 +2,7 @@
 //! operation. A handler without a role check requires `read`, which every token has.
 
 mod base;
+mod channels;
 mod contributions;
 mod events;
 mod fleet;
@@ -64,6 +65,8 @@ fn define_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(history::wait_for_write))
         .routes(routes!(pins::list_pins))
         .routes(routes!(pins::create_pin, pins::delete_pin))
+        .routes(routes!(channels::list_channels))
+        .routes(routes!(channels::promote_version, channels::get_channel))
         .routes(routes!(events::stream_events))
         .routes(routes!(revocations::revoke_tokens, revocations::list_revocations))
         .routes(routes!(fleet::get_fleet_status))

@@ -12,7 +12,7 @@ use crate::{
     get, path = "/v1/status", responses((status = 200, description = "The status", body = NodeStatus)),
 )]
 pub async fn get_status(State(state): SharedState, _: EmptyQuery) -> Json<NodeStatus> {
-    Json(state.node.get_status())
+    Json(state.node.get_status().await)
 }
 
 /// Check that the process is running
@@ -43,6 +43,6 @@ pub async fn get_readiness(State(state): SharedState) -> HttpResult<&'static str
     )),
 )]
 pub async fn get_metrics(State(state): SharedState) -> impl IntoResponse {
-    let text = state.metrics.encode_text(&state.node);
+    let text = state.metrics.encode_text(&state.node).await;
     ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
 }

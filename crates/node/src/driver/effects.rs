@@ -54,6 +54,7 @@ impl Driver {
                     self.publication.notify_waiters();
                 }
             }
+            Effect::ServeChannel { .. } => self.publication.notify_waiters(),
             Effect::Withdraw { pool_id } => {
                 state.pools.get_mut(&pool_id).into_iter().for_each(PoolVersions::withdraw_version);
                 archive.evict_pool(pool_id);

@@ -77,7 +77,7 @@ impl Driver {
         self.lock_state().revocation_count.subscribe()
     }
 
-    /// Completes at the first publication of any pool after this call.
+    /// Completes at the first publication of any pool or channel after this call.
     pub fn wait_for_publication(&self) -> Notified<'_> {
         self.publication.notified()
     }

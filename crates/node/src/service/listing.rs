@@ -127,7 +127,8 @@ fn get_pool<'a>(core: &'a Core, address: &PoolAddress) -> Result<(Hash, &'a Pool
 }
 
 impl Node {
-    pub fn get_status(&self) -> NodeStatus {
+    pub async fn get_status(&self) -> NodeStatus {
+        let channel_warnings = self.list_channel_warnings().await;
         let (control, bulk) = (
             &self.0.components.transport.control_traffic,
             &self.0.components.transport.bulk_traffic,
@@ -141,6 +142,7 @@ impl Node {
             member_count: core.count_members() as u64,
             record_count: core.get_records().get_count() as u64,
             record_root: core.get_records().get_root(),
+            channel_warnings,
             bytes_sent: ByteCounts {
                 control: control.sent.load(Ordering::Relaxed),
                 payload: bulk.sent.load(Ordering::Relaxed) + remote_sent,

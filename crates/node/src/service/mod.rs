@@ -3,6 +3,7 @@
 mod base;
 mod blobs;
 mod bundle;
+mod channels;
 mod fleet;
 mod limits;
 mod listing;
@@ -12,6 +13,7 @@ mod node;
 mod pinned_payloads;
 mod pins;
 mod pools;
+mod promote;
 mod reads;
 mod resolve;
 mod revocations;
@@ -24,10 +26,11 @@ mod writes;
 use std::ops::Deref;
 
 pub use base::OpenPoolFile;
+pub use channels::ChannelSubscription;
 pub use fleet::{FleetAnswers, NodeReport, PoolReport, ServedReport};
 pub use listing::NodeMetrics;
 use mergemesh_api::{ApiError, ErrorCode, PoolAddress};
-use mergemesh_protocol::{Core, PinError, PoolError, SlotError, WriteError};
+use mergemesh_protocol::{ChannelError, Core, PinError, PoolError, SlotError, WriteError};
 use mergemesh_types::Hash;
 use monitoring::describe_pool_problems;
 pub use node::Node;
@@ -60,7 +63,9 @@ fn convert_write_error(error: WriteError) -> ApiError {
             ErrorCode::Forbidden
         }
         WriteError::Pin(PinError::NotObserved { .. }) => ErrorCode::VersionNotFound,
-        WriteError::Pin(_) => ErrorCode::Conflict,
+        WriteError::Channel(ChannelError::Forbidden { .. }) => ErrorCode::Forbidden,
+        WriteError::Channel(ChannelError::Retracted { .. }) => ErrorCode::Retracted,
+        WriteError::Pin(_) | WriteError::Channel(_) => ErrorCode::Conflict,
     };
     ApiError::new(code, error)
 }

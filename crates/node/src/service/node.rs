@@ -7,7 +7,7 @@ use mergemesh_protocol::Identity;
 use mergemesh_quota::Account;
 use mergemesh_store::DataDirectory;
 
-use super::limits::ServiceLimits;
+use super::{channels::RetractionCache, limits::ServiceLimits};
 use crate::{
     config::NodeConfig,
     disk::open_disk,
@@ -21,6 +21,7 @@ pub(super) struct NodeContext {
     pub limits: ServiceLimits,
     pub driver: Arc<Driver>,
     pub components: Components,
+    pub channel_retractions: RetractionCache,
 }
 
 /// A handle to a running node, and the account that its use of the node's limits counts for.
@@ -54,7 +55,13 @@ impl Node {
         };
         let (driver, record_batches) = Driver::new(&config, &identity, disk, restored)?;
         let (limits, components) = (ServiceLimits::default(), driver.get_components().clone());
-        let context = Arc::new(NodeContext { identity, limits, driver, components });
+        let context = Arc::new(NodeContext {
+            identity,
+            limits,
+            driver,
+            components,
+            channel_retractions: RetractionCache::default(),
+        });
         let weak_context = Arc::downgrade(&context);
         context.driver.set_query_handler(Box::new(move |query_id, question| {
             if let Some(context) = weak_context.upgrade() {

@@ -6,21 +6,28 @@ use mergemesh_api::{
     ApiError, ErrorCode, PinCreated, PinDeleted, PinEntry, PinList, PinParameters, PinState,
     PoolAddress, Principal, UnpinParameters, VersionParameters, VersionSelector, validate_pin_name,
 };
-use mergemesh_crdt::{Pin, PinElement, PinSet};
+use mergemesh_crdt::{Pin, PinElement, PinSet, PinnedVersion};
 use mergemesh_protocol::{Core, WriteRequest};
 use mergemesh_store::TemporaryPath;
 use mergemesh_tensor::{ChunkSink, ChunkSource, chunk::hash_chunk};
 use mergemesh_types::{BlobFile, BlobRef, Contribution, Hash, count_chunks};
 use tokio::time::Instant;
 
-use super::{Access, upload::convert_disk_error, writes::wait_for_ack};
+use super::{Access, channels::find_channel, upload::convert_disk_error, writes::wait_for_ack};
 use crate::{
-    Node, OpenBlob, ResolvedVersion, VersionDescription, driver::StateCondition,
+    Node, OpenBlob, ResolvedVersion, VersionDescription,
+    driver::{StateCondition, WriteResult},
     threads::run_and_wait,
 };
 
 /// How long a read waits for a pin's file that this node is still fetching.
 const PIN_FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) type StagedBlob = (BlobFile, TemporaryPath);
+
+fn has_files(core: &Core, version: &PinnedVersion) -> bool {
+    version.get_blobs().iter().all(|blob| core.get_file(&blob.hash).is_some())
+}
 
 fn get_pins(core: &Core, pool_id: Hash) -> Option<&PinSet> {
     core.get_pools().get_pool(&pool_id).map(|pool| &pool.pins)
@@ -28,10 +35,9 @@ fn get_pins(core: &Core, pool_id: Hash) -> Option<&PinSet> {
 
 fn create_entry(core: &Core, pins: &PinSet, element: &PinElement) -> Option<PinEntry> {
     let (record, pin) = element.pin.as_ref()?;
-    let is_held = pin.get_blobs().iter().all(|blob| core.get_file(&blob.hash).is_some());
     let state = match element.get_live() {
         None => PinState::Unpinned,
-        Some(_) if is_held => PinState::Live,
+        Some(_) if has_files(core, &pin.get_version()) => PinState::Live,
         Some(_) => PinState::Pending,
     };
     let live_count = pins.iter_named(&pin.name).filter_map(PinElement::get_live).count();
@@ -43,16 +49,13 @@ fn create_entry(core: &Core, pins: &PinSet, element: &PinElement) -> Option<PinE
         team: pin.team.clone(),
         pinned_at_ms: record.get_timestamp_ms(),
         state,
-        conflict: state != PinState::Unpinned && live_count > 1,
+        conflict: state != PinState::Unpinned
+            && (live_count > 1 || find_channel(core, pin.pool_id, &pin.name).is_ok()),
     })
 }
 
 /// Copies `source` into the payload store, durably, since it may replace a replica's file.
-fn stage_blob(
-    node: &Node,
-    blob: BlobRef,
-    source: &dyn ChunkSource,
-) -> io::Result<(BlobFile, TemporaryPath)> {
+fn stage_blob(node: &Node, blob: BlobRef, source: &dyn ChunkSource) -> io::Result<StagedBlob> {
     let (upload, mut buffer) = (node.0.components.storage.create_upload(blob.size)?, Vec::new());
     for index in 0..count_chunks(blob.size) {
         let chunk = source.read_chunk(index, &mut buffer)?;
@@ -71,6 +74,45 @@ pub(super) fn read_contributions(manifest: &OpenBlob) -> io::Result<Vec<Contribu
 }
 
 impl Node {
+    /// Copies the version's manifest and model into the payload store.
+    pub(super) async fn stage_version(
+        &self,
+        ResolvedVersion { description, model }: ResolvedVersion,
+    ) -> Result<(PinnedVersion, Vec<StagedBlob>), ApiError> {
+        let node = self.clone();
+        let stage_files = move || {
+            let bytes =
+                postcard::to_stdvec(&description.contributions).map_err(io::Error::other)?;
+            let manifest = BlobRef { hash: Hash::hash_bytes(&bytes), size: bytes.len() as u64 };
+            let staged_model = stage_blob(&node, model.get_blob(), model.get_reader())
+                .inspect_err(|error| {
+                    if error.kind() == io::ErrorKind::InvalidData {
+                        model.report_read_error(&*node.0.driver, error);
+                    }
+                })?;
+            let version = PinnedVersion {
+                set_digest: description.set_digest,
+                model: model.get_blob(),
+                manifest,
+            };
+            Ok((version, vec![stage_blob(&node, manifest, &bytes)?, staged_model]))
+        };
+        run_and_wait(stage_files).await.map_err(convert_disk_error)
+    }
+
+    pub(super) fn start_staged_write(
+        &self,
+        uploads: Vec<StagedBlob>,
+        request: WriteRequest,
+    ) -> WriteResult {
+        let mut write = self.0.driver.prepare_write();
+        for (file, path) in uploads {
+            path.keep_file();
+            write.add_upload(file, true, None);
+        }
+        write.start_write(request, Duration::ZERO)
+    }
+
     pub async fn pin_version(
         &self,
         address: &PoolAddress,
@@ -82,39 +124,15 @@ impl Node {
         let selector = VersionSelector::parse(parameters.version.as_deref())?;
         let is_digest_explicit = matches!(selector, VersionSelector::Digest(_));
         let version = VersionParameters { version: parameters.version, ..Default::default() };
-        let ResolvedVersion { description, model } =
-            self.resolve_version(address, &version, Access::New).await?;
-        let VersionDescription { pool_id, set_digest, model_hash, contributions, .. } = description;
-        let node = self.clone();
-        let stage_files = move || {
-            let bytes = postcard::to_stdvec(&contributions).map_err(io::Error::other)?;
-            let manifest = BlobRef { hash: Hash::hash_bytes(&bytes), size: bytes.len() as u64 };
-            let staged_model = stage_blob(&node, model.get_blob(), model.get_reader())
-                .inspect_err(|error| {
-                    if error.kind() == io::ErrorKind::InvalidData {
-                        model.report_read_error(&*node.0.driver, error);
-                    }
-                })?;
-            Ok([stage_blob(&node, manifest, &bytes)?, staged_model])
-        };
-        let uploads = run_and_wait(stage_files).await.map_err(convert_disk_error)?;
-        let pin = Pin {
-            pool_id,
-            name: name.to_owned(),
-            set_digest,
-            revision: parameters.revision.unwrap_or(0),
-            manifest: uploads[0].0.blob,
-            model: uploads[1].0.blob,
-            team: principal.team.clone(),
-        };
-        let result = {
-            let mut write = self.0.driver.prepare_write();
-            for (file, path) in uploads {
-                path.keep_file();
-                write.add_upload(file, true, None);
-            }
-            write.start_write(WriteRequest::Pin { pin, is_digest_explicit }, Duration::ZERO)
-        };
+        let resolved = self.resolve_version(address, &version, Access::New).await?;
+        let VersionDescription { pool_id, model_hash, .. } = resolved.description;
+        let (PinnedVersion { set_digest, model, manifest }, uploads) =
+            self.stage_version(resolved).await?;
+        let (revision, team) = (parameters.revision.unwrap_or(0), principal.team.clone());
+        let pin =
+            Pin { pool_id, name: name.to_owned(), set_digest, revision, manifest, model, team };
+        let result =
+            self.start_staged_write(uploads, WriteRequest::Pin { pin, is_digest_explicit });
         let ack = wait_for_ack(result).await?;
         Ok(PinCreated {
             name: name.to_owned(),
@@ -149,19 +167,19 @@ impl Node {
         Ok(PinList { pins: entries.collect() })
     }
 
-    pub(super) async fn resolve_pin_name(
-        &self,
-        pool_id: Hash,
-        name: &str,
-    ) -> Result<Hash, ApiError> {
-        self.look_up_with_refresh(|core| {
+    /// A channel prevails over a pin that got its name concurrently, since it must always resolve.
+    pub(super) async fn resolve_name(&self, pool_id: Hash, name: &str) -> Result<Hash, ApiError> {
+        let pinned_digest = self.look_up_with_refresh(|core| {
+            if let Ok(channel) = find_channel(core, pool_id, name) {
+                return Ok(channel.get_head().1.current.version.set_digest);
+            }
             let elements = get_pins(core, pool_id).into_iter().flat_map(|pins| pins.iter_named(name));
             let digests: Vec<_> =
                 elements.filter_map(PinElement::get_live).map(|pin| pin.set_digest).collect();
             match digests[..] {
                 [set_digest] => Ok(set_digest),
                 [] => {
-                    let message = format!("the pool has no pin named {name}");
+                    let message = format!("the pool has no pin named {name}, and no such channel");
                     Err(ApiError::new(ErrorCode::VersionNotFound, message))
                 }
                 _ => {
@@ -174,12 +192,19 @@ impl Node {
                 }
             }
         })
-        .await
+        .await?;
+        Ok(self.resolve_channel(pool_id, name).await.unwrap_or(pinned_digest))
     }
 
-    pub(super) fn find_pin(&self, pool_id: Hash, set_digest: Hash) -> Option<Pin> {
+    /// Returns the version if a pin or a channel has it.
+    pub(super) fn find_pin(&self, pool_id: Hash, set_digest: Hash) -> Option<PinnedVersion> {
         let core = &self.read_state().core;
-        get_pins(core, pool_id)?.iter_live().find(|pin| pin.set_digest == set_digest).cloned()
+        core.iter_pinned_versions(&pool_id).find(|version| version.set_digest == set_digest)
+    }
+
+    pub(super) fn find_held_pin(&self, pool_id: Hash, set_digest: Hash) -> Option<PinnedVersion> {
+        self.find_pin(pool_id, set_digest)
+            .filter(|version| has_files(&self.read_state().core, version))
     }
 
     /// The client may have just pinned the version through another node.
@@ -187,7 +212,7 @@ impl Node {
         &self,
         pool_id: Hash,
         set_digest: Hash,
-    ) -> Option<Pin> {
+    ) -> Option<PinnedVersion> {
         if self.find_pin(pool_id, set_digest).is_none() {
             self.0.driver.refresh_records().await;
         }
@@ -196,7 +221,7 @@ impl Node {
 
     pub(super) async fn wait_for_pinned_blob(
         &self,
-        pin: &Pin,
+        pin: &PinnedVersion,
         hash: Hash,
     ) -> Result<OpenBlob, ApiError> {
         let deadline = Instant::now() + PIN_FETCH_TIMEOUT;
@@ -205,7 +230,8 @@ impl Node {
                 return Ok(blob);
             }
         }
-        let message = format!("this node is still fetching the files of pin {}", pin.name);
+        let message =
+            format!("this node is still fetching the files of pinned version {}", pin.set_digest);
         Err(ApiError::new(ErrorCode::CatchingUp, message))
     }
 
@@ -243,7 +269,7 @@ impl Node {
         };
         self.wait_for_pinned_blob(&pin, pin.manifest.hash).await?;
         let description = self.read_pinned_description(pool_id, set_digest).await;
-        let message = format!("this node is repairing the manifest of pin {}", pin.name);
+        let message = format!("this node is repairing the manifest of pinned version {set_digest}");
         description.map(Some).ok_or_else(|| ApiError::new(ErrorCode::CatchingUp, message))
     }
 }

@@ -89,7 +89,7 @@ impl Node {
                 return Ok(Target::Digest { pool_id, set_digest });
             }
             VersionSelector::Name(name) => {
-                let set_digest = self.resolve_pin_name(pool_id, name).await?;
+                let set_digest = self.resolve_name(pool_id, name).await?;
                 return Ok(Target::Digest { pool_id, set_digest });
             }
         };
@@ -121,13 +121,27 @@ impl Node {
         parameters: &VersionParameters,
         access: Access,
     ) -> Result<ResolvedVersion, ApiError> {
-        match self.find_target(address, parameters).await? {
-            Target::Latest(version) => {
-                self.0.components.archive.cache_version(&version.description, Some(&version.model));
-                Ok(version)
-            }
-            Target::Digest { pool_id, set_digest } => {
+        let mut target = self.find_target(address, parameters).await?;
+        loop {
+            let (pool_id, set_digest) = match target {
+                Target::Latest(version) => {
+                    let archive = &self.0.components.archive;
+                    archive.cache_version(&version.description, Some(&version.model));
+                    return Ok(version);
+                }
+                Target::Digest { pool_id, set_digest } => (pool_id, set_digest),
+            };
+            let resolve = async || {
                 self.resolve_digest(self.describe_digest(pool_id, set_digest).await?, access).await
+            };
+            let error = match resolve().await {
+                Err(error) => error,
+                result => return result,
+            };
+            // A channel may have moved on, and unpinned the version, during the request.
+            target = self.find_target(address, parameters).await?;
+            if matches!(target, Target::Digest { set_digest: other, .. } if other == set_digest) {
+                return Err(error);
             }
         }
     }
@@ -211,7 +225,8 @@ impl Node {
         access: Access,
     ) -> Result<ResolvedVersion, ApiError> {
         let VersionDescription { pool_id, set_digest, .. } = description;
-        let is_pinned = self.find_pin(pool_id, set_digest).is_some();
+        // While the node fetches a pin's files, it serves the version as it did before the pin.
+        let is_pinned = self.find_held_pin(pool_id, set_digest).is_some();
         let is_withdrawn = self.is_pool_withdrawn(pool_id);
         let is_complete = description.retracted.is_empty();
         let served = self.find_served(pool_id, set_digest).map(|version| version.model);
@@ -227,12 +242,13 @@ impl Node {
                 self.0.components.archive.cache_version(&description, Some(&model));
             }
             return Ok(ResolvedVersion { description, model });
-        } else if is_withdrawn && !is_pinned {
+        } else if is_withdrawn && self.find_pin(pool_id, set_digest).is_none() {
             return Err(describe_withdrawal());
-        } else if is_complete && !is_pinned {
+        } else if is_complete && !is_pinned && !is_withdrawn {
             let result = self.derive_model(&description, Some(description.model_hash)).await;
             description.retracted = self.list_retracted(&description).await;
-            if description.retracted.is_empty() {
+            let has_alternative = result.is_err() && self.find_pin(pool_id, set_digest).is_some();
+            if description.retracted.is_empty() && !has_alternative {
                 return Ok(ResolvedVersion { description, model: result? });
             }
         }

@@ -18,7 +18,7 @@ use crate::context::Context;
 
 /// What uses a blob apart from the records.
 pub(crate) trait BlobUsers {
-    /// Returns whether a write, an offer or a publisher that is fetching it protects the blob.
+    /// Returns whether a write, an offer, a served channel or a fetching publisher protects the blob.
     fn is_reserved(&self, hash: &Hash) -> bool;
     fn is_needed_by_merge(&self, hash: &Hash) -> bool;
     /// Returns whether a published version, or the next one, has the payload.

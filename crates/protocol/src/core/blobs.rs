@@ -51,6 +51,8 @@ impl Core {
         self.blobs.hold_file(context, file, is_durable, self.transfers.get_partial_file(&hash));
         self.transfers.finish_transfer(context, transfer_view!(self), file);
         self.publishers.handle_blob_held(self.context.now, publish_view!(self), hash);
+        let (pools, is_held) = (self.records.get_pools(), |hash: &Hash| self.blobs.is_held(hash));
+        self.channels.handle_blob_held(&mut self.context, pools, &hash, is_held);
         self.advance_blob_leases(&hash);
     }
 
@@ -59,6 +61,7 @@ impl Core {
         if self.blobs.demote_file(file) {
             self.transfers.start_repair(self.context.now, file);
             self.publishers.handle_blob_lost(self.records.get_pools(), file.blob.hash);
+            self.channels.handle_blob_lost(&file.blob.hash);
             self.release_blobs([file.blob.hash]);
         }
     }

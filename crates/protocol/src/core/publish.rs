@@ -25,7 +25,20 @@ impl Core {
         ) {
             pool.iter_blobs().for_each(|blob| self.collector.end_retention(&blob.hash));
             self.transfers.fetch_pool_blobs(&self.context, transfer_view!(self), pool);
+            self.update_channels(pool_id);
         }
+    }
+
+    fn update_channels(&mut self, pool_id: Hash) {
+        let Some(pool) = self.records.get_pools().get_pool(&pool_id) else { return };
+        let is_held = |hash: &Hash| self.blobs.is_held(hash);
+        let (pinned, unpinned) =
+            self.channels.update_pool(&mut self.context, pool_id, pool, is_held);
+        for blob in pinned {
+            self.collector.end_retention(&blob.hash);
+            self.transfers.fetch_blob(&self.context, transfer_view!(self), blob);
+        }
+        self.release_blobs(unpinned);
     }
 
     pub(super) fn route_change(&mut self, change: Change) {
@@ -35,6 +48,7 @@ impl Core {
             // The purge of a deleted pool removes it again, which deletes its history.
             Change::PoolDeleted(pool_id) | Change::PoolPurged(pool_id) => {
                 self.publishers.remove_publisher(context, pool_id);
+                self.channels.remove_pool(&pool_id);
                 self.collector.schedule_review();
             }
             Change::BlobUse(_) => self.collector.schedule_review(),
@@ -44,6 +58,7 @@ impl Core {
                     self.transfers.fetch_pool_files(context, view, pool);
                 }
             }
+            Change::Channel(pool_id) => self.update_channels(pool_id),
             Change::Pin { before, after } => {
                 for blob in after.into_iter().flatten() {
                     self.transfers.fetch_blob(context, view, blob);

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use mergemesh_crdt::{AppliedWrite, Pools, Record, RecordSet, Revocations};
+use mergemesh_crdt::{
+    AppliedWrite, ChannelVersion, PinnedVersion, Pools, Record, RecordSet, Revocations,
+};
 use mergemesh_types::{BlobFile, Hash};
 
 use super::Core;
@@ -113,6 +115,23 @@ impl Core {
         self.publishers.list_pool_problems(publish_view!(self), pool_id)
     }
 
+    /// Returns the newest version of the channel that this node has held since it caught up.
+    pub fn get_served_channel(&self, pool_id: &Hash, name: &str) -> Option<ChannelVersion> {
+        self.channels.get_version(pool_id, name)
+    }
+
+    /// Iterates over the versions that the records pin, and over those that a channel has moved on
+    /// from while this node still serves them.
+    pub fn iter_pinned_versions(
+        &self,
+        pool_id: &Hash,
+    ) -> impl Iterator<Item = PinnedVersion> + use<'_> {
+        let pinned =
+            self.get_pools().get_pool(pool_id).into_iter().flat_map(|pool| pool.iter_pinned());
+        (pinned.map(|(.., version)| version))
+            .chain(self.channels.iter_versions(pool_id).map(|served| served.version))
+    }
+
     /// Returns the pools that this node does not serve because its peers contradict its model.
     pub fn list_withdrawn_pools(&self) -> Vec<Hash> {
         self.publishers.list_outvoted_pools()
@@ -126,7 +145,7 @@ impl Core {
     }
 
     /// Returns how many of the pool's other files are being fetched: its base, its config and
-    /// tokenizer files, and the models and manifests of its pins.
+    /// tokenizer files, and the models and manifests of its pins and channels.
     pub fn count_missing_files(&self, pool_id: &Hash) -> usize {
         self.get_pools()
             .get_pool(pool_id)

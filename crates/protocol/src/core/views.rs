@@ -9,7 +9,7 @@ use mergemesh_types::{BlobRef, Hash};
 
 use crate::{
     blobs::BlobUsers,
-    publish::Publishers,
+    publish::{Publishers, ServedChannels},
     transfer::Transfers,
     write::{Coordinator, Leases},
 };
@@ -60,6 +60,7 @@ macro_rules! collector_view {
                 coordinator: &$core.coordinator,
                 leases: &$core.leases,
                 publishers: &$core.publishers,
+                channels: &$core.channels,
             },
         }
     };
@@ -78,12 +79,14 @@ pub(super) struct Users<'a> {
     pub coordinator: &'a Coordinator,
     pub leases: &'a Leases,
     pub publishers: &'a Publishers,
+    pub channels: &'a ServedChannels,
 }
 
 impl BlobUsers for Users<'_> {
     fn is_reserved(&self, hash: &Hash) -> bool {
         is_leased(self.coordinator, self.leases, hash)
             || self.transfers.is_offered(hash)
+            || self.channels.is_served(hash)
             || self.publishers.is_waiting_for_payload(self.pools, hash)
     }
 

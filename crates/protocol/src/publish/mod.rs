@@ -13,6 +13,7 @@
 //! pause until it arrives or is unavailable. A pool that cannot be merged at all is stopped. It is
 //! served until its version has a retracted contribution, and never affects another pool.
 
+mod channels;
 mod divergence;
 mod jobs;
 mod lag;
@@ -32,6 +33,7 @@ use std::{
 use mergemesh_crdt::{AppliedWrite, ContributionChange, OrSet, Pool, Pools, Record};
 use mergemesh_types::{Hash, derive_contribution_id};
 
+pub(crate) use self::channels::ServedChannels;
 use self::{publisher::Publisher, tuning::POOLS_PER_SUMMARY};
 use crate::{
     Effect, MergeFailure, MergeOutput, PoolProblem, blobs::Blobs, context::Context,
@@ -122,7 +124,7 @@ impl Publishers {
         let Some(pool) = view.pools.get_pool(pool_id) else { return Vec::new() };
         let is_in_pool = |hash: &Hash| {
             pool.contributions.is_required(hash)
-                || pool.pins.is_referenced(hash)
+                || pool.is_pinned(hash)
                 || pool.iter_files().any(|(_, files)| files.bundle.hash == *hash)
         };
         let payloads = view

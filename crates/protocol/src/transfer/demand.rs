@@ -1,6 +1,6 @@
 //! The blobs that every node fetches because a pool's records name them.
 
-use mergemesh_crdt::{BlobUse, Pin, Pool, Pools};
+use mergemesh_crdt::{BlobUse, Pool, Pools};
 use mergemesh_types::Hash;
 
 use super::{TransferView, Transfers};
@@ -12,7 +12,7 @@ impl Transfers {
         self.fetch_pool_files(context, view, pool);
         let base = pool.get_definition().map(|definition| definition.base);
         let payloads = pool.contributions.iter_required().map(|saved| saved.get_payload());
-        let pinned_blobs = pool.pins.iter_live().flat_map(Pin::get_blobs);
+        let pinned_blobs = pool.iter_pinned().flat_map(|(.., version)| version.get_blobs());
         for blob in base.into_iter().chain(payloads).chain(pinned_blobs) {
             self.fetch_blob(context, view, blob);
         }
@@ -44,7 +44,7 @@ impl Transfers {
         let is_pool_file = |hash: &Hash| {
             base == Some(*hash)
                 || pool.iter_files().any(|(_, files)| files.bundle.hash == *hash)
-                || pool.pins.is_referenced(hash)
+                || pool.is_pinned(hash)
         };
         self.iter_hashes().filter(is_pool_file).count()
     }

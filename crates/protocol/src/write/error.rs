@@ -2,9 +2,10 @@
 
 use std::fmt;
 
+use mergemesh_crdt::PinOwner;
 use mergemesh_types::{Hash, Weight};
 
-use super::tuning::{MAX_NAMED_OWNERS, MAX_PINS_PER_POOL};
+use super::tuning::{MAX_CHANNELS_PER_POOL, MAX_NAMED_OWNERS, MAX_PINS_PER_POOL};
 use crate::REPLICA_COUNT;
 
 /// Only `OutcomeUnknown` may have changed anything.
@@ -66,6 +67,8 @@ pub enum WriteError {
     Slot(#[from] SlotError),
     #[error(transparent)]
     Pin(#[from] PinError),
+    #[error(transparent)]
+    Channel(#[from] ChannelError),
 }
 
 impl WriteError {
@@ -120,6 +123,34 @@ pub enum PinError {
     NotObserved { name: String },
     #[error("the pool has {MAX_PINS_PER_POOL} pins, which is the limit; an admin must unpin one")]
     TooManyPins,
+    #[error("{name} is a channel, not a pin; `promote` moves it")]
+    ChannelConflict { name: String },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ChannelError {
+    #[error(
+        "channel {name} has moved since the request's head: it has version {current_digest} and head {head}"
+    )]
+    StaleHead { name: String, current_digest: Hash, head: Hash },
+    #[error("channel {name} has version {current_digest}, not the expected {expected_digest}")]
+    UnexpectedVersion { name: String, current_digest: Hash, expected_digest: Hash },
+    #[error(
+        "channel {name} had version {set_digest} before; to move it back, give head, request_id or expect, which a delayed retry lacks"
+    )]
+    HeadRequired { name: String, set_digest: Hash },
+    #[error("neither this node nor its peers have seen channel {name}")]
+    NotObserved { name: String },
+    #[error("channel {name} belongs to team {owner:?}; only that team or an admin may move it")]
+    Forbidden { name: String, owner: String },
+    #[error("{name} is a pin; choose another name for the channel, or have an admin unpin it")]
+    PinConflict { name: String },
+    #[error(
+        "version {set_digest} has retracted contribution {contribution_id}, so it cannot be promoted"
+    )]
+    Retracted { set_digest: Hash, contribution_id: Hash },
+    #[error("the pool has {MAX_CHANNELS_PER_POOL} channels, which is the limit")]
+    TooManyChannels,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -149,7 +180,17 @@ pub enum BlobOwner {
     Base,
     Files,
     Pin(String),
+    Channel(String),
     Contribution(Hash),
+}
+
+impl From<PinOwner<'_>> for BlobOwner {
+    fn from(owner: PinOwner) -> Self {
+        match owner {
+            PinOwner::Pin(name) => Self::Pin(name.to_owned()),
+            PinOwner::Channel(name) => Self::Channel(name.to_owned()),
+        }
+    }
 }
 
 impl fmt::Display for BlobOwner {
@@ -158,6 +199,7 @@ impl fmt::Display for BlobOwner {
             Self::Base => formatter.write_str("the base"),
             Self::Files => formatter.write_str("the config and tokenizer files"),
             Self::Pin(name) => write!(formatter, "pin {name}"),
+            Self::Channel(name) => write!(formatter, "a version of channel {name}"),
             Self::Contribution(id) => write!(formatter, "contribution {id}"),
         }
     }

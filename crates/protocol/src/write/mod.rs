@@ -24,8 +24,10 @@ pub(crate) use self::{
     replica::{CommitOutcome, LeaseKey, Leases},
 };
 pub use self::{
-    error::{BlobOwner, GoneBlobs, PinError, PoolError, SlotError, WriteError},
-    request::{Requester, SlotAck, SlotGuard, SlotPush, SlotTarget, WriteAck, WriteRequest},
+    error::{BlobOwner, ChannelError, GoneBlobs, PinError, PoolError, SlotError, WriteError},
+    request::{
+        PromoteRequest, Requester, SlotAck, SlotGuard, SlotPush, SlotTarget, WriteAck, WriteRequest,
+    },
     tuning::GONE_TIMEOUT,
 };
 use crate::{

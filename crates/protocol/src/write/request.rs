@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use mergemesh_crdt::{Membership, Pin, PoolFiles};
+use mergemesh_crdt::{Membership, Pin, PinnedVersion, PoolFiles};
 use mergemesh_types::{BlobRef, ContributionSet, Hash, Weight};
 use serde::Serialize;
 
@@ -127,6 +127,7 @@ pub enum WriteRequest {
         /// Whether the client named the digest, so that a retry means the same version.
         is_digest_explicit: bool,
     },
+    Promote(Box<PromoteRequest>),
     /// `None` selects every digest, or the latest revision, that this node has observed.
     Unpin {
         pool_id: Hash,
@@ -136,14 +137,45 @@ pub enum WriteRequest {
     },
 }
 
+#[derive(Clone, Debug)]
+pub struct PromoteRequest {
+    pub pool_id: Hash,
+    pub name: String,
+    pub version: PinnedVersion,
+    /// False if the version's files are pinned already, so that the fleet has them.
+    pub is_uploaded: bool,
+    /// The set of `version`.
+    pub contributions: ContributionSet,
+    pub expected_digest: Option<Hash>,
+    /// The files of previous versions that no node supplies.
+    pub skipped_blobs: BTreeSet<Hash>,
+    pub requester: Requester,
+    pub guard: SlotGuard,
+}
+
+impl PromoteRequest {
+    /// Returns whether the request has anything that tells it from a retry of an earlier one.
+    pub(super) fn is_guarded(&self) -> bool {
+        self.guard.head.or(self.guard.request_id).or(self.expected_digest).is_some()
+    }
+
+    /// Returns `None` if the attempts of the request cannot be recognized.
+    pub(super) fn compute_write_id(&self) -> Option<Hash> {
+        let derive_id = |head: Hash| Hash::hash_parts(&[&head.0, &self.version.set_digest.0]);
+        self.guard.request_id.or(self.guard.head.map(derive_id))
+    }
+}
+
 impl WriteRequest {
     pub(super) fn list_uploaded_blobs(&self) -> Vec<BlobRef> {
         match self {
             Self::CreatePool { base: blob, .. } | Self::Push { payload: blob, .. } => vec![*blob],
             Self::Pin { pin, .. } => pin.get_blobs().to_vec(),
             Self::SlotPush(push) => vec![push.payload],
+            Self::Promote(request) if request.is_uploaded => request.version.get_blobs().to_vec(),
             Self::SetFiles(files) => vec![files.bundle],
             Self::Revoke(_)
+            | Self::Promote(_)
             | Self::SoftDeletePool { .. }
             | Self::PurgePool { .. }
             | Self::RestorePool { .. }
@@ -169,6 +201,7 @@ impl WriteRequest {
                 | Self::Deactivate { guard: SlotGuard { head: None, .. }, .. }
                 | Self::Rollback { .. }
                 | Self::Pin { .. }
+                | Self::Promote(_)
                 | Self::Unpin { revision: None, .. }
                 | Self::SetFiles(_)
                 | Self::SoftDeletePool { .. }
@@ -181,9 +214,9 @@ impl WriteRequest {
 pub struct WriteAck {
     /// The distinct node ids that hold the write durably.
     pub replicas: [Hash; REPLICA_COUNT],
-    /// The id of the contribution that the write concerns, otherwise the pool id.
+    /// The id of the contribution that the write concerns, a promotion's head, otherwise the pool id.
     pub subject_id: Hash,
-    /// The revision of a push, otherwise 0.
+    /// The revision of a push, the sequence of a promotion, otherwise 0.
     pub revision: u32,
     /// Whether this node already knew of an equal write.
     pub is_duplicate: bool,

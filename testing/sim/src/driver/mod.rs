@@ -228,6 +228,7 @@ impl World {
             Effect::Merge(job) => self.start_merge(node, job),
             Effect::CancelMerge { pool_id } => self.cancel_merge(node, pool_id),
             Effect::Publish { pool_id } => self.publish_candidate(node, pool_id),
+            Effect::ServeChannel { .. } => {}
             Effect::Withdraw { pool_id } => self.withdraw_pool(node, pool_id),
             Effect::RemovePool { pool_id } => self.remove_pool(node, pool_id),
             Effect::AnswerQuery { query_id, question } => {

@@ -234,6 +234,7 @@ impl World {
         self.report.ack_count += 1;
         let subject = match write.attempt.request {
             WriteRequest::SlotPush(_)
+            | WriteRequest::Promote(_)
             | WriteRequest::Activate { .. }
             | WriteRequest::Deactivate { .. }
             | WriteRequest::Rollback { .. } => unreachable!("the workload writes to no slot"),

@@ -11,7 +11,7 @@ impl Node {
         let find_served_or_pinned = || {
             let state = self.read_state();
             let served = state.pools.get(&pool_id).and_then(|pool| pool.get_served());
-            let pinned = state.core.get_pools().get_pool(&pool_id)?.pins.iter_live();
+            let pinned = state.core.iter_pinned_versions(&pool_id);
             (served.map(|version| version.set_digest).into_iter())
                 .chain(pinned.map(|pin| pin.set_digest))
                 .find(|set_digest| set_digest.get_prefix() == prefix)

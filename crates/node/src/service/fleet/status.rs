@@ -3,8 +3,8 @@
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use mergemesh_api::{
-    ApiError, FleetNode, FleetPool, FleetStatus, FleetVersion, NodePoolStatus, NodeState,
-    RecentPush, TeamContributions, format_time, get_unix_time_ms,
+    ApiError, ChannelWarning, FleetNode, FleetPool, FleetStatus, FleetVersion, NodePoolStatus,
+    NodeState, RecentPush, TeamContributions, format_time, get_unix_time_ms,
 };
 use mergemesh_crdt::Status;
 use mergemesh_types::Hash;
@@ -82,10 +82,15 @@ fn list_nodes(fleet: FleetAnswers, pools: &[(Hash, FleetPool)]) -> Vec<FleetNode
 impl Node {
     pub async fn create_fleet_status(&self) -> Result<FleetStatus, ApiError> {
         let (fleet, node) = (self.query_fleet_status().await?, self.clone());
-        Ok(run_and_wait(move || node.summarize_fleet(fleet)).await)
+        let channel_warnings = self.list_channel_warnings().await;
+        Ok(run_and_wait(move || node.summarize_fleet(fleet, channel_warnings)).await)
     }
 
-    fn summarize_fleet(&self, fleet: FleetAnswers) -> FleetStatus {
+    fn summarize_fleet(
+        &self,
+        fleet: FleetAnswers,
+        channel_warnings: Vec<ChannelWarning>,
+    ) -> FleetStatus {
         let addresses = list_pool_addresses(&self.read_state().core);
         let summarize_pool = |(pool, pool_id)| {
             let reports = fleet.answers.iter().filter_map(|node| find_pool_report(node, &pool_id));
@@ -97,6 +102,7 @@ impl Node {
         FleetStatus {
             queried_at: format_time(get_unix_time_ms()),
             queried_by: self.0.identity.node_id,
+            channel_warnings,
             nodes: list_nodes(fleet, &pools),
             pools: pools.into_iter().map(|(_, pool)| pool).collect(),
         }

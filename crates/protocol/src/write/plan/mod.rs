@@ -2,6 +2,7 @@
 //!
 //! A plan is a pure function of the request, the records and the clock.
 
+mod channels;
 mod contributions;
 mod files;
 mod pins;
@@ -102,6 +103,7 @@ impl<'a> Planner<'a> {
             WriteRequest::Pin { pin, is_digest_explicit } => {
                 self.plan_pin(pin, *is_digest_explicit)?
             }
+            WriteRequest::Promote(request) => self.plan_promotion(request)?,
             WriteRequest::Unpin { pool_id, name, set_digest, revision } => {
                 self.plan_unpin(*pool_id, name, *set_digest, *revision)?
             }

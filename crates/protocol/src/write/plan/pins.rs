@@ -16,6 +16,10 @@ impl Planner<'_> {
         Ok((Plan { subject_id: *pool_id, ..plan }, &pool.pins))
     }
 
+    fn is_channel(&self, pool_id: &Hash, name: &str) -> bool {
+        self.pools.get_pool(pool_id).is_some_and(|pool| pool.channels.get_channel(name).is_some())
+    }
+
     pub(super) fn plan_pin(&self, pin: &Pin, is_digest_explicit: bool) -> Result<Plan, WriteError> {
         let (mut plan, pins) = self.plan_pin_write(&pin.pool_id)?;
         let (name, set_digest) = (pin.name.clone(), pin.set_digest);
@@ -28,6 +32,7 @@ impl Planner<'_> {
         let unpins = pins.iter_named(&name).filter_map(|element| element.unpin.as_ref());
         plan.records.extend(unpins.map(|(_, record)| record.clone()));
         let error = match (existing, live_pin_with_name) {
+            _ if self.is_channel(&pin.pool_id, &name) => PinError::ChannelConflict { name },
             _ if pin.revision > open_revision => PinError::NotObserved { name },
             // The blobs differ only if one node has computed a wrong model.
             (Some((record, other)), _) if other.get_blobs() == pin.get_blobs() => {
@@ -78,7 +83,9 @@ impl Planner<'_> {
             // A repin reads the next revision from the listing, which needs the pin.
             plan.records.push(pin_record.clone());
         }
-        if plan.records.len() == pool_record_count {
+        if plan.records.len() == pool_record_count && self.is_channel(&pool_id, name) {
+            return Err(PinError::ChannelConflict { name: name.to_owned() }.into());
+        } else if plan.records.len() == pool_record_count {
             return Err(PinError::NotObserved { name: name.to_owned() }.into());
         }
         Ok(plan)

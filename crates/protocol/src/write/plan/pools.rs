@@ -185,8 +185,8 @@ impl Planner<'_> {
         let is_duplicate = !pool.is_deleted();
         let mut plan = Plan { records, subject_id: pool_id, is_duplicate, ..Plan::default() };
         let bundles = pool.iter_files().map(|(_, files)| (files.bundle, BlobOwner::Files));
-        let pinned_blobs = (pool.pins.iter_live())
-            .flat_map(|pin| pin.get_blobs().map(|blob| (blob, BlobOwner::Pin(pin.name.clone()))));
+        let pinned_blobs = (pool.iter_pinned())
+            .flat_map(|(_, owner, version)| version.get_blobs().map(|blob| (blob, owner.into())));
         let payloads = pool.contributions.iter_required().map(|live| {
             (live.get_payload(), BlobOwner::Contribution(live.contribution.contribution_id))
         });

@@ -2,16 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use mergemesh_crdt::{Operation, Record};
-use mergemesh_types::{BlobRef, Hash, Weight};
+use mergemesh_crdt::{Channel, ChannelSet, Operation, PinnedVersion, Record};
+use mergemesh_types::{BlobRef, Contribution, Hash, Weight};
 
 use super::{Plan, Planner};
 use crate::{
     records::Records,
     test_support::create_records,
     write::{
-        error::WriteError,
-        request::{Requester, WriteRequest},
+        error::{ChannelError, WriteError},
+        request::{PromoteRequest, Requester, SlotGuard, WriteRequest},
     },
 };
 
@@ -165,4 +165,82 @@ fn every_write_to_a_pool_with_an_unknown_record_is_refused() {
     }
     let other = WriteRequest::CreatePool { name: "q".into(), recipe: vec![0], base: BLOB };
     assert!(node.plan_write(&other).is_ok());
+}
+
+/// Version `digest` has one file, whose hash has that byte, and no contribution.
+fn create_promotion(node: &Node, pool_id: Hash, digest: u8, team: &str) -> PromoteRequest {
+    let blob = BlobRef { hash: Hash([digest; 32]), size: 8 };
+    let channel = node.records.get_pools().get_pool(&pool_id).unwrap().channels.get_channel("c");
+    let head = Some(channel.map_or(ChannelSet::INITIAL_HEAD, Channel::get_head_id));
+    PromoteRequest {
+        pool_id,
+        name: "c".to_owned(),
+        version: PinnedVersion { set_digest: blob.hash, model: blob, manifest: blob },
+        is_uploaded: true,
+        contributions: Default::default(),
+        expected_digest: None,
+        skipped_blobs: BTreeSet::new(),
+        requester: create_requester(team),
+        guard: SlotGuard { head, request_id: Some(blob.hash) },
+    }
+}
+
+fn commit_promotion(node: &mut Node, pool_id: Hash, digest: u8) -> (WriteRequest, Vec<Record>) {
+    let request = WriteRequest::Promote(create_promotion(node, pool_id, digest, "serving").into());
+    (request.clone(), commit_write(node, request).1)
+}
+
+fn list_pinned_digests(node: &Node, pool_id: Hash) -> Vec<u8> {
+    let pinned = node.records.get_pools().get_pool(&pool_id).unwrap().iter_pinned();
+    pinned.map(|(.., version)| version.set_digest.0[0]).collect()
+}
+
+#[test]
+fn a_delayed_promotion_undoes_no_later_one_whatever_its_node_has_seen() {
+    let mut node = create_node(&[]);
+    let (pool_id, _) = create_pool(&mut node, 0);
+    let (_, stale_records) = commit_promotion(&mut node, pool_id, 2);
+    let (delayed, _) = commit_promotion(&mut node, pool_id, 3);
+    let (_, later_records) = commit_promotion(&mut node, pool_id, 4);
+    assert!(node.plan_write(&delayed).unwrap().is_duplicate);
+
+    let mut stale_node = Node { unix_ms: u64::MAX, ..create_node(&[&stale_records]) };
+    node.records.restore_records(&commit_write(&mut stale_node, delayed.clone()).1);
+    assert_eq!(list_pinned_digests(&node, pool_id), [4, 3, 2]);
+    let result = create_node(&[&later_records]).plan_write(&delayed);
+    assert!(matches!(result, Err(WriteError::Channel(ChannelError::StaleHead { .. }))));
+}
+
+#[test]
+fn a_replica_of_a_promotion_gets_every_version_that_the_channel_pins() {
+    let mut node = create_node(&[]);
+    let (pool_id, _) = create_pool(&mut node, 0);
+    (2..5).for_each(|digest| drop(commit_promotion(&mut node, pool_id, digest)));
+    let plan_promotion = |skipped_blobs| {
+        let request =
+            PromoteRequest { skipped_blobs, ..create_promotion(&node, pool_id, 5, "admin") };
+        node.plan_write(&WriteRequest::Promote(request.into())).unwrap()
+    };
+    let list_leased =
+        |plan: &Plan| BTreeSet::from_iter(plan.blobs.iter().map(|leased| leased.blob.hash.0[0]));
+    let plan = plan_promotion(BTreeSet::new());
+    assert_eq!(list_leased(&plan), [1, 3, 4, 5].into());
+    assert_eq!(list_pinned_digests(&create_node(&[&plan.records]), pool_id), [5, 4, 3]);
+    assert_eq!(list_leased(&plan_promotion([Hash([4; 32])].into())), [1, 3, 5].into());
+}
+
+#[test]
+fn refuses_a_promotion_once_a_contribution_of_its_version_is_retracted() {
+    let mut node = create_node(&[]);
+    let (pool_id, _) = create_pool(&mut node, 0);
+    let (contribution_id, _) = commit_write(&mut node, create_push(pool_id, 0, "vision"));
+    let entry = Contribution { contribution_id, payload_hash: BLOB.hash, weight: Weight::ONE };
+    let contributions = [entry].into_iter().collect();
+    let request =
+        PromoteRequest { contributions, ..create_promotion(&node, pool_id, 2, "serving") };
+    let request = WriteRequest::Promote(request.into());
+    assert!(node.plan_write(&request).is_ok());
+    commit_write(&mut node, create_retraction(pool_id, contribution_id, "vision"));
+    let expected = ChannelError::Retracted { set_digest: Hash([2; 32]), contribution_id };
+    assert_eq!(node.plan_write(&request).err(), Some(expected.into()));
 }

@@ -1,0 +1,86 @@
+//! `promote` and `channels`.
+
+use anyhow::Result;
+use clap::Args;
+use mergemesh_api::ChannelEntry;
+use mergemesh_client::Client;
+use mergemesh_types::Hash;
+use serde_json::json;
+
+use super::{
+    prefix::{resolve_generation, resolve_pool},
+    versions::{create_table, format_time, resolve_digest},
+};
+use crate::output::{Output, format_fields, join_values};
+
+#[derive(Args)]
+pub struct PromoteArguments {
+    pool: String,
+    /// The channel, which the first promotion creates
+    name: String,
+    /// A set digest, a unique prefix of one, a pin or a channel [default: latest]
+    #[arg(long, value_name = "VERSION")]
+    version: Option<String>,
+    /// Move the channel back to its previous version
+    #[arg(long, conflicts_with = "version")]
+    previous: bool,
+    /// Fail unless the channel has this version
+    #[arg(long, value_name = "VERSION")]
+    expect: Option<String>,
+}
+
+pub async fn promote_version(
+    client: &Client,
+    arguments: PromoteArguments,
+    output: Output,
+) -> Result<()> {
+    let PromoteArguments { pool, name, version, previous, expect } = arguments;
+    let pool = resolve_generation(client, &pool).await?;
+    let observed = client.find_channel(&pool, &name).await?;
+    let (mut set_digest, mut expected_digest) = (None, None);
+    if !previous {
+        set_digest = Some(resolve_digest(client, &pool, version).await?);
+    }
+    if expect.is_some() {
+        expected_digest = Some(resolve_digest(client, &pool, expect).await?);
+    }
+    let promoted = client
+        .promote_version(&pool, &name, observed.as_ref(), set_digest, expected_digest)
+        .await?;
+    let replaced = observed.map(|channel| channel.set_digest);
+    let mut rows = format_fields!(
+        "channel" => promoted.name,
+        "set digest" => promoted.set_digest,
+        "model hash" => promoted.model_hash,
+        "sequence" => promoted.sequence,
+        "replicas" => join_values(&promoted.replicas, " "),
+    );
+    rows.extend(replaced.iter().flat_map(|digest| format_fields!("moved from" => digest)));
+    let mut value = json!(promoted);
+    value["moved_from"] = json!(replaced);
+    output.print_result(&value, rows)
+}
+
+fn format_channel_row(channel: &ChannelEntry) -> Vec<String> {
+    let format_prefixes = |label: &str, hashes: &[Hash]| {
+        let prefixes = Vec::from_iter(hashes.iter().map(|hash| format!("{hash:.12}")));
+        (!prefixes.is_empty()).then(|| format!("{label}{}", prefixes.join(" ")))
+    };
+    let notes = [("retracted: ", &channel.retracted), ("conflict: ", &channel.conflicts)];
+    let notes = notes.iter().filter_map(|(label, hashes)| format_prefixes(label, hashes));
+    vec![
+        channel.name.clone(),
+        channel.state.to_string(),
+        channel.owner.clone(),
+        format_time(channel.promoted_at_ms),
+        channel.set_digest.to_string(),
+        format_prefixes("", &channel.previous).unwrap_or_default(),
+        notes.collect::<Vec<_>>().join("; "),
+    ]
+}
+
+pub async fn list_channels(client: &Client, pool: &str, output: Output) -> Result<()> {
+    let list = client.list_channels(&resolve_pool(client, pool).await?).await?;
+    let header = ["NAME", "STATE", "OWNER", "PROMOTED", "SET DIGEST", "PREVIOUS", "NOTES"];
+    output.print_result(&list, create_table(&header, list.channels.iter().map(format_channel_row)))
+}

@@ -1,0 +1,56 @@
+//! Channels.
+
+use mergemesh_api::{
+    ApiError, ChannelEntry, ChannelList, ErrorCode, PoolAddress, PromoteParameters,
+    PromoteResponse, validate_channel_name,
+};
+use mergemesh_types::Hash;
+use reqwest::Method;
+
+use crate::{Client, ClientError, failover::Operation, slots::generate_request_id};
+
+impl Client {
+    pub async fn list_channels(&self, pool: &PoolAddress) -> Result<ChannelList, ClientError> {
+        self.get_json(&["pools", &pool.to_string(), "channels"]).await
+    }
+
+    /// Returns `None` if the pool has no channel `name`.
+    pub async fn find_channel(
+        &self,
+        pool: &PoolAddress,
+        name: &str,
+    ) -> Result<Option<ChannelEntry>, ClientError> {
+        validate_channel_name(name)?;
+        match self.get_json(&["pools", &pool.to_string(), "channels", name]).await {
+            Err(error) if error.get_code() == Some(ErrorCode::VersionNotFound) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Moves the channel `name`, whose entry was `observed`, to `set_digest`, or with `None` to its
+    /// previous version. No attempt, however late it arrives, undoes a later move.
+    pub async fn promote_version(
+        &self,
+        pool: &PoolAddress,
+        name: &str,
+        observed: Option<&ChannelEntry>,
+        set_digest: Option<Hash>,
+        expect: Option<Hash>,
+    ) -> Result<PromoteResponse, ClientError> {
+        validate_channel_name(name)?;
+        let previous = observed.and_then(|channel| channel.previous.first().copied());
+        let set_digest = set_digest.or(previous).ok_or_else(|| {
+            let message = format!("channel {name} has no previous version");
+            ApiError::new(ErrorCode::VersionNotFound, message)
+        })?;
+        let parameters = PromoteParameters {
+            version: Some(set_digest.to_string()),
+            previous: false,
+            expect,
+            head: Some(observed.map(|channel| channel.head).unwrap_or_default()),
+            request_id: generate_request_id(),
+        };
+        let segments = ["pools", &pool.to_string(), "channels", name];
+        self.call_json(Operation::IdempotentWrite, Method::POST, &segments, &parameters, None).await
+    }
+}

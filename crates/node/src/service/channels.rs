@@ -1,0 +1,205 @@
+//! Lists, reads and follows channels.
+
+use std::{
+    collections::HashMap,
+    pin::pin,
+    sync::{Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
+
+use mergemesh_api::{
+    ApiError, ChannelEntry, ChannelList, ChannelWarning, ErrorCode, PinState, PoolAddress,
+    VersionEvent, validate_channel_name,
+};
+use mergemesh_crdt::{Channel, ChannelVersion};
+use mergemesh_protocol::Core;
+use mergemesh_types::{ContributionSet, Hash};
+use tokio::time::{Instant, timeout};
+
+use super::list_pool_addresses;
+use crate::{Node, driver::StateCondition, versions::create_event};
+
+/// How long a read waits for a channel's new version before it gets the old one. It covers the
+/// transfer of a typical model, so that a client usually reads its own promotion.
+const MOVE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A pool's deletion publishes nothing, which would wake a subscriber.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A set digest, and the pool's count of retractions.
+type RetractionKey = (Hash, usize);
+type RetractionEntries = HashMap<(Hash, String), (RetractionKey, Vec<Hash>)>;
+
+/// Each channel's retracted contributions, so that a scrape of the metrics reads no manifest.
+#[derive(Default)]
+pub(super) struct RetractionCache(Mutex<RetractionEntries>);
+
+impl RetractionCache {
+    fn lock_entries(&self) -> MutexGuard<'_, RetractionEntries> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// The version that this node serves for a channel, then each later one that it serves.
+pub struct ChannelSubscription {
+    node: Node,
+    pool_id: Hash,
+    name: String,
+    last: Option<(ChannelVersion, ContributionSet)>,
+}
+
+pub(super) fn find_channel<'a>(
+    core: &'a Core,
+    pool_id: Hash,
+    name: &str,
+) -> Result<&'a Channel, ApiError> {
+    let pool = core.get_pools().get_pool(&pool_id).filter(|pool| !pool.is_deleted());
+    pool.and_then(|pool| pool.channels.get_channel(name)).ok_or_else(|| {
+        ApiError::new(ErrorCode::VersionNotFound, format!("the pool has no channel named {name}"))
+    })
+}
+
+/// Returns the version that readers get: the current one, unless the node has only an older one.
+fn select_version(core: &Core, pool_id: Hash, name: &str) -> Option<ChannelVersion> {
+    let current = find_channel(core, pool_id, name).ok()?.get_head().1.current;
+    Some(core.get_served_channel(&pool_id, name).unwrap_or(current))
+}
+
+fn create_entry(core: &Core, pool_id: Hash, name: &str, channel: &Channel) -> ChannelEntry {
+    let (record, head) = channel.get_head();
+    let is_served = core.get_served_channel(&pool_id, name) == Some(head.current);
+    let conflicts = channel.iter_conflicts().map(|(_, loser)| loser.current.version.set_digest);
+    ChannelEntry {
+        name: name.to_owned(),
+        owner: head.owner.clone(),
+        team: head.team.clone(),
+        head: channel.get_head_id(),
+        sequence: head.current.sequence,
+        set_digest: head.current.version.set_digest,
+        model_hash: head.current.version.model.hash,
+        promoted_at_ms: record.get_timestamp_ms(),
+        state: if is_served { PinState::Live } else { PinState::Pending },
+        previous: head.iter_versions().skip(1).map(|pinned| pinned.version.set_digest).collect(),
+        conflicts: conflicts.collect(),
+        retracted: Vec::new(),
+    }
+}
+
+impl Node {
+    /// Returns `None` unless `name` is a channel.
+    pub(super) async fn resolve_channel(&self, pool_id: Hash, name: &str) -> Option<Hash> {
+        let current =
+            find_channel(&self.read_state().core, pool_id, name).ok()?.get_head().1.current;
+        let deadline = Instant::now() + MOVE_TIMEOUT;
+        for blob in current.version.get_blobs() {
+            let condition = StateCondition::BlobHeldOrStalled(blob.hash);
+            self.0.driver.wait_with_deadline(condition, deadline).await;
+        }
+        Some(select_version(&self.read_state().core, pool_id, name)?.version.set_digest)
+    }
+
+    /// Leaves `retracted` empty while this node lacks the version's manifest.
+    async fn add_retractions(&self, pool_id: Hash, entry: ChannelEntry) -> ChannelEntry {
+        let retraction_count = (self.read_state().core.get_pools().get_pool(&pool_id))
+            .map_or(0, |pool| pool.contributions.get_counts().retracted);
+        let (cache, name) = (&self.0.channel_retractions, (pool_id, entry.name.clone()));
+        let key = (entry.set_digest, retraction_count);
+        if let Some((_, ids)) = cache.lock_entries().get(&name).filter(|cached| cached.0 == key) {
+            return ChannelEntry { retracted: ids.clone(), ..entry };
+        }
+        let Some(description) = self.find_local_description(pool_id, entry.set_digest).await else {
+            return entry;
+        };
+        let retracted = self.list_retracted(&description).await;
+        cache.lock_entries().insert(name, (key, retracted.clone()));
+        ChannelEntry { retracted, ..entry }
+    }
+
+    async fn list_channel_entries(&self, pool_id: Hash) -> Vec<ChannelEntry> {
+        let entries: Vec<_> = {
+            let core = &self.read_state().core;
+            let pools = core.get_pools().get_pool(&pool_id).into_iter();
+            let channels = pools.flat_map(|pool| pool.channels.iter_channels());
+            channels.map(|(name, channel)| create_entry(core, pool_id, name, channel)).collect()
+        };
+        let mut channels = Vec::new();
+        for entry in entries {
+            channels.push(self.add_retractions(pool_id, entry).await);
+        }
+        channels
+    }
+
+    pub async fn list_channels(&self, address: &PoolAddress) -> Result<ChannelList, ApiError> {
+        let pool_id = self.resolve_pool(address).await?;
+        Ok(ChannelList { channels: self.list_channel_entries(pool_id).await })
+    }
+
+    /// Asks the peers first, since the client's next promotion names this head.
+    pub async fn get_channel(
+        &self,
+        address: &PoolAddress,
+        name: &str,
+    ) -> Result<ChannelEntry, ApiError> {
+        validate_channel_name(name)?;
+        let pool_id = self.resolve_pool(address).await?;
+        self.0.driver.refresh_records().await;
+        let entry = {
+            let core = &self.read_state().core;
+            create_entry(core, pool_id, name, find_channel(core, pool_id, name)?)
+        };
+        Ok(self.add_retractions(pool_id, entry).await)
+    }
+
+    pub async fn list_channel_warnings(&self) -> Vec<ChannelWarning> {
+        let addresses = list_pool_addresses(&self.read_state().core);
+        let mut warnings = Vec::new();
+        for (pool, pool_id) in addresses {
+            for entry in self.list_channel_entries(pool_id).await {
+                warnings.extend(entry.retracted.first().map(|&retracted_id| ChannelWarning {
+                    pool: pool.clone(),
+                    channel: entry.name,
+                    set_digest: entry.set_digest,
+                    retracted_id,
+                    retracted_count: entry.retracted.len() as u64,
+                }));
+            }
+        }
+        warnings
+    }
+
+    pub async fn subscribe_channel(
+        &self,
+        address: &PoolAddress,
+        name: String,
+    ) -> Result<ChannelSubscription, ApiError> {
+        validate_channel_name(&name)?;
+        let pool_id = self.resolve_pool(address).await?;
+        self.look_up_with_refresh(|core| find_channel(core, pool_id, &name).map(drop)).await?;
+        Ok(ChannelSubscription { node: self.clone(), pool_id, name, last: None })
+    }
+}
+
+impl ChannelSubscription {
+    /// Returns `None` once the pool is deleted. Moves that follow each other quickly give one event.
+    pub async fn receive_event(&mut self) -> Option<VersionEvent> {
+        let Self { node, pool_id, name, last } = self;
+        loop {
+            let publication = pin!(node.0.driver.wait_for_publication());
+            let selected = select_version(&node.read_state().core, *pool_id, name)?;
+            let set_digest = selected.version.set_digest;
+            if last.as_ref().is_none_or(|(reported, _)| *reported != selected)
+                && let Some(version) = node.find_local_description(*pool_id, set_digest).await
+            {
+                let previous = last.replace((selected, version.contributions.clone()));
+                let previous = previous.map(|(_, contributions)| contributions).unwrap_or_default();
+                let hashes = (set_digest, selected.version.model.hash);
+                return Some(create_event(
+                    hashes,
+                    selected.sequence,
+                    &previous,
+                    &version.contributions,
+                ));
+            }
+            let _ = timeout(RECHECK_INTERVAL, publication).await;
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Moves a channel.
+
+use std::collections::BTreeSet;
+
+use mergemesh_api::{
+    ApiError, ErrorCode, PoolAddress, Principal, PromoteParameters, PromoteResponse,
+    VersionParameters, VersionSelector, validate_channel_name,
+};
+use mergemesh_crdt::{Channel, PinnedVersion, Promotion, Record};
+use mergemesh_protocol::{ChannelError, PromoteRequest, WriteError, WriteRequest};
+use mergemesh_types::{ContributionSet, Hash};
+
+use super::{
+    Access,
+    channels::find_channel,
+    convert_write_error,
+    pins::StagedBlob,
+    slots::create_guard,
+    writes::{create_requester, wait_for_result},
+};
+use crate::Node;
+
+/// A version to promote, with the copies of its files unless they are pinned already.
+struct Candidate {
+    version: PinnedVersion,
+    contributions: ContributionSet,
+    uploads: Vec<StagedBlob>,
+}
+
+fn check_parameters(parameters: &PromoteParameters) -> Result<(), ApiError> {
+    let PromoteParameters { version, previous, expect, head, request_id } = parameters;
+    let message = match previous {
+        true if version.is_some() => "give version or previous, not both",
+        true if expect.is_none() && head.is_none() && request_id.is_none() => {
+            "previous needs head, request_id or expect, since a retry would move the channel again"
+        }
+        _ => return Ok(()),
+    };
+    Err(ApiError::new(ErrorCode::InvalidParameter, message))
+}
+
+/// Fails if a request id comes with another digest than in its first attempt.
+fn check_repetition(version: Option<&str>, promoted_digest: Hash) -> Result<(), ApiError> {
+    match VersionSelector::parse(version)? {
+        VersionSelector::Digest(set_digest) if set_digest != promoted_digest => {
+            let message = format!("request_id has already promoted version {promoted_digest}");
+            Err(ApiError::new(ErrorCode::Conflict, message))
+        }
+        _ => Ok(()),
+    }
+}
+
+impl Node {
+    fn find_promoted(
+        &self,
+        pool_id: Hash,
+        name: &str,
+        find: impl Fn(&Channel) -> Option<&(Record, Promotion)>,
+    ) -> Option<PinnedVersion> {
+        let core = &self.read_state().core;
+        Some(find(find_channel(core, pool_id, name).ok()?)?.1.current.version)
+    }
+
+    /// Returns the channel's head, and its previous version at that head.
+    fn find_previous(&self, pool_id: Hash, name: &str) -> Result<(Hash, Hash), ApiError> {
+        let core = &self.read_state().core;
+        let channel = find_channel(core, pool_id, name)?;
+        let previous = channel.get_head().1.previous.first().ok_or_else(|| {
+            let message = format!("channel {name} has no previous version");
+            ApiError::new(ErrorCode::VersionNotFound, message)
+        })?;
+        Ok((channel.get_head_id(), previous.version.set_digest))
+    }
+
+    async fn prepare_candidate(
+        &self,
+        address: &PoolAddress,
+        version: Option<String>,
+    ) -> Result<Candidate, ApiError> {
+        let parameters = VersionParameters { version, ..Default::default() };
+        let description = self.describe_version(address, &parameters).await?;
+        let (set_digest, contributions) = (description.set_digest, description.contributions);
+        if let Some(&contribution_id) = description.retracted.first() {
+            let error = ChannelError::Retracted { set_digest, contribution_id };
+            return Err(convert_write_error(error.into()));
+        } else if let Some(version) = self.find_held_pin(description.pool_id, set_digest) {
+            return Ok(Candidate { version, contributions, uploads: Vec::new() });
+        }
+        let parameters = VersionParameters::for_digest(set_digest);
+        let resolved = self.resolve_version(address, &parameters, Access::New).await?;
+        let (version, uploads) = self.stage_version(resolved).await?;
+        Ok(Candidate { version, contributions, uploads })
+    }
+
+    pub async fn promote_version(
+        &self,
+        address: &PoolAddress,
+        name: &str,
+        principal: &Principal,
+        parameters: PromoteParameters,
+    ) -> Result<PromoteResponse, ApiError> {
+        validate_channel_name(name)?;
+        check_parameters(&parameters)?;
+        let PromoteParameters { mut version, previous, expect, head, request_id } = parameters;
+        let mut guard = create_guard(head, request_id.as_deref());
+        let pool_id = self.resolve_pool(address).await?;
+        // An earlier attempt, or the head that `previous` refers to, may be on other nodes only.
+        self.0.driver.refresh_records().await;
+        let repeated = guard.request_id.and_then(|write_id| {
+            self.find_promoted(pool_id, name, |channel| {
+                channel.find_promotion(&principal.team, write_id)
+            })
+        });
+        if let Some(promoted) = repeated {
+            check_repetition(version.as_deref(), promoted.set_digest)?;
+        } else if previous {
+            let (head, set_digest) = self.find_previous(pool_id, name)?;
+            guard.head.get_or_insert(head);
+            version = Some(set_digest.to_string());
+        }
+        let mut skipped_blobs = BTreeSet::new();
+        let (ack, requested) = loop {
+            let Candidate { version: requested, contributions, uploads } = match repeated {
+                Some(version) => {
+                    Candidate { version, contributions: Default::default(), uploads: Vec::new() }
+                }
+                None => self.prepare_candidate(address, version).await?,
+            };
+            version = Some(requested.set_digest.to_string());
+            let request = WriteRequest::Promote(Box::new(PromoteRequest {
+                pool_id,
+                name: name.to_owned(),
+                version: requested,
+                is_uploaded: !uploads.is_empty(),
+                contributions,
+                expected_digest: expect,
+                skipped_blobs: skipped_blobs.clone(),
+                requester: create_requester(principal),
+                guard,
+            }));
+            match wait_for_result(self.start_staged_write(uploads, request)).await {
+                // A channel whose earlier model is lost must still be able to move on.
+                Err(WriteError::PayloadsGone(gone))
+                    if gone.0.iter().all(|(hash, _)| !requested.has_blob(hash)) =>
+                {
+                    skipped_blobs.extend(gone.0.iter().map(|(hash, _)| *hash));
+                }
+                result => break (result.map_err(convert_write_error)?, requested),
+            }
+        };
+        let promoted =
+            self.find_promoted(pool_id, name, |channel| channel.get_promotion(&ack.subject_id));
+        let PinnedVersion { set_digest, model, .. } = promoted.unwrap_or(requested);
+        let (team, duplicate) = (&principal.team, ack.is_duplicate);
+        tracing::info!(pool = %address, channel = name, %set_digest, team, duplicate, "promoted a version");
+        Ok(PromoteResponse {
+            name: name.to_owned(),
+            set_digest,
+            model_hash: model.hash,
+            sequence: ack.revision.into(),
+            head: ack.subject_id,
+            duplicate,
+            replicas: ack.replicas.to_vec(),
+        })
+    }
+}

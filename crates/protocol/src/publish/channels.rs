@@ -1,0 +1,210 @@
+//! The version that this node serves for each channel.
+//!
+//! A node serves a channel's old version until it holds a newer one, however often the channel moves
+//! meanwhile, and never goes back. After a start it serves none older than the current one, which an
+//! old disk might otherwise bring back.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use mergemesh_crdt::{Channel, ChannelVersion, Pool, Pools};
+use mergemesh_types::{BlobRef, Hash};
+
+use crate::{Effect, context::Context};
+
+#[derive(Default)]
+pub(crate) struct ServedChannels {
+    /// By pool id: the existing pools that have a channel, from the catch-up on.
+    pools: BTreeMap<Hash, PoolChannels>,
+}
+
+#[derive(Default)]
+struct PoolChannels {
+    /// By name. This node holds the files of each.
+    served: BTreeMap<String, ChannelVersion>,
+    /// The files that the records pin.
+    pinned_hashes: BTreeSet<Hash>,
+}
+
+/// Returns the newest held version of `channel`, unless it precedes `served`.
+fn select_version(
+    channel: &Channel,
+    served: Option<&ChannelVersion>,
+    is_held: &impl Fn(&Hash) -> bool,
+) -> Option<ChannelVersion> {
+    let (_, head) = channel.get_head();
+    let is_newer = |candidate: &ChannelVersion| {
+        *candidate == head.current
+            || served.is_some_and(|served| candidate.sequence > served.sequence)
+    };
+    let has_files = |candidate: &ChannelVersion| {
+        candidate.version.get_blobs().iter().all(|blob| is_held(&blob.hash))
+    };
+    head.iter_versions().copied().filter(is_newer).find(has_files)
+}
+
+impl PoolChannels {
+    fn advance_channels(
+        &mut self,
+        context: &mut Context,
+        pool_id: Hash,
+        pool: &Pool,
+        is_held: &impl Fn(&Hash) -> bool,
+    ) {
+        for (name, channel) in pool.channels.iter_channels() {
+            let served = self.served.get(name);
+            let selected = select_version(channel, served, is_held);
+            if let Some(version) = selected.filter(|selected| served != Some(selected)) {
+                self.served.insert(name.to_owned(), version);
+                context.emit_effect(Effect::ServeChannel {
+                    pool_id,
+                    name: name.to_owned(),
+                    version,
+                });
+            }
+        }
+    }
+}
+
+impl ServedChannels {
+    pub fn get_version(&self, pool_id: &Hash, name: &str) -> Option<ChannelVersion> {
+        self.pools.get(pool_id)?.served.get(name).copied()
+    }
+
+    pub fn iter_versions(&self, pool_id: &Hash) -> impl Iterator<Item = &ChannelVersion> + use<'_> {
+        self.pools.get(pool_id).into_iter().flat_map(|channels| channels.served.values())
+    }
+
+    /// Returns whether the blob is a file of a served version, which no record may pin any more.
+    pub fn is_served(&self, hash: &Hash) -> bool {
+        let mut versions = self.pools.values().flat_map(|channels| channels.served.values());
+        versions.any(|served| served.version.has_blob(hash))
+    }
+
+    /// Applies the pool's heads. Returns the files that they newly pin, and those that they unpin.
+    pub fn update_pool(
+        &mut self,
+        context: &mut Context,
+        pool_id: Hash,
+        pool: &Pool,
+        is_held: impl Fn(&Hash) -> bool,
+    ) -> (Vec<BlobRef>, Vec<Hash>) {
+        let pinned = pool.channels.iter_channels().flat_map(|(_, channel)| channel.iter_pinned());
+        let mut blobs: Vec<_> = pinned.flat_map(|(_, version)| version.get_blobs()).collect();
+        if blobs.is_empty() {
+            return Default::default();
+        }
+        let channels = self.pools.entry(pool_id).or_default();
+        let hashes = blobs.iter().map(|blob| blob.hash).collect();
+        let before = std::mem::replace(&mut channels.pinned_hashes, hashes);
+        channels.advance_channels(context, pool_id, pool, &is_held);
+        blobs.retain(|blob| !before.contains(&blob.hash));
+        (blobs, before.difference(&channels.pinned_hashes).copied().collect())
+    }
+
+    pub fn remove_pool(&mut self, pool_id: &Hash) {
+        self.pools.remove(pool_id);
+    }
+
+    pub fn handle_blob_held(
+        &mut self,
+        context: &mut Context,
+        pools: &Pools,
+        hash: &Hash,
+        is_held: impl Fn(&Hash) -> bool,
+    ) {
+        for (pool_id, channels) in &mut self.pools {
+            let pool = pools.get_pool(pool_id).filter(|_| channels.pinned_hashes.contains(hash));
+            if let Some(pool) = pool {
+                channels.advance_channels(context, *pool_id, pool, &is_held);
+            }
+        }
+    }
+
+    pub fn handle_blob_lost(&mut self, hash: &Hash) {
+        for channels in self.pools.values_mut() {
+            channels.served.retain(|_, served| !served.version.has_blob(hash));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mergemesh_crdt::{Operation, PinnedVersion, Record};
+
+    use super::*;
+    use crate::Now;
+
+    const POOL_ID: Hash = Hash([9; 32]);
+
+    /// Version `n` has one file, whose hash has the byte `n`.
+    struct Fixture {
+        context: Context,
+        pools: Pools,
+        channels: ServedChannels,
+        held: BTreeSet<Hash>,
+    }
+
+    impl Fixture {
+        fn new() -> Self {
+            let (context, pools) = (Context::new(0, Now::default()), Pools::default());
+            Self { context, pools, channels: ServedChannels::default(), held: BTreeSet::new() }
+        }
+
+        /// Returns the versions that the promotion unpins.
+        fn promote_version(&mut self, byte: u8) -> Vec<u8> {
+            let blob = BlobRef { hash: Hash([byte; 32]), size: 1 };
+            let version = PinnedVersion { set_digest: blob.hash, model: blob, manifest: blob };
+            let pool = self.pools.get_pool(&POOL_ID).cloned().unwrap_or_default();
+            let promotion = pool.channels.create_promotion(POOL_ID, "a", "a", blob.hash, version);
+            self.pools.apply(&Record::new(0, &Operation::Promote(promotion)));
+            self.update_pool()
+        }
+
+        fn update_pool(&mut self) -> Vec<u8> {
+            let (pool, is_held) =
+                (self.pools.get_pool(&POOL_ID), |hash: &_| self.held.contains(hash));
+            let (_, unpinned) =
+                self.channels.update_pool(&mut self.context, POOL_ID, pool.unwrap(), is_held);
+            unpinned.iter().map(|hash| hash.0[0]).collect()
+        }
+
+        fn hold_version(&mut self, byte: u8) -> Option<u8> {
+            let hash = Hash([byte; 32]);
+            self.held.insert(hash);
+            let is_held = |hash: &_| self.held.contains(hash);
+            self.channels.handle_blob_held(&mut self.context, &self.pools, &hash, is_held);
+            self.get_served()
+        }
+
+        fn get_served(&self) -> Option<u8> {
+            self.channels.get_version(&POOL_ID, "a").map(|served| served.version.set_digest.0[0])
+        }
+    }
+
+    #[test]
+    fn serves_the_old_version_until_it_holds_a_newer_one() {
+        let mut fixture = Fixture::new();
+        fixture.promote_version(1);
+        assert_eq!((fixture.get_served(), fixture.hold_version(1)), (None, Some(1)));
+        assert_eq!([2, 3, 4].map(|byte| fixture.promote_version(byte)), [vec![], vec![], vec![1]]);
+        assert!(fixture.get_served() == Some(1) && fixture.channels.is_served(&Hash([1; 32])));
+        assert_eq!([3, 2, 4].map(|byte| fixture.hold_version(byte)), [Some(3), Some(3), Some(4)]);
+        assert!(!fixture.channels.is_served(&Hash([1; 32])));
+        fixture.promote_version(3);
+        assert_eq!(fixture.get_served(), Some(3));
+    }
+
+    #[test]
+    fn serves_no_previous_version_after_a_start_or_a_loss() {
+        let mut fixture = Fixture::new();
+        fixture.promote_version(1);
+        fixture.hold_version(1);
+        fixture.promote_version(2);
+        fixture.channels.remove_pool(&POOL_ID);
+        fixture.update_pool();
+        assert_eq!((fixture.get_served(), fixture.hold_version(2)), (None, Some(2)));
+        fixture.held.remove(&Hash([2; 32]));
+        fixture.channels.handle_blob_lost(&Hash([2; 32]));
+        assert_eq!((fixture.hold_version(1), fixture.hold_version(2)), (None, Some(2)));
+    }
+}
