@@ -1,6 +1,6 @@
 //! Heads, activations, deactivations and rollbacks.
 
-use std::{collections::BTreeSet, io};
+use std::{collections::BTreeSet, io, time::Duration};
 
 use mergemesh_api::{
     ActivationParameters, ActivationResponse, ApiError, ContributionState, DeactivationParameters,
@@ -12,7 +12,10 @@ use mergemesh_protocol::{SlotAck, SlotGuard, WriteAck, WriteError, WriteRequest}
 use mergemesh_tensor::{ChunkSource, Ingest, IngestError, IngestLimits};
 use mergemesh_types::{Hash, Weight, count_chunks};
 
-use super::{convert_write_error, describe_missing_pool, writes::create_requester};
+use super::{
+    convert_write_error, describe_missing_pool,
+    writes::{create_requester, wait_for_result},
+};
 use crate::{Node, OpenBlob, VersionDescription, threads::run_and_wait};
 
 pub(super) fn create_guard(head: Option<Hash>, request_id: Option<&str>) -> SlotGuard {
@@ -46,6 +49,16 @@ fn create_response(ack: WriteAck) -> ActivationResponse {
         duplicate: ack.is_duplicate,
         replicas: ack.replicas.to_vec(),
     }
+}
+
+fn convert_rollback_error(set_digest: Hash, error: WriteError) -> ApiError {
+    let WriteError::Retracted { contribution_id, .. } = error else {
+        return convert_write_error(error);
+    };
+    let message = format!(
+        "version {set_digest} has contribution {contribution_id}, which was retracted and cannot return; nothing was changed"
+    );
+    ApiError::new(ErrorCode::Retracted, message)
 }
 
 fn validate_payload(mut ingest: Ingest, payload: &OpenBlob) -> Result<(), IngestError> {
@@ -224,7 +237,10 @@ impl Node {
             .map_or_else(|| heads.iter().flat_map(|head| head.0).collect(), String::into_bytes);
         let request_id = Hash::hash_parts(&[&set_digest.0, &request_bytes]);
         let request = WriteRequest::Rollback { pool_id, contributions, heads, request_id };
-        let WriteAck { replicas, is_duplicate, slots, .. } = self.write(request).await?;
+        let result = self.0.driver.prepare_write().start_write(request, Duration::ZERO);
+        let WriteAck { replicas, is_duplicate, slots, .. } = wait_for_result(result)
+            .await
+            .map_err(|error| convert_rollback_error(set_digest, error))?;
         tracing::info!(pool = %address, %set_digest, slots.changed_count, "rolled back a pool");
         Ok(RollbackResponse {
             set_digest,

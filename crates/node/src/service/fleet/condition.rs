@@ -8,13 +8,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::service::slots::convert_status;
 
-/// The fields are those of [`WaitParameters`](mergemesh_api::WaitParameters).
+/// The ids are those of [`WaitParameters`](mergemesh_api::WaitParameters).
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Condition {
     pub includes: Option<Hash>,
     pub excludes: Option<Hash>,
     pub write: Option<Hash>,
     pub holds: Option<Hash>,
+    /// Whether `excludes` must be retracted, and not only be out of the model.
+    pub needs_retraction: bool,
 }
 
 pub(super) fn describe_lag(subject: &str) -> ApiError {
@@ -70,10 +72,13 @@ impl Condition {
                 .ok_or_else(|| describe_lag(&format!("contribution {id}")))
         };
         self.includes.map(check_included).transpose()?;
-        if let Some(id) = self.excludes
-            && (get_status(set, id)? == Status::Live || served.contains_id(&id))
-        {
-            return Err(describe_lag(&format!("the removal of contribution {id}")));
+        if let Some(id) = self.excludes {
+            let status = get_status(set, id)?;
+            let is_removed =
+                status == Status::Retracted || status != Status::Live && !self.needs_retraction;
+            if !is_removed || served.contains_id(&id) {
+                return Err(describe_lag(&format!("the removal of contribution {id}")));
+            }
         }
         if let Some(id) = self.holds {
             let is_replaced = matches!(get_unretracted_status(set, id)?, Status::Replaced { .. });

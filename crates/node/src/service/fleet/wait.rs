@@ -6,6 +6,7 @@ use mergemesh_api::{
     ApiError, ErrorCode, MAX_WAIT_SECONDS, NodeIdentity, PoolAddress, WaitParameters, WaitResult,
     WaitScope,
 };
+use mergemesh_crdt::Status;
 use mergemesh_protocol::{Identity, QueryScope, REPLICA_COUNT};
 use mergemesh_types::Hash;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -64,6 +65,13 @@ impl Node {
             }
             let _ = timeout_at(deadline.min(Instant::now() + RECHECK_INTERVAL), publication).await;
         }
+    }
+
+    fn is_retracted(&self, pool_id: Hash, contribution_id: Hash) -> bool {
+        let state = self.read_state();
+        let pool = state.core.get_pools().get_pool(&pool_id);
+        pool.and_then(|pool| pool.contributions.get_status(&contribution_id))
+            == Some(Status::Retracted)
     }
 
     fn find_contradiction(&self, pool_id: Hash, condition: Condition) -> Option<String> {
@@ -129,7 +137,7 @@ impl Node {
         parameters: WaitParameters,
     ) -> Result<WaitResult, ApiError> {
         let WaitParameters { includes, excludes, write, holds, scope, timeout } = parameters;
-        let condition = Condition { includes, excludes, write, holds };
+        let condition = Condition { includes, excludes, write, holds, needs_retraction: false };
         let timeout = timeout.unwrap_or(MAX_WAIT_SECONDS);
         if timeout > MAX_WAIT_SECONDS {
             let message = format!("timeout must be 0 to {MAX_WAIT_SECONDS} seconds, got {timeout}");
@@ -150,7 +158,11 @@ impl Node {
             result => result.is_ok(),
         };
         if scope == Some(WaitScope::Fleet) {
-            return self.wait_for_fleet(pool_id, condition, deadline).await;
+            // A node that lacks the retraction of a replaced contribution still serves it by digest.
+            let needs_retraction = excludes.is_some_and(|id| self.is_retracted(pool_id, id));
+            return self
+                .wait_for_fleet(pool_id, Condition { needs_retraction, ..condition }, deadline)
+                .await;
         }
         let lagging = (!is_served).then(|| convert_identity(self.0.identity.clone()));
         Ok(WaitResult {

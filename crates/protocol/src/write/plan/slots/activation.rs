@@ -89,6 +89,8 @@ impl SlotPlanner<'_> {
             })
             .collect();
         self.add_batch(write_id, writes, INACTIVE);
+        // Without the earlier writes, a survivor would take another team's add for live.
+        self.plan.records.extend(self.set.list_deciding_records(&id).into_iter().cloned());
         self.plan.records.extend(self.list_add_records(&id));
         self.plan.slots.membership = remaining.or(self.plan.slots.membership);
         Ok(Plan { subject_id: id, ..self.plan })
@@ -98,12 +100,13 @@ impl SlotPlanner<'_> {
     fn plan_keeping(self, contribution_id: Hash, memberships: &[Membership]) -> Plan {
         let changed = memberships.iter().filter(|membership| membership.status != INACTIVE);
         let heads: Vec<_> = changed.map(Membership::compute_own_head).collect();
-        let is_duplicate = heads.is_empty();
+        let (is_duplicate, changed_count) = (heads.is_empty(), heads.len());
         let keep = Keep { pool_id: self.pool_id, contribution_id, heads };
         let record = self.create_record(&Operation::Keep(keep));
         let mut plan = self.confirm_contribution(contribution_id, None);
         if !is_duplicate {
             plan.records.push(record);
+            plan.slots.changed_count = changed_count;
             let membership =
                 plan.slots.membership.as_mut().filter(|membership| !membership.is_live());
             membership.into_iter().for_each(|membership| membership.status = INACTIVE);

@@ -243,6 +243,16 @@ fn the_records_of_a_duplicate_give_a_sole_survivor_the_same_status() {
 }
 
 #[test]
+fn the_records_of_a_deactivation_give_a_sole_survivor_no_live_slot() {
+    let mut node = Node::new();
+    ["a", "b"].into_iter().for_each(|team| _ = node.push_plain(1, team));
+    node.deactivate(1, "b").unwrap();
+    let mut survivor = Node::new();
+    survivor.store_records(&node.deactivate(1, "a").unwrap().records);
+    assert_eq!(survivor.list_statuses([1]), [INACTIVE]);
+}
+
+#[test]
 fn a_rollback_skips_the_slots_whose_heads_have_changed_and_applies_once() {
     let mut node = Node::new();
     node.push(create_run_push(1)).unwrap();
