@@ -21,7 +21,7 @@ Milliseconds for one addition of 10 MB to `dare_linear` at density 0.2 (J = 5), 
 at 96 GB of live deltas in the page cache, and at 6 GB on a 200 MB/s disk.
 
 The switch of `auto` at 16 J was a wrong guess about where the two cost the same: there `redraw` is ten times slower, and
-`rotate` already wins at 12 live. The switch is part of the spec's bytes, so it stays. What `redraw` buys below it is
+`rotate` already wins at 12 live. The switch is part of the spec's bytes, so it stays; [spec 2](merge-spec-2.md) makes `rotate` the default. What `redraw` buys below it is
 independence between versions, and no accumulators. The engine keeps updating `rotate`'s accumulators while a set dips
 below the switch, down to 8 J, since building them for 81 deltas takes most of a second. For the same reason the
 first build is spread over eight versions. [merge-engine.md](merge-engine.md) has later figures for both modes.
