@@ -123,6 +123,10 @@ pub struct Client {
     generator: Arc<DeltaGenerator>,
     node_by_id: Mutex<HashMap<ShortHash, usize>>,
     states: Mutex<HashMap<Hash, WriteState>>,
+    /// The slot of each contribution that this client has prepared.
+    pub(crate) slot_by_id: Mutex<HashMap<Hash, u32>>,
+    /// By slot, and `None` for a rollback.
+    pub(crate) last_write_ids: Mutex<HashMap<Option<u32>, Hash>>,
 }
 
 impl Client {
@@ -133,8 +137,18 @@ impl Client {
         options: ClientOptions,
     ) -> Result<Self> {
         let generator = Arc::new(DeltaGenerator::new(&workload)?);
-        let (node_by_id, states) = Default::default();
-        Ok(Self { fleet, recorder, workload, options, generator, node_by_id, states })
+        let (node_by_id, states, slot_by_id, last_write_ids) = Default::default();
+        Ok(Self {
+            fleet,
+            recorder,
+            workload,
+            options,
+            generator,
+            node_by_id,
+            states,
+            slot_by_id,
+            last_write_ids,
+        })
     }
 
     /// Learns the ids of the first `node_limit` nodes, so that named replicas can be probed.
@@ -194,25 +208,27 @@ impl Client {
     }
 
     /// Sends a write until it gets a final answer or runs out of attempts. Returns the last response.
-    pub async fn send_write(&self, write: &PreparedWrite, mut delivery: Delivery) -> Response {
+    pub async fn send_write(&self, write: &PreparedWrite, delivery: Delivery) -> Response {
         let operation = rand::random();
+        let send = |delivery| self.send_attempt(write, operation, delivery);
+        let response = self.repeat_attempts(delivery, send).await;
+        if delivery.should_probe {
+            let ids = (write.get_contribution_id(), write.payload_hash);
+            self.probe_replicas(write.kind, ids, &response).await;
+        }
+        response
+    }
+
+    pub(crate) async fn repeat_attempts<F: Future<Output = Response>>(
+        &self,
+        mut delivery: Delivery,
+        send: impl Fn(Delivery) -> F,
+    ) -> Response {
         let mut attempt_count = 0;
         loop {
-            let response = self.send_attempt(write, operation, &delivery).await;
+            let response = send(delivery).await;
             attempt_count += 1;
-            let is_retriable = match response {
-                Response::Error { status, .. } => {
-                    matches!(status, 404 | 408 | 429 | 503 | 504 | 507)
-                }
-                Response::NotConnected | Response::Interrupted(_) => true,
-                Response::Acknowledged { .. } | Response::Malformed(_) => false,
-            };
-            if !is_retriable || attempt_count >= delivery.max_attempts {
-                if delivery.should_probe {
-                    let nodes = self.find_replica_nodes(&response);
-                    // An unreachable replica gives no evidence either way.
-                    join_all(nodes.into_iter().map(|node| self.probe_replica(write, node))).await;
-                }
+            if !response.is_retriable() || attempt_count >= delivery.max_attempts {
                 return response;
             }
             let backoff = 100 * u64::from((attempt_count - 1).min(10));
@@ -222,7 +238,7 @@ impl Client {
         }
     }
 
-    fn choose_other_node(&self, node: usize, node_limit: usize) -> usize {
+    pub(crate) fn choose_other_node(&self, node: usize, node_limit: usize) -> usize {
         let nodes = &self.fleet.nodes;
         let others = || (0..node_limit).filter(|&other| other != node);
         let neighbors = others().filter(|&other| nodes[other].region == nodes[node].region);
@@ -230,10 +246,14 @@ impl Client {
         neighbors.choose(rng).or_else(|| others().choose(rng)).unwrap_or(node)
     }
 
-    fn build_write_request(&self, write: &PreparedWrite, node: usize) -> RequestBuilder {
-        let (DeltaKey::Full(index) | DeltaKey::Small(index)) = write.delta;
+    pub(crate) fn select_team(&self, delta: DeltaKey) -> usize {
+        let (DeltaKey::Full(index) | DeltaKey::Small(index) | DeltaKey::Slot(index, _)) = delta;
         let teams = build_zipf(self.workload.team_count as usize);
-        let team = Some(teams.sample(&mut create_rng(self.workload.seed, "team", index)));
+        teams.sample(&mut create_rng(self.workload.seed, "team", index))
+    }
+
+    fn build_write_request(&self, write: &PreparedWrite, node: usize) -> RequestBuilder {
+        let team = Some(self.select_team(write.delta));
         let path = self.fleet.format_pool_path("/contributions");
         let request = match write.kind {
             WriteKind::Push => self
@@ -253,7 +273,7 @@ impl Client {
         &self,
         write: &PreparedWrite,
         operation: u32,
-        delivery: &Delivery,
+        delivery: Delivery,
     ) -> Response {
         let mut request = self.build_write_request(write, delivery.node);
         let start = get_time();
@@ -287,7 +307,7 @@ impl Client {
         response
     }
 
-    async fn wait_until_unresponsive(&self, node: usize) {
+    pub(crate) async fn wait_until_unresponsive(&self, node: usize) {
         let Some(timeout) = self.options.health_timeout else {
             return std::future::pending().await;
         };
@@ -325,14 +345,31 @@ impl Client {
         })
     }
 
-    async fn probe_replica(&self, write: &PreparedWrite, node: usize) -> Result<()> {
-        let (start, contribution_id) = (get_time(), write.get_contribution_id().into());
-        let record = match write.kind {
+    /// Probes the replicas that `response` names. `ids` are the contribution id and the payload hash.
+    pub(crate) async fn probe_replicas(
+        &self,
+        kind: WriteKind,
+        ids: (Hash, Hash),
+        response: &Response,
+    ) {
+        let nodes = self.find_replica_nodes(response);
+        // An unreachable replica gives no evidence either way.
+        join_all(nodes.into_iter().map(|node| self.probe_replica(kind, ids, node))).await;
+    }
+
+    async fn probe_replica(
+        &self,
+        kind: WriteKind,
+        (id, payload_hash): (Hash, Hash),
+        node: usize,
+    ) -> Result<()> {
+        let (start, contribution_id) = (get_time(), id.into());
+        let record = match kind {
             WriteKind::Push => Record::PayloadProbe(PayloadProbe {
                 node,
                 contribution_id,
                 reason: ProbeReason::Replica,
-                is_present: self.fleet.has_payload(node, write.payload_hash).await?,
+                is_present: self.fleet.has_payload(node, payload_hash).await?,
                 duration: get_time() - start,
             }),
             WriteKind::Retraction => {

@@ -91,6 +91,22 @@ pub struct Workload {
     /// Least time from a push to its retraction.
     #[arg(long, default_value = "15s", value_parser = humantime::parse_duration)]
     pub min_lifetime: Duration,
+    /// Slots that are preloaded instead of --live-count, and whose contributions the writes replace.
+    #[arg(long, default_value_t = 0)]
+    pub slot_count: u32,
+    /// With slots, the share of writes that are rollbacks.
+    #[arg(long, default_value_t = 0.05)]
+    pub rollback_fraction: f64,
+    /// With slots, the share of writes that are retractions.
+    #[arg(long, default_value_t = 0.05)]
+    pub retraction_fraction: f64,
+    /// With slots, also stage, activate, deactivate, promote and pull earlier versions. Writes to a
+    /// slot then overlap, and some are delayed or name no head.
+    #[arg(long = "mixed-writes")]
+    pub has_mixed_writes: bool,
+    /// With slots, how long nodes retain a replaced contribution. `run` passes it to its own nodes.
+    #[arg(long, default_value = "24h", value_parser = humantime::parse_duration)]
+    pub replaced_retention: Duration,
 }
 
 impl Default for Workload {
@@ -113,11 +129,17 @@ impl Workload {
                 "--{name}-per-minute must be 0 to 1e6, got {rate}"
             );
         }
-        let fraction = self.repeat_fraction;
-        ensure!(
-            (0.0..=1.0).contains(&fraction),
-            "--repeat-fraction must be 0 to 1, got {fraction}"
-        );
+        for (name, fraction) in [
+            ("repeat", self.repeat_fraction),
+            ("rollback", self.rollback_fraction),
+            ("retraction", self.retraction_fraction),
+        ] {
+            ensure!(
+                (0.0..=1.0).contains(&fraction),
+                "--{name}-fraction must be 0 to 1, got {fraction}"
+            );
+        }
+        ensure!(self.slot_count > 0 || !self.has_mixed_writes, "--mixed-writes needs --slot-count");
         Ok(())
     }
 }

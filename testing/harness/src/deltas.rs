@@ -21,12 +21,14 @@ pub enum DeltaKey {
     Full(u32),
     /// Has only the smallest tensor of the base.
     Small(u32),
+    /// A slot, and the index among its deltas. Has every tensor, and the slot's weight and team.
+    Slot(u32, u32),
 }
 
 impl DeltaKey {
     /// Three quarters of the deltas have the default weight.
     pub fn get_weight(self) -> Weight {
-        let (Self::Full(index) | Self::Small(index)) = self;
+        let (Self::Full(index) | Self::Small(index) | Self::Slot(index, _)) = self;
         let weight = [1.0, 1.0, 1.0, 0.3, 1.0, 1.0, 1.0, 2.5][index as usize % 8];
         Weight::try_from(weight).expect("the weights are in range")
     }
@@ -88,6 +90,9 @@ impl DeltaGenerator {
         let (rng, tensors) = match key {
             DeltaKey::Full(index) => (create_rng(self.seed, "full", index), &self.tensors[..]),
             DeltaKey::Small(index) => (create_rng(self.seed, "small", index), &self.tensors[..1]),
+            DeltaKey::Slot(slot, index) => {
+                (create_rng(self.seed, &format!("slot {slot}"), index), &self.tensors[..])
+            }
         };
         self.generate_file(rng, tensors, 0.001)
     }

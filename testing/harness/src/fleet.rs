@@ -92,6 +92,7 @@ pub struct Status {
     pub ready: bool,
     pub member_count: usize,
     pub record_count: u64,
+    pub record_root: String,
     pub bytes_sent: ByteCounts,
     pub bytes_received: ByteCounts,
 }
@@ -143,7 +144,7 @@ impl Fleet {
         format!("/v1/pools/{}{suffix}", self.pool)
     }
 
-    async fn get_json<T: DeserializeOwned>(&self, node: usize, path: &str) -> Result<T> {
+    pub(crate) async fn get_json<T: DeserializeOwned>(&self, node: usize, path: &str) -> Result<T> {
         let request = self.build_request(Method::GET, node, path, None).timeout(READ_TIMEOUT);
         Ok(send_request(request).await?.json().await?)
     }

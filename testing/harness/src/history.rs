@@ -15,6 +15,7 @@ use crate::{
     probe::{LinkMeasurement, MachineRates},
     record::{Download, PayloadProbe, Record, RunInfo, Sample, SequenceProbe, Version, Write},
     recorder::{FILE_EXTENSION, read_records},
+    slots::{GuardedWrite, Listing},
     versions::{PinWrite, Pull},
 };
 
@@ -79,6 +80,8 @@ pub struct History {
     pub spec_version: u32,
     pub load_start: Option<Micros>,
     pub writes: Vec<Timed<Write>>,
+    pub guarded_writes: Vec<Timed<GuardedWrite>>,
+    pub listings: Vec<Timed<Listing>>,
     pub downloads: Vec<Timed<Download>>,
     pub pin_writes: Vec<Timed<PinWrite>>,
     pub pulls: Vec<Timed<Pull>>,
@@ -100,6 +103,8 @@ impl History {
             spec_version: mergemesh_merge::SPEC_VERSION,
             load_start: None,
             writes: Vec::new(),
+            guarded_writes: Vec::new(),
+            listings: Vec::new(),
             downloads: Vec::new(),
             pin_writes: Vec::new(),
             pulls: Vec::new(),
@@ -168,6 +173,8 @@ impl History {
             Record::SpecVersion(version) => self.spec_version = version,
             Record::LoadStart => self.load_start = self.load_start.or(Some(time)),
             Record::Write(value) => self.writes.push(Timed { time, value }),
+            Record::GuardedWrite(value) => self.guarded_writes.push(Timed { time, value }),
+            Record::Listing(value) => self.listings.push(Timed { time, value }),
             Record::Download(value) => self.downloads.push(Timed { time, value }),
             Record::PinWrite(value) => self.pin_writes.push(Timed { time, value }),
             Record::Pull(value) => self.pulls.push(Timed { time, value }),
@@ -210,7 +217,14 @@ impl History {
     /// Returns the time from which no write is in flight and no fault ends.
     pub fn get_quiet_start(&self) -> Micros {
         let fault_ends = self.faults.iter().map(|fault| fault.end).filter(|&end| end < FOREVER);
-        self.writes.iter().map(Timed::get_end).chain(fault_ends).max().unwrap_or(0)
+        let guarded_ends = self.guarded_writes.iter().map(|write| write.get_end());
+        self.writes
+            .iter()
+            .map(|write| write.get_end())
+            .chain(guarded_ends)
+            .chain(fault_ends)
+            .max()
+            .unwrap_or(0)
     }
 }
 

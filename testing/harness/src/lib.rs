@@ -27,5 +27,6 @@ pub mod recorder;
 pub mod report;
 pub mod run;
 pub mod schedule;
+pub mod slots;
 pub mod timeline;
 pub mod versions;

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::JoinSet;
@@ -16,6 +17,7 @@ use crate::{
     probe::count_cores,
     record::{Record, Response},
     schedule::{Action, Operation},
+    slots::{SlotDelta, schedule::SlotStep},
 };
 
 /// Deltas up to this total size are generated before the load starts, and held in memory.
@@ -58,7 +60,21 @@ pub async fn preload_pool(client: &Arc<Client>, options: &PreloadOptions) -> Res
     preload_deltas(client, history, node_limit, options.preload_clients.max(1)).await?;
     let live = (0..workload.live_count).map(DeltaKey::Full);
     let client_count = (40_000_000 / workload.delta_size) as usize;
-    preload_deltas(client, live, node_limit, client_count.min(options.preload_clients).max(1)).await
+    let client_count = client_count.min(options.preload_clients).max(1);
+    if workload.slot_count == 0 {
+        return preload_deltas(client, live, node_limit, client_count).await;
+    }
+    let preload_slot = |slot: u32| {
+        let delivery = client.build_delivery(slot as usize % node_limit);
+        client.preload_slot(
+            slot,
+            Delivery { node_limit, max_attempts: PRELOAD_ATTEMPT_LIMIT, ..delivery },
+        )
+    };
+    stream::iter(0..workload.slot_count)
+        .map(Ok)
+        .try_for_each_concurrent(client_count, preload_slot)
+        .await
 }
 
 /// Pushes each delta, and retracts it if it is small.
@@ -89,8 +105,15 @@ async fn preload_deltas(
     tasks.buffer_unordered(client_count).map(|result| result?).try_collect().await
 }
 
+/// What an operation sends.
+enum Prepared {
+    Write(PreparedWrite),
+    Step(SlotStep, Option<(SlotDelta, Bytes)>),
+    Download,
+}
+
 /// A share of the schedule, whose first writes are already generated.
-pub struct PreparedLoad(Vec<(Operation, Option<PreparedWrite>)>);
+pub struct PreparedLoad(Vec<(Operation, Option<Prepared>)>);
 
 impl PreparedLoad {
     /// Generates no write in advance.
@@ -101,12 +124,15 @@ impl PreparedLoad {
     pub async fn prepare(client: &Client, operations: Vec<Operation>) -> Result<Self> {
         let mut byte_count = 0;
         let steps = stream::iter(operations).map(|operation| {
-            if matches!(operation.action, Action::Push(_)) {
+            if matches!(operation.action, Action::Push(_) | Action::Slot(_))
+                && !operation.action.is_read()
+            {
                 byte_count += client.workload.delta_size;
             }
             let is_early = byte_count <= PREPARED_BYTE_LIMIT || operation.offset < PREPARATION_LEAD;
             async move {
-                let write = if is_early { prepare_write(client, operation).await? } else { None };
+                let write =
+                    if is_early { Some(prepare_operation(client, operation).await?) } else { None };
                 anyhow::Ok((operation, write))
             }
         });
@@ -140,16 +166,19 @@ impl PreparedLoad {
             let stop = stop.clone();
             tasks.spawn(async move {
                 let write = match write {
-                    Some(write) => Some(write),
-                    None => prepare_write(&client, operation).await?,
+                    Some(write) => write,
+                    None => prepare_operation(&client, operation).await?,
                 };
                 if stop.run_until_cancelled(sleep_until(scheduled_time)).await.is_none() {
                     return Ok(());
                 }
                 let delivery = Delivery { scheduled_time, ..client.build_delivery(operation.node) };
                 match write {
-                    Some(write) => drop(client.send_write(&write, delivery).await),
-                    None => client.download_model(operation.node).await,
+                    Prepared::Write(write) => drop(client.send_write(&write, delivery).await),
+                    Prepared::Step(step, delta) => {
+                        client.send_step(step, delta, delivery, &stop).await?
+                    }
+                    Prepared::Download => client.download_model(operation.node).await,
                 }
                 anyhow::Ok(())
             });
@@ -160,11 +189,14 @@ impl PreparedLoad {
     }
 }
 
-async fn prepare_write(client: &Client, operation: Operation) -> Result<Option<PreparedWrite>> {
+async fn prepare_operation(client: &Client, operation: Operation) -> Result<Prepared> {
     Ok(match operation.action {
-        Action::Push(delta) => Some(client.prepare_push(delta).await?),
-        Action::Retract(delta) => Some(client.prepare_push(delta).await?.to_retraction()),
-        Action::Download => None,
+        Action::Push(delta) => Prepared::Write(client.prepare_push(delta).await?),
+        Action::Retract(delta) => {
+            Prepared::Write(client.prepare_push(delta).await?.to_retraction())
+        }
+        Action::Slot(step) => Prepared::Step(step, client.prepare_step(step).await?),
+        Action::Download => Prepared::Download,
     })
 }
 

@@ -11,6 +11,7 @@ use crate::{
     deltas::DeltaKey,
     faults::FaultKind,
     probe,
+    slots::{GuardedWrite, Listing},
     versions::{PinWrite, Pull},
 };
 
@@ -58,6 +59,8 @@ pub enum Record {
     /// A request with an unknown outcome, or the same request with its response. The second record
     /// with an id replaces the first.
     Request(u64, Box<Record>),
+    GuardedWrite(GuardedWrite),
+    Listing(Listing),
     /// The merge spec version that the product gave the pool.
     SpecVersion(u32),
 }
@@ -104,7 +107,7 @@ impl Write {
     }
 
     pub fn is_acknowledged(&self) -> bool {
-        matches!(self.response, Response::Acknowledged { .. })
+        self.response.is_acknowledged()
     }
 
     pub fn may_take_effect(&self) -> bool {
@@ -112,10 +115,7 @@ impl Write {
     }
 
     pub fn get_error_code(&self) -> Option<&str> {
-        match &self.response {
-            Response::Error { code, .. } => Some(code),
-            _ => None,
-        }
+        self.response.get_error_code()
     }
 }
 
@@ -142,6 +142,26 @@ impl Response {
     /// Returns the response that a request has in the history until it ends.
     pub fn create_canceled() -> Self {
         Self::Interrupted("the request was canceled".into())
+    }
+
+    pub fn is_acknowledged(&self) -> bool {
+        matches!(self, Self::Acknowledged { .. })
+    }
+
+    pub fn get_error_code(&self) -> Option<&str> {
+        match self {
+            Self::Error { code, .. } => Some(code),
+            _ => None,
+        }
+    }
+
+    /// Returns true if a client repeats the request on another node.
+    pub fn is_retriable(&self) -> bool {
+        match self {
+            Self::Error { status, .. } => matches!(status, 404 | 408 | 429 | 503 | 504 | 507),
+            Self::NotConnected | Self::Interrupted(_) => true,
+            Self::Acknowledged { .. } | Self::Malformed(_) => false,
+        }
     }
 
     /// Returns false if the product promises that this request changed nothing.

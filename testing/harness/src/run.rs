@@ -59,11 +59,15 @@ impl Run {
     /// Prepares a cluster of `binary` on this machine. [`Run::set_up`] starts its nodes.
     pub fn create_local(
         binary: &Path,
-        cluster_options: ClusterOptions,
+        mut cluster_options: ClusterOptions,
         options: RunOptions,
         output_directory: &Path,
     ) -> Result<Self> {
         let recorder = Recorder::create(output_directory, "run", &get_hostname())?;
+        if options.workload.slot_count > 0 {
+            let seconds = options.workload.replaced_retention.as_secs().to_string();
+            cluster_options.node_arguments.extend(["--replaced-retention".into(), seconds]);
+        }
         let cluster = LocalCluster::create(binary, cluster_options, recorder.clone())?;
         let team_count = options.workload.team_count;
         let tokens = product::create_tokens(binary, &cluster.get_key_path(), team_count)?;
@@ -204,6 +208,10 @@ impl Run {
                 "the served set {} does not reflect every acknowledged write",
                 version.0
             );
+            if self.client.workload.slot_count > 0 {
+                let nodes: Vec<_> = self.list_up_observers().map(|(node, _)| node).collect();
+                self.client.check_nodes_are_settled(&nodes).await?;
+            }
             // A write with an unknown outcome may still be spreading.
             tokio::time::sleep(Duration::from_secs(1)).await;
             ensure!(self.find_common_version()?.1 == version, "the served version is changing");
@@ -237,6 +245,14 @@ impl Run {
         let downloads =
             stream::iter(self.list_up_observers()).map(|(_, o)| o.record_final_download());
         downloads.buffer_unordered(8).count().await;
+        if self.client.workload.slot_count > 0 {
+            let nodes = stream::iter(self.list_up_observers());
+            nodes
+                .map(|(node, _)| self.client.record_final_state(node))
+                .buffer_unordered(8)
+                .count()
+                .await;
+        }
         self.observer_tasks.shutdown().await;
         if let Some(cluster) = &self.cluster {
             (0..self.observers.len()).for_each(|node| drop(cluster.record_unexpected_exit(node)));

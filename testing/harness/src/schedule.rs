@@ -11,6 +11,7 @@ use crate::{
     clock::{Micros, SECOND, to_micros},
     config::Workload,
     deltas::{DeltaKey, create_rng},
+    slots::schedule::{SlotScheduler, SlotStep},
 };
 
 const BURST_PROBABILITY: f64 = 0.1;
@@ -20,6 +21,16 @@ pub enum Action {
     Push(DeltaKey),
     Retract(DeltaKey),
     Download,
+    Slot(SlotStep),
+}
+
+impl Action {
+    pub fn is_read(&self) -> bool {
+        match self {
+            Self::Slot(step) => step.is_read(),
+            action => *action == Self::Download,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -53,9 +64,19 @@ pub fn build_schedule(workload: &Workload, node_count: usize) -> Vec<Operation> 
     let mut live: Vec<(u32, Micros)> = (0..workload.live_count).map(|index| (index, 0)).collect();
     let mut next_index = workload.live_count;
     let mut operations = Vec::new();
+    let mut slot_scheduler = SlotScheduler::new(workload, node_count);
 
     let write_count = (workload.writes_per_minute * minutes).round() as usize;
     for offset in draw_arrivals(&mut rng, write_count, duration) {
+        if workload.slot_count > 0 {
+            let action = slot_scheduler.draw_write(&mut rng, offset);
+            operations.push(Operation {
+                offset,
+                node: ranked_nodes[zipf.sample(&mut rng)],
+                action,
+            });
+            continue;
+        }
         // 40% at the target. Pushes and retractions balance at 1.2 times the target.
         let retraction_probability = (0.5 * live.len() as f64 / target_count - 0.1).clamp(0.0, 0.8);
         let eligible_count = live.partition_point(|&(_, earliest)| earliest <= offset);
@@ -80,7 +101,7 @@ pub fn build_schedule(workload: &Workload, node_count: usize) -> Vec<Operation> 
     }
     for _ in 0..(workload.reads_per_minute * minutes).round() as usize {
         let (offset, node) = (rng.random_range(0..duration), ranked_nodes[zipf.sample(&mut rng)]);
-        operations.push(Operation { offset, node, action: Action::Download });
+        operations.push(Operation { offset, node, action: slot_scheduler.draw_read(&mut rng) });
     }
     operations.sort_by_key(|operation| operation.offset);
     operations
@@ -122,7 +143,7 @@ mod tests {
             let first = match write.action {
                 Action::Push(key) => *pushes.entry(key).or_insert(write),
                 Action::Retract(key) => *retractions.entry(key).or_insert(write),
-                Action::Download => unreachable!(),
+                Action::Download | Action::Slot(_) => unreachable!(),
             };
             assert!(first == write || first.node != write.node, "a repeat uses another node");
             assert!((60..=130).contains(&(80 + pushes.len() - retractions.len())));

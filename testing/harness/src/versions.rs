@@ -29,9 +29,10 @@ pub struct PinWrite {
 pub enum Selector {
     Digest(Hash),
     Pin(String),
+    Channel(String),
 }
 
-/// One request for the model of a digest or a pin.
+/// One request for the model of a digest, a pin or a channel.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pull {
     pub node: usize,
@@ -56,7 +57,7 @@ struct Acknowledgement {
     replicas: Vec<Hash>,
 }
 
-fn describe_failure(error: anyhow::Error) -> Response {
+pub(crate) fn describe_failure(error: anyhow::Error) -> Response {
     match error.downcast_ref::<reqwest::Error>() {
         Some(error) if error.is_connect() => Response::NotConnected,
         Some(error) if !error.is_decode() => Response::Interrupted(error.to_string()),
@@ -65,7 +66,7 @@ fn describe_failure(error: anyhow::Error) -> Response {
 }
 
 /// Returns a successful response, or else the error that it carries.
-async fn send_request(
+pub(crate) async fn send_request(
     request: reqwest::RequestBuilder,
 ) -> Result<Result<reqwest::Response, Response>> {
     let response = request.send().await?;
@@ -140,7 +141,7 @@ impl Client {
     ) -> Result<PulledModel, Response> {
         let version = match &selector {
             Selector::Digest(set_digest) => set_digest.to_string(),
-            Selector::Pin(name) => name.clone(),
+            Selector::Pin(name) | Selector::Channel(name) => name.clone(),
         };
         let path = self.fleet.format_pool_path(&format!("/model?version={version}"));
         let request = self.fleet.build_request(Method::GET, node, &path, None);

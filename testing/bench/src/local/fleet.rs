@@ -8,8 +8,7 @@ use mergemesh_harness::{
     deltas::DeltaKey,
     faults::FaultKind,
     firewall::{DropRule, FirewallTable},
-    record::WriteKind,
-    report::Summary,
+    report::{Summary, TimedKind},
     run::RunOptions,
 };
 use procfs::process::Process;
@@ -134,7 +133,7 @@ pub async fn run_benchmark(arguments: FleetArguments) -> Result<()> {
     // The partition's writes start at least a second after the load.
     let load_end = arguments.load_duration.as_secs_f64() + 1.0;
     let writes = || report.writes.iter().filter(|write| write.start_seconds < load_end);
-    for kind in [WriteKind::Push, WriteKind::Retraction] {
+    for kind in [TimedKind::Push, TimedKind::Retraction] {
         let writes = || writes().filter(|write| write.kind == kind);
         let times: Summary = writes().map(|write| write.slowest.seconds).collect();
         let floors: Summary = writes().filter_map(|write| write.floor_seconds).collect();

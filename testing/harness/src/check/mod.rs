@@ -1,8 +1,13 @@
 //! Checks a history against `docs/promises.md`.
 
+mod channels;
 mod convergence;
+mod guarded_writes;
 mod pins;
+mod registers;
+mod retention;
 mod retractions;
+mod slots;
 #[cfg(test)]
 pub(crate) mod tests;
 mod versions;
@@ -16,7 +21,7 @@ use std::{
 
 use anyhow::Result;
 use clap::ValueEnum;
-use mergemesh_types::Contribution;
+use mergemesh_types::{Contribution, Hash, derive_contribution_id};
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -26,7 +31,8 @@ use crate::{
     faults::FaultIndex,
     history::History,
     oracle::Oracle,
-    record::{ShortHash, WriteKind},
+    record::{Response, ShortHash, WriteKind},
+    slots::timeline::SlotTimelines,
     timeline::{Timeline, build_timelines},
 };
 
@@ -60,6 +66,15 @@ pub enum Check {
     PullMatchesVersion,
     DigestIsFound,
     RetractionsAreNamed,
+    OnePerSlot,
+    NoGap,
+    StagedIsInvisible,
+    WriteOrder,
+    PushBeatsRollback,
+    AtomicRollback,
+    InactiveIsKept,
+    ReplacedIsRetained,
+    ChannelResolves,
 }
 
 #[derive(Debug, Serialize)]
@@ -115,6 +130,8 @@ struct ContributionHistory {
     delta: DeltaKey,
     push: WriteTimes,
     retraction: WriteTimes,
+    /// Indexes in [`History::writes`].
+    retraction_acknowledgements: Vec<usize>,
 }
 
 #[derive(Default)]
@@ -128,6 +145,9 @@ struct Checker<'a> {
     oracle: Oracle,
     faults: FaultIndex,
     timelines: Vec<Timeline>,
+    slots: SlotTimelines,
+    /// The earliest time at which each contribution of a slot may have become `replaced`.
+    replacement_times: HashMap<ShortHash, Micros>,
     contributions: HashMap<ShortHash, ContributionHistory>,
     /// More than one node has an id if a data directory was cloned.
     nodes_by_id: HashMap<ShortHash, BTreeSet<usize>>,
@@ -147,18 +167,26 @@ pub fn check_history(history: &History) -> Result<Verdict> {
         }
     }
     let clones = nodes_by_id.values().filter(|nodes| nodes.len() > 1).flatten().copied().collect();
-    let checker = Checker {
+    let mut checker = Checker {
         history,
         oracle: Oracle::new(&history.run.workload, history.spec_version)?,
         faults: history.build_fault_index(),
         timelines: build_timelines(history),
+        slots: SlotTimelines::new(history),
+        replacement_times: HashMap::new(),
         contributions: index_contributions(history),
         nodes_by_id,
         clones,
         tolerance: 2 * history.clock_error,
         tallies: Check::value_variants().iter().map(|_| Tally::default()).collect(),
     };
+    let registers = checker.build_slot_registers();
+    checker.replacement_times = checker.index_replacements(&registers);
     checker.check_writes();
+    checker.check_guarded_writes();
+    checker.check_slots(&registers);
+    checker.check_listings();
+    checker.check_channels();
     checker.check_versions();
     checker.check_retractions();
     checker.check_pins();
@@ -176,29 +204,56 @@ pub fn check_history(history: &History) -> Result<Verdict> {
     Ok(Verdict(results.collect()))
 }
 
+impl WriteTimes {
+    const NONE: Self = Self { first_start: FOREVER, first_acknowledgement: FOREVER };
+
+    fn add_request(&mut self, response: &Response, start: Micros, end: Micros) {
+        if response.may_take_effect() {
+            self.first_start = self.first_start.min(start);
+        }
+        if response.is_acknowledged() {
+            self.first_acknowledgement = self.first_acknowledgement.min(end);
+        }
+    }
+}
+
+fn get_or_insert_contribution(
+    contributions: &mut HashMap<ShortHash, ContributionHistory>,
+    delta: DeltaKey,
+    payload_hash: Hash,
+    revision: u32,
+) -> &mut ContributionHistory {
+    let contribution_id = derive_contribution_id(&payload_hash, revision);
+    contributions.entry(contribution_id.into()).or_insert(ContributionHistory {
+        contribution: Contribution { contribution_id, payload_hash, weight: delta.get_weight() },
+        delta,
+        push: WriteTimes::NONE,
+        retraction: WriteTimes::NONE,
+        retraction_acknowledgements: Vec::new(),
+    })
+}
+
 fn index_contributions(history: &History) -> HashMap<ShortHash, ContributionHistory> {
     let mut contributions = HashMap::new();
-    for write in &history.writes {
-        let (contribution_id, payload_hash) = (write.get_contribution_id(), write.payload_hash);
-        let none = WriteTimes { first_start: FOREVER, first_acknowledgement: FOREVER };
-        let entry = contributions.entry(contribution_id.into()).or_insert(ContributionHistory {
-            contribution: Contribution {
-                contribution_id,
-                payload_hash,
-                weight: write.delta.get_weight(),
-            },
-            delta: write.delta,
-            push: none,
-            retraction: none,
-        });
-        let times =
-            if write.kind == WriteKind::Push { &mut entry.push } else { &mut entry.retraction };
-        if write.may_take_effect() {
-            times.first_start = times.first_start.min(write.time);
+    for (index, write) in history.writes.iter().enumerate() {
+        let entry = get_or_insert_contribution(
+            &mut contributions,
+            write.delta,
+            write.payload_hash,
+            write.revision,
+        );
+        let is_push = write.kind == WriteKind::Push;
+        let times = if is_push { &mut entry.push } else { &mut entry.retraction };
+        times.add_request(&write.response, write.time, write.get_end());
+        if !is_push && write.is_acknowledged() {
+            entry.retraction_acknowledgements.push(index);
         }
-        if write.is_acknowledged() {
-            times.first_acknowledgement = times.first_acknowledgement.min(write.get_end());
-        }
+    }
+    for write in &history.guarded_writes {
+        let Some(delta) = write.action.get_upload() else { continue };
+        let entry =
+            get_or_insert_contribution(&mut contributions, delta.get_key(), delta.payload_hash, 0);
+        entry.push.add_request(&write.response, write.time, write.get_end());
     }
     contributions
 }
@@ -227,6 +282,18 @@ impl Checker<'_> {
 
     fn find_nodes(&self, node_id: &ShortHash) -> impl Iterator<Item = usize> {
         self.nodes_by_id.get(node_id).into_iter().flatten().copied()
+    }
+
+    /// Lists the nodes that `response` names as replicas, except for clones.
+    fn list_replica_nodes(&self, response: &Response) -> impl Iterator<Item = usize> {
+        let replicas = match response {
+            Response::Acknowledged { replicas, .. } => &replicas[..],
+            _ => &[],
+        };
+        replicas
+            .iter()
+            .flat_map(|id| self.find_nodes(id))
+            .filter(|node| !self.clones.contains(node))
     }
 
     fn list_survivors(&self) -> impl Iterator<Item = usize> {

@@ -26,7 +26,7 @@ struct KnownVersion {
     publications: Vec<(usize, Micros)>,
 }
 
-fn describe_pull(pull: &Timed<Pull>) -> String {
+pub(super) fn describe_pull(pull: &Timed<Pull>) -> String {
     let Pull { selector, node, result, .. } = &pull.value;
     format!(
         "the pull of {selector:?} from node {node} at {} gave {result:?}",
@@ -38,7 +38,7 @@ fn get_digest(pull: &Pull) -> Option<Hash> {
     match (&pull.result, &pull.selector) {
         (Ok(model), _) => Some(model.download.set_digest),
         (_, Selector::Digest(set_digest)) => Some(*set_digest),
-        (_, Selector::Pin(_)) => None,
+        (_, Selector::Pin(_) | Selector::Channel(_)) => None,
     }
 }
 
@@ -46,6 +46,7 @@ fn is_selected(pin: &PinWrite, selector: &Selector) -> bool {
     match selector {
         Selector::Digest(set_digest) => pin.set_digest == *set_digest,
         Selector::Pin(name) => pin.name == *name,
+        Selector::Channel(_) => false,
     }
 }
 
@@ -172,12 +173,14 @@ impl Checker<'_> {
             download.announced_hash == download.computed_hash,
             describe,
         );
+        let end = pull.time + pull.duration;
         let pins: Vec<_> = (self.list_requested(pull, false))
             .filter(|pin| pin.set_digest == download.set_digest && is_selected(pin, &pull.selector))
             .collect();
         let is_requested_version = match pull.selector {
             Selector::Digest(set_digest) => set_digest == download.set_digest,
             Selector::Pin(_) => !pins.is_empty(),
+            Selector::Channel(_) => self.may_be_promoted(download.set_digest.into(), end),
         };
         self.require(Check::PullMatchesVersion, is_requested_version, describe);
         let may_be_pinned = pins.iter().any(|pin| {
@@ -188,7 +191,18 @@ impl Checker<'_> {
         }
 
         let Some(version) = version else { return };
+        if version
+            .members
+            .iter()
+            .any(|id| self.replacement_times.get(id).is_some_and(|&time| time < pull.time))
+        {
+            self.require(Check::ReplacedIsRetained, true, describe);
+        }
         let is_dropped = |id: &&ShortHash| {
+            // A slot's contribution also leaves a node's versions without a retraction.
+            if self.slots.get_slot(**id).is_some() {
+                return self.has_stored_retraction(pull.node, **id, pull.time);
+            }
             let changes = self.timelines[pull.node].get_changes(**id);
             changes
                 .last()
@@ -198,7 +212,8 @@ impl Checker<'_> {
         if matches!(pull.selector, Selector::Digest(_)) && !dropped.is_empty() {
             let check =
                 if pins.is_empty() { Check::RetractionIsFinal } else { Check::UnpinIsFinal };
-            self.require(check, may_be_pinned, describe);
+            let is_kept = may_be_pinned || self.may_be_promoted(download.set_digest.into(), end);
+            self.require(check, is_kept, describe);
         }
         let is_complete = if model.retracted.len() == model.retracted_count {
             dropped.iter().all(|id| model.retracted.contains(id))
@@ -239,9 +254,19 @@ impl Checker<'_> {
         self.require(Check::DocumentedResponse, is_read_error(*status, code), describe);
         if let Some(version) = version.filter(|_| code == "version_gone") {
             let words = message.split(|character: char| !character.is_ascii_hexdigit());
-            let mut ids = words.filter_map(|word| word.parse::<Hash>().ok());
-            let is_named = ids.any(|id| self.is_retracted_member(id.into(), version, pull));
-            self.require(Check::RetractionsAreNamed, is_named, describe);
+            let mut ids = words.filter_map(|word| word.parse::<Hash>().ok()).map(ShortHash::from);
+            let is_gone = |id| {
+                self.is_retracted_member(id, version, pull)
+                    || version.members.contains(&id)
+                        && self.may_be_evicted(id, pull.time + pull.duration)
+            };
+            if self.history.guarded_writes.is_empty()
+                || version.members.iter().copied().any(is_gone)
+            {
+                self.require(Check::RetractionsAreNamed, ids.any(is_gone), describe);
+            } else {
+                self.require(Check::ReplacedIsRetained, false, describe);
+            }
         }
         matches!(&**code, "version_not_found" | "version_gone")
     }

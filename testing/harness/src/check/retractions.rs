@@ -46,10 +46,24 @@ impl Checker<'_> {
         })
     }
 
+    /// Returns true if `node` was named as a replica of the retraction before `time`, and has that disk.
+    pub(super) fn has_stored_retraction(&self, node: usize, id: ShortHash, time: Micros) -> bool {
+        self.contributions.get(&id).is_some_and(|entry| {
+            entry.retraction_acknowledgements.iter().any(|&index| {
+                let write = &self.history.writes[index];
+                write.get_end() + self.tolerance < time
+                    && self.list_replica_nodes(&write.response).any(|replica| replica == node)
+                    && !self.faults.has_lost_disk(node, write.time, time)
+            })
+        })
+    }
+
     fn check_removals(&self, node: usize) {
         let changes = &self.timelines[node].changes;
         for (index, removal) in changes.iter().enumerate().filter(|(_, change)| !change.is_added) {
-            if self.follows_disk_loss(node, removal) {
+            // `check_slots` judges the removals of a slot's contributions.
+            let has_slot = self.slots.get_slot(removal.contribution_id).is_some();
+            if has_slot || self.follows_disk_loss(node, removal) {
                 continue;
             }
             let (id, time) = (removal.contribution_id, removal.time);
@@ -145,6 +159,10 @@ impl Checker<'_> {
                     peer != node && outages.all(|outage| outage.end <= version.time)
                 };
                 let has_dropped = |peer: usize| {
+                    if self.slots.get_slot(id).is_some() {
+                        return self.has_stored_retraction(peer, id, restart)
+                            && !self.faults.has_lost_disk(peer, restart, version.time);
+                    }
                     self.timelines[peer].get_changes(id).last().is_some_and(|last| {
                         !last.is_added
                             && last.time + self.tolerance < restart

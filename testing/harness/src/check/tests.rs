@@ -2,6 +2,7 @@
 
 mod builder;
 mod pins;
+mod slots;
 
 use mergemesh_types::{Hash, derive_contribution_id};
 
@@ -44,6 +45,7 @@ fn correct_history_passes_and_gives_every_check_a_case() {
         builder.add_sequence_probe(1, 2);
         builder.add_download(3, 2.4, &[0, 1]);
         builder.add_correct_pins();
+        builder.add_correct_slots();
     });
     let verdict = check_history(&history).unwrap();
     assert!(verdict.0.iter().all(|r| r.case_count > 0 && r.violation_count == 0), "\n{verdict}");

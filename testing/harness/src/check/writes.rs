@@ -18,6 +18,16 @@ const FAULT_MARGIN: Micros = SECOND;
 /// A node ends an upload only when it is this far behind the minimum rate.
 const UPLOAD_TIMEOUT: Micros = 60 * SECOND;
 
+/// One request of any kind of write.
+pub(super) struct Attempt<'a> {
+    pub node: usize,
+    pub start: Micros,
+    pub upload_end: Micros,
+    pub end: Micros,
+    pub response: &'a Response,
+    pub describe: &'a dyn Fn() -> String,
+}
+
 fn describe_write(write: &Timed<Write>) -> String {
     let (id, time) = (write.get_contribution_id(), format_time(write.time));
     let duration = format_time(write.duration);
@@ -41,9 +51,15 @@ impl Checker<'_> {
         for write in &self.history.writes {
             let id = write.get_contribution_id().into();
             self.check_response(write, push_starts.get(&id).map_or(&[], Vec::as_slice));
-            self.check_refusal_time(write);
+            self.check_attempt(&Attempt {
+                node: write.node,
+                start: write.time,
+                upload_end: write.time + write.send_duration,
+                end: write.get_end(),
+                response: &write.response,
+                describe: &|| describe_write(write),
+            });
             let Response::Acknowledged { replicas, .. } = &write.response else { continue };
-            self.check_replicas(write, replicas);
             let is_intact = |replica| {
                 self.find_nodes(replica).all(|node| {
                     self.faults.is_survivor(node)
@@ -74,15 +90,9 @@ impl Checker<'_> {
                     write.get_contribution_id().into(),
                     end,
                 ),
-                (404, "not_observed", WriteKind::Retraction)
-                | (404, "pool_not_found", _)
-                | (429, "overloaded", _)
-                | (503, "refused" | "catching_up", _)
-                | (504, "outcome_unknown", _)
-                | (507, "disk_full", _) => true,
+                (404, "not_observed", WriteKind::Retraction) => true,
                 (408, "request_timeout", WriteKind::Push) => write.duration >= UPLOAD_TIMEOUT,
-                (500, "internal", _) => self.faults.has_disk_errors(write.node, write.time, end),
-                _ => false,
+                _ => self.is_transient_error(write.node, write.time, end, &write.response),
             },
             Response::Malformed(_) => false,
             Response::Acknowledged { .. } | Response::NotConnected | Response::Interrupted(_) => {
@@ -94,33 +104,60 @@ impl Checker<'_> {
         });
     }
 
-    fn check_refusal_time(&self, write: &Timed<Write>) {
-        let (upload_end, end) = (write.time + write.send_duration, write.get_end());
+    /// Returns true for an error that any write may get.
+    pub(super) fn is_transient_error(
+        &self,
+        node: usize,
+        start: Micros,
+        end: Micros,
+        response: &Response,
+    ) -> bool {
+        let Response::Error { status, code, .. } = response else { return false };
+        match (status, code.as_str()) {
+            (404, "pool_not_found")
+            | (429, "overloaded")
+            | (503, "refused" | "catching_up")
+            | (504, "outcome_unknown")
+            | (507, "disk_full") => true,
+            (500, "internal") => self.faults.has_disk_errors(node, start, end),
+            _ => false,
+        }
+    }
+
+    pub(super) fn check_attempt(&self, write: &Attempt) {
+        self.check_refusal_time(write);
+        if let Response::Acknowledged { replicas, .. } = write.response {
+            self.check_replicas(write, replicas);
+        }
+    }
+
+    fn check_refusal_time(&self, write: &Attempt) {
+        let (upload_end, end) = (write.upload_end, write.end);
         let deadline = upload_end + REFUSAL_LIMIT;
-        if self.faults.is_down(write.node, write.time, end) {
+        if self.faults.is_down(write.node, write.start, end) {
             return;
         }
-        if write.get_error_code() == Some("refused") {
+        if write.response.get_error_code() == Some("refused") {
             // Until the quorum is lost, the write may be waiting for slow replicas.
             let quorum_loss = self.faults.find_quorum_loss(write.node, upload_end, end);
             let delay = end - quorum_loss.unwrap_or(upload_end);
             self.require(Check::PromptRefusal, delay <= REFUSAL_LIMIT, || {
-                format!("{} was refused after {} s", describe_write(write), format_time(delay))
+                format!("{} was refused after {} s", (write.describe)(), format_time(delay))
             });
-        } else if self.faults.lacks_quorum(write.node, write.time, deadline) {
+        } else if self.faults.lacks_quorum(write.node, write.start, deadline) {
             self.require(Check::PromptRefusal, end <= deadline, || {
                 let response = &write.response;
-                format!("{} had no quorum, and waited for {response:?}", describe_write(write))
+                format!("{} had no quorum, and waited for {response:?}", (write.describe)())
             });
         }
     }
 
-    fn check_replicas(&self, write: &Timed<Write>, replicas: &[ShortHash]) {
+    fn check_replicas(&self, write: &Attempt, replicas: &[ShortHash]) {
         let margin = FAULT_MARGIN + self.tolerance;
         let was_unreachable = |&node: &usize| {
             let mut intervals = self.faults.list_unreachable_intervals(write.node, node);
             intervals.any(|interval| {
-                interval.start + margin < write.time && write.get_end() + margin < interval.end
+                interval.start + margin < write.start && write.end + margin < interval.end
             })
         };
         let find_node = |id| self.find_nodes(id).min_by_key(was_unreachable);
@@ -128,28 +165,25 @@ impl Checker<'_> {
         let is_valid =
             replicas.len() == 3 && nodes.len() == 3 && !nodes.iter().any(was_unreachable);
         self.require(Check::ThreeReplicas, is_valid, || {
-            let write = describe_write(write);
+            let write = (write.describe)();
             format!("{write} names {replicas:?}, which in the node list are {nodes:?}, not 3 reachable nodes")
         });
 
         let regions = &self.history.run.regions;
         let replica_regions: HashSet<&String> = nodes.iter().map(|&node| &regions[node]).collect();
         let is_healthy = |node| {
-            let start = write.time - RECOVERY_MARGIN;
-            self.faults.get_degradations(node, start, write.get_end() + margin).next().is_none()
+            let start = write.start - RECOVERY_MARGIN;
+            self.faults.get_degradations(node, start, write.end + margin).next().is_none()
         };
         let is_remote_and_reachable = |node: usize| {
             regions[node] != regions[write.node]
                 && is_healthy(node)
-                && self.faults.get_reachable_until(write.node, node, write.time - RECOVERY_MARGIN)
-                    > write.get_end() + margin
+                && self.faults.get_reachable_until(write.node, node, write.start - RECOVERY_MARGIN)
+                    > write.end + margin
         };
         if replica_regions.len() > 1 || (0..regions.len()).any(is_remote_and_reachable) {
             self.require(Check::TwoRegions, replica_regions.len() > 1, || {
-                format!(
-                    "{} has replicas {nodes:?}, all in {replica_regions:?}",
-                    describe_write(write)
-                )
+                format!("{} has replicas {nodes:?}, all in {replica_regions:?}", (write.describe)())
             });
         }
     }

@@ -190,7 +190,7 @@ pub async fn drive_region(arguments: DriveArguments) -> Result<ExitCode> {
     let nodes = &client.fleet.nodes;
     ensure!(nodes.iter().any(|node| node.region == region), "no node has --region {region:?}");
     let share = build_schedule(&client.workload, nodes.len()).into_iter().filter(|operation| {
-        let is_read = operation.action == Action::Download;
+        let is_read = operation.action.is_read();
         nodes[operation.node].region == region
             && only.is_none_or(|kind| (kind == OperationKind::Reads) == is_read)
     });
@@ -219,7 +219,10 @@ pub fn print_schedule(ScheduleArguments { node_count, workload }: &ScheduleArgum
         let kind = match operation.action {
             Action::Push(_) => "push",
             Action::Retract(_) => "retract",
-            Action::Download => continue,
+            Action::Slot(step) if !step.is_read() => {
+                &format!("{:?}", step.command).replace(' ', "")
+            }
+            Action::Download | Action::Slot(_) => continue,
         };
         println!("{:.3} {kind} {}", to_seconds(operation.offset), operation.node);
     }

@@ -12,7 +12,6 @@ use crate::{
     clock::to_seconds,
     history::History,
     probe::{LinkMeasurement, MachineRates},
-    record::WriteKind,
 };
 
 #[derive(Clone, Debug, Serialize)]
@@ -104,16 +103,16 @@ impl FloorModel {
         farthest / 2.0 + (nearest + self.machine.fsync_seconds).max(self.compute_publish_seconds())
     }
 
-    /// Returns the floor of each (start in seconds, kind, size, entry region), given in time order.
+    /// Returns the floor of each (start in seconds, payload size, entry region), given in time order.
     /// Payloads queue first in, first out, which minimizes the longest delay.
     pub fn compute_floors<'a>(
         &self,
-        writes: impl Iterator<Item = (f64, WriteKind, u64, &'a str)>,
+        writes: impl Iterator<Item = (f64, u64, &'a str)>,
     ) -> Vec<f64> {
         let mut queue_end = f64::MIN;
-        let floors = writes.map(|(start, kind, size, region)| {
+        let floors = writes.map(|(start, size, region)| {
             let mut transfer_seconds = 0.0;
-            if kind == WriteKind::Push {
+            if size > 0 {
                 queue_end = queue_end.max(start) + self.compute_transfer_seconds(size);
                 transfer_seconds = queue_end - start;
             }

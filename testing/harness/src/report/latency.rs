@@ -16,6 +16,15 @@ use crate::{
     timeline::Timeline,
 };
 
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TimedKind {
+    Push,
+    Retraction,
+    Replacement,
+    Rollback,
+}
+
 /// Why a node's time ends.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -46,7 +55,8 @@ pub struct RegionTiming {
 
 #[derive(Debug, Serialize)]
 pub struct WriteTiming {
-    pub kind: WriteKind,
+    pub kind: TimedKind,
+    /// For a rollback, the set digest.
     pub contribution_id: Hash,
     pub size: u64,
     pub entry_node: usize,
@@ -61,14 +71,25 @@ pub struct WriteTiming {
     pub regions: BTreeMap<String, RegionTiming>,
 }
 
-/// Times each acknowledged push and retraction that was first requested during the load, in
-/// order of their starts. Repeated requests give no sample of their own.
+/// An acknowledged write, over all its attempts.
+pub(super) struct TimedWrite {
+    pub kind: TimedKind,
+    pub id: Hash,
+    pub size: u64,
+    pub entry_node: usize,
+    /// The start of the first attempt, and of the first one to a running node.
+    pub first_start: Micros,
+    pub start: Micros,
+    pub acknowledgement: Micros,
+}
+
+/// Times each acknowledged push and retraction that was first requested during the load. Repeated
+/// requests give no sample of their own.
 pub fn measure_writes(
     history: &History,
     faults: &FaultIndex,
     timelines: &[Timeline],
 ) -> Vec<WriteTiming> {
-    let Some(load_start) = history.load_start else { return Vec::new() };
     let mut requests: HashMap<(Hash, WriteKind), Vec<&Timed<Write>>> = HashMap::new();
     for write in &history.writes {
         requests.entry((write.get_contribution_id(), write.kind)).or_default().push(write);
@@ -87,58 +108,74 @@ pub fn measure_writes(
         };
         let start =
             attempts.iter().filter(|write| write.time >= first.time).find(is_answerable)?.time;
-        if first.time < load_start {
-            return None;
-        }
         let retraction = find_acknowledged((contribution_id, WriteKind::Retraction));
-        let mut by_region: BTreeMap<&String, Vec<NodeTiming>> = BTreeMap::new();
-        for (node, timeline) in timelines.iter().enumerate() {
-            let reachable_until = faults.get_reachable_until(acknowledged.node, node, start);
-            if reachable_until <= start {
-                continue;
-            }
-            let changes = timeline.get_changes(contribution_id.into());
-            let served = match (kind, changes.first().zip(changes.last())) {
+        let find_end = |node: usize| {
+            let changes = timelines[node].get_changes(contribution_id.into());
+            match (kind, changes.first().zip(changes.last())) {
                 (WriteKind::Push, Some((addition, _))) => Some((addition.time, Outcome::Served)),
                 (WriteKind::Push, None) => {
                     retraction.map(|write| (write.get_end(), Outcome::Retracted))
                 }
                 (_, Some((_, last))) => (!last.is_added).then_some((last.time, Outcome::Served)),
                 (_, None) => Some((start, Outcome::Served)),
-            };
-            let observation_end = history.nodes[node].get_observation_end();
-            let (end, outcome): (Micros, _) = match served {
-                Some((end, outcome)) if end <= reachable_until => (end, outcome),
-                _ if reachable_until < FOREVER => (reachable_until, Outcome::BecameUnreachable),
-                _ => (observation_end, Outcome::NeverServed),
-            };
-            let timing = NodeTiming { node, seconds: to_seconds((end - start).max(0)), outcome };
-            by_region.entry(&history.run.regions[node]).or_default().push(timing);
-        }
-        let regions = by_region
-            .into_iter()
-            .map(|(region, timings)| (region.clone(), summarize_region(timings)));
-        let regions: BTreeMap<_, _> = regions.collect();
-        Some(WriteTiming {
-            kind,
-            contribution_id,
+            }
+        };
+        let write = TimedWrite {
+            kind: if kind == WriteKind::Push { TimedKind::Push } else { TimedKind::Retraction },
+            id: contribution_id,
             size: acknowledged.body_size,
             entry_node: acknowledged.node,
-            entry_region: history.run.regions[acknowledged.node].clone(),
-            start_seconds: to_seconds(start - load_start),
-            failover_seconds: to_seconds(start - first.time),
-            acknowledgement_seconds: to_seconds(acknowledged.get_end() - start),
-            floor_seconds: None,
-            slowest: regions
-                .values()
-                .map(|region| region.slowest)
-                .max_by(|a, b| a.seconds.total_cmp(&b.seconds))?,
-            regions,
-        })
+            first_start: first.time,
+            start,
+            acknowledgement: acknowledged.get_end(),
+        };
+        measure_write(history, faults, &write, find_end)
     };
-    let mut timings: Vec<WriteTiming> = requests.par_iter().filter_map(measure).collect();
-    timings.sort_by(|a, b| a.start_seconds.total_cmp(&b.start_seconds));
-    timings
+    requests.par_iter().filter_map(measure).collect()
+}
+
+/// `find_end` returns when a node's time ends, if it ever does. Returns `None` before the load.
+pub(super) fn measure_write(
+    history: &History,
+    faults: &FaultIndex,
+    write: &TimedWrite,
+    find_end: impl Fn(usize) -> Option<(Micros, Outcome)>,
+) -> Option<WriteTiming> {
+    let (start, load_start) =
+        (write.start, history.load_start.filter(|&time| time <= write.first_start)?);
+    let mut by_region: BTreeMap<&String, Vec<NodeTiming>> = BTreeMap::new();
+    for (node, node_history) in history.nodes.iter().enumerate() {
+        let reachable_until = faults.get_reachable_until(write.entry_node, node, start);
+        if reachable_until <= start {
+            continue;
+        }
+        let (end, outcome) = match find_end(node) {
+            Some((end, outcome)) if end <= reachable_until => (end, outcome),
+            _ if reachable_until < FOREVER => (reachable_until, Outcome::BecameUnreachable),
+            _ => (node_history.get_observation_end(), Outcome::NeverServed),
+        };
+        let timing = NodeTiming { node, seconds: to_seconds((end - start).max(0)), outcome };
+        by_region.entry(&history.run.regions[node]).or_default().push(timing);
+    }
+    let regions =
+        by_region.into_iter().map(|(region, timings)| (region.clone(), summarize_region(timings)));
+    let regions: BTreeMap<_, _> = regions.collect();
+    Some(WriteTiming {
+        kind: write.kind,
+        contribution_id: write.id,
+        size: write.size,
+        entry_node: write.entry_node,
+        entry_region: history.run.regions[write.entry_node].clone(),
+        start_seconds: to_seconds(start - load_start),
+        failover_seconds: to_seconds(start - write.first_start),
+        acknowledgement_seconds: to_seconds(write.acknowledgement - start),
+        floor_seconds: None,
+        slowest: regions
+            .values()
+            .map(|region| region.slowest)
+            .max_by(|a, b| a.seconds.total_cmp(&b.seconds))?,
+        regions,
+    })
 }
 
 fn summarize_region(mut timings: Vec<NodeTiming>) -> RegionTiming {

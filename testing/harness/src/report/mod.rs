@@ -3,6 +3,7 @@
 mod floor;
 mod latency;
 mod resources;
+mod slot_latency;
 mod summary;
 #[cfg(test)]
 mod tests;
@@ -11,7 +12,7 @@ mod text;
 use std::collections::BTreeMap;
 
 pub use floor::FloorModel;
-pub use latency::{NodeTiming, Outcome, RegionTiming, WriteTiming};
+pub use latency::{NodeTiming, Outcome, RegionTiming, TimedKind, WriteTiming};
 pub use resources::NodeResources;
 use serde::Serialize;
 pub use summary::Summary;
@@ -22,7 +23,7 @@ use crate::{
     config::Workload,
     faults::FaultIndex,
     history::History,
-    record::{Response, WriteKind},
+    record::Response,
     timeline::{Timeline, build_timelines},
 };
 
@@ -41,6 +42,8 @@ pub struct Report {
     pub node_count: usize,
     pub pushes: KindReport,
     pub retractions: KindReport,
+    pub replacements: KindReport,
+    pub rollbacks: KindReport,
     /// From the end of the last write or fault until the last surviving node's last version.
     pub convergence_seconds: f64,
     /// Present if a fault ends after the last write started.
@@ -66,11 +69,12 @@ pub struct Report {
 pub fn build_report(history: &History, checks: Verdict) -> Report {
     let (faults, timelines) = (history.build_fault_index(), build_timelines(history));
     let mut writes = latency::measure_writes(history, &faults, &timelines);
+    writes.extend(slot_latency::measure_slot_writes(history, &faults));
+    writes.sort_by(|a, b| a.start_seconds.total_cmp(&b.start_seconds));
     let floor_model = FloorModel::new(history);
     if let Some(model) = &floor_model {
-        let floors = model.compute_floors(
-            writes.iter().map(|w| (w.start_seconds, w.kind, w.size, &*w.entry_region)),
-        );
+        let floors = model
+            .compute_floors(writes.iter().map(|w| (w.start_seconds, w.size, &*w.entry_region)));
         writes.iter_mut().zip(floors).for_each(|(write, floor)| write.floor_seconds = Some(floor));
     }
     let summarize_kind = |kind| {
@@ -93,16 +97,19 @@ pub fn build_report(history: &History, checks: Verdict) -> Report {
     let load_end = last_change.max(load_start + to_micros(history.run.workload.duration));
     let requests = || history.writes.iter().filter(|write| write.time >= load_start);
     let mut response_counts = BTreeMap::new();
-    for write in requests() {
-        *response_counts.entry(name_response(&write.response).to_owned()).or_default() += 1;
+    let guarded_writes = history.guarded_writes.iter().filter(|write| write.time >= load_start);
+    for response in requests().map(|w| &w.response).chain(guarded_writes.map(|w| &w.response)) {
+        *response_counts.entry(name_response(response).to_owned()).or_default() += 1;
     }
     let downloads = history.downloads.iter().filter(|d| (load_start..load_end).contains(&d.time));
     let missing_size = compute_missing_size(history, &faults, &timelines, &writes);
     Report {
         workload: history.run.workload.clone(),
         node_count: history.nodes.len(),
-        pushes: summarize_kind(WriteKind::Push),
-        retractions: summarize_kind(WriteKind::Retraction),
+        pushes: summarize_kind(TimedKind::Push),
+        retractions: summarize_kind(TimedKind::Retraction),
+        replacements: summarize_kind(TimedKind::Replacement),
+        rollbacks: summarize_kind(TimedKind::Rollback),
         convergence_seconds: to_seconds((last_change - quiet_start).max(0)),
         heal_floor_seconds: floor_model
             .as_ref()
@@ -143,7 +150,9 @@ fn compute_missing_size(
     timelines: &[Timeline],
     writes: &[WriteTiming],
 ) -> Option<u64> {
-    let (load_start, last_write_start) = (history.load_start?, history.writes.last()?.time);
+    let last_guarded_start = history.guarded_writes.last().map(|write| write.time);
+    let last_write_start = history.writes.last().map(|write| write.time).max(last_guarded_start)?;
+    let load_start = history.load_start?;
     let is_late = |end| (last_write_start..FOREVER).contains(&end);
     history.faults.iter().find(|fault| is_late(fault.end))?;
     let sum_missing_sizes = |node: usize| {

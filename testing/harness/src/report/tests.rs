@@ -5,7 +5,8 @@ use crate::{
     faults::{DownCause, FaultKind},
     history::Timed,
     probe::{LinkMeasurement, MachineRates},
-    record::{ProcessUsage, Sample},
+    record::{ProcessUsage, Sample, WriteKind},
+    slots::GuardedAction,
 };
 
 fn build_changed_report(change: impl FnOnce(&mut Builder)) -> Report {
@@ -132,4 +133,28 @@ fn sums_counters_across_a_restart() {
 fn percentiles_use_the_nearest_rank() {
     let summary: Summary = (1..=200).rev().map(f64::from).collect();
     assert_eq!(summary, Summary { count: 200, p50: 100.0, p99: 198.0, max: 200.0 });
+}
+
+#[test]
+fn times_a_replacement_until_it_or_its_successor_is_served_and_a_rollback_until_its_last_slot() {
+    let report = build_changed_report(|builder| {
+        builder.add_replacements();
+        builder.add_guarded(40.0, builder.build_push(5));
+        builder.add_guarded(41.0, builder.build_push(8));
+        (0..3).for_each(|node| builder.publish(node, 41.5, &[1, 5, 8]));
+        builder.add_guarded(50.0, GuardedAction::Rollback(builder.build_version(&[1, 3, 6])));
+        builder.publish(3, 50.5, &[1, 3, 7]);
+        builder.publish_everywhere(52.0, &[1, 3, 6]);
+    });
+    let times: Vec<_> = report.writes[7..].iter().map(|w| (w.kind, w.slowest.seconds)).collect();
+    let expected = [
+        (TimedKind::Replacement, 10.5),
+        (TimedKind::Replacement, 11.0),
+        (TimedKind::Rollback, 2.0),
+    ];
+    assert_eq!(times, expected);
+    assert_eq!(
+        (report.replacements.time_to_fleet.p50, report.rollbacks.time_to_fleet.count),
+        (0.5, 1)
+    );
 }

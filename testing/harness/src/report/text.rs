@@ -2,8 +2,7 @@
 
 use std::fmt::{self, Formatter};
 
-use super::{NodeResources, Outcome, Report, Summary};
-use crate::record::WriteKind;
+use super::{NodeResources, Outcome, Report, Summary, TimedKind};
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
@@ -89,11 +88,16 @@ impl Report {
     }
 
     fn write_headline(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
-        let kinds = [
-            ("push", WriteKind::Push, &self.pushes),
-            ("retraction", WriteKind::Retraction, &self.retractions),
-        ];
-        for (name, kind, report) in kinds {
+        let retractions = ("retraction", TimedKind::Retraction, &self.retractions);
+        let kinds = match self.workload.slot_count {
+            0 => &[("push", TimedKind::Push, &self.pushes), retractions][..],
+            _ => &[
+                ("replacement", TimedKind::Replacement, &self.replacements),
+                ("rollback", TimedKind::Rollback, &self.rollbacks),
+                retractions,
+            ],
+        };
+        for &(name, kind, report) in kinds {
             writeln!(formatter, "{name} acknowledgement (s): {}", report.acknowledgement)?;
             if report.time_to_fleet_with_failover != report.time_to_fleet {
                 writeln!(

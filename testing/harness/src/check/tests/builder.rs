@@ -9,11 +9,15 @@ pub struct Builder {
     pub history: History,
     pub(super) oracle: Oracle,
     pub(super) contributions: Vec<Contribution>,
-    sets: Vec<Vec<u32>>,
+    pub(super) sets: Vec<Vec<u32>>,
 }
 
 pub(super) fn convert_time(seconds: f64) -> Micros {
     START + (seconds * 1e6).round() as Micros
+}
+
+pub(super) fn get_delta_key(delta: u32) -> DeltaKey {
+    if delta < 3 { DeltaKey::Full(delta) } else { DeltaKey::Slot(delta / 3 - 1, delta % 3) }
 }
 
 pub(super) fn get_node_id(node: usize) -> ShortHash {
@@ -43,7 +47,7 @@ impl Builder {
         let workload =
             Workload { seed: 1, delta_size: 1024, tensor_count: 4, ..Workload::default() };
         let generator = DeltaGenerator::new(&workload).unwrap();
-        let contributions = (0..3).map(DeltaKey::Full).map(|delta| {
+        let contributions = (0..9).map(get_delta_key).map(|delta| {
             let payload_hash = hash_payload(&generator.generate_delta(delta)).unwrap();
             let contribution_id = derive_contribution_id(&payload_hash, 0);
             Contribution { contribution_id, payload_hash, weight: delta.get_weight() }
@@ -80,7 +84,7 @@ impl Builder {
 
     pub(super) fn compute_hashes(&self, set: &[u32]) -> (Hash, Hash) {
         let members =
-            set.iter().map(|&delta| (self.contributions[delta as usize], DeltaKey::Full(delta)));
+            set.iter().map(|&delta| (self.contributions[delta as usize], get_delta_key(delta)));
         let digest =
             self.oracle.compute_set_digest(members.clone().map(|member| member.0).collect());
         (digest, self.oracle.compute_model_hash(members.collect()).unwrap())
@@ -92,7 +96,7 @@ impl Builder {
             kind,
             operation: self.history.writes.len() as u32,
             node: 0,
-            delta: DeltaKey::Full(delta),
+            delta: get_delta_key(delta),
             payload_hash: self.contributions[delta as usize].payload_hash,
             revision: 0,
             body_size: if kind == WriteKind::Push { 1024 } else { 0 },
@@ -178,9 +182,10 @@ impl Builder {
         insert_in_order(&mut self.history.sequence_probes, 10.1, probe);
     }
 
-    /// Adds each node's final download.
+    /// Adds each node's final download and listing.
     pub fn finish(mut self) -> History {
         (0..4).for_each(|node| self.add_download(node, 200.0, &self.sets[node].clone()));
+        self.add_listings();
         self.history
     }
 }

@@ -1,0 +1,120 @@
+//! Checks of the responses to writes to slots and channels.
+
+use super::{Check, Checker, format_time, writes::Attempt};
+use crate::{
+    history::Timed,
+    record::{Response, ShortHash, WriteKind},
+    slots::{GuardedAction, GuardedWrite, PushTarget},
+};
+
+/// Lists the contributions that `action` saves or makes live.
+fn list_required_ids(action: &GuardedAction) -> Vec<ShortHash> {
+    let delta_id = action.get_delta().map(|delta| delta.get_contribution_id().into());
+    action.get_version().map_or_else(|| delta_id.into_iter().collect(), |v| v.members.clone())
+}
+
+impl Checker<'_> {
+    pub(super) fn check_guarded_writes(&self) {
+        for write in &self.history.guarded_writes {
+            let describe = || {
+                let (GuardedWrite { action, node, .. }, time) = (&write.value, write.time);
+                format!("{action:?} through node {node} at {}", format_time(time))
+            };
+            self.check_attempt(&Attempt {
+                node: write.node,
+                start: write.time,
+                upload_end: write.time + write.send_duration,
+                end: write.get_end(),
+                response: &write.response,
+                describe: &describe,
+            });
+            self.check_guarded_response(write, &|| {
+                format!("{} got {:?}", describe(), write.response)
+            });
+        }
+    }
+
+    fn check_guarded_response(&self, write: &Timed<GuardedWrite>, describe: &dyn Fn() -> String) {
+        let (action, end) = (&write.action, write.get_end());
+        let mut ids = list_required_ids(action);
+        if let Response::Acknowledged { is_duplicate: false, .. } = write.response
+            && !matches!(action, GuardedAction::Deactivate(_))
+        {
+            let is_known = |&id: &ShortHash| self.has_stored_retraction(write.node, id, write.time);
+            self.require(Check::RetractionIsFinal, !ids.iter().any(is_known), describe);
+        }
+        let target = match *action {
+            GuardedAction::Push(_, target) | GuardedAction::Stage(_, target) => Some(target),
+            _ => None,
+        };
+        if let Some(PushTarget::Replaces(id)) = target {
+            ids.push(id.into());
+        }
+        let is_retracted =
+            || ids.iter().any(|&id| self.was_requested(WriteKind::Retraction, id, end));
+        let is_documented = match &write.response {
+            Response::Error { status, code, .. } => match (status, code.as_str()) {
+                (409, "retracted") => is_retracted(),
+                (409, "conflict") => self.may_conflict(write),
+                (410, "version_gone") if target.is_none() => {
+                    let is_gone =
+                        is_retracted() || ids.iter().any(|&id| self.may_be_evicted(id, end));
+                    self.require(
+                        Check::ReplacedIsRetained,
+                        is_gone || self.had_outage(write),
+                        describe,
+                    );
+                    true
+                }
+                (404, "not_observed") => {
+                    !matches!(target, Some(PushTarget::Implicit | PushTarget::Named))
+                }
+                (404, "version_not_found") => action.get_version().is_some(),
+                _ => self.is_transient_error(write.node, write.time, end, &write.response),
+            },
+            response => !matches!(response, Response::Malformed(_)),
+        };
+        self.require(Check::DocumentedResponse, is_documented, describe);
+    }
+
+    /// Returns true if the holders of a payload may have been unreachable from the entry node.
+    fn had_outage(&self, write: &Timed<GuardedWrite>) -> bool {
+        let mut nodes = 0..self.history.nodes.len();
+        nodes.any(|node| {
+            self.faults.get_reachable_until(write.node, node, write.time) <= write.get_end()
+        })
+    }
+
+    /// Returns true if another write may have changed the head, or replaced the named contribution.
+    fn may_conflict(&self, write: &Timed<GuardedWrite>) -> bool {
+        let is_related = |other: &GuardedAction| match (&write.action, other) {
+            (
+                GuardedAction::Promote { channel, .. },
+                GuardedAction::Promote { channel: name, .. },
+            ) => channel == name,
+            (action, other) => {
+                action.get_delta().is_some_and(|d| self.slots.get_effect(other, d.slot).is_some())
+            }
+        };
+        let mut others = self.history.guarded_writes.iter().filter(|other| {
+            other.request_id != write.request_id
+                && other.time <= write.get_end() + self.tolerance
+                && other.response.may_take_effect()
+                && is_related(&other.action)
+        });
+        let names_id = matches!(
+            write.action,
+            GuardedAction::Push(_, PushTarget::Replaces(_))
+                | GuardedAction::Stage(_, PushTarget::Replaces(_))
+        );
+        let observation = super::registers::get_observation(write);
+        others.any(|other| {
+            let is_known = |observation| {
+                self.can_reach_replica((&other.response, other.get_end()), observation)
+            };
+            names_id
+                || !is_known(observation)
+                || !is_known((write.node, write.time, write.get_end()))
+        })
+    }
+}

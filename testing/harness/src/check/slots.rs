@@ -1,0 +1,229 @@
+//! Checks of what each node publishes in each slot.
+
+use std::collections::{BTreeMap, HashSet};
+
+use rayon::prelude::*;
+
+use super::{
+    Check, Checker, format_time,
+    registers::{Register, RegisterWrite},
+};
+use crate::{
+    clock::{Micros, SECOND},
+    record::{ShortHash, WriteKind},
+    slots::{GuardedAction, timeline::SlotChange},
+};
+
+/// A node gives up on a payload only while no peer supplies it. This is the time that a fetch may
+/// need to resume after a holder has returned.
+const FETCH_RECOVERY_MARGIN: Micros = 10 * SECOND;
+
+/// The shortest documented wait for a payload, which is that of a catch-up.
+const MIN_FETCH_WAIT: Micros = 5 * SECOND;
+
+pub(super) type SlotRegisters<'a> = BTreeMap<u32, Register<'a>>;
+
+impl<'a> Checker<'a> {
+    pub(super) fn build_slot_registers(&self) -> SlotRegisters<'a> {
+        let build =
+            |slot| (slot, self.build_register(|action| self.slots.get_effect(action, slot)));
+        self.slots.list_slots().into_par_iter().map(build).collect()
+    }
+
+    pub(super) fn check_slots(&self, registers: &SlotRegisters) {
+        for (&slot, register) in registers {
+            (0..self.history.nodes.len())
+                .into_par_iter()
+                .for_each(|node| self.check_slot_changes(registers, node, slot));
+            self.check_final_value(register, slot);
+        }
+    }
+
+    fn has_started(&self, write: &RegisterWrite, time: Micros) -> bool {
+        write.get_first().time <= time + self.tolerance
+    }
+
+    /// Returns true if every node that is known to hold the payload of `write` has just been
+    /// unreachable from `node`, or has lost its disk.
+    fn may_be_unavailable(&self, write: &RegisterWrite, node: usize, time: Micros) -> bool {
+        let acknowledged = write.attempts.iter().filter(|attempt| attempt.get_end() <= time);
+        let mut holders: Vec<_> =
+            acknowledged.flat_map(|attempt| self.list_replica_nodes(&attempt.response)).collect();
+        if holders.is_empty() {
+            holders.push(write.get_first().node);
+        }
+        let start = write.get_first().time;
+        let entry = write.value.and_then(|id| self.contributions.get(&id));
+        let has_waited = entry.is_some_and(|entry| entry.push.first_start + MIN_FETCH_WAIT <= time);
+        has_waited
+            && holders.into_iter().all(|holder| {
+                self.faults.get_reachable_until(node, holder, time - FETCH_RECOVERY_MARGIN) <= time
+                    || self.faults.has_lost_disk(holder, start, time)
+                    || self.faults.has_disk_errors(holder, start, time)
+            })
+    }
+
+    fn may_be_masked(&self, write: &RegisterWrite, time: Micros) -> bool {
+        write.value.is_some_and(|id| self.was_requested(WriteKind::Retraction, id, time))
+    }
+
+    /// Returns true if the node may have lost records or payloads before it served this version.
+    fn may_have_lost_data(&self, node: usize, version_index: usize) -> bool {
+        let versions = &self.history.nodes[node].versions;
+        let version = &versions[version_index];
+        let start = versions[version_index.saturating_sub(1)].time;
+        version.is_snapshot
+            && (self.faults.has_lost_disk(node, start, version.time)
+                || self.faults.has_disk_errors(node, start, version.time))
+    }
+
+    /// Follows the writes of which one is the node's last. Each change needs a write that explains
+    /// it, and that is not known to precede all of those.
+    fn check_slot_changes(&self, registers: &SlotRegisters, node: usize, slot: u32) {
+        let (register, versions) = (&registers[&slot], &self.history.nodes[node].versions);
+        let (mut current, mut previous): (Option<Vec<usize>>, Option<&SlotChange>) = (None, None);
+        let mut retracted_ids = HashSet::new();
+        for change in self.slots.get_changes(node, slot) {
+            let (value, time) = (change.get_value(), change.time);
+            let previous = previous.replace(change);
+            let describe = |problem: &str| {
+                let (old_ids, time) = (previous.map(|change| &change.ids), format_time(time));
+                let new_ids = &change.ids;
+                format!(
+                    "node {node}, slot {slot}: {old_ids:?} became {new_ids:?} at {time}, {problem}"
+                )
+            };
+            self.require(Check::OnePerSlot, change.ids.len() <= 1, || describe("in one version"));
+            let first_index = previous.map_or(0, |previous| previous.version_index + 1);
+            if (first_index..=change.version_index).any(|i| self.may_have_lost_data(node, i)) {
+                current = None;
+                retracted_ids.retain(|id| {
+                    let saved_time = self.contributions[id].retraction.first_acknowledgement;
+                    saved_time < versions[first_index].time
+                });
+            }
+            let old_id = previous.and_then(SlotChange::get_value);
+            // The node holds what it has served, unless its disk is faulty.
+            let may_lack_payload = |write: &RegisterWrite| match previous {
+                Some(previous) if write.value == old_id => {
+                    self.faults.has_disk_errors(node, previous.time, time)
+                }
+                _ => self.may_be_unavailable(write, node, time),
+            };
+            let explains = |&index: &usize| {
+                let write = &register.writes[index];
+                self.has_started(write, time)
+                    && (write.value == value
+                        || value.is_none()
+                            && (self.may_be_masked(write, time) || may_lack_payload(write)))
+            };
+            let mut candidates: Vec<_> = (0..register.writes.len()).filter(explains).collect();
+            let is_selected = !candidates.is_empty();
+            candidates.retain(|&index| register.may_follow(index, current.as_deref()));
+            if let Some(id) = value {
+                self.require(Check::StagedIsInvisible, is_selected, || {
+                    describe("which no write has selected")
+                });
+                self.require(Check::WriteOrder, !is_selected || !candidates.is_empty(), || {
+                    describe("which undoes a later write")
+                });
+                self.require(Check::RetractionIsFinal, !retracted_ids.contains(&id), || {
+                    describe("which the node had dropped for its retraction")
+                });
+            } else if current.is_some() {
+                self.require(Check::NoGap, !candidates.is_empty(), || describe("without a cause"));
+                let mut causes = candidates.iter().map(|&index| &register.writes[index]);
+                if !candidates.is_empty()
+                    && causes.all(|w| w.value == old_id && !may_lack_payload(w))
+                {
+                    retracted_ids.extend(old_id);
+                }
+            }
+            if let [index] = candidates[..]
+                && register.writes[index].is_rollback()
+                && register.writes[index].value == value
+                && current.is_some()
+            {
+                self.check_rollback_step(registers, &register.writes[index], node, change);
+            }
+            let is_known = !candidates.is_empty() && change.ids.len() <= 1;
+            let is_reset = value.is_none() && current.is_none();
+            current = (is_known && !is_reset).then_some(candidates);
+        }
+    }
+
+    /// Only `rollback` explains `change`, so the same version has its result in every slot that has
+    /// no concurrent or later write.
+    fn check_rollback_step(
+        &self,
+        registers: &SlotRegisters,
+        rollback: &RegisterWrite,
+        node: usize,
+        change: &SlotChange,
+    ) {
+        let (request_id, time) = (rollback.get_first().request_id, change.time);
+        for (&slot, register) in registers {
+            let mut indexes = 0..register.writes.len();
+            let is_rollback = |&i: &usize| register.writes[i].get_first().request_id == request_id;
+            let own_index = indexes.clone().find(is_rollback).expect("it writes every slot");
+            let own_write = &register.writes[own_index];
+            let is_contested = indexes.any(|index| {
+                index != own_index
+                    && self.has_started(&register.writes[index], time)
+                    && !register.precedes(index, own_index)
+            });
+            if !is_contested {
+                let value = self.slots.get_value(node, slot, change.version_index);
+                let is_complete = value == own_write.value
+                    || self.may_be_unavailable(own_write, node, time)
+                    || value.is_none() && self.may_be_masked(own_write, time);
+                self.require(Check::AtomicRollback, is_complete, || {
+                    let (action, time) = (&rollback.get_first().action, format_time(time));
+                    format!(
+                        "node {node} published {action:?} at {time} with {value:?} in slot {slot}"
+                    )
+                });
+            }
+        }
+    }
+
+    fn check_final_value(&self, register: &Register, slot: u32) {
+        let winners = self.list_possible_winners(register);
+        let is_served = self.list_survivors().any(|node| self.history.nodes[node].is_connected());
+        let get_value = |node| self.slots.get_value(node, slot, usize::MAX).filter(|_| is_served);
+        let values: BTreeMap<Option<ShortHash>, usize> =
+            self.list_survivors().map(|node| (get_value(node), node)).collect();
+        let saved_pushes: Vec<_> = (register.writes.iter())
+            .filter(|write| write.is_push() && self.is_saved(&write.attempts))
+            .collect();
+        let is_beaten = |write: &RegisterWrite| {
+            write.is_rollback() && saved_pushes.iter().any(|push| push.shares_head(write))
+        };
+        for (value, node) in values {
+            let end = self.history.nodes[node].get_observation_end();
+            let explains = |write: &&RegisterWrite| {
+                let is_masked = |id| {
+                    self.was_requested(WriteKind::Retraction, id, end)
+                        || !self.is_saved(&write.attempts)
+                            && self.may_be_unavailable(write, node, end)
+                };
+                write.value == value || value.is_none() && write.value.is_some_and(is_masked)
+            };
+            let candidates: Vec<_> =
+                winners.iter().map(|&index| &register.writes[index]).filter(explains).collect();
+            let describe = || {
+                let actions = winners.iter().map(|&i| &register.writes[i].get_first().action);
+                let actions: Vec<&GuardedAction> = actions.collect();
+                format!(
+                    "node {node} ends with {value:?} in slot {slot}, whose last writes are {actions:?}"
+                )
+            };
+            let is_unwritten = value.is_none() && self.may_be_unwritten(register);
+            self.require(Check::NoLostWrite, !candidates.is_empty() || is_unwritten, describe);
+            if !candidates.is_empty() && winners.iter().any(|&i| is_beaten(&register.writes[i])) {
+                let has_push_won = candidates.iter().any(|write| !is_beaten(write));
+                self.require(Check::PushBeatsRollback, has_push_won, describe);
+            }
+        }
+    }
+}

@@ -1,0 +1,312 @@
+//! Deltas 3 to 5 belong to slot 0, and 6 to 8 to slot 1. Delta 1 has no slot, and stays live.
+
+use std::time::Duration;
+
+use super::{builder::insert_in_order, *};
+use crate::{
+    slots::{GuardedAction::*, *},
+    versions::{Pull, PulledModel, Selector},
+};
+
+const PARTITION: [&[usize]; 2] = [&[0, 1, 2], &[3]];
+
+impl Builder {
+    fn get_slot_delta(&self, delta: u32) -> SlotDelta {
+        let DeltaKey::Slot(slot, index) = get_delta_key(delta) else {
+            panic!("{delta} has no slot")
+        };
+        SlotDelta { slot, index, payload_hash: self.contributions[delta as usize].payload_hash }
+    }
+
+    pub fn build_push(&self, delta: u32) -> GuardedAction {
+        Push(self.get_slot_delta(delta), PushTarget::Named)
+    }
+
+    pub fn build_version(&self, set: &[u32]) -> TargetVersion {
+        let members = set.iter().map(|&delta| self.get_id(delta)).collect();
+        TargetVersion { set_digest: self.compute_hashes(set).0, members }
+    }
+
+    /// Adds an acknowledged request through node 0 that takes 0.1 s, and names a head of its own.
+    pub fn add_guarded(&mut self, seconds: f64, action: GuardedAction) -> &mut GuardedWrite {
+        let request_id = self.history.guarded_writes.len() as u64;
+        let heads = vec![Hash([request_id as u8; 32])];
+        let write = GuardedWrite {
+            action,
+            request_id,
+            head_read: Some(HeadRead { node: 0, age: 0, duration: 0, heads }),
+            node: 0,
+            body_size: 0,
+            send_duration: 0,
+            duration: SECOND / 10,
+            response: build_acknowledgement(&[0, 1, 2]),
+        };
+        let writes = &mut self.history.guarded_writes;
+        insert_in_order(writes, seconds, write);
+        &mut writes.iter_mut().find(|write| write.request_id == request_id).unwrap().value
+    }
+
+    /// Both slots get a contribution at 20 s, and another one at 30 s.
+    pub fn add_replacements(&mut self) {
+        for (seconds, deltas) in [(20.0, [3, 6]), (30.0, [4, 7])] {
+            for delta in deltas {
+                self.add_guarded(seconds, self.build_push(delta));
+            }
+            self.publish_everywhere(seconds + 0.5, &[1, deltas[0], deltas[1]]);
+        }
+    }
+
+    fn add_promotion(&mut self, seconds: f64, set: &[u32]) {
+        let (channel, version) = ("production".into(), self.build_version(set));
+        self.add_guarded(seconds, Promote { channel, version, is_previous: false });
+    }
+
+    fn add_slot_pull(
+        &mut self,
+        node: usize,
+        seconds: f64,
+        selector: Selector,
+        result: Result<&[u32], Response>,
+    ) {
+        let result = result.map(|set| {
+            let (set_digest, hash) = self.compute_hashes(set);
+            let download = Download {
+                node,
+                duration: 0,
+                set_digest,
+                announced_hash: hash,
+                computed_hash: hash,
+            };
+            PulledModel { download, retracted: Vec::new(), retracted_count: 0 }
+        });
+        insert_in_order(
+            &mut self.history.pulls,
+            seconds,
+            Pull { node, selector, duration: 0, result },
+        );
+    }
+
+    fn pull_channel(&mut self, seconds: f64, result: Result<&[u32], Response>) {
+        for node in 0..4 {
+            self.add_slot_pull(
+                node,
+                seconds,
+                Selector::Channel("production".into()),
+                result.clone(),
+            );
+        }
+    }
+
+    /// A push and a rollback name one head at 40 s.
+    fn add_push_against_rollback(&mut self) {
+        let head_read = self.add_guarded(40.0, self.build_push(5)).head_read.clone();
+        self.add_guarded(40.0, Rollback(self.build_version(&[1, 3, 6]))).head_read = head_read;
+    }
+
+    /// Gives each check of slots and channels a case.
+    pub(super) fn add_correct_slots(&mut self) {
+        self.add_replacements();
+        self.add_push_against_rollback();
+        self.publish_everywhere(40.5, &[1, 5, 6]);
+        self.add_guarded(50.0, Deactivate(self.get_slot_delta(6)));
+        self.publish_everywhere(50.5, &[1, 5]);
+        self.add_promotion(60.0, &[1, 5]);
+        self.pull_channel(70.0, Ok(&[1, 5]));
+        let selector = Selector::Digest(self.compute_hashes(&[1, 4, 7]).0);
+        self.add_slot_pull(0, 70.0, selector, Ok(&[1, 4, 7]));
+    }
+
+    /// Lists each pushed delta of a slot as `live` if the node serves it, and otherwise as `inactive`.
+    pub(super) fn add_listings(&mut self) {
+        let uploads = self.history.guarded_writes.iter().filter_map(|w| w.action.get_upload());
+        let ids: BTreeSet<ShortHash> =
+            uploads.map(|delta| delta.get_contribution_id().into()).collect();
+        for node in 0..4 {
+            let list = |&contribution_id: &ShortHash| {
+                let is_live =
+                    self.sets[node].iter().any(|&delta| self.get_id(delta) == contribution_id);
+                let state = if is_live { ListedState::Live } else { ListedState::Inactive };
+                ListedContribution {
+                    contribution_id,
+                    state,
+                    is_conflict: false,
+                    has_payload: Some(true),
+                }
+            };
+            let listing = Listing { node, contributions: ids.iter().map(list).collect() };
+            insert_in_order(&mut self.history.listings, 200.0, listing);
+        }
+    }
+}
+
+#[track_caller]
+fn assert_slot_failures(expected: &[Check], change: impl FnOnce(&mut Builder)) {
+    assert_failures(expected, |builder| {
+        builder.add_replacements();
+        change(builder);
+    });
+}
+
+#[test]
+fn detects_two_contributions_of_a_slot() {
+    assert_slot_failures(&[OnePerSlot], |builder| {
+        builder.add_guarded(40.0, builder.build_push(5));
+        builder.publish(2, 40.2, &[1, 4, 5, 7]);
+        builder.publish_everywhere(40.5, &[1, 5, 7]);
+    });
+}
+
+#[test]
+fn detects_a_gap_unless_the_node_has_waited_for_unreachable_holders() {
+    for (is_partitioned, seconds, expected) in
+        [(false, 65.0, &[NoGap][..]), (true, 41.0, &[NoGap]), (true, 65.0, &[])]
+    {
+        assert_slot_failures(expected, |builder| {
+            builder.add_guarded(40.0, builder.build_push(5));
+            if is_partitioned {
+                builder.add_fault(
+                    40.1,
+                    70.0,
+                    FaultKind::Partition(PARTITION.map(Vec::from).into()),
+                );
+            }
+            builder.publish(3, seconds, &[1, 7]);
+            builder.publish_everywhere(71.0, &[1, 5, 7]);
+        });
+    }
+}
+
+#[test]
+fn detects_a_staged_contribution_before_its_activation() {
+    for (seconds, expected) in [(45.0, &[StagedIsInvisible][..]), (51.0, &[])] {
+        assert_slot_failures(expected, |builder| {
+            builder.add_guarded(40.0, Stage(builder.get_slot_delta(5), PushTarget::Named));
+            builder.add_guarded(50.0, Activate(builder.get_slot_delta(5)));
+            builder.publish_everywhere(seconds, &[1, 5, 7]);
+        });
+    }
+}
+
+#[test]
+fn detects_a_retry_that_undoes_a_later_write() {
+    for has_head in [true, false] {
+        assert_slot_failures(&[NoLostWrite, WriteOrder], |builder| {
+            if !has_head {
+                builder.history.guarded_writes[0].value.head_read = None;
+            }
+            let mut retry = builder.history.guarded_writes[0].value.clone();
+            retry.head_read.iter_mut().for_each(|read| read.age = 20 * SECOND);
+            insert_in_order(&mut builder.history.guarded_writes, 40.0, retry);
+            builder.publish_everywhere(40.5, &[1, 3, 7]);
+        });
+    }
+}
+
+#[test]
+fn either_push_may_win_only_if_the_later_one_could_not_observe_the_earlier() {
+    for (is_partitioned, expected) in [(true, &[][..]), (false, &[NoLostWrite])] {
+        assert_slot_failures(expected, |builder| {
+            if is_partitioned {
+                builder.add_fault(
+                    25.0,
+                    39.0,
+                    FaultKind::Partition(PARTITION.map(Vec::from).into()),
+                );
+            }
+            builder.history.nodes[3].versions.last_mut().unwrap().time += 15 * SECOND;
+            builder.add_guarded(40.0, builder.build_push(5)).head_read.as_mut().unwrap().node = 3;
+        });
+    }
+}
+
+#[test]
+fn detects_a_rollback_that_beats_a_push() {
+    assert_slot_failures(&[PushBeatsRollback], |builder| {
+        builder.add_push_against_rollback();
+        builder.publish_everywhere(40.5, &[1, 3, 6]);
+    });
+}
+
+#[test]
+fn detects_a_rollback_in_two_steps() {
+    assert_slot_failures(&[AtomicRollback], |builder| {
+        builder.add_guarded(40.0, Rollback(builder.build_version(&[1, 3, 6])));
+        builder.publish(1, 40.2, &[1, 3, 7]);
+        builder.publish_everywhere(40.5, &[1, 3, 6]);
+    });
+}
+
+#[test]
+fn detects_the_return_of_a_retracted_contribution() {
+    assert_slot_failures(&[RetractionIsFinal], |builder| {
+        builder.add_write(WriteKind::Retraction, 4, 40.0, build_error(504, "outcome_unknown"));
+        builder.publish_everywhere(40.5, &[1, 7]);
+        builder.add_guarded(50.0, Activate(builder.get_slot_delta(4)));
+        builder.publish_everywhere(50.5, &[1, 4, 7]);
+    });
+    assert_slot_failures(&[RetractionIsFinal], |builder| {
+        builder.add_write(WriteKind::Retraction, 3, 40.0, build_acknowledgement(&[0, 1, 2]));
+        builder.add_guarded(50.0, Activate(builder.get_slot_delta(3)));
+        builder.publish_everywhere(50.5, &[1, 7]);
+    });
+}
+
+#[test]
+fn detects_an_inactive_contribution_that_is_evicted_or_listed_as_replaced() {
+    for (state, has_payload) in
+        [(ListedState::Inactive, Some(false)), (ListedState::Replaced, None)]
+    {
+        let mut loser_id = ShortHash::default();
+        let mut history = build_history(|builder| {
+            builder.add_replacements();
+            let head_read = builder.history.guarded_writes[2].head_read.clone();
+            builder.add_guarded(30.0, builder.build_push(5)).head_read = head_read;
+            loser_id = builder.get_id(5);
+        });
+        assert_history_fails(&history, &[]);
+        let entries =
+            history.listings.iter_mut().flat_map(|listing| &mut listing.value.contributions);
+        for entry in entries.filter(|entry| entry.contribution_id == loser_id) {
+            (entry.state, entry.has_payload) = (state, has_payload);
+        }
+        assert_history_fails(&history, &[InactiveIsKept]);
+    }
+}
+
+#[test]
+fn detects_a_version_that_is_gone_within_the_retention_period() {
+    for (seconds, expected) in [(39.0, &[ReplacedIsRetained][..]), (41.0, &[])] {
+        assert_slot_failures(expected, |builder| {
+            builder.history.run.workload.replaced_retention = Duration::from_secs(10);
+            let message = builder.contributions[3].contribution_id.to_string();
+            let error = Response::Error { status: 410, code: "version_gone".into(), message };
+            let selector = Selector::Digest(builder.compute_hashes(&[1, 3, 6]).0);
+            builder.add_slot_pull(0, seconds, selector, Err(error));
+        });
+    }
+}
+
+#[test]
+fn detects_a_channel_that_fails_to_resolve_or_moves_back() {
+    let (old_set, new_set): (&[u32], &[u32]) = (&[1, 3, 6], &[1, 4, 7]);
+    for (result, expected) in [
+        (Ok(new_set), &[][..]),
+        (Ok(old_set), &[WriteOrder]),
+        (Ok(&[1]), &[PullMatchesVersion, ChannelResolves]),
+        (Err(build_error(404, "version_not_found")), &[ChannelResolves]),
+        (Err(build_error(503, "catching_up")), &[ChannelResolves]),
+    ] {
+        assert_slot_failures(expected, |builder| {
+            builder.add_promotion(40.0, old_set);
+            builder.add_promotion(50.0, new_set);
+            builder.pull_channel(51.0, Ok(new_set));
+            builder.pull_channel(52.0, result);
+            builder.pull_channel(200.0, Ok(new_set));
+        });
+    }
+    assert_slot_failures(&[NoLostWrite], |builder| {
+        builder.add_promotion(40.0, old_set);
+        builder.add_promotion(50.0, new_set);
+        builder.pull_channel(200.0, Ok(old_set));
+    });
+}
