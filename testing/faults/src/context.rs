@@ -126,7 +126,12 @@ impl Context {
     }
 
     pub fn create_delta_key(&self, variant: fn(u32) -> DeltaKey) -> DeltaKey {
-        variant(self.next_delta_index.fetch_add(1, Ordering::Relaxed))
+        variant(self.allocate_index())
+    }
+
+    /// Returns an index of a delta or a slot that neither the load nor the scenario has used.
+    pub fn allocate_index(&self) -> u32 {
+        self.next_delta_index.fetch_add(1, Ordering::Relaxed)
     }
 
     pub fn list_nodes(&self) -> Vec<usize> {

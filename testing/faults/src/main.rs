@@ -9,6 +9,7 @@ mod network;
 mod previous_release;
 mod requests;
 mod scenarios;
+mod slot_requests;
 mod storage;
 mod suite;
 mod trace;

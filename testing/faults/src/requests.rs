@@ -84,6 +84,7 @@ impl Context {
     /// Waits until every node that is up serves every write that has been acknowledged so far.
     pub async fn wait_until_recovered(&self) -> Result<()> {
         let (client, start) = (self.get_client(), get_time());
+        let write_ids = &client.list_last_write_ids();
         let wait_for_node = |node: usize| {
             wait_until(PROGRESS_TIMEOUT, move || async move {
                 if let Some(description) = self.get_cluster().record_unexpected_exit(node) {
@@ -92,6 +93,7 @@ impl Context {
                 let manifest = client.fleet.get_manifest(node).await?;
                 let is_reflected = client.is_reflected_by(&manifest, start);
                 ensure!(is_reflected, "node {node} does not serve every acknowledged write");
+                client.check_writes_are_served(node, write_ids).await?;
                 self.run.get_served_version(node).context("the event stream is not connected")
             })
         };

@@ -4,7 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use mergemesh_harness::{
-    clock::to_seconds, history::History, record::ShortHash, timeline::build_timelines,
+    clock::to_seconds, history::History, record::ShortHash, slots::GuardedWrite,
+    timeline::build_timelines,
 };
 
 pub fn print_trace(directory: PathBuf, id_prefix: &str) -> Result<()> {
@@ -14,6 +15,15 @@ pub fn print_trace(directory: PathBuf, id_prefix: &str) -> Result<()> {
         let (kind, node, hash) = (write.kind, write.node, write.payload_hash);
         lines.push((write.time, format!("{kind:?} of payload {hash:.16} through node {node}")));
         lines.push((write.get_end(), format!("node {node} answers {:?}", write.response)));
+    }
+    for write in &history.guarded_writes {
+        let delta_id = write.action.get_delta().map(|delta| delta.get_contribution_id().into());
+        let members = write.action.get_version().into_iter().flat_map(|version| &version.members);
+        if members.copied().chain(delta_id).any(is_selected) {
+            let GuardedWrite { action, node, head_read, response, .. } = &write.value;
+            lines.push((write.time, format!("{action:?} through node {node} with {head_read:?}")));
+            lines.push((write.get_end(), format!("node {node} answers {response:?}")));
+        }
     }
     for (node, timeline) in build_timelines(&history).iter().enumerate() {
         for change in timeline.changes.iter().filter(|change| is_selected(change.contribution_id)) {

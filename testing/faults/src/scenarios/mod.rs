@@ -3,6 +3,7 @@
 
 mod administration;
 mod admission;
+mod channels;
 mod clients;
 mod conflicts;
 mod corruption;
@@ -20,6 +21,8 @@ mod replicas;
 mod retractions;
 mod scrub;
 mod seeds;
+mod slot_conflicts;
+mod slots;
 mod snapshot_payloads;
 mod snapshots;
 mod unmergeable_pools;
@@ -147,6 +150,7 @@ const HEAVY: Option<Load> = Some(Load::Heavy);
 #[rustfmt::skip]
 pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("random-mix", mix::apply_random_faults, quick_load: HEAVY, configure: mix::configure_setup),
+    define_scenario!("slots-random-mix", mix::apply_random_faults, configure: slots::configure_random_mix),
     define_scenario!("slow-clients", clients::flood_nodes, loads: &[Load::Normal], configure: clients::configure_setup),
     define_scenario!("partition-long", partitions::partition_for_long),
     define_scenario!("pause", processes::pause_nodes),
@@ -155,6 +159,7 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("rolling-upgrade", upgrade::upgrade_each_node, starts_on_previous_release: true, configure: Setup::use_simulated_disks),
     define_scenario!("restored-seeds", seeds::restore_all_seeds, loads: &[Load::Normal], quick_load: NORMAL, configure: seeds::configure_setup),
     define_scenario!("partition-flapping", partitions::flap_partitions),
+    define_scenario!("slots-flapping", partitions::flap_partitions, configure: slots::configure_mixed_load),
     define_scenario!("partition-regions", partitions::partition_regions, quick_load: HEAVY, configure: partitions::configure_average),
     define_scenario!("no-quorum", admission::refuse_without_quorum, quick_load: NORMAL),
     define_scenario!("no-quorum-upload", admission::refuse_slow_uploads, loads: &[Load::Normal]),
@@ -170,6 +175,8 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("retraction-stream", publishing::retract_faster_than_merges, loads: &[Load::Normal], configure: publishing::configure_slow_merges),
     define_scenario!("random-kills", processes::kill_at_random_instants, quick_load: HEAVY, configure: Setup::use_large_set),
     define_scenario!("random-power-loss", disks::cut_power_at_random_instants, configure: Setup::use_simulated_disks),
+    define_scenario!("slots-random-kills", processes::kill_at_random_instants, configure: slots::configure_mixed_load),
+    define_scenario!("slots-power-loss", disks::cut_power_at_random_instants, quick_load: HEAVY, configure: slots::configure_mixed_load_on_simulated_disks),
     define_scenario!("power-loss", disks::cut_power_after_acknowledgement, quick_load: HEAVY, configure: Setup::use_simulated_disks),
     define_scenario!("bit-flips-running", corruption::flip_bits_while_running, quick_load: NORMAL, configure: corruption::configure_setup),
     define_scenario!("bit-flips-stopped", corruption::flip_bits_while_stopped, configure: corruption::configure_setup),
@@ -181,6 +188,13 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("kill-after-publication", lost_payloads::restart_without_replicas, loads: &[Load::Normal], quick_load: NORMAL),
     define_scenario!("truncated-payloads", lost_payloads::truncate_files_of_stopped_node, loads: &[Load::Normal], quick_load: NORMAL),
     define_scenario!("newer-pool", unmergeable_pools::stop_pools_of_newer_release, loads: &[Load::Normal], quick_load: NORMAL),
+    define_scenario!("slots-sole-survivor", slots::restore_slots_from_one_survivor, quick_load: NORMAL, configure: slots::configure_three_nodes),
+    define_scenario!("slots-across-partition", slot_conflicts::write_on_both_sides, quick_load: NORMAL, configure: slots::configure_reversible_load),
+    define_scenario!("slot-eviction", slot_conflicts::evict_replaced, quick_load: NORMAL, configure: slot_conflicts::configure_short_retention),
+    define_scenario!("slot-order", slots::write_in_sequence, quick_load: NORMAL, configure: slots::configure_reversible_load),
+    define_scenario!("withheld-replacement", slots::withhold_replacement, configure: slots::configure_reversible_load),
+    define_scenario!("rollback", slots::roll_back, quick_load: NORMAL, configure: slots::configure_reversible_load),
+    define_scenario!("channel-moves", channels::move_channel, quick_load: NORMAL, configure: slots::configure_reversible_load),
     define_scenario!("replicas-destroyed", replicas::destroy_two_replicas, quick_load: NORMAL),
     define_scenario!("sole-survivor", replicas::restore_from_one_survivor, quick_load: HEAVY, configure: Setup::use_three_nodes),
     define_scenario!("rotating-survivor", replicas::rotate_survivor, quick_load: NORMAL, configure: Setup::use_three_nodes),

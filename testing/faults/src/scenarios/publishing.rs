@@ -13,27 +13,39 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::Setup;
 use crate::{
     context::{Context, sleep_seconds},
+    network::Firewall,
     requests::{PROGRESS_TIMEOUT, has_error_code, is_acknowledged},
 };
 
 const RETRACTIONS_PER_MERGE: u32 = 4;
 
-/// The fleet has the record of a push, and the only two nodes with its payload are unreachable.
-pub async fn withhold_payload(context: &Context) -> Result<()> {
-    let nodes = context.shuffle_nodes();
+/// Runs `save` while the first 3 of `nodes` are partitioned from the others. Then only the first 2
+/// are, and the third takes the write's records to the other side, but no payload.
+pub async fn separate_payload_from_record<'a>(
+    context: &'a Context,
+    nodes: &[usize],
+    save: impl AsyncFnOnce() -> Result<()>,
+) -> Result<Firewall<'a>> {
     let (holders, reachable) = nodes.split_at(2);
-    let earlier_push = context.publish_push(&nodes).await?;
     let first_firewall = context.partition_nodes(&[&nodes[..3], &nodes[3..]])?;
-    let withheld = context.prepare_push().await?;
-    context.save_write(&withheld, nodes[0]).await?;
-    // The third replica takes only its records to the other side.
+    save().await?;
     context.change_disk(reachable[0], |directory| {
         let paths = ["payloads", "pools"].map(|name| directory.join(name));
         Ok(paths.iter().filter(|path| path.exists()).try_for_each(fs::remove_dir_all)?)
     })?;
     let firewall = context.partition_nodes(&[holders, reachable])?;
     drop(first_firewall);
-    context.start_nodes(&reachable[..1])?;
+    context.start_nodes(&reachable[..1]).map(|()| firewall)
+}
+
+/// The fleet has the record of a push, and the only two nodes with its payload are unreachable.
+pub async fn withhold_payload(context: &Context) -> Result<()> {
+    let nodes = context.shuffle_nodes();
+    let reachable = &nodes[2..];
+    let earlier_push = context.publish_push(&nodes).await?;
+    let withheld = context.prepare_push().await?;
+    let save = async || context.save_write(&withheld, nodes[0]).await.map(drop);
+    let firewall = separate_payload_from_record(context, &nodes, save).await?;
 
     let require_withheld = async |node: usize| {
         let state = context.get_state(&withheld, node).await?;

@@ -1,0 +1,141 @@
+//! Concurrent writes to slots, and what nodes retain of them.
+
+use std::time::Duration;
+
+use anyhow::{Context as _, Result};
+use mergemesh_harness::{
+    load::wait_until,
+    slots::{GuardedAction, PushTarget, SlotDelta},
+    versions::Selector,
+};
+
+use super::{Setup, slots::configure_reversible_load};
+use crate::{
+    context::Context,
+    requests::{PROGRESS_TIMEOUT, has_error_code},
+};
+
+pub fn configure_short_retention(setup: &mut Setup) {
+    configure_reversible_load(setup);
+    setup.options.workload.replaced_retention = Duration::from_secs(2);
+}
+
+/// Waits until every node has one winner of two concurrent pushes. Returns the loser.
+async fn wait_for_loser(context: &Context, pushes: [SlotDelta; 2]) -> Result<SlotDelta> {
+    let format_path = |delta: &SlotDelta| {
+        let suffix = format!("/contributions/{}", delta.get_contribution_id());
+        context.get_client().fleet.format_pool_path(&suffix)
+    };
+    let (nodes, mut states) = (context.list_nodes(), Vec::new());
+    context.wait_until_recovered().await?;
+    for push in &pushes {
+        context.wait_for_payload(push, true, &nodes).await?;
+    }
+    for push in &pushes {
+        let path = format_path(push);
+        states.extend(context.wait_for_replies(&[0], &path, |reply| reply.is_success()).await?);
+    }
+    let winner_index = usize::from(states[0].body["state"] != "live");
+    let loser = pushes[1 - winner_index];
+    context.wait_for_state(&pushes[winner_index], "live", &nodes).await?;
+    context.wait_for_state(&loser, "inactive", &nodes).await?;
+    let path = format_path(&loser);
+    let replies = context.wait_for_replies(&nodes, &path, |reply| reply.body["conflict"] == true);
+    replies.await.map(|_| loser).context("the loser is not listed as a conflict")
+}
+
+/// Each slot is one case: a push against a push, a push against a rollback, a rollback alone, and a
+/// rollback and an activation against a retraction.
+pub async fn write_on_both_sides(context: &Context) -> Result<()> {
+    for _ in 0..context.select_by_suite(1, 3) {
+        let nodes = context.shuffle_nodes();
+        let (near, far) = nodes.split_at(4);
+        let create_slot = || context.create_slot(PushTarget::Named);
+        let (contested, pushed, uncontested, retracted) =
+            tokio::try_join!(create_slot(), create_slot(), create_slot(), create_slot())?;
+        let version = context.read_served_version(near[0]).await?;
+        let replace = |slot| context.replace_in_slot(slot, &nodes);
+        tokio::try_join!(replace(&pushed), replace(&uncontested), replace(&retracted))?;
+
+        let firewall = context.partition_nodes(&[near, far])?;
+        // The push is the earlier write by the clock.
+        let winner = context.replace_in_slot(&pushed, far).await?;
+        context.save_write(&context.prepare_retraction(&retracted).await?, far[1]).await?;
+        let rollback = context.save_action(GuardedAction::Rollback(version), near[0]).await?;
+        context.wait_for_state(&pushed, "live", near).await?;
+        context.save_action(GuardedAction::Deactivate(retracted), near[1]).await?;
+        context.save_action(GuardedAction::Activate(retracted), near[2]).await?;
+        let replace = |side| context.replace_in_slot(&contested, side);
+        let pushes = tokio::try_join!(replace(near), replace(far))?;
+        firewall.heal_network()?;
+
+        let loser = wait_for_loser(context, pushes.into()).await?;
+        let check_result = async || {
+            context.wait_for_state(&winner, "live", &nodes).await?;
+            context.wait_for_state(&uncontested, "live", &nodes).await?;
+            context.wait_for_state(&retracted, "retracted", &nodes).await?;
+            context.wait_for_state(&loser, "inactive", &nodes).await
+        };
+        check_result().await?;
+        // The version has a retracted contribution by now, so the retry may be refused.
+        context.complete_guarded(&rollback, far[0]).await?;
+        if !context.setup.is_quick {
+            context.kill_nodes(&nodes)?;
+            context.start_nodes(&nodes)?;
+        }
+        check_result().await?;
+    }
+    context.wait_until_recovered().await
+}
+
+/// Once a contribution that was replaced later is evicted, the staged, the deactivated and the losing
+/// contribution must still be on every node.
+pub async fn evict_replaced(context: &Context) -> Result<()> {
+    let nodes = context.shuffle_nodes();
+    let (near, far) = nodes.split_at(4);
+    let create_slot = || context.create_slot(PushTarget::Named);
+    let (contested, replaced, deactivated) =
+        tokio::try_join!(create_slot(), create_slot(), create_slot())?;
+    let (staged, stage) = context.prepare_stage(&replaced).await?;
+    context.save_guarded(stage, nodes[0]).await?;
+    context.save_action(GuardedAction::Deactivate(deactivated), nodes[1]).await?;
+    context.replace_in_slot(&deactivated, &nodes).await?;
+    let firewall = context.partition_nodes(&[near, far])?;
+    let replace = |side| context.replace_in_slot(&contested, side);
+    let pushes = tokio::try_join!(replace(near), replace(far))?;
+    firewall.heal_network()?;
+    let loser = wait_for_loser(context, pushes.into()).await?;
+    // The winner's successor has not observed the loser either.
+    if !context.setup.is_quick {
+        context.replace_in_slot(&contested, &nodes).await?;
+        context.kill_nodes(&nodes)?;
+        context.start_nodes(&nodes)?;
+        context.wait_until_recovered().await?;
+    }
+
+    let version = context.read_served_version(nodes[0]).await?;
+    context.replace_in_slot(&replaced, &nodes).await?;
+    context
+        .wait_for_payload(&replaced, false, &nodes)
+        .await
+        .context("precondition: no eviction")?;
+    for action in [GuardedAction::Activate(replaced), GuardedAction::Rollback(version.clone())] {
+        context.require_error(&context.create_request(action), nodes[2], "version_gone").await?;
+    }
+    let pull = || async {
+        let result =
+            context.get_client().pull_version(nodes[3], Selector::Digest(version.set_digest)).await;
+        let is_gone =
+            result.as_ref().is_err_and(|response| has_error_code(response, "version_gone"));
+        anyhow::ensure!(is_gone, "a version with an evicted payload gave {result:?}");
+        Ok(())
+    };
+    wait_until(PROGRESS_TIMEOUT, pull).await?;
+    for delta in [staged, deactivated, loser] {
+        context.wait_for_state(&delta, "inactive", &nodes).await?;
+        context.wait_for_payload(&delta, true, &nodes).await?;
+        context.save_action(GuardedAction::Activate(delta), nodes[4]).await?;
+        context.wait_for_state(&delta, "live", &nodes).await?;
+    }
+    Ok(())
+}
