@@ -245,7 +245,7 @@ impl Run {
         let downloads =
             stream::iter(self.list_up_observers()).map(|(_, o)| o.record_final_download());
         downloads.buffer_unordered(8).count().await;
-        if self.client.workload.slot_count > 0 {
+        if self.client.workload.has_mixed_writes {
             let nodes = stream::iter(self.list_up_observers());
             nodes
                 .map(|(node, _)| self.client.record_final_state(node))

@@ -57,7 +57,7 @@ impl Checker<'_> {
             }
         }
         let mut first_entries = HashMap::new();
-        for node in self.list_survivors().filter(|_| !pushes.is_empty()) {
+        for node in self.list_survivors().filter(|_| self.history.run.workload.has_mixed_writes) {
             let listing = self.history.listings.iter().rfind(|listing| listing.node == node);
             self.require(Check::CompleteHistory, listing.is_some(), || {
                 format!("node {node} is not down, but has no listing")

@@ -54,6 +54,7 @@ struct WriterArguments {
 impl WriterArguments {
     fn create_client(self, role: &str) -> Result<Arc<Client>> {
         raise_open_file_limit();
+        ensure!(!self.workload.has_mixed_writes, "--mixed-writes needs the subcommand `run`");
         eprintln!("seed {}", self.workload.seed);
         let nodes = read_node_list(&self.fleet.node_list)?;
         let tokens = self.fleet.product.get_tokens(self.workload.team_count)?;

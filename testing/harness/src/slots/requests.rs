@@ -300,6 +300,9 @@ impl Client {
             );
             let pending_count = self.fleet.get_version(node).await?.pending_count;
             ensure!(pending_count == 0, "node {node} lacks {pending_count} payloads");
+            if !self.workload.has_mixed_writes {
+                return Ok(());
+            }
             let is_missing = |entry: &&ListedContribution| entry.has_payload == Some(false);
             let listing = self.read_listing(node).await?;
             let missing = listing.contributions.iter().find(is_missing);
@@ -312,7 +315,8 @@ impl Client {
         stream::iter(nodes).map(Ok).try_for_each_concurrent(32, check_node).await
     }
 
-    /// Records the listing and the channels of `node`. The checker requires this of every survivor.
+    /// Records the listing and the channels of `node`. With mixed writes, the checker requires
+    /// this of every survivor.
     pub async fn record_final_state(&self, node: usize) -> Result<()> {
         self.recorder.append(Record::Listing(self.read_listing(node).await?));
         for channel in self.list_channels(node).await? {

@@ -48,6 +48,8 @@ impl Builder {
 
     /// Both slots get a contribution at 20 s, and another one at 30 s.
     pub fn add_replacements(&mut self) {
+        self.history.run.workload.has_mixed_writes = true;
+        self.history.run.workload.slot_count = 2;
         for (seconds, deltas) in [(20.0, [3, 6]), (30.0, [4, 7])] {
             for delta in deltas {
                 self.add_guarded(seconds, self.build_push(delta));
