@@ -112,11 +112,13 @@ impl Case {
             return Ok(failed_checks.contains(&test.check));
         }
         failures.extend((!failed_checks.is_empty()).then(|| format!("violated {failed_names}")));
-        let acknowledged_count = history.writes.iter().filter(|w| w.is_acknowledged()).count();
+        let guarded_responses = history.guarded_writes.iter().map(|write| &write.response);
+        let responses = history.writes.iter().map(|write| &write.response).chain(guarded_responses);
+        let acknowledged_count = responses.clone().filter(|r| r.is_acknowledged()).count();
         let version_count: usize = history.nodes.iter().map(|node| node.versions.len()).sum();
         let counts = format!(
             "{acknowledged_count} of {} requests acknowledged, {version_count} versions",
-            history.writes.len()
+            responses.count()
         );
         println!("{}", failures.first().unwrap_or(&counts).replace('\n', " "));
         Ok(failures.is_empty())

@@ -119,9 +119,8 @@ pub async fn evict_replaced(context: &Context) -> Result<()> {
         .wait_for_payload(&replaced, false, &nodes)
         .await
         .context("precondition: no eviction")?;
-    for action in [GuardedAction::Activate(replaced), GuardedAction::Rollback(version.clone())] {
-        context.require_error(&context.create_request(action), nodes[2], "version_gone").await?;
-    }
+    let activation = context.create_request(GuardedAction::Activate(replaced));
+    let rollback = context.create_request(GuardedAction::Rollback(version.clone()));
     let pull = || async {
         let result =
             context.get_client().pull_version(nodes[3], Selector::Digest(version.set_digest)).await;
@@ -130,7 +129,11 @@ pub async fn evict_replaced(context: &Context) -> Result<()> {
         anyhow::ensure!(is_gone, "a version with an evicted payload gave {result:?}");
         Ok(())
     };
-    wait_until(PROGRESS_TIMEOUT, pull).await?;
+    tokio::try_join!(
+        context.require_error(&activation, nodes[1], "version_gone"),
+        context.require_error(&rollback, nodes[2], "version_gone"),
+        wait_until(PROGRESS_TIMEOUT, pull),
+    )?;
     for delta in [staged, deactivated, loser] {
         context.wait_for_state(&delta, "inactive", &nodes).await?;
         context.wait_for_payload(&delta, true, &nodes).await?;
