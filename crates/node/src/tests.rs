@@ -12,7 +12,7 @@ use mergemesh_crdt::Record;
 use mergemesh_protocol::{Event, Identity, LinkId, NotReady};
 use mergemesh_store::{DataDirectory, MAX_PACKED_SIZE};
 use mergemesh_tensor::chunk::hash_chunk;
-use mergemesh_types::{BlobFile, BlobRef, Hash};
+use mergemesh_types::{BlobFile, Hash, PayloadId, StoredBlob};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
@@ -59,7 +59,7 @@ impl SpaceHost for RecordingHost {
 }
 
 impl StorageHost for RecordingHost {
-    fn get_file(&self, _: &Hash) -> Option<BlobFile> {
+    fn get_file(&self, _: &PayloadId) -> Option<BlobFile> {
         None
     }
     fn list_records(&self) -> Option<Vec<Record>> {
@@ -88,7 +88,7 @@ impl TransportHost for RecordingHost {
     fn close_link(&self, link: LinkId) {
         self.send_event(Event::LinkClosed { link });
     }
-    fn get_chunk_target(&self, _: &Hash, _: u32) -> Option<BlobFile> {
+    fn get_chunk_target(&self, _: &PayloadId, _: u32) -> Option<BlobFile> {
         *self.chunk_target.lock().unwrap()
     }
     fn resolve_file(&self, file: BlobFile) -> BlobFile {
@@ -176,7 +176,10 @@ fn create_config(data_directory: &Path, cluster_key: ClusterKey) -> NodeConfig {
 }
 
 fn create_blob_file(bytes: &[u8], file_id: u64) -> BlobFile {
-    BlobFile { blob: BlobRef { hash: Hash::hash_bytes(bytes), size: bytes.len() as u64 }, file_id }
+    BlobFile {
+        blob: StoredBlob { hash: Hash::hash_bytes(bytes), size: bytes.len() as u64 },
+        file_id,
+    }
 }
 
 fn create_unpacked_bytes() -> Vec<u8> {
@@ -248,7 +251,7 @@ fn transport_stores_a_valid_chunk_and_reports_a_corrupt_one() {
     let send_chunk = |chunk_hash: Hash| {
         sender.disk.blobs.write_chunk(file, 0, &bytes, &chunk_hash).unwrap();
         let (chunk, mut wakers) =
-            (OutgoingChunk { file, index: 0, requested_hash: file.blob.hash }, Vec::new());
+            (OutgoingChunk { file, index: 0, requested_id: file.get_payload_id() }, Vec::new());
         sender.host.link_handle.lock().unwrap().as_ref().unwrap().send_chunk(chunk, &mut wakers);
         wakers.into_iter().for_each(std::task::Waker::wake);
         receiver.receive_event()

@@ -176,7 +176,9 @@ impl Core {
             Event::FileSynced { file, is_durable } => self.handle_file_synced(file, is_durable),
             Event::SpaceNeeded { size } => self.evict_retained_blobs(size),
             Event::RetainedBlobsNeeded(blobs) => self.fetch_retained_blobs(blobs),
-            Event::PinnedPayloadsChanged(hashes) => self.collector.set_pinned_payloads(hashes),
+            Event::PinnedPayloadsChanged(payload_ids) => {
+                self.collector.set_pinned_payloads(payload_ids)
+            }
             Event::SyncAllBlobs => {
                 self.blobs.end_sync_delays(context.now);
                 self.start_background_syncs();
@@ -196,7 +198,9 @@ impl Core {
             Event::UploadProgress { upload_key, indexes } => {
                 self.transfers.handle_upload_progress(context, view, upload_key, &indexes)
             }
-            Event::UploadAborted { upload_key } => self.finish_own_offers(upload_key, true),
+            Event::UploadAborted { upload_key } => {
+                self.finish_own_offers(upload_key.get_provisional_id(), true)
+            }
             Event::FileUploaded { file, is_durable, upload_key } => {
                 self.handle_file_uploaded(file, is_durable, upload_key)
             }
@@ -280,20 +284,22 @@ impl Core {
                 }
             }
 
-            Message::Want(hashes) => self.transfers.handle_want(context, view, link, &hashes),
+            Message::Want(payload_ids) => {
+                self.transfers.handle_want(context, view, link, &payload_ids)
+            }
             Message::Have(entries) => self.transfers.handle_have(context, view, link, entries),
-            Message::HaveChunks { blob_hash, indexes, is_seed } => {
-                self.transfers.handle_have_chunks(context, view, link, blob_hash, &indexes, is_seed)
-            }
-            Message::RequestChunks { blob_hash, indexes, may_wait } => self
+            Message::HaveChunks { payload_id, indexes, is_seed } => self
                 .transfers
-                .handle_chunk_request(context, view, link, blob_hash, &indexes, may_wait),
-            Message::CancelStripe { blob_hash, stripe_index } => {
-                self.transfers.handle_cancel_stripe(link, blob_hash, stripe_index)
+                .handle_have_chunks(context, view, link, payload_id, &indexes, is_seed),
+            Message::RequestChunks { payload_id, indexes, may_wait } => self
+                .transfers
+                .handle_chunk_request(context, view, link, payload_id, &indexes, may_wait),
+            Message::CancelStripe { payload_id, stripe_index } => {
+                self.transfers.handle_cancel_stripe(link, payload_id, stripe_index)
             }
-            Message::CorruptChunk { blob_hash } => {
-                self.blobs.scan_blob(context, &blob_hash);
-                self.transfers.scan_transfer(context, &blob_hash);
+            Message::CorruptChunk { payload_id } => {
+                self.blobs.scan_blob(context, &payload_id);
+                self.transfers.scan_transfer(context, &payload_id);
             }
             Message::Offer(offer) => {
                 let released = self.transfers.handle_offer(context, view, link, offer);

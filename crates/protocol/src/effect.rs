@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use mergemesh_crdt::{ChannelVersion, PoolDefinition, Record};
-use mergemesh_types::{BlobFile, ContributionSet, Hash};
+use mergemesh_types::{BlobFile, ContributionSet, Hash, PayloadId};
 
 use crate::{LinkId, Member, Message, QueryId, QueryResult, RequestId, WriteAck, WriteError};
 
@@ -26,8 +26,8 @@ pub enum Effect {
         link: LinkId,
         file: BlobFile,
         index: u32,
-        /// The name under which the peer knows the blob.
-        requested_hash: Hash,
+        /// The id under which the peer knows the payload. It may be provisional.
+        requested_id: PayloadId,
     },
 
     /// Append and fsync: `RecordsStored` or `RecordsNotStored`.

@@ -1,7 +1,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use mergemesh_crdt::Record;
-use mergemesh_types::{BlobFile, BlobRef, Hash};
+use mergemesh_types::{BlobFile, BlobRef, Hash, PayloadId, UploadKey};
 
 use crate::{ChunkSet, Identity, LinkId, Message, QueryId, QueryRequest, RequestId, WriteRequest};
 
@@ -73,18 +73,19 @@ pub enum Event {
         file: BlobFile,
         is_durable: bool,
     },
-    /// A client's upload has written its first chunk, of which `fingerprint` is a hash. The blob's
-    /// hash in `file` is a random key. The driver owns the file until `FileUploaded`.
+    /// A client's upload has written its first chunk, of which `fingerprint` is a hash. The blob in
+    /// `file` is [`StoredBlob::for_upload`](mergemesh_types::StoredBlob::for_upload).
+    /// The driver owns the file until `FileUploaded`.
     UploadStarted {
         file: BlobFile,
         fingerprint: u64,
     },
     UploadProgress {
-        upload_key: Hash,
+        upload_key: UploadKey,
         indexes: Vec<u32>,
     },
     UploadAborted {
-        upload_key: Hash,
+        upload_key: UploadKey,
     },
     /// A client's upload is complete and hashed. If the node already has a file of this blob, the
     /// upload must be durable, because it replaces that file. A `Write` must follow at once, or the
@@ -93,7 +94,7 @@ pub enum Event {
         file: BlobFile,
         is_durable: bool,
         /// The key of its `UploadStarted`, if there was one.
-        upload_key: Option<Hash>,
+        upload_key: Option<UploadKey>,
     },
 
     MergeFinished {
@@ -112,7 +113,7 @@ pub enum Event {
     /// A read needs replaced payloads that this node lacks. They are fetched if a peer retains them.
     RetainedBlobsNeeded(Vec<BlobRef>),
     /// The payloads of all pinned versions, which only a driver can read from their manifests.
-    PinnedPayloadsChanged(BTreeSet<Hash>),
+    PinnedPayloadsChanged(BTreeSet<PayloadId>),
     /// Starts the fsyncs of held blobs without their usual delay.
     SyncAllBlobs,
     /// The served model file failed verification.
@@ -153,9 +154,9 @@ pub struct MergeOutput {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MergeFailure {
     /// The local file of this blob is missing or corrupt.
-    UnreadableBlob(Hash),
+    UnreadableBlob(PayloadId),
     /// This payload matches its hash, but is not a valid delta for the pool.
-    InvalidPayload(Hash),
+    InvalidPayload(PayloadId),
     /// The job stopped after `CancelMerge`.
     Cancelled,
     /// This release cannot interpret the recipe, so the job is not retried.

@@ -1,6 +1,6 @@
 //! Why a node is not ready, and why it does not publish a pool.
 
-use mergemesh_types::Hash;
+use mergemesh_types::PayloadId;
 
 /// The reason for a failed readiness check.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,9 +40,9 @@ pub enum PoolProblem {
     #[error("merges keep failing; the node's log has the error")]
     MergeFailing,
     #[error("no reachable node supplies the base {0}; repeat `pool create` to upload it again")]
-    BaseUnavailable(Hash),
+    BaseUnavailable(PayloadId),
     #[error(
         "no reachable node supplies payload {0}, so versions omit it; push it again or retract it"
     )]
-    PayloadUnavailable(Hash),
+    PayloadUnavailable(PayloadId),
 }

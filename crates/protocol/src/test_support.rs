@@ -5,7 +5,9 @@ use std::time::Duration;
 use mergemesh_crdt::{
     Add, Operation, PoolDefinition, Record, SlotKey, SlotName, Stage, split_batch,
 };
-use mergemesh_types::{BlobFile, BlobRef, CHUNK_SIZE, Hash, Weight, derive_contribution_id};
+use mergemesh_types::{
+    BlobFile, BlobRef, CHUNK_SIZE, Hash, StoredBlob, Weight, derive_contribution_id,
+};
 
 use crate::{
     Effect, Identity, LinkId, Message, Now, Summary, blobs::Blobs, context::Context, peers::Peers,
@@ -66,8 +68,12 @@ pub fn take_messages(context: &mut Context) -> Vec<(u64, Message)> {
 
 /// Returns file `number` of a blob whose hash repeats that byte.
 pub fn create_file(number: u8, chunk_count: u64) -> BlobFile {
-    let blob = BlobRef { hash: Hash([number; 32]), size: chunk_count * CHUNK_SIZE as u64 };
+    let blob = StoredBlob { hash: Hash([number; 32]), size: chunk_count * CHUNK_SIZE as u64 };
     BlobFile { blob, file_id: number.into() }
+}
+
+pub fn create_payload(number: u8) -> BlobRef {
+    create_file(number, 1).blob.get_payload()
 }
 
 /// Returns the id of a pool on `base`, and the record that creates it.

@@ -13,7 +13,7 @@ use std::{
 
 use mergemesh_tensor::chunk::{ChunkSink, ChunkSource, combine_chunk_hashes, hash_chunk};
 use mergemesh_types::{
-    BlobRef, Hash, MAX_BLOB_SIZE, count_chunks, defects::Defect, get_chunk_range,
+    Hash, MAX_BLOB_SIZE, StoredBlob, count_chunks, defects::Defect, get_chunk_range,
 };
 
 use crate::{blob_store::UnsyncedFiles, pack::Pack, reserve::allocate_file};
@@ -33,7 +33,7 @@ fn describe_corruption(message: String) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, message)
 }
 
-pub(crate) fn read_trailer(file: &File) -> io::Result<BlobRef> {
+pub(crate) fn read_trailer(file: &File) -> io::Result<StoredBlob> {
     let (mut hash, mut size) = (Hash::default(), [0; 8]);
     let offset = file.metadata()?.len().saturating_sub(TRAILER_SIZE);
     file.read_exact_at(&mut hash.0, offset)?;
@@ -42,7 +42,7 @@ pub(crate) fn read_trailer(file: &File) -> io::Result<BlobRef> {
     if size > MAX_BLOB_SIZE || get_trailer_offset(size) != offset || hash == Hash::default() {
         return Err(describe_corruption("the file has no trailer".to_owned()));
     }
-    Ok(BlobRef { hash, size })
+    Ok(StoredBlob { hash, size })
 }
 
 pub(crate) fn read_chunk_hashes(file: &File, blob_size: u64) -> io::Result<Vec<Hash>> {
@@ -169,7 +169,7 @@ impl BlobWriter {
     }
 
     pub fn into_reader(self, blob_hash: Hash) -> io::Result<BlobReader> {
-        BlobReader::new(self.file, BlobRef { hash: blob_hash, size: self.blob_size })
+        BlobReader::new(self.file, StoredBlob { hash: blob_hash, size: self.blob_size })
     }
 }
 
@@ -184,7 +184,7 @@ impl ChunkSink for BlobWriter {
 #[derive(Debug)]
 pub struct BlobReader {
     content: Content,
-    blob: BlobRef,
+    blob: StoredBlob,
     chunk_hashes: OnceLock<Vec<Hash>>,
 }
 
@@ -196,13 +196,13 @@ enum Content {
 }
 
 impl BlobReader {
-    pub(crate) fn new(file: File, blob: BlobRef) -> io::Result<Self> {
+    pub(crate) fn new(file: File, blob: StoredBlob) -> io::Result<Self> {
         let reader = Self::new_lazy(file, blob);
         reader.load_chunk_hashes()?;
         Ok(reader)
     }
 
-    pub(crate) fn new_lazy(file: File, blob: BlobRef) -> Self {
+    pub(crate) fn new_lazy(file: File, blob: StoredBlob) -> Self {
         Self { content: Content::File(file), blob, chunk_hashes: OnceLock::new() }
     }
 
@@ -221,11 +221,11 @@ impl BlobReader {
         Ok(self.chunk_hashes.get_or_init(|| chunk_hashes))
     }
 
-    pub(crate) fn from_verified_bytes(bytes: Vec<u8>, blob: BlobRef) -> Self {
+    pub(crate) fn from_verified_bytes(bytes: Vec<u8>, blob: StoredBlob) -> Self {
         Self { content: Content::Memory(bytes), blob, chunk_hashes: vec![blob.hash].into() }
     }
 
-    pub fn get_blob(&self) -> BlobRef {
+    pub fn get_blob(&self) -> StoredBlob {
         self.blob
     }
 

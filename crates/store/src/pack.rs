@@ -13,7 +13,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
 };
 
-use mergemesh_types::{BlobFile, BlobRef, Hash};
+use mergemesh_types::{BlobFile, Hash, StoredBlob};
 use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::{directory::sync_directory, evict_stale_pages};
@@ -302,7 +302,10 @@ impl State {
             if let Some((hash, bytes)) = decode_slot(content) {
                 let file_id = rand::random();
                 self.slots.insert(file_id, slot);
-                files.push(BlobFile { blob: BlobRef { hash, size: bytes.len() as u64 }, file_id });
+                files.push(BlobFile {
+                    blob: StoredBlob { hash, size: bytes.len() as u64 },
+                    file_id,
+                });
             } else {
                 content.fill(0);
                 self.free_slots.insert(slot);
@@ -340,14 +343,14 @@ mod tests {
 
     fn stage_blob(pack: &Pack, file_id: u64) -> BlobFile {
         let bytes = create_bytes(file_id);
-        let blob = BlobRef { hash: Hash::hash_bytes(&bytes), size: bytes.len() as u64 };
+        let blob = StoredBlob { hash: Hash::hash_bytes(&bytes), size: bytes.len() as u64 };
         pack.add_segment().unwrap();
         assert!(pack.take_slot(file_id));
         pack.stage_blob(file_id, &blob.hash, &bytes).unwrap();
         BlobFile { blob, file_id }
     }
 
-    fn list_stored_blobs(pack: &Pack) -> Vec<BlobRef> {
+    fn list_stored_blobs(pack: &Pack) -> Vec<StoredBlob> {
         Pack::open(pack.path.clone()).unwrap().1.iter().map(|file| file.blob).collect()
     }
 

@@ -2,7 +2,7 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::Hash;
+use crate::{Hash, PayloadId};
 
 /// A contribution's weight: an f32 in [2^-10, 2^20].
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,6 +71,12 @@ pub struct Contribution {
     pub contribution_id: Hash,
     pub payload_hash: Hash,
     pub weight: Weight,
+}
+
+impl Contribution {
+    pub fn get_payload_id(&self) -> PayloadId {
+        PayloadId(self.payload_hash)
+    }
 }
 
 /// Returns the observed-remove tag of a payload. It depends on content alone, so a retry through

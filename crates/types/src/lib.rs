@@ -5,8 +5,10 @@ mod contribution;
 mod contribution_set;
 pub mod defects;
 mod hash;
+mod payload;
 
-pub use blob::{BlobFile, BlobRef, CHUNK_SIZE, MAX_BLOB_SIZE, count_chunks, get_chunk_range};
+pub use blob::{BlobFile, CHUNK_SIZE, MAX_BLOB_SIZE, StoredBlob, count_chunks, get_chunk_range};
 pub use contribution::{Contribution, Weight, WeightError, derive_contribution_id};
 pub use contribution_set::{ContributionSet, SetDifference};
 pub use hash::{Hash, ParseHashError};
+pub use payload::{BlobRef, PayloadId, UploadKey};

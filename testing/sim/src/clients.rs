@@ -39,7 +39,7 @@ impl World {
         // A push is validated against the base, so a node that lacks it answers `catching_up`.
         let lacks_base = matches!(&attempt.request, WriteRequest::Push { pool_id, .. }
             if (process.observation.ledger.get_base(pool_id))
-                .is_some_and(|base| process.core.get_file(&base.hash).is_none()));
+                .is_some_and(|base| process.core.get_file(&base.get_payload_id()).is_none()));
         if lacks_base {
             return self.retry_attempt(attempt);
         }
@@ -97,7 +97,7 @@ impl World {
             Err(WriteError::PayloadsGone(gone)) => {
                 let mut attempt = attempt;
                 if let WriteRequest::RestorePool { skipped_blobs, .. } = &mut attempt.request {
-                    skipped_blobs.extend(gone.0.iter().map(|(hash, _)| *hash));
+                    skipped_blobs.extend(gone.0.iter().map(|(payload_id, _)| payload_id.0));
                 }
                 self.retry_attempt(attempt);
             }

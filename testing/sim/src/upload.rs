@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use mergemesh_protocol::Event;
-use mergemesh_types::{BlobFile, BlobRef, Hash, count_chunks, get_chunk_range};
+use mergemesh_types::{
+    BlobFile, BlobRef, Hash, StoredBlob, UploadKey, count_chunks, get_chunk_range,
+};
 use rand::{RngExt, seq::SliceRandom};
 
 use crate::{clients::Attempt, disk::Name, world::World};
@@ -14,7 +16,7 @@ struct Upload {
     attempt: Attempt,
     file: BlobFile,
     /// The key of its `UploadStarted`, once that was reported.
-    key: Option<Hash>,
+    key: Option<UploadKey>,
     /// In reverse order of arrival.
     remaining_indexes: Vec<u32>,
     /// The client disconnects when no more than this many chunks remain.
@@ -24,7 +26,8 @@ struct Upload {
 }
 
 impl World {
-    pub fn start_upload(&mut self, attempt: Attempt, blob: BlobRef) {
+    pub fn start_upload(&mut self, attempt: Attempt, payload: BlobRef) {
+        let blob = StoredBlob::for_payload(payload);
         let file = BlobFile { blob, file_id: self.rng.random() };
         if !self.allocate_file(attempt.node, file, Name::Upload) {
             return self.retry_attempt(attempt);
@@ -63,7 +66,7 @@ impl World {
         mut files: Vec<BlobFile>,
     ) {
         let node = attempt.node;
-        let Some(blob) = blobs.pop() else {
+        let Some(blob) = blobs.pop().map(StoredBlob::for_payload) else {
             for file in files {
                 self.hand_over_file(node, file, true, None);
             }
@@ -121,9 +124,9 @@ impl World {
         }
         let is_last = upload.remaining_indexes.is_empty();
         if upload.key.is_none() && !is_last {
-            let hash = *upload.key.insert(Hash(self.rng.random()));
+            let key = *upload.key.insert(UploadKey(Hash(self.rng.random())));
             let fingerprint = file.blob.hash.get_prefix() ^ u64::from(indexes[0]);
-            let file = BlobFile { blob: BlobRef { hash, ..file.blob }, ..file };
+            let file = BlobFile { blob: StoredBlob::for_upload(key, file.blob.size), ..file };
             self.deliver_event(node, Event::UploadStarted { file, fingerprint });
         }
         if let Some(upload_key) = upload.key {
@@ -149,7 +152,7 @@ impl World {
         let Some(process) = self.get_process(node) else {
             return self.retry_attempt(upload.attempt);
         };
-        if !process.core.has_any_file(&file.blob.hash) {
+        if !process.core.has_any_file(&file.get_payload_id()) {
             return self.submit_upload(upload, false);
         }
         self.sync_file(node, file, |world, is_durable| {
@@ -167,7 +170,7 @@ impl World {
         node: usize,
         file: BlobFile,
         is_durable: bool,
-        upload_key: Option<Hash>,
+        upload_key: Option<UploadKey>,
     ) {
         if let Some(state) = self.hosts[node].disk.files.get_mut(&file.file_id) {
             state.is_identified = true;

@@ -7,7 +7,7 @@ use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_merge::{Engine, EngineOptions, MergeError};
 use mergemesh_quota::{Account, FairQueue};
 use mergemesh_store::{Purpose, is_disk_full};
-use mergemesh_types::Hash;
+use mergemesh_types::{Hash, PayloadId};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{Archive, SingleFlight, VersionDescription};
@@ -69,7 +69,7 @@ impl Archive {
         let MergeError::UnreadablePayload { payload_hash, .. } = &error else {
             return ApiError::new(ErrorCode::Internal, error);
         };
-        self.storage.report_unreadable_blob(payload_hash);
+        self.storage.report_unreadable_blob(&PayloadId(*payload_hash));
         ApiError::new(ErrorCode::CatchingUp, error)
     }
 

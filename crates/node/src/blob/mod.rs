@@ -78,8 +78,9 @@ impl OpenBlob {
         Self::new(reader, Origin::Model { pool_id, file })
     }
 
+    /// Returns the content that a download gets.
     pub fn get_blob(&self) -> BlobRef {
-        self.0.reader.get_blob()
+        self.0.reader.get_blob().get_payload()
     }
 
     pub(crate) fn get_reader(&self) -> &BlobReader {

@@ -3,7 +3,7 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use mergemesh_protocol::Core;
-use mergemesh_types::Hash;
+use mergemesh_types::{Hash, PayloadId};
 use tokio::time::{Instant, timeout_at};
 
 use super::{Driver, State, waiters::Signal};
@@ -17,14 +17,14 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(4);
 pub(crate) enum StateCondition {
     CaughtUp,
     NoWriteLacksSpace,
-    BlobHeld(Hash),
-    BlobHeldOrStalled(Hash),
+    BlobHeld(PayloadId),
+    BlobHeldOrStalled(PayloadId),
     PayloadHeldOrRetracted {
         pool_id: Hash,
         payload_hash: Hash,
     },
     /// Or no longer held.
-    BlobSynced(Hash),
+    BlobSynced(PayloadId),
     /// The pool has a readable version, or none is about to be published.
     PoolServedOrStopped(Hash),
 }
@@ -34,17 +34,19 @@ impl StateCondition {
         match self {
             Self::CaughtUp => core.is_caught_up(),
             Self::NoWriteLacksSpace => !core.is_write_waiting_for_space(),
-            Self::BlobHeld(hash) => core.get_file(hash).is_some(),
-            Self::BlobHeldOrStalled(hash) => {
-                core.get_file(hash).is_some()
-                    || core.get_transfer_idle_time(hash).is_none_or(|time| time >= STALL_TIMEOUT)
+            Self::BlobHeld(payload_id) => core.get_file(payload_id).is_some(),
+            Self::BlobHeldOrStalled(payload_id) => {
+                core.get_file(payload_id).is_some()
+                    || core
+                        .get_transfer_idle_time(payload_id)
+                        .is_none_or(|time| time >= STALL_TIMEOUT)
             }
             Self::PayloadHeldOrRetracted { pool_id, payload_hash } => {
                 let pool = core.get_pools().get_pool(pool_id);
-                core.get_file(payload_hash).is_some()
+                core.get_file(&PayloadId(*payload_hash)).is_some()
                     || pool.is_none_or(|pool| pool.contributions.get_saved(payload_hash).is_none())
             }
-            Self::BlobSynced(hash) => !core.is_blob_unsynced(hash),
+            Self::BlobSynced(payload_id) => !core.is_blob_unsynced(payload_id),
             Self::PoolServedOrStopped(pool_id) => {
                 let versions = pools.get(pool_id);
                 let served = versions.and_then(PoolVersions::get_served);

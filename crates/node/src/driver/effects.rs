@@ -22,10 +22,10 @@ impl Driver {
                     handle.send_message(message, &mut state.message_wakers);
                 }
             }
-            Effect::SendChunk { link, file, index, requested_hash } => {
+            Effect::SendChunk { link, file, index, requested_id } => {
                 if let Some(handle) = state.links.get(&link) {
                     handle.send_chunk(
-                        OutgoingChunk { file, index, requested_hash },
+                        OutgoingChunk { file, index, requested_id },
                         &mut state.chunk_wakers,
                     );
                 }
@@ -97,7 +97,8 @@ impl Driver {
                 .pools
                 .get(pool_id)
                 .is_some_and(|pool| pool.latest.is_some() || merger.has_model_file(pool_id));
-            let is_counted = has_file || state.core.get_file(&definition.base.hash).is_some();
+            let is_counted =
+                has_file || state.core.get_file(&definition.base.get_payload_id()).is_some();
             is_counted.then_some((definition.base.size, has_file))
         }));
     }

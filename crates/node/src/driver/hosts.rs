@@ -7,7 +7,7 @@ use std::{
 
 use mergemesh_crdt::Record;
 use mergemesh_protocol::{Core, Event, Identity, LinkId, MergeOutput, NotReady};
-use mergemesh_types::{BlobFile, Hash};
+use mergemesh_types::{BlobFile, Hash, PayloadId};
 
 use super::{Driver, StateCondition};
 use crate::{
@@ -69,8 +69,8 @@ impl TransportHost for DriverHandle {
         });
     }
 
-    fn get_chunk_target(&self, blob_hash: &Hash, index: u32) -> Option<BlobFile> {
-        self.read_core(|core| core.get_chunk_target(blob_hash, index))
+    fn get_chunk_target(&self, payload_id: &PayloadId, index: u32) -> Option<BlobFile> {
+        self.read_core(|core| core.get_chunk_target(payload_id, index))
     }
 
     fn resolve_file(&self, file: BlobFile) -> BlobFile {
@@ -83,7 +83,7 @@ impl TransportHost for DriverHandle {
             for event in &events {
                 if let Event::ChunkStored { file, index, .. } = *event
                     && storage::is_writeback_due(index)
-                    && state.core.is_likely_replica(&file.blob.hash)
+                    && state.core.is_likely_replica(&file.get_payload_id())
                 {
                     driver.components.storage.start_writeback(file);
                 }
@@ -119,8 +119,8 @@ impl SpaceHost for DriverHandle {
 }
 
 impl StorageHost for DriverHandle {
-    fn get_file(&self, blob_hash: &Hash) -> Option<BlobFile> {
-        self.read_core(|core| core.get_file(blob_hash))
+    fn get_file(&self, payload_id: &PayloadId) -> Option<BlobFile> {
+        self.read_core(|core| core.get_file(payload_id))
     }
 
     fn list_records(&self) -> Option<Vec<Record>> {

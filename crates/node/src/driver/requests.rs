@@ -4,7 +4,7 @@ use std::{ops::Deref, sync::Arc, time::Duration};
 
 use mergemesh_protocol::{Event, QueryRequest, QueryResult, WriteAck, WriteError, WriteRequest};
 use mergemesh_tensor::Layout;
-use mergemesh_types::{BlobFile, Hash};
+use mergemesh_types::{BlobFile, Hash, PayloadId, UploadKey};
 use tokio::sync::{futures::Notified, oneshot, watch};
 
 use super::{Driver, State, StateGuard};
@@ -15,11 +15,11 @@ pub(crate) type WriteResult = oneshot::Receiver<Result<WriteAck, WriteError>>;
 pub(crate) struct WriteGuard<'a>(StateGuard<'a>);
 
 impl WriteGuard<'_> {
-    pub fn has_any_file(&self, blob_hash: &Hash) -> bool {
-        self.0.core.has_any_file(blob_hash)
+    pub fn has_any_file(&self, payload_id: &PayloadId) -> bool {
+        self.0.core.has_any_file(payload_id)
     }
 
-    pub fn add_upload(&mut self, file: BlobFile, is_durable: bool, upload_key: Option<Hash>) {
+    pub fn add_upload(&mut self, file: BlobFile, is_durable: bool, upload_key: Option<UploadKey>) {
         self.0.handle_event(Event::FileUploaded { file, is_durable, upload_key });
     }
 

@@ -5,7 +5,7 @@ use std::{io, sync::Mutex};
 use mergemesh_protocol::MergeJob;
 use mergemesh_store::{BlobReader, BlobWriter};
 use mergemesh_tensor::ChunkSource;
-use mergemesh_types::{Contribution, Hash, count_chunks, defects::Defect};
+use mergemesh_types::{Contribution, Hash, PayloadId, count_chunks, defects::Defect};
 
 use super::Merger;
 
@@ -19,7 +19,7 @@ pub fn replace_missing_payload(merger: &Merger, hash: Hash) -> Hash {
     merger
         .host
         .get_first_base_hash()
-        .filter(|_| !merger.storage.is_blob_held(&hash))
+        .filter(|_| !merger.storage.is_blob_held(&PayloadId(hash)))
         .unwrap_or(hash)
 }
 

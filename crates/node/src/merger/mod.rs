@@ -18,7 +18,7 @@ use mergemesh_merge::{
 };
 use mergemesh_protocol::{Event, MergeFailure, MergeJob};
 use mergemesh_store::{BlobReader, BlobStore, is_disk_full};
-use mergemesh_types::Hash;
+use mergemesh_types::{Hash, PayloadId};
 use tokio::sync::Semaphore;
 
 pub(crate) use self::snapshots::delete_incomplete_snapshots;
@@ -245,7 +245,7 @@ impl Merger {
     fn open_blob(&self, hash: &Hash) -> io::Result<BlobReader> {
         let hash = &defects::replace_missing_payload(self, *hash);
         self.storage
-            .open_held_file(hash, BlobStore::open_lazy_reader)
+            .open_held_file(&PayloadId(*hash), BlobStore::open_lazy_reader)
             .ok_or(io::ErrorKind::NotFound)?
             .1
     }
@@ -284,10 +284,10 @@ impl Merger {
             let failure = match &error {
                 MergeError::Cancelled => return MergeFailure::Cancelled,
                 MergeError::UnreadablePayload { payload_hash, .. } => {
-                    MergeFailure::UnreadableBlob(*payload_hash)
+                    MergeFailure::UnreadableBlob(PayloadId(*payload_hash))
                 }
                 MergeError::InvalidPayload { payload_hash, .. } if *payload_hash != base_hash => {
-                    MergeFailure::InvalidPayload(*payload_hash)
+                    MergeFailure::InvalidPayload(PayloadId(*payload_hash))
                 }
                 _ => MergeFailure::Other,
             };

@@ -12,7 +12,7 @@ use mergemesh_checkpoint::{ModuleFile, list_module_files, sample_base};
 use mergemesh_crdt::{BundledFile, PoolFiles};
 use mergemesh_protocol::WriteRequest;
 use mergemesh_tensor::{Ingest, IngestLimits};
-use mergemesh_types::{BlobRef, Hash};
+use mergemesh_types::{BlobRef, Hash, PayloadId};
 
 use super::{bundle::create_bundle, describe_missing_pool};
 use crate::{Node, OpenBlob, driver::StateCondition, threads::run_and_wait};
@@ -53,7 +53,7 @@ impl Node {
         let (pieces, files) = run_and_wait(move || create_bundle(&archive)).await?;
         let ingest = Ingest::for_base(IngestLimits::default());
         let upload = self.receive_upload(ingest, stream::iter(pieces.into_iter().map(Ok))).await?;
-        let (entries, bundle) = (list_entries(&files), upload.file.blob);
+        let (entries, bundle) = (list_entries(&files), upload.file.blob.get_payload());
         let request = WriteRequest::SetFiles(PoolFiles { pool_id, bundle, files });
         let ack = self.write_upload(upload, request).await?;
         Ok(FilesStored {
@@ -141,7 +141,7 @@ impl Node {
         part: &str,
         address: &PoolAddress,
     ) -> Result<OpenBlob, ApiError> {
-        self.0.driver.wait_until(StateCondition::BlobHeldOrStalled(hash)).await;
+        self.0.driver.wait_until(StateCondition::BlobHeldOrStalled(PayloadId(hash))).await;
         self.open_payload(hash).await.map_err(|_| {
             let message = format!("this node does not hold the {part} of pool {address} yet");
             ApiError::new(ErrorCode::CatchingUp, message)

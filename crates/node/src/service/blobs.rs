@@ -7,7 +7,7 @@ use futures::{Stream, StreamExt, TryStreamExt, future::OptionFuture, stream};
 use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_protocol::Event;
 use mergemesh_store::BlobStore;
-use mergemesh_types::{CHUNK_SIZE, Hash};
+use mergemesh_types::{CHUNK_SIZE, Hash, PayloadId};
 
 use crate::{
     Node,
@@ -26,9 +26,10 @@ impl Node {
             )
         };
         let storage = self.0.components.storage.clone();
-        let opened =
-            run_and_wait(move || storage.open_held_file(&payload_hash, BlobStore::open_reader))
-                .await;
+        let opened = run_and_wait(move || {
+            storage.open_held_file(&PayloadId(payload_hash), BlobStore::open_reader)
+        })
+        .await;
         let (file, reader) = opened.ok_or_else(describe_absence)?;
         let reader = reader.map_err(|_| {
             self.0.driver.send_event(Event::FileUnreadable(file));

@@ -91,7 +91,7 @@ impl Node {
             find_channel(&self.read_state().core, pool_id, name).ok()?.get_head().1.current;
         let deadline = Instant::now() + MOVE_TIMEOUT;
         for blob in current.version.get_blobs() {
-            let condition = StateCondition::BlobHeldOrStalled(blob.hash);
+            let condition = StateCondition::BlobHeldOrStalled(blob.get_payload_id());
             self.0.driver.wait_with_deadline(condition, deadline).await;
         }
         Some(select_version(&self.read_state().core, pool_id, name)?.version.set_digest)

@@ -9,7 +9,7 @@ use mergemesh_api::{
 use mergemesh_crdt::{Add, Operation, OrSet, Pool, Status, Tag};
 use mergemesh_merge::Recipe;
 use mergemesh_protocol::{Core, Counters, WriteError};
-use mergemesh_types::{BlobRef, Hash};
+use mergemesh_types::{BlobRef, Hash, PayloadId};
 
 use super::{
     base::list_entries, check_caught_up, convert_write_error, describe_missing_pool,
@@ -55,7 +55,8 @@ pub(super) fn create_entry(
     }
     let status = set.get_status(contribution_id)?;
     let membership = set.get_deciding_membership(contribution_id);
-    let is_pending = status == Status::Live && core.get_file(&tag.payload_hash).is_none();
+    let is_pending =
+        status == Status::Live && core.get_file(&PayloadId(tag.payload_hash)).is_none();
     Some(ContributionEntry {
         contribution_id: *contribution_id,
         payload_hash: tag.payload_hash,
@@ -76,7 +77,7 @@ pub(super) fn create_entry(
 fn create_summary(core: &Core, pool_id: &Hash, pool: &Pool) -> Option<PoolSummary> {
     let (_, definition) = pool.get_any_creation()?;
     let set = &pool.contributions;
-    let is_missing = |blob: &BlobRef| core.get_file(&blob.hash).is_none();
+    let is_missing = |blob: &BlobRef| core.get_file(&blob.get_payload_id()).is_none();
     let (missing_payload_count, pending_count) = if pool.is_deleted() {
         let payloads = set.iter_live().map(|live| live.get_payload());
         (payloads.filter(is_missing).count(), pool.iter_blobs().filter(is_missing).count())

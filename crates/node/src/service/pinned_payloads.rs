@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use mergemesh_protocol::Event;
-use mergemesh_types::Hash;
+use mergemesh_types::{Hash, PayloadId};
 use tokio::time::{Instant, sleep};
 
 use super::pins::read_contributions;
@@ -20,7 +20,7 @@ impl Node {
         let versions = core.get_pools().iter_all().flat_map(|(_, pool)| pool.iter_pinned());
         versions
             .map(|(.., version)| version.manifest.hash)
-            .filter(|hash| core.get_file(hash).is_some())
+            .filter(|hash| core.get_file(&PayloadId(*hash)).is_some())
             .collect()
     }
 
@@ -40,7 +40,7 @@ impl Node {
                 let Ok(manifest) = self.open_payload(hash).await else { continue };
                 if let Ok(contributions) = run_and_wait(move || read_contributions(&manifest)).await
                 {
-                    payloads.extend(contributions.iter().map(|entry| entry.payload_hash));
+                    payloads.extend(contributions.iter().map(|entry| entry.get_payload_id()));
                     has_changed |= read_manifests.insert(hash);
                 }
             }

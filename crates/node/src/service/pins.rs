@@ -10,7 +10,7 @@ use mergemesh_crdt::{Pin, PinElement, PinSet, PinnedVersion};
 use mergemesh_protocol::{Core, WriteRequest};
 use mergemesh_store::TemporaryPath;
 use mergemesh_tensor::{ChunkSink, ChunkSource, chunk::hash_chunk};
-use mergemesh_types::{BlobFile, BlobRef, Contribution, Hash, count_chunks};
+use mergemesh_types::{BlobFile, BlobRef, Contribution, Hash, PayloadId, StoredBlob, count_chunks};
 use tokio::time::Instant;
 
 use super::{Access, channels::find_channel, upload::convert_disk_error, writes::wait_for_ack};
@@ -26,7 +26,7 @@ const PIN_FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) type StagedBlob = (BlobFile, TemporaryPath);
 
 fn has_files(core: &Core, version: &PinnedVersion) -> bool {
-    version.get_blobs().iter().all(|blob| core.get_file(&blob.hash).is_some())
+    version.get_blobs().iter().all(|blob| core.get_file(&blob.get_payload_id()).is_some())
 }
 
 fn get_pins(core: &Core, pool_id: Hash) -> Option<&PinSet> {
@@ -61,7 +61,7 @@ fn stage_blob(node: &Node, blob: BlobRef, source: &dyn ChunkSource) -> io::Resul
         let chunk = source.read_chunk(index, &mut buffer)?;
         upload.write_chunk(index, chunk, &hash_chunk(blob.size, index, chunk))?;
     }
-    let (file, path) = upload.finish(blob)?;
+    let (file, path) = upload.finish(StoredBlob::for_payload(blob))?;
     Ok((file, node.0.components.disk.blobs.sync_upload(file, path)?))
 }
 
@@ -225,7 +225,12 @@ impl Node {
         hash: Hash,
     ) -> Result<OpenBlob, ApiError> {
         let deadline = Instant::now() + PIN_FETCH_TIMEOUT;
-        while self.0.driver.wait_with_deadline(StateCondition::BlobHeld(hash), deadline).await {
+        while self
+            .0
+            .driver
+            .wait_with_deadline(StateCondition::BlobHeld(PayloadId(hash)), deadline)
+            .await
+        {
             if let Ok(blob) = self.open_payload(hash).await {
                 return Ok(blob);
             }

@@ -138,7 +138,7 @@ impl Node {
             match wait_for_result(result).await {
                 Ok(ack) => break ack,
                 Err(WriteError::PayloadsGone(gone)) if allow_missing => {
-                    skipped_blobs.extend(gone.0.iter().map(|(hash, _)| *hash));
+                    skipped_blobs.extend(gone.0.iter().map(|(payload_id, _)| payload_id.0));
                     missing.extend(gone.describe_owners());
                 }
                 Err(error @ WriteError::PayloadsGone(_)) => {

@@ -143,7 +143,7 @@ impl Node {
                 Err(WriteError::PayloadsGone(gone))
                     if gone.0.iter().all(|(hash, _)| !requested.has_blob(hash)) =>
                 {
-                    skipped_blobs.extend(gone.0.iter().map(|(hash, _)| *hash));
+                    skipped_blobs.extend(gone.0.iter().map(|(payload_id, _)| payload_id.0));
                 }
                 result => break (result.map_err(convert_write_error)?, requested),
             }

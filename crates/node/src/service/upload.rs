@@ -13,7 +13,7 @@ use mergemesh_protocol::{Event, WriteError};
 use mergemesh_quota::Permit;
 use mergemesh_store::{TemporaryPath, Upload, is_disk_full};
 use mergemesh_tensor::{Ingest, IngestError, MAX_HEADER_SIZE, PayloadWriter, TemporarySpill};
-use mergemesh_types::{BlobFile, Hash};
+use mergemesh_types::{BlobFile, Hash, StoredBlob, UploadKey};
 use tokio::sync::mpsc;
 
 use super::convert_write_error;
@@ -35,7 +35,7 @@ pub(super) struct UploadedFile {
 /// Reports an upload's chunks, so that they spread before it ends. Dropping it reports an abort.
 pub(super) struct Progress {
     node: Node,
-    upload_key: Option<Hash>,
+    upload_key: Option<UploadKey>,
     pub start_time: Instant,
 }
 
@@ -44,7 +44,7 @@ impl Progress {
         let chunks = upload.take_written_chunks();
         let Some((_, first_hash)) = chunks.first() else { return };
         let upload_key = *self.upload_key.get_or_insert_with(|| {
-            let key = Hash(rand::random());
+            let key = UploadKey(Hash(rand::random()));
             self.node.0.driver.send_event(Event::UploadStarted {
                 file: upload.get_file(key),
                 fingerprint: first_hash.get_prefix(),
@@ -59,7 +59,7 @@ impl Progress {
     }
 
     /// Returns the upload's key, if it was reported, and reports no abort.
-    pub fn finish(&mut self) -> Option<Hash> {
+    pub fn finish(&mut self) -> Option<UploadKey> {
         self.upload_key.take()
     }
 }
@@ -113,7 +113,7 @@ impl BatchWriter {
 
     fn finish(self) -> Result<UploadedFile, IngestError> {
         let stored = self.writer.finish()?;
-        let (file, path) = stored.sink.finish(stored.blob)?;
+        let (file, path) = stored.sink.finish(StoredBlob::for_payload(stored.blob))?;
         Ok(UploadedFile { file, path, progress: self.progress })
     }
 }

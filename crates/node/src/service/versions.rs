@@ -7,7 +7,7 @@ use mergemesh_crdt::OrSet;
 use mergemesh_merge::{Recipe, hash_set};
 use mergemesh_protocol::{Core, Event, GONE_TIMEOUT};
 use mergemesh_store::VersionLog;
-use mergemesh_types::{Contribution, ContributionSet, Hash};
+use mergemesh_types::{Contribution, ContributionSet, Hash, PayloadId};
 use tokio::time::Instant;
 
 use crate::{Node, OpenBlob, VersionDescription, driver::StateCondition, events::EventSink};
@@ -86,7 +86,7 @@ impl Node {
         // A retracted payload will not arrive, and fails the merge.
         let find_missing = |core: &Core, set: &OrSet, entry: &Contribution| {
             let hash =
-                core.get_file(&entry.payload_hash).is_none().then_some(&entry.payload_hash)?;
+                core.get_file(&entry.get_payload_id()).is_none().then_some(&entry.payload_hash)?;
             Some((*entry, set.get_saved(hash)?.get_payload(), !set.is_required(hash)))
         };
         let (start_time, mut missing) = (Instant::now(), contributions);
@@ -106,7 +106,9 @@ impl Node {
             let condition = StateCondition::PayloadHeldOrRetracted { pool_id, payload_hash };
             if self.0.driver.wait_with_deadline(condition, deadline).await {
                 missing = found.into_iter().map(|(entry, ..)| entry).collect();
-            } else if !replaced.is_empty() && self.read_state().core.is_blob_gone(&payload_hash) {
+            } else if !replaced.is_empty()
+                && self.read_state().core.is_blob_gone(&PayloadId(payload_hash))
+            {
                 let message = format!(
                     "contribution {id} was replaced, and no reachable node retains its payload"
                 );

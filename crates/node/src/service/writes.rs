@@ -13,7 +13,7 @@ use mergemesh_protocol::{
     Event, Requester, SlotPush, SlotTarget, WriteAck, WriteError, WriteRequest,
 };
 use mergemesh_tensor::{Ingest, IngestLimits, Layout};
-use mergemesh_types::{Hash, Weight};
+use mergemesh_types::{Hash, PayloadId, Weight};
 
 use super::{
     check_caught_up, convert_write_error, describe_missing_pool,
@@ -56,7 +56,7 @@ impl Node {
             {
                 let mut write = self.0.driver.prepare_write();
                 // An existing file may be one of the three copies of an acknowledged write.
-                if is_durable || !write.has_any_file(&file.blob.hash) {
+                if is_durable || !write.has_any_file(&file.get_payload_id()) {
                     path.keep_file();
                     write.add_upload(file, is_durable, progress.finish());
                     break write.start_write(request, progress.start_time.elapsed());
@@ -91,7 +91,7 @@ impl Node {
         options.validate().map_err(convert_error)?;
         check_caught_up(&self.read_state().core)?;
         let upload = self.receive_upload(Ingest::for_base(IngestLimits::default()), body).await?;
-        let base = upload.file.blob;
+        let base = upload.file.blob.get_payload();
         self.admit_new_pool(name, base.size).await?;
         let recipe = match self.find_existing_recipe(name, base.hash, &options) {
             Some(recipe) => recipe,
@@ -144,7 +144,7 @@ impl Node {
         let max_weight = weight.unwrap_or(if target.is_some() { Weight::MAX } else { Weight::ONE });
         let ingest = Ingest::for_delta(base_layout, max_weight, IngestLimits::default());
         let upload = self.receive_upload(ingest, body).await?;
-        let payload = upload.file.blob;
+        let payload = upload.file.blob.get_payload();
         let revision = match revision.unwrap_or(Revision::Number(0)) {
             Revision::Number(number) => Some(number),
             Revision::Next => None,
@@ -226,10 +226,10 @@ impl Node {
                     .get_pool(&pool_id)
                     .and_then(|pool| pool.get_definition());
                 let base_hash = definition.ok_or_else(|| describe_missing_pool(address))?.base.hash;
-                if let Some(file) = state.core.get_file(&base_hash) {
+                if let Some(file) = state.core.get_file(&PayloadId(base_hash)) {
                     break file;
                 }
-                Some(StateCondition::BlobHeldOrStalled(base_hash))
+                Some(StateCondition::BlobHeldOrStalled(PayloadId(base_hash)))
                     .filter(|condition| !state.is_condition_met(*condition))
             };
             if !self.0.driver.wait_until(condition.ok_or_else(describe_absence)?).await {

@@ -15,7 +15,7 @@ use std::{
 use mergemesh_crdt::Record;
 use mergemesh_protocol::{ChunkSet, Event, MAX_SPACE_WAIT, Member};
 use mergemesh_store::{BlobReader, BlobStore, MAX_PACKED_SIZE, Upload};
-use mergemesh_types::{BlobFile, Hash};
+use mergemesh_types::{BlobFile, PayloadId};
 
 use crate::{
     disk::{Disk, MEMBERS_FILE},
@@ -31,7 +31,7 @@ const SPACE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) trait StorageHost: EventSink {
     /// Returns the file of a held blob.
-    fn get_file(&self, blob_hash: &Hash) -> Option<BlobFile>;
+    fn get_file(&self, payload_id: &PayloadId) -> Option<BlobFile>;
     /// Returns every stored record, or `None` once the node is dropped.
     fn list_records(&self) -> Option<Vec<Record>>;
     /// Returns the records that may use the reserve, and the others.
@@ -237,28 +237,28 @@ impl Storage {
             .allocate_with_eviction(size, SPACE_TIMEOUT, || self.disk.reserve.admit_payload(size))
     }
 
-    pub fn is_blob_held(&self, hash: &Hash) -> bool {
-        self.host.get_file(hash).is_some()
+    pub fn is_blob_held(&self, payload_id: &PayloadId) -> bool {
+        self.host.get_file(payload_id).is_some()
     }
 
     /// Opens the file of a held blob, and follows a duplicate upload that replaces it meanwhile.
     pub fn open_held_file(
         &self,
-        hash: &Hash,
+        payload_id: &PayloadId,
         open: fn(&BlobStore, BlobFile) -> io::Result<BlobReader>,
     ) -> Option<(BlobFile, io::Result<BlobReader>)> {
         loop {
-            let file = self.host.get_file(hash)?;
+            let file = self.host.get_file(payload_id)?;
             let reader = open(&self.disk.blobs, file);
-            if reader.is_ok() || self.host.get_file(hash) == Some(file) {
+            if reader.is_ok() || self.host.get_file(payload_id) == Some(file) {
                 return Some((file, reader));
             }
         }
     }
 
     /// Starts the repair of the blob, if it is held.
-    pub fn report_unreadable_blob(&self, hash: &Hash) {
-        if let Some(file) = self.host.get_file(hash) {
+    pub fn report_unreadable_blob(&self, payload_id: &PayloadId) {
+        if let Some(file) = self.host.get_file(payload_id) {
             self.host.send_event(Event::FileUnreadable(file));
         }
     }

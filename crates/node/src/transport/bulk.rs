@@ -7,7 +7,7 @@ use std::{cell::RefCell, future::poll_fn, io, sync::Arc};
 
 use mergemesh_protocol::{Event, LinkId};
 use mergemesh_tensor::chunk::hash_chunk;
-use mergemesh_types::{BlobFile, CHUNK_SIZE, Hash, get_chunk_range};
+use mergemesh_types::{BlobFile, CHUNK_SIZE, Hash, PayloadId, get_chunk_range};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -42,13 +42,13 @@ fn release_buffer(mut buffer: Vec<u8>) {
 pub(crate) struct OutgoingChunk {
     pub file: BlobFile,
     pub index: u32,
-    pub requested_hash: Hash,
+    pub requested_id: PayloadId,
 }
 
 #[derive(Serialize, Deserialize)]
 struct ChunkHeader {
-    blob_hash: Hash,
-    /// The sender's stored hash. When a blob is complete, these must combine into `blob_hash`.
+    payload_id: PayloadId,
+    /// The sender's stored hash. When a blob is complete, these must combine into its hash.
     chunk_hash: Hash,
     #[serde(with = "postcard::fixint::le")]
     index: u32,
@@ -111,11 +111,11 @@ fn send_chunk(
 }
 
 fn read_frame(transport: &Transport, chunk: OutgoingChunk, frame: &mut Vec<u8>) -> io::Result<()> {
-    let OutgoingChunk { file, index, requested_hash } = chunk;
+    let OutgoingChunk { file, index, requested_id } = chunk;
     frame.resize(HEADER_SIZE, 0);
     let chunk_hash = transport.disk.blobs.append_unverified_chunk(file, index, frame)?;
     let size = (frame.len() - HEADER_SIZE) as u32;
-    let header = ChunkHeader { blob_hash: requested_hash, chunk_hash, index, size };
+    let header = ChunkHeader { payload_id: requested_id, chunk_hash, index, size };
     postcard::to_slice(&header, &mut frame[..HEADER_SIZE]).map(drop).map_err(io::Error::other)
 }
 
@@ -146,7 +146,7 @@ fn store_chunks(
 
 fn store_chunk(transport: &Arc<Transport>, link: LinkId, header: &ChunkHeader, bytes: &[u8]) {
     let index = header.index;
-    let Some(file) = transport.host.get_chunk_target(&header.blob_hash, index) else {
+    let Some(file) = transport.host.get_chunk_target(&header.payload_id, index) else {
         return;
     };
     let range = get_chunk_range(file.blob.size, index);

@@ -1,5 +1,5 @@
 //! Selects the blobs to delete: those that no record, write or merge needs, and retained ones that
-//! must make room. Each method that returns hashes has forgotten them, and the caller deletes them.
+//! must make room. Each method that returns ids has forgotten them, and the caller deletes those blobs.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -7,7 +7,7 @@ use std::{
 };
 
 use mergemesh_crdt::{BlobUse, Pools};
-use mergemesh_types::{BlobRef, Hash};
+use mergemesh_types::{Hash, PayloadId, StoredBlob};
 
 use super::{
     Blobs,
@@ -19,12 +19,12 @@ use crate::context::Context;
 /// What uses a blob apart from the records.
 pub(crate) trait BlobUsers {
     /// Returns whether a write, an offer, a served channel or a fetching publisher protects the blob.
-    fn is_reserved(&self, hash: &Hash) -> bool;
-    fn is_needed_by_merge(&self, hash: &Hash) -> bool;
+    fn is_reserved(&self, payload_id: &PayloadId) -> bool;
+    fn is_needed_by_merge(&self, payload_id: &PayloadId) -> bool;
     /// Returns whether a published version, or the next one, has the payload.
-    fn is_in_version(&self, hash: &Hash) -> bool;
+    fn is_in_version(&self, payload_id: &PayloadId) -> bool;
     /// Returns the blob, if it is being transferred.
-    fn get_transferred_blob(&self, hash: &Hash) -> Option<BlobRef>;
+    fn get_transferred_blob(&self, payload_id: &PayloadId) -> Option<StoredBlob>;
 }
 
 /// What the collector reads.
@@ -35,26 +35,26 @@ pub(crate) struct CollectorView<'a, U> {
 }
 
 impl<U: BlobUsers> CollectorView<'_, U> {
-    fn is_in_use(&self, hash: &Hash) -> bool {
-        self.users.is_reserved(hash) || self.users.is_needed_by_merge(hash)
+    fn is_in_use(&self, payload_id: &PayloadId) -> bool {
+        self.users.is_reserved(payload_id) || self.users.is_needed_by_merge(payload_id)
     }
 
     /// Returns the blob, if it is held or its durable file is being repaired.
-    fn get_saved_blob(&self, hash: &Hash) -> Option<BlobRef> {
-        let is_repaired = self.blobs.repaired_files.contains_key(hash);
-        let repaired = self.users.get_transferred_blob(hash).filter(|_| is_repaired);
-        self.blobs.get_file(hash).map(|file| file.blob).or(repaired)
+    fn get_saved_blob(&self, payload_id: &PayloadId) -> Option<StoredBlob> {
+        let is_repaired = self.blobs.repaired_files.contains_key(payload_id);
+        let repaired = self.users.get_transferred_blob(payload_id).filter(|_| is_repaired);
+        self.blobs.get_file(payload_id).map(|file| file.blob).or(repaired)
     }
 }
 
 pub(crate) struct Collector {
     config: RetentionConfig,
     /// Blobs that may be unneeded, with the time at which to check.
-    candidates: BTreeMap<Hash, Duration>,
+    candidates: BTreeMap<PayloadId, Duration>,
     is_review_due: bool,
     retention: Retention,
     /// Retained blobs that are fetched for a read, with the time until which they are protected.
-    requests: BTreeMap<Hash, Duration>,
+    requests: BTreeMap<PayloadId, Duration>,
 }
 
 impl Collector {
@@ -69,7 +69,7 @@ impl Collector {
     }
 
     /// Iterates over the blobs that may be deleted soon.
-    pub fn iter_candidates(&self) -> impl Iterator<Item = Hash> {
+    pub fn iter_candidates(&self) -> impl Iterator<Item = PayloadId> {
         self.candidates.keys().copied()
     }
 
@@ -78,14 +78,14 @@ impl Collector {
     }
 
     /// Schedules the check of a blob that the disk held at the start.
-    pub fn add_restored_blob(&mut self, hash: Hash, now: Duration) {
-        self.candidates.insert(hash, now + ORPHAN_RETENTION);
+    pub fn add_restored_blob(&mut self, payload_id: PayloadId, now: Duration) {
+        self.candidates.insert(payload_id, now + ORPHAN_RETENTION);
     }
 
     /// From the catch-up on, a removal releases its blob, so ticks need not visit every restored file.
     pub fn handle_catch_up(&mut self, context: &Context, view: &CollectorView<impl BlobUsers>) {
         let mut candidates = std::mem::take(&mut self.candidates);
-        candidates.retain(|hash, _| !self.update_retention(context, view, *hash, true));
+        candidates.retain(|payload_id, _| !self.update_retention(context, view, *payload_id, true));
         self.candidates = candidates;
         self.schedule_review();
     }
@@ -95,19 +95,20 @@ impl Collector {
         &mut self,
         now: Duration,
         view: &CollectorView<impl BlobUsers>,
-        hash: Hash,
+        payload_id: PayloadId,
     ) -> bool {
-        if view.pools.is_referenced(&hash) {
+        if view.pools.is_referenced(&payload_id) {
             return false;
         }
-        let is_saved = view.blobs.is_held(&hash) || view.blobs.repaired_files.contains_key(&hash);
-        if is_saved || view.users.is_reserved(&hash) || self.is_requested(view, &hash) {
-            self.candidates.insert(hash, now + COLLECTION_DELAY);
+        let is_saved =
+            view.blobs.is_held(&payload_id) || view.blobs.repaired_files.contains_key(&payload_id);
+        if is_saved || view.users.is_reserved(&payload_id) || self.is_requested(view, &payload_id) {
+            self.candidates.insert(payload_id, now + COLLECTION_DELAY);
             return false;
         }
-        let must_delete = view.pools.get_blob_use(&hash) != BlobUse::Kept;
+        let must_delete = view.pools.get_blob_use(&payload_id) != BlobUse::Kept;
         if must_delete {
-            self.retention.remove_blob(&hash);
+            self.retention.remove_blob(&payload_id);
         }
         must_delete
     }
@@ -117,12 +118,13 @@ impl Collector {
         &mut self,
         now: Duration,
         view: &CollectorView<impl BlobUsers>,
-        transferred_hashes: impl Iterator<Item = Hash>,
-    ) -> Vec<Hash> {
-        let hashes = view.blobs.iter_hashes().chain(transferred_hashes);
-        hashes
-            .filter(|hash| {
-                !self.candidates.contains_key(hash) && self.release_blob(now, view, *hash)
+        transferred_payload_ids: impl Iterator<Item = PayloadId>,
+    ) -> Vec<PayloadId> {
+        let payload_ids = view.blobs.iter_payload_ids().chain(transferred_payload_ids);
+        payload_ids
+            .filter(|payload_id| {
+                !self.candidates.contains_key(payload_id)
+                    && self.release_blob(now, view, *payload_id)
             })
             .collect()
     }
@@ -138,33 +140,34 @@ impl Collector {
         std::mem::take(&mut self.is_review_due)
     }
 
-    pub fn set_pinned_payloads(&mut self, hashes: BTreeSet<Hash>) {
-        self.retention.set_pinned_payloads(hashes);
+    pub fn set_pinned_payloads(&mut self, payload_ids: BTreeSet<PayloadId>) {
+        self.retention.set_pinned_payloads(payload_ids);
     }
 
     /// Protects a retained blob that a read needs, and checks it afterwards.
-    pub fn request_blob(&mut self, now: Duration, hash: Hash) {
-        self.requests.insert(hash, now + REQUEST_LIFETIME);
-        self.candidates.entry(hash).or_insert(now + COLLECTION_DELAY);
+    pub fn request_blob(&mut self, now: Duration, payload_id: PayloadId) {
+        self.requests.insert(payload_id, now + REQUEST_LIFETIME);
+        self.candidates.entry(payload_id).or_insert(now + COLLECTION_DELAY);
     }
 
     /// A retraction ends a request.
-    fn is_requested(&self, view: &CollectorView<impl BlobUsers>, hash: &Hash) -> bool {
-        self.requests.contains_key(hash) && view.pools.get_blob_use(hash) != BlobUse::Unused
+    fn is_requested(&self, view: &CollectorView<impl BlobUsers>, payload_id: &PayloadId) -> bool {
+        self.requests.contains_key(payload_id)
+            && view.pools.get_blob_use(payload_id) != BlobUse::Unused
     }
 
-    fn is_evictable(&self, view: &CollectorView<impl BlobUsers>, hash: &Hash) -> bool {
-        let is_held = |successor: &Hash| view.blobs.is_held(successor);
+    fn is_evictable(&self, view: &CollectorView<impl BlobUsers>, payload_id: &PayloadId) -> bool {
+        let is_held = |successor: &Hash| view.blobs.is_held(&PayloadId(*successor));
         let mut sets = view.pools.iter_existing().map(|(.., pool)| &pool.contributions);
-        !view.is_in_use(hash)
-            && !self.requests.contains_key(hash)
-            && !view.users.is_in_version(hash)
-            && !sets.any(|set| set.lacks_successor(hash, is_held))
+        !view.is_in_use(payload_id)
+            && !self.requests.contains_key(payload_id)
+            && !view.users.is_in_version(payload_id)
+            && !sets.any(|set| set.lacks_successor(payload_id, is_held))
     }
 
     /// Notes that a record needs the blob again.
-    pub fn end_retention(&mut self, hash: &Hash) {
-        self.retention.remove_blob(hash);
+    pub fn end_retention(&mut self, payload_id: &PayloadId) {
+        self.retention.remove_blob(payload_id);
     }
 
     /// Returns the released blobs that nothing uses, and the retained ones above the limits.
@@ -172,28 +175,31 @@ impl Collector {
         &mut self,
         context: &mut Context,
         view: &CollectorView<impl BlobUsers>,
-    ) -> Vec<Hash> {
+    ) -> Vec<PayloadId> {
         let (now, mut garbage) = (context.now, Vec::new());
         let due: Vec<_> = self.candidates.extract_if(.., |_, due| *due <= now).collect();
-        for (hash, _) in due {
-            if self.update_retention(context, view, hash, false) {
+        for (payload_id, _) in due {
+            if self.update_retention(context, view, payload_id, false) {
                 continue;
-            } else if view.is_in_use(&hash) || self.is_requested(view, &hash) {
-                self.candidates.insert(hash, now + RECHECK_INTERVAL);
+            } else if view.is_in_use(&payload_id) || self.is_requested(view, &payload_id) {
+                self.candidates.insert(payload_id, now + RECHECK_INTERVAL);
             } else {
-                garbage.push(hash);
+                garbage.push(payload_id);
             }
         }
         self.requests.retain(|_, end_time| *end_time > now);
         let mut changed = Vec::new();
-        let excess = self.retention.select_excess(now, self.config.max_size, |hash| {
-            let is_current = self.retention.get_use(hash) == Some(view.pools.get_blob_use(hash));
-            changed.extend((!is_current).then_some(*hash));
-            is_current && self.is_evictable(view, hash)
+        let excess = self.retention.select_excess(now, self.config.max_size, |payload_id| {
+            let is_current =
+                self.retention.get_use(payload_id) == Some(view.pools.get_blob_use(payload_id));
+            changed.extend((!is_current).then_some(*payload_id));
+            is_current && self.is_evictable(view, payload_id)
         });
         self.record_evictions(context, &excess);
         garbage.extend(excess);
-        changed.into_iter().for_each(|hash| _ = self.update_retention(context, view, hash, false));
+        changed
+            .into_iter()
+            .for_each(|payload_id| _ = self.update_retention(context, view, payload_id, false));
         garbage
     }
 
@@ -203,18 +209,19 @@ impl Collector {
         context: &mut Context,
         view: &CollectorView<impl BlobUsers>,
         size: u64,
-    ) -> Vec<Hash> {
+    ) -> Vec<PayloadId> {
         self.update_changed_retentions(context, view);
-        let hashes = self.retention.select_for_space(size, |hash| self.is_evictable(view, hash));
-        self.record_evictions(context, &hashes);
-        hashes
+        let payload_ids =
+            self.retention.select_for_space(size, |payload_id| self.is_evictable(view, payload_id));
+        self.record_evictions(context, &payload_ids);
+        payload_ids
     }
 
-    fn record_evictions(&mut self, context: &mut Context, hashes: &[Hash]) {
-        for hash in hashes {
-            tracing::info!(payload_hash = %hash, "evicting a retained payload");
+    fn record_evictions(&mut self, context: &mut Context, payload_ids: &[PayloadId]) {
+        for payload_id in payload_ids {
+            tracing::info!(payload_hash = %payload_id, "evicting a retained payload");
             context.counters.evicted_blobs += 1;
-            self.retention.remove_blob(hash);
+            self.retention.remove_blob(payload_id);
         }
     }
 
@@ -225,9 +232,10 @@ impl Collector {
         view: &CollectorView<impl BlobUsers>,
     ) {
         let uses = self.retention.iter_uses();
-        let changed = uses.filter(|(hash, blob_use)| view.pools.get_blob_use(hash) != *blob_use);
-        for hash in changed.map(|(hash, _)| hash).collect::<Vec<_>>() {
-            self.update_retention(context, view, hash, false);
+        let changed =
+            uses.filter(|(payload_id, blob_use)| view.pools.get_blob_use(payload_id) != *blob_use);
+        for payload_id in changed.map(|(payload_id, _)| payload_id).collect::<Vec<_>>() {
+            self.update_retention(context, view, payload_id, false);
         }
     }
 
@@ -237,11 +245,11 @@ impl Collector {
         &mut self,
         context: &Context,
         view: &CollectorView<impl BlobUsers>,
-        hash: Hash,
+        payload_id: PayloadId,
         was_restored: bool,
     ) -> bool {
-        let blob_use = view.pools.get_blob_use(&hash);
-        let saved_blob = view.get_saved_blob(&hash);
+        let blob_use = view.pools.get_blob_use(&payload_id);
+        let saved_blob = view.get_saved_blob(&payload_id);
         if let (BlobUse::Retained { removed_at_ms, is_replaced, .. }, Some(blob)) =
             (blob_use, saved_blob)
         {
@@ -256,7 +264,7 @@ impl Collector {
                 context.now.saturating_add(period.saturating_sub(Duration::from_millis(age_ms)));
             self.retention.insert_blob(blob, blob_use, expiry);
         } else {
-            self.retention.remove_blob(&hash);
+            self.retention.remove_blob(&payload_id);
         }
         blob_use >= BlobUse::Kept || blob_use != BlobUse::Unused && saved_blob.is_some()
     }

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_types::{BlobFile, Hash};
+use mergemesh_types::{BlobFile, PayloadId};
 
 use super::{
     Blobs, Durability,
@@ -16,7 +16,7 @@ use crate::{Effect, context::Context};
 pub(super) struct SyncQueue {
     delay: Duration,
     /// The blobs to fsync in the background, in the order of their due times.
-    pending: VecDeque<(Duration, Hash)>,
+    pending: VecDeque<(Duration, PayloadId)>,
     /// The ids of the files with a `SyncFile` in progress. Each has one at most, so that a
     /// `FileSynced` from before a repair is never taken for one from after it.
     syncing_file_ids: BTreeSet<u64>,
@@ -28,8 +28,8 @@ impl SyncQueue {
         Self { delay, pending: VecDeque::new(), syncing_file_ids: BTreeSet::new() }
     }
 
-    pub fn schedule_sync(&mut self, hash: Hash, now: Duration) {
-        self.pending.push_back((now + self.delay, hash));
+    pub fn schedule_sync(&mut self, payload_id: PayloadId, now: Duration) {
+        self.pending.push_back((now + self.delay, payload_id));
     }
 }
 
@@ -45,36 +45,40 @@ pub(crate) enum SyncOutcome {
 
 impl Blobs {
     /// Returns whether the blob is durable, and has been verified since `verified_after`.
-    pub fn is_verified_and_durable(&self, hash: &Hash, verified_after: Duration) -> bool {
-        self.held.get(hash).is_some_and(|held| {
+    pub fn is_verified_and_durable(
+        &self,
+        payload_id: &PayloadId,
+        verified_after: Duration,
+    ) -> bool {
+        self.held.get(payload_id).is_some_and(|held| {
             held.verified_at >= Some(verified_after) && held.durability == Durability::Durable
         })
     }
 
-    pub fn is_unsynced(&self, hash: &Hash) -> bool {
-        self.held.get(hash).is_some_and(|held| held.durability != Durability::Durable)
+    pub fn is_unsynced(&self, payload_id: &PayloadId) -> bool {
+        self.held.get(payload_id).is_some_and(|held| held.durability != Durability::Durable)
     }
 
-    pub fn iter_unsynced(&self) -> impl Iterator<Item = Hash> {
+    pub fn iter_unsynced(&self) -> impl Iterator<Item = PayloadId> {
         let unsynced = self.held.iter().filter(|(_, held)| held.durability != Durability::Durable);
-        unsynced.map(|(hash, _)| *hash)
+        unsynced.map(|(payload_id, _)| *payload_id)
     }
 
     /// Starts the work that [`Self::is_verified_and_durable`] needs, if the blob is held.
     pub fn verify_and_sync_blob(
         &mut self,
         context: &mut Context,
-        hash: &Hash,
+        payload_id: &PayloadId,
         verified_after: Duration,
     ) {
-        if self.held.get(hash).is_some_and(|held| held.verified_at < Some(verified_after)) {
-            self.scan_blob(context, hash);
+        if self.held.get(payload_id).is_some_and(|held| held.verified_at < Some(verified_after)) {
+            self.scan_blob(context, payload_id);
         }
-        self.sync_blob(context, hash);
+        self.sync_blob(context, payload_id);
     }
 
-    fn sync_blob(&mut self, context: &mut Context, hash: &Hash) {
-        if let Some(held) = self.held.get_mut(hash)
+    fn sync_blob(&mut self, context: &mut Context, payload_id: &PayloadId) {
+        if let Some(held) = self.held.get_mut(payload_id)
             && held.durability == Durability::Unsynced
             && self.syncs.syncing_file_ids.insert(held.file.file_id)
         {
@@ -92,9 +96,10 @@ impl Blobs {
     pub fn start_background_syncs(&mut self, context: &mut Context, is_urgent: bool) {
         let horizon = if is_urgent { Duration::MAX } else { context.now };
         while self.syncs.syncing_file_ids.len() < MAX_BACKGROUND_SYNCS
-            && let Some((_, hash)) = self.syncs.pending.pop_front_if(|(due, _)| *due <= horizon)
+            && let Some((_, payload_id)) =
+                self.syncs.pending.pop_front_if(|(due, _)| *due <= horizon)
         {
-            self.sync_blob(context, &hash);
+            self.sync_blob(context, &payload_id);
         }
     }
 
@@ -111,11 +116,11 @@ impl Blobs {
         let Some(held) = self.get_held(file) else { return SyncOutcome::Outdated };
         // A repair during the fsync resets the state, since its chunks may not be covered.
         if held.durability != Durability::Syncing {
-            self.sync_blob(context, &file.blob.hash);
+            self.sync_blob(context, &file.get_payload_id());
             return SyncOutcome::Outdated;
         }
         held.durability = Durability::Durable;
-        self.end_repair_and_recovery(&file.blob.hash);
+        self.end_repair_and_recovery(&file.get_payload_id());
         SyncOutcome::Durable
     }
 }

@@ -19,7 +19,7 @@ use std::{
 };
 
 use mergemesh_crdt::{BlobUse, Pools};
-use mergemesh_types::{BlobFile, Hash};
+use mergemesh_types::{BlobFile, PayloadId};
 
 pub use self::retention::RetentionConfig;
 pub(crate) use self::{
@@ -30,10 +30,10 @@ use self::{durability::SyncQueue, recovery::Recovery, scrub::Scrub};
 use crate::{Effect, context::Context};
 
 pub(crate) struct Blobs {
-    held: BTreeMap<Hash, HeldBlob>,
+    held: BTreeMap<PayloadId, HeldBlob>,
     /// The file of each blob that was durable until a read failed, and has not been fsynced since.
     /// It may be a replica's copy and still intact, so only a durable file replaces it.
-    repaired_files: BTreeMap<Hash, u64>,
+    repaired_files: BTreeMap<PayloadId, u64>,
     /// Second durable files of a blob at the start, until they are scanned. A power loss can bring
     /// back a corrupt file beside the one that replaced it.
     duplicate_files: BTreeSet<BlobFile>,
@@ -70,20 +70,20 @@ pub(crate) enum ScanOutcome {
 
 /// What other components may read.
 impl Blobs {
-    pub fn is_held(&self, hash: &Hash) -> bool {
-        self.held.contains_key(hash)
+    pub fn is_held(&self, payload_id: &PayloadId) -> bool {
+        self.held.contains_key(payload_id)
     }
 
-    pub fn get_file(&self, hash: &Hash) -> Option<BlobFile> {
-        self.held.get(hash).map(|held| held.file)
+    pub fn get_file(&self, payload_id: &PayloadId) -> Option<BlobFile> {
+        self.held.get(payload_id).map(|held| held.file)
     }
 
-    pub fn iter_hashes(&self) -> impl ExactSizeIterator<Item = Hash> {
+    pub fn iter_payload_ids(&self) -> impl ExactSizeIterator<Item = PayloadId> {
         self.held.keys().copied()
     }
 
     pub fn is_being_repaired(&self, file: BlobFile) -> bool {
-        self.repaired_files.get(&file.blob.hash) == Some(&file.file_id)
+        self.repaired_files.get(&file.get_payload_id()) == Some(&file.file_id)
     }
 }
 
@@ -101,14 +101,14 @@ impl Blobs {
     }
 
     fn get_held(&mut self, file: BlobFile) -> Option<&mut HeldBlob> {
-        self.held.get_mut(&file.blob.hash).filter(|held| held.file == file)
+        self.held.get_mut(&file.get_payload_id()).filter(|held| held.file == file)
     }
 
     /// Holds a file that was durable at the start.
     pub fn restore_file(&mut self, file: BlobFile) {
         let durability = Durability::Durable;
         self.held.insert(
-            file.blob.hash,
+            file.get_payload_id(),
             HeldBlob { file, durability, is_scanning: false, verified_at: None },
         );
     }
@@ -131,32 +131,32 @@ impl Blobs {
         is_durable: bool,
         partial_file: Option<BlobFile>,
     ) {
-        let hash = file.blob.hash;
+        let payload_id = file.get_payload_id();
         let durability = if is_durable { Durability::Durable } else { Durability::Unsynced };
         let held =
             HeldBlob { file, durability, is_scanning: false, verified_at: Some(context.now) };
-        tracing::debug!(blob = ?hash, "held");
-        let replaced = self.held.insert(hash, held).map(|held| held.file).or(partial_file);
+        tracing::debug!(blob = ?payload_id, "held");
+        let replaced = self.held.insert(payload_id, held).map(|held| held.file).or(partial_file);
         context.emit_effects(replaced.filter(|other| *other != file).map(Effect::DeleteFile));
         if is_durable {
-            self.end_repair_and_recovery(&hash);
+            self.end_repair_and_recovery(&payload_id);
         } else {
-            self.syncs.schedule_sync(hash, context.now);
+            self.syncs.schedule_sync(payload_id, context.now);
         }
     }
 
-    fn end_repair_and_recovery(&mut self, hash: &Hash) {
-        self.repaired_files.remove(hash);
-        self.recovery.remove_blob(hash);
+    fn end_repair_and_recovery(&mut self, payload_id: &PayloadId) {
+        self.repaired_files.remove(payload_id);
+        self.recovery.remove_blob(payload_id);
     }
 
     /// Stops holding `file` without deleting it. Returns whether it was held.
     pub fn demote_file(&mut self, file: BlobFile) -> bool {
         let Some(held) = self.get_held(file) else { return false };
         if held.durability == Durability::Durable {
-            self.repaired_files.insert(file.blob.hash, file.file_id);
+            self.repaired_files.insert(file.get_payload_id(), file.file_id);
         }
-        self.held.remove(&file.blob.hash);
+        self.held.remove(&file.get_payload_id());
         true
     }
 
@@ -164,11 +164,11 @@ impl Blobs {
     pub fn delete_blob(
         &mut self,
         context: &mut Context,
-        hash: &Hash,
+        payload_id: &PayloadId,
         partial_file: Option<BlobFile>,
     ) {
-        self.end_repair_and_recovery(hash);
-        let file = self.held.remove(hash).map(|held| held.file).or(partial_file);
+        self.end_repair_and_recovery(payload_id);
+        let file = self.held.remove(payload_id).map(|held| held.file).or(partial_file);
         context.emit_effects(file.map(Effect::DeleteFile));
     }
 
@@ -178,21 +178,21 @@ impl Blobs {
         &mut self,
         context: &mut Context,
         pools: &Pools,
-        added_payloads: &BTreeSet<Hash>,
+        added_payloads: &BTreeSet<PayloadId>,
     ) {
-        let is_retracted = |hash: &Hash| {
+        let is_retracted = |payload_id: &PayloadId| {
             let mut sets = pools.iter_existing().map(|(.., pool)| &pool.contributions);
-            sets.any(|set| set.get_open_revision(hash) > 0)
-                && pools.get_blob_use(hash) == BlobUse::Unused
-                && !added_payloads.contains(hash)
+            sets.any(|set| set.get_open_revision(payload_id) > 0)
+                && pools.get_blob_use(payload_id) == BlobUse::Unused
+                && !added_payloads.contains(payload_id)
         };
-        let retracted = self.held.extract_if(.., |hash, _| is_retracted(hash));
+        let retracted = self.held.extract_if(.., |payload_id, _| is_retracted(payload_id));
         context.emit_effects(retracted.map(|(_, held)| Effect::DeleteFile(held.file)));
     }
 
     /// Verifies the held file again. It stays available meanwhile.
-    pub fn scan_blob(&mut self, context: &mut Context, hash: &Hash) {
-        if let Some(held) = self.held.get_mut(hash)
+    pub fn scan_blob(&mut self, context: &mut Context, payload_id: &PayloadId) {
+        if let Some(held) = self.held.get_mut(payload_id)
             && !std::mem::replace(&mut held.is_scanning, true)
         {
             context.emit_effect(Effect::ScanFile(held.file));

@@ -6,32 +6,33 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use mergemesh_crdt::Pools;
-use mergemesh_types::Hash;
+use mergemesh_types::PayloadId;
 
 use super::Blobs;
 
 #[derive(Default)]
 pub(super) struct Recovery {
-    pending_blobs: BTreeSet<Hash>,
+    pending_blobs: BTreeSet<PayloadId>,
     start_time: Duration,
 }
 
 impl Recovery {
-    pub fn remove_blob(&mut self, hash: &Hash) {
-        self.pending_blobs.remove(hash);
+    pub fn remove_blob(&mut self, payload_id: &PayloadId) {
+        self.pending_blobs.remove(payload_id);
     }
 }
 
 impl Blobs {
-    /// `missing_hashes` must include the transfers that the catch-up has started.
+    /// `missing_payload_ids` must include the transfers that the catch-up has started.
     pub fn start_recovery(
         &mut self,
         now: Duration,
         pools: &Pools,
-        missing_hashes: impl Iterator<Item = Hash>,
+        missing_payload_ids: impl Iterator<Item = PayloadId>,
     ) {
-        let hashes = self.iter_unsynced().chain(missing_hashes);
-        let pending_blobs = hashes.filter(|hash| pools.is_referenced(hash)).collect();
+        let payload_ids = self.iter_unsynced().chain(missing_payload_ids);
+        let pending_blobs =
+            payload_ids.filter(|payload_id| pools.is_referenced(payload_id)).collect();
         self.recovery = Recovery { pending_blobs, start_time: now };
     }
 
@@ -45,10 +46,16 @@ impl Blobs {
     }
 
     /// Stops waiting for the blobs that are unavailable or no longer needed.
-    pub fn prune_recovery(&mut self, pools: &Pools, is_unavailable: impl Fn(&Self, &Hash) -> bool) {
+    pub fn prune_recovery(
+        &mut self,
+        pools: &Pools,
+        is_unavailable: impl Fn(&Self, &PayloadId) -> bool,
+    ) {
         let mut pending_blobs = std::mem::take(&mut self.recovery.pending_blobs);
         // No alarm ends the wait for a blob whose pool has been deleted since.
-        pending_blobs.retain(|hash| !is_unavailable(self, hash) && pools.is_referenced(hash));
+        pending_blobs.retain(|payload_id| {
+            !is_unavailable(self, payload_id) && pools.is_referenced(payload_id)
+        });
         self.recovery.pending_blobs = pending_blobs;
     }
 }

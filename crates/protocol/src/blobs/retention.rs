@@ -9,7 +9,7 @@ use std::{
 };
 
 use mergemesh_crdt::BlobUse;
-use mergemesh_types::{BlobRef, Hash};
+use mergemesh_types::{PayloadId, StoredBlob};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RetentionConfig {
@@ -34,12 +34,12 @@ impl Default for RetentionConfig {
 
 #[derive(Default)]
 pub(super) struct Retention {
-    entries: BTreeMap<Hash, Entry>,
-    eviction_order: BTreeSet<(BlobUse, Hash)>,
-    expiry_order: BTreeSet<(Duration, Hash)>,
+    entries: BTreeMap<PayloadId, Entry>,
+    eviction_order: BTreeSet<(BlobUse, PayloadId)>,
+    expiry_order: BTreeSet<(Duration, PayloadId)>,
     size: u64,
     /// The payloads of pinned versions. They are evicted last, so that a rollback to a pin works.
-    pinned_payloads: BTreeSet<Hash>,
+    pinned_payloads: BTreeSet<PayloadId>,
 }
 
 struct Entry {
@@ -49,44 +49,50 @@ struct Entry {
 }
 
 impl Retention {
-    fn get_eviction_key(&self, hash: Hash, mut blob_use: BlobUse) -> (BlobUse, Hash) {
+    fn get_eviction_key(
+        &self,
+        payload_id: PayloadId,
+        mut blob_use: BlobUse,
+    ) -> (BlobUse, PayloadId) {
         if let BlobUse::Retained { is_pinned, .. } = &mut blob_use {
-            *is_pinned |= self.pinned_payloads.contains(&hash);
+            *is_pinned |= self.pinned_payloads.contains(&payload_id);
         }
-        (blob_use, hash)
+        (blob_use, payload_id)
     }
 
     /// Keeps the earlier `expiry` of a blob whose use has not changed.
-    pub fn insert_blob(&mut self, blob: BlobRef, blob_use: BlobUse, expiry: Duration) {
-        if self.get_use(&blob.hash) != Some(blob_use) {
-            self.remove_blob(&blob.hash);
-            self.entries.insert(blob.hash, Entry { size: blob.size, blob_use, expiry });
-            self.eviction_order.insert(self.get_eviction_key(blob.hash, blob_use));
-            self.expiry_order.insert((expiry, blob.hash));
+    pub fn insert_blob(&mut self, blob: StoredBlob, blob_use: BlobUse, expiry: Duration) {
+        if self.get_use(&blob.get_payload_id()) != Some(blob_use) {
+            self.remove_blob(&blob.get_payload_id());
+            self.entries.insert(blob.get_payload_id(), Entry { size: blob.size, blob_use, expiry });
+            self.eviction_order.insert(self.get_eviction_key(blob.get_payload_id(), blob_use));
+            self.expiry_order.insert((expiry, blob.get_payload_id()));
             self.size += blob.size;
         }
     }
 
-    pub fn remove_blob(&mut self, hash: &Hash) {
-        if let Some(entry) = self.entries.remove(hash) {
-            self.eviction_order.remove(&self.get_eviction_key(*hash, entry.blob_use));
-            self.expiry_order.remove(&(entry.expiry, *hash));
+    pub fn remove_blob(&mut self, payload_id: &PayloadId) {
+        if let Some(entry) = self.entries.remove(payload_id) {
+            self.eviction_order.remove(&self.get_eviction_key(*payload_id, entry.blob_use));
+            self.expiry_order.remove(&(entry.expiry, *payload_id));
             self.size -= entry.size;
         }
     }
 
-    pub fn set_pinned_payloads(&mut self, hashes: BTreeSet<Hash>) {
-        self.pinned_payloads = hashes;
-        let keys = self.iter_uses().map(|(hash, blob_use)| self.get_eviction_key(hash, blob_use));
+    pub fn set_pinned_payloads(&mut self, payload_ids: BTreeSet<PayloadId>) {
+        self.pinned_payloads = payload_ids;
+        let keys = self
+            .iter_uses()
+            .map(|(payload_id, blob_use)| self.get_eviction_key(payload_id, blob_use));
         self.eviction_order = keys.collect();
     }
 
-    pub fn get_use(&self, hash: &Hash) -> Option<BlobUse> {
-        self.entries.get(hash).map(|entry| entry.blob_use)
+    pub fn get_use(&self, payload_id: &PayloadId) -> Option<BlobUse> {
+        self.entries.get(payload_id).map(|entry| entry.blob_use)
     }
 
-    pub fn iter_uses(&self) -> impl Iterator<Item = (Hash, BlobUse)> {
-        self.entries.iter().map(|(hash, entry)| (*hash, entry.blob_use))
+    pub fn iter_uses(&self) -> impl Iterator<Item = (PayloadId, BlobUse)> {
+        self.entries.iter().map(|(payload_id, entry)| (*payload_id, entry.blob_use))
     }
 
     pub fn get_size(&self) -> u64 {
@@ -97,24 +103,28 @@ impl Retention {
     fn select_in_order(
         &self,
         size: u64,
-        mut is_evictable: impl FnMut(&Hash) -> bool,
-    ) -> (Vec<Hash>, u64) {
-        let (mut hashes, mut freed_size) = (Vec::new(), 0);
-        for (_, hash) in &self.eviction_order {
+        mut is_evictable: impl FnMut(&PayloadId) -> bool,
+    ) -> (Vec<PayloadId>, u64) {
+        let (mut payload_ids, mut freed_size) = (Vec::new(), 0);
+        for (_, payload_id) in &self.eviction_order {
             if freed_size >= size {
                 break;
-            } else if is_evictable(hash) {
-                hashes.push(*hash);
-                freed_size += self.entries[hash].size;
+            } else if is_evictable(payload_id) {
+                payload_ids.push(*payload_id);
+                freed_size += self.entries[payload_id].size;
             }
         }
-        (hashes, freed_size)
+        (payload_ids, freed_size)
     }
 
     /// Returns the blobs whose eviction frees `size` bytes, or none if even all would not.
-    pub fn select_for_space(&self, size: u64, is_evictable: impl Fn(&Hash) -> bool) -> Vec<Hash> {
-        let (hashes, freed_size) = self.select_in_order(size, is_evictable);
-        if freed_size < size { Vec::new() } else { hashes }
+    pub fn select_for_space(
+        &self,
+        size: u64,
+        is_evictable: impl Fn(&PayloadId) -> bool,
+    ) -> Vec<PayloadId> {
+        let (payload_ids, freed_size) = self.select_in_order(size, is_evictable);
+        if freed_size < size { Vec::new() } else { payload_ids }
     }
 
     /// Returns the blobs that have expired or exceed `max_size`.
@@ -122,20 +132,26 @@ impl Retention {
         &self,
         now: Duration,
         max_size: u64,
-        mut is_evictable: impl FnMut(&Hash) -> bool,
-    ) -> Vec<Hash> {
+        mut is_evictable: impl FnMut(&PayloadId) -> bool,
+    ) -> Vec<PayloadId> {
         let expired = self.expiry_order.iter().take_while(|(expiry, _)| *expiry <= now);
-        let mut hashes: Vec<_> = expired.map(|(_, hash)| *hash).filter(&mut is_evictable).collect();
-        let expired_size: u64 = hashes.iter().map(|hash| self.entries[hash].size).sum();
+        let mut payload_ids: Vec<_> =
+            expired.map(|(_, payload_id)| *payload_id).filter(&mut is_evictable).collect();
+        let expired_size: u64 =
+            payload_ids.iter().map(|payload_id| self.entries[payload_id].size).sum();
         let excess_size = (self.size - expired_size).saturating_sub(max_size);
-        let is_selectable = |hash: &Hash| self.entries[hash].expiry > now && is_evictable(hash);
-        hashes.extend(self.select_in_order(excess_size, is_selectable).0);
-        hashes
+        let is_selectable = |payload_id: &PayloadId| {
+            self.entries[payload_id].expiry > now && is_evictable(payload_id)
+        };
+        payload_ids.extend(self.select_in_order(excess_size, is_selectable).0);
+        payload_ids
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use mergemesh_types::Hash;
+
     use super::*;
 
     /// Blob `index` has 10 bytes, and expires at `index` seconds. Blob 1 is pinned.
@@ -149,28 +165,28 @@ mod tests {
                 removed_at_ms,
                 is_replaced: true,
             };
-            let blob = BlobRef { hash: Hash([index; 32]), size: 10 };
+            let blob = StoredBlob { hash: Hash([index; 32]), size: 10 };
             retention.insert_blob(blob, blob_use, Duration::from_secs(index.into()));
         }
         retention
     }
 
-    fn list_indexes(hashes: Vec<Hash>) -> Vec<u8> {
-        hashes.iter().map(|hash| hash.0[0]).collect()
+    fn list_indexes(payload_ids: Vec<PayloadId>) -> Vec<u8> {
+        payload_ids.iter().map(|payload_id| payload_id.0.0[0]).collect()
     }
 
     #[test]
     fn evicts_the_payloads_of_pinned_versions_after_other_blobs() {
         let mut retention = create_retention();
-        retention.set_pinned_payloads([Hash([2; 32])].into());
+        retention.set_pinned_payloads([PayloadId(Hash([2; 32]))].into());
         assert_eq!(list_indexes(retention.select_for_space(30, |_| true)), [3, 1, 2]);
-        retention.remove_blob(&Hash([2; 32]));
+        retention.remove_blob(&PayloadId(Hash([2; 32])));
         assert_eq!(list_indexes(retention.select_excess(Duration::ZERO, 0, |_| true)), [3, 1]);
     }
 
     #[test]
     fn a_check_within_the_limits_visits_no_blob() {
-        let is_evictable = |_: &Hash| panic!("the check has visited a blob");
+        let is_evictable = |_: &PayloadId| panic!("the check has visited a blob");
         assert_eq!(create_retention().select_excess(Duration::ZERO, 30, is_evictable), []);
     }
 
@@ -182,7 +198,10 @@ mod tests {
 
     #[test]
     fn evicts_nothing_for_a_request_that_would_not_fit_anyway() {
-        assert_eq!(create_retention().select_for_space(21, |hash| hash.0[0] != 3), []);
+        assert_eq!(
+            create_retention().select_for_space(21, |payload_id| payload_id.0.0[0] != 3),
+            []
+        );
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::{ops::Bound, time::Duration};
 
-use mergemesh_types::Hash;
+use mergemesh_types::PayloadId;
 use rand::RngExt;
 
 use super::{
@@ -14,7 +14,7 @@ use crate::{Effect, context::Context};
 pub(super) struct Scrub {
     interval: Duration,
     /// The last blob that the current pass has started on.
-    cursor: Option<Hash>,
+    cursor: Option<PayloadId>,
     next_pass: Option<Duration>,
     next_file: Duration,
 }
@@ -55,7 +55,7 @@ impl Blobs {
             }
         };
         let next_held = held.range_mut((start, Bound::Unbounded)).next().map(|(_, held)| held);
-        scrub.cursor = next_held.as_ref().map(|held| held.file.blob.hash);
+        scrub.cursor = next_held.as_ref().map(|held| held.file.get_payload_id());
         if let Some(held) = next_held {
             let blob = held.file.blob;
             let cost = Duration::from_secs_f64(

@@ -1,6 +1,6 @@
 //! Routes a blob between its transfer, its held file, the collector and those that wait for it.
 
-use mergemesh_types::{BlobFile, BlobRef, Hash};
+use mergemesh_types::{BlobFile, BlobRef, PayloadId, UploadKey};
 
 use super::{BLOB_MAINTENANCE_INTERVAL, Core, views::is_leased};
 use crate::{
@@ -12,14 +12,14 @@ use crate::{
 
 impl Core {
     pub(super) fn restore_file(&mut self, file: BlobFile, is_durable: bool) {
-        if self.has_any_file(&file.blob.hash) {
+        if self.has_any_file(&file.get_payload_id()) {
             return self.blobs.restore_duplicate(&mut self.context, file, is_durable);
         } else if is_durable {
             self.blobs.restore_file(file);
         } else {
             self.transfers.restore_file(&mut self.context, file);
         }
-        self.collector.add_restored_blob(file.blob.hash, self.context.now);
+        self.collector.add_restored_blob(file.get_payload_id(), self.context.now);
     }
 
     /// Must be called after the pools have started their transfers.
@@ -29,7 +29,7 @@ impl Core {
         self.blobs.start_recovery(
             self.context.now,
             self.records.get_pools(),
-            self.transfers.iter_hashes(),
+            self.transfers.iter_payload_ids(),
         );
         self.collector.handle_catch_up(&self.context, collector_view!(self));
     }
@@ -37,8 +37,8 @@ impl Core {
     pub(super) fn route_transfer_output(&mut self, output: Option<TransferOutput>) {
         match output {
             Some(TransferOutput::Complete(file)) => self.hold_file(file, false),
-            Some(TransferOutput::Suspended(hash)) => {
-                for key in self.leases.list_with_blob(&hash) {
+            Some(TransferOutput::Suspended(payload_id)) => {
+                for key in self.leases.list_with_blob(&payload_id) {
                     self.end_lease(key, ReplicaStatus::Failed);
                 }
             }
@@ -47,22 +47,28 @@ impl Core {
     }
 
     fn hold_file(&mut self, file: BlobFile, is_durable: bool) {
-        let (context, hash) = (&mut self.context, file.blob.hash);
-        self.blobs.hold_file(context, file, is_durable, self.transfers.get_partial_file(&hash));
+        let (context, payload_id) = (&mut self.context, file.get_payload_id());
+        self.blobs.hold_file(
+            context,
+            file,
+            is_durable,
+            self.transfers.get_partial_file(&payload_id),
+        );
         self.transfers.finish_transfer(context, transfer_view!(self), file);
-        self.publishers.handle_blob_held(self.context.now, publish_view!(self), hash);
-        let (pools, is_held) = (self.records.get_pools(), |hash: &Hash| self.blobs.is_held(hash));
-        self.channels.handle_blob_held(&mut self.context, pools, &hash, is_held);
-        self.advance_blob_leases(&hash);
+        self.publishers.handle_blob_held(self.context.now, publish_view!(self), payload_id);
+        let (pools, is_held) =
+            (self.records.get_pools(), |payload_id: &PayloadId| self.blobs.is_held(payload_id));
+        self.channels.handle_blob_held(&mut self.context, pools, &payload_id, is_held);
+        self.advance_blob_leases(&payload_id);
     }
 
     /// Turns `file` back into a transfer, if it is held.
     fn demote_file(&mut self, file: BlobFile) {
         if self.blobs.demote_file(file) {
             self.transfers.start_repair(self.context.now, file);
-            self.publishers.handle_blob_lost(self.records.get_pools(), file.blob.hash);
-            self.channels.handle_blob_lost(&file.blob.hash);
-            self.release_blobs([file.blob.hash]);
+            self.publishers.handle_blob_lost(self.records.get_pools(), file.get_payload_id());
+            self.channels.handle_blob_lost(&file.get_payload_id());
+            self.release_blobs([file.get_payload_id()]);
         }
     }
 
@@ -70,18 +76,18 @@ impl Core {
         &mut self,
         file: BlobFile,
         is_durable: bool,
-        upload_key: Option<Hash>,
+        upload_key: Option<UploadKey>,
     ) {
         if let Some(key) = upload_key {
             self.transfers.seal_own_offer(
                 &mut self.context,
                 transfer_view!(self),
                 key,
-                file.blob.hash,
+                file.get_payload_id(),
             );
         }
         self.hold_file(file, is_durable);
-        self.release_blobs([file.blob.hash]);
+        self.release_blobs([file.get_payload_id()]);
     }
 
     pub(super) fn handle_file_unreadable(&mut self, file: BlobFile) {
@@ -97,11 +103,11 @@ impl Core {
             return self.context.emit_effect(Effect::ScanFile(resolved));
         }
         let is_intact = has_every_chunk(&file.blob, valid_chunks.as_ref());
-        let has_other_file = self.has_any_file(&file.blob.hash);
+        let has_other_file = self.has_any_file(&file.get_payload_id());
         match self.blobs.handle_file_scanned(&mut self.context, file, is_intact, has_other_file) {
             ScanOutcome::DuplicateIntact => return self.hold_file(file, true),
             ScanOutcome::DuplicateDeleted => return,
-            ScanOutcome::Verified => self.advance_blob_leases(&file.blob.hash),
+            ScanOutcome::Verified => self.advance_blob_leases(&file.get_payload_id()),
             ScanOutcome::Corrupt => self.demote_file(file),
             ScanOutcome::NotHeld => {}
         }
@@ -112,7 +118,7 @@ impl Core {
 
     pub(super) fn handle_file_synced(&mut self, file: BlobFile, is_durable: bool) {
         match self.blobs.handle_file_synced(&mut self.context, file, is_durable) {
-            SyncOutcome::Durable => self.advance_blob_leases(&file.blob.hash),
+            SyncOutcome::Durable => self.advance_blob_leases(&file.get_payload_id()),
             SyncOutcome::Failed => {
                 self.demote_file(file);
                 let is_repair = self.blobs.is_being_repaired(file);
@@ -125,30 +131,35 @@ impl Core {
     }
 
     pub(super) fn handle_no_space_for_file(&mut self, file: BlobFile) {
-        let hash = self.transfers.handle_no_space_for_file(&mut self.context, file);
-        let Some(hash) = hash.filter(|hash| self.leases.includes_blob(hash)) else { return };
-        let other_hashes = self.collector.iter_candidates().chain(self.leases.iter_hashes());
+        let payload_id = self.transfers.handle_no_space_for_file(&mut self.context, file);
+        let Some(payload_id) =
+            payload_id.filter(|payload_id| self.leases.includes_blob(payload_id))
+        else {
+            return;
+        };
+        let other_payload_ids =
+            self.collector.iter_candidates().chain(self.leases.iter_payload_ids());
         let timeout = self.transfers.get_space_timeout(
             &self.blobs,
             self.records.get_pools(),
-            &hash,
-            other_hashes,
-            |hash| self.is_leased(hash),
+            &payload_id,
+            other_payload_ids,
+            |payload_id| self.is_leased(payload_id),
         );
-        for key in self.leases.list_timed_out(self.context.now, &hash, timeout) {
+        for key in self.leases.list_timed_out(self.context.now, &payload_id, timeout) {
             self.end_lease(key, ReplicaStatus::DiskFull);
         }
     }
 
-    pub(super) fn is_leased(&self, hash: &Hash) -> bool {
-        is_leased(&self.coordinator, &self.leases, hash)
+    pub(super) fn is_leased(&self, payload_id: &PayloadId) -> bool {
+        is_leased(&self.coordinator, &self.leases, payload_id)
     }
 
     /// Notes that one use of each blob has ended.
-    pub(super) fn release_blobs(&mut self, hashes: impl IntoIterator<Item = Hash>) {
-        for hash in hashes {
-            if self.collector.release_blob(self.context.now, collector_view!(self), hash) {
-                self.delete_blobs([hash]);
+    pub(super) fn release_blobs(&mut self, payload_ids: impl IntoIterator<Item = PayloadId>) {
+        for payload_id in payload_ids {
+            if self.collector.release_blob(self.context.now, collector_view!(self), payload_id) {
+                self.delete_blobs([payload_id]);
             }
         }
     }
@@ -157,7 +168,7 @@ impl Core {
         let garbage = self.collector.release_all_blobs(
             self.context.now,
             collector_view!(self),
-            self.transfers.iter_hashes(),
+            self.transfers.iter_payload_ids(),
         );
         self.delete_blobs(garbage);
     }
@@ -165,7 +176,7 @@ impl Core {
     /// No other node of the region is importing these blobs, so they are fetched like leased ones.
     pub(super) fn fetch_retained_blobs(&mut self, blobs: Vec<BlobRef>) {
         for blob in blobs {
-            self.collector.request_blob(self.context.now, blob.hash);
+            self.collector.request_blob(self.context.now, blob.get_payload_id());
             self.transfers.fetch_leased_blob(&self.context, transfer_view!(self), blob);
         }
     }
@@ -190,10 +201,10 @@ impl Core {
         self.delete_blobs(garbage);
     }
 
-    fn delete_blobs(&mut self, hashes: impl IntoIterator<Item = Hash>) {
-        for hash in hashes {
-            let partial_file = self.transfers.cancel_transfer(&hash);
-            self.blobs.delete_blob(&mut self.context, &hash, partial_file);
+    fn delete_blobs(&mut self, payload_ids: impl IntoIterator<Item = PayloadId>) {
+        for payload_id in payload_ids {
+            let partial_file = self.transfers.cancel_transfer(&payload_id);
+            self.blobs.delete_blob(&mut self.context, &payload_id, partial_file);
         }
     }
 
@@ -209,7 +220,8 @@ impl Core {
     }
 
     pub(super) fn schedule_transfers(&mut self) {
-        let is_leased = |hash: &Hash| is_leased(&self.coordinator, &self.leases, hash);
+        let is_leased =
+            |payload_id: &PayloadId| is_leased(&self.coordinator, &self.leases, payload_id);
         self.transfers.schedule_transfers(&mut self.context, transfer_view!(self), is_leased);
     }
 
@@ -230,7 +242,9 @@ impl Core {
         if is_caught_up {
             self.transfers.report_unavailable_blobs(self.context.now, &self.blobs, pools);
         }
-        self.blobs.prune_recovery(pools, |blobs, hash| self.transfers.is_unavailable(blobs, hash));
+        self.blobs.prune_recovery(pools, |blobs, payload_id| {
+            self.transfers.is_unavailable(blobs, payload_id)
+        });
         if let Some(filter) = self.transfers.retry_idle_transfers(&mut self.context) {
             self.peers.dial_random_member(&mut self.context, &filter);
         }

@@ -1,7 +1,7 @@
 //! Routes the changes of pools to their publishers and blobs, and the results of merges.
 
 use mergemesh_crdt::{Change, ContributionChange};
-use mergemesh_types::Hash;
+use mergemesh_types::{Hash, PayloadId};
 
 use super::Core;
 use crate::{MergeFailure, MergeOutput, publish::PublishOutput};
@@ -23,7 +23,7 @@ impl Core {
             pool,
             is_catch_up,
         ) {
-            pool.iter_blobs().for_each(|blob| self.collector.end_retention(&blob.hash));
+            pool.iter_blobs().for_each(|blob| self.collector.end_retention(&blob.get_payload_id()));
             self.transfers.fetch_pool_blobs(&self.context, transfer_view!(self), pool);
             self.update_channels(pool_id);
         }
@@ -31,11 +31,11 @@ impl Core {
 
     fn update_channels(&mut self, pool_id: Hash) {
         let Some(pool) = self.records.get_pools().get_pool(&pool_id) else { return };
-        let is_held = |hash: &Hash| self.blobs.is_held(hash);
+        let is_held = |payload_id: &PayloadId| self.blobs.is_held(payload_id);
         let (pinned, unpinned) =
             self.channels.update_pool(&mut self.context, pool_id, pool, is_held);
         for blob in pinned {
-            self.collector.end_retention(&blob.hash);
+            self.collector.end_retention(&blob.get_payload_id());
             self.transfers.fetch_blob(&self.context, transfer_view!(self), blob);
         }
         self.release_blobs(unpinned);
@@ -63,7 +63,7 @@ impl Core {
                 for blob in after.into_iter().flatten() {
                     self.transfers.fetch_blob(context, view, blob);
                 }
-                self.release_blobs(before.into_iter().flatten().map(|blob| blob.hash));
+                self.release_blobs(before.into_iter().flatten().map(|blob| blob.get_payload_id()));
             }
             Change::Contributions(pool_id, change) => {
                 self.route_contribution_change(pool_id, change)
@@ -75,13 +75,14 @@ impl Core {
         let Some(pool) = self.records.get_pools().get_pool(&pool_id) else { return };
         let (set, mut released) = (&pool.contributions, Vec::new());
         for tag in change.contribution_ids.iter().filter_map(|id| set.get_tag(id)) {
-            let hash = tag.payload_hash;
-            if let Some(saved) = set.get_saved(&hash).filter(|_| set.is_required(&hash)) {
-                self.collector.end_retention(&hash);
-                self.transfers.end_offer_protection(&hash);
+            let payload_id = PayloadId(tag.payload_hash);
+            if let Some(saved) = set.get_saved(&payload_id).filter(|_| set.is_required(&payload_id))
+            {
+                self.collector.end_retention(&payload_id);
+                self.transfers.end_offer_protection(&payload_id);
                 self.transfers.fetch_blob(&self.context, transfer_view!(self), saved.get_payload());
             } else {
-                released.push(hash);
+                released.push(payload_id);
             }
         }
         self.publishers.apply_change(self.context.now, publish_view!(self), &pool_id, change);
@@ -113,8 +114,8 @@ impl Core {
             has_deferred_records,
         ) {
             Some(PublishOutput::DeferralEnded) => self.store_deferred_records(),
-            Some(PublishOutput::BlobUnreadable(hash)) => {
-                if let Some(file) = self.blobs.get_file(&hash) {
+            Some(PublishOutput::BlobUnreadable(payload_id)) => {
+                if let Some(file) = self.blobs.get_file(&payload_id) {
                     self.handle_file_unreadable(file);
                     // A merge stops at its first bad file, so the waits for several would add up.
                     self.blobs.start_scrub_pass(self.context.now);

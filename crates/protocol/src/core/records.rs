@@ -63,7 +63,7 @@ impl Core {
 
     pub(super) fn get_urgency(&self) -> Urgency<'_, impl IsPresent> {
         let is_present = |pool_id: &Hash, contribution: &Contribution| {
-            self.has_any_file(&contribution.payload_hash)
+            self.has_any_file(&contribution.get_payload_id())
                 || self.publishers.is_published(pool_id, &contribution.contribution_id)
         };
         Urgency { pools: self.records.get_pools(), is_present }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use mergemesh_crdt::{
     AppliedWrite, ChannelVersion, PinnedVersion, Pools, Record, RecordSet, Revocations,
 };
-use mergemesh_types::{BlobFile, Hash};
+use mergemesh_types::{BlobFile, Hash, PayloadId};
 
 use super::Core;
 use crate::{
@@ -156,8 +156,8 @@ impl Core {
 /// Blobs.
 impl Core {
     /// Returns the file of a blob that this node holds and has verified.
-    pub fn get_file(&self, blob_hash: &Hash) -> Option<BlobFile> {
-        self.blobs.get_file(blob_hash)
+    pub fn get_file(&self, payload_id: &PayloadId) -> Option<BlobFile> {
+        self.blobs.get_file(payload_id)
     }
 
     /// Returns `file` under its blob's hash, if it has the key of an upload that has ended.
@@ -166,28 +166,28 @@ impl Core {
     }
 
     /// Returns whether any file of the blob exists, complete or not.
-    pub fn has_any_file(&self, blob_hash: &Hash) -> bool {
-        self.transfers.has_any_file(&self.blobs, blob_hash)
+    pub fn has_any_file(&self, payload_id: &PayloadId) -> bool {
+        self.transfers.has_any_file(&self.blobs, payload_id)
     }
 
     /// Returns the file to write a received chunk to, or `None` if the chunk is not needed.
-    pub fn get_chunk_target(&self, blob_hash: &Hash, index: u32) -> Option<BlobFile> {
-        self.transfers.get_chunk_target(blob_hash, index)
+    pub fn get_chunk_target(&self, payload_id: &PayloadId, index: u32) -> Option<BlobFile> {
+        self.transfers.get_chunk_target(payload_id, index)
     }
 
     /// Returns how long a transfer of the blob has made no progress, if there is one.
-    pub fn get_transfer_idle_time(&self, hash: &Hash) -> Option<Duration> {
-        self.transfers.get_last_progress(hash).map(|time| self.context.now - time)
+    pub fn get_transfer_idle_time(&self, payload_id: &PayloadId) -> Option<Duration> {
+        self.transfers.get_last_progress(payload_id).map(|time| self.context.now - time)
     }
 
     /// Returns whether this node has asked for the blob in vain for [`GONE_TIMEOUT`].
-    pub fn is_blob_gone(&self, hash: &Hash) -> bool {
-        self.transfers.is_idle(&self.blobs, self.context.now, hash, GONE_TIMEOUT)
+    pub fn is_blob_gone(&self, payload_id: &PayloadId) -> bool {
+        self.transfers.is_idle(&self.blobs, self.context.now, payload_id, GONE_TIMEOUT)
     }
 
     /// Returns the number of blobs that are held, and the number being transferred.
     pub fn count_blobs(&self) -> (usize, usize) {
-        (self.blobs.iter_hashes().len(), self.transfers.iter_hashes().len())
+        (self.blobs.iter_payload_ids().len(), self.transfers.iter_payload_ids().len())
     }
 
     /// Returns the bytes that users have removed and that an eviction can free.
@@ -196,12 +196,12 @@ impl Core {
     }
 
     /// Returns the held blobs that a kill or a power loss could take from this node.
-    pub fn list_unsynced_blobs(&self) -> Vec<Hash> {
+    pub fn list_unsynced_blobs(&self) -> Vec<PayloadId> {
         self.blobs.iter_unsynced().collect()
     }
 
-    pub fn is_blob_unsynced(&self, hash: &Hash) -> bool {
-        self.blobs.is_unsynced(hash)
+    pub fn is_blob_unsynced(&self, payload_id: &PayloadId) -> bool {
+        self.blobs.is_unsynced(payload_id)
     }
 }
 
@@ -223,21 +223,23 @@ impl Core {
     }
 
     /// Returns whether a write is likely to wait for this node's fsync of the blob.
-    pub fn is_likely_replica(&self, blob_hash: &Hash) -> bool {
-        self.transfers.is_intended_replica(blob_hash, self.peers.get_own_key())
-            || self.is_leased(blob_hash)
+    pub fn is_likely_replica(&self, payload_id: &PayloadId) -> bool {
+        self.transfers.is_intended_replica(payload_id, self.peers.get_own_key())
+            || self.is_leased(payload_id)
     }
 
     /// Returns whether this node is a replica of a write whose blob has found the disk full.
     pub fn is_write_waiting_for_space(&self) -> bool {
-        self.leases.iter_hashes().any(|hash| self.transfers.lacks_space_for_blob(&hash))
+        self.leases
+            .iter_payload_ids()
+            .any(|payload_id| self.transfers.lacks_space_for_blob(&payload_id))
     }
 
     /// Returns whether the blob is only offered, and must leave free space to a waiting write.
     pub fn must_yield_space(&self, file: BlobFile) -> bool {
-        let hash = self.resolve_file(file).blob.hash;
+        let payload_id = self.resolve_file(file).get_payload_id();
         self.is_write_waiting_for_space()
-            && !self.is_leased(&hash)
-            && !self.get_pools().is_referenced(&hash)
+            && !self.is_leased(&payload_id)
+            && !self.get_pools().is_referenced(&payload_id)
     }
 }

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use mergemesh_crdt::Pools;
-use mergemesh_types::{BlobRef, Hash};
+use mergemesh_types::{PayloadId, StoredBlob};
 
 use crate::{
     blobs::BlobUsers,
@@ -67,8 +67,12 @@ macro_rules! collector_view {
 }
 
 /// Returns whether a write needs the blob on this node, as its upload or under a lease.
-pub(super) fn is_leased(coordinator: &Coordinator, leases: &Leases, hash: &Hash) -> bool {
-    coordinator.has_upload(hash) || leases.includes_blob(hash)
+pub(super) fn is_leased(
+    coordinator: &Coordinator,
+    leases: &Leases,
+    payload_id: &PayloadId,
+) -> bool {
+    coordinator.has_upload(payload_id) || leases.includes_blob(payload_id)
 }
 
 /// The components that use blobs, as the collector sees them.
@@ -83,22 +87,22 @@ pub(super) struct Users<'a> {
 }
 
 impl BlobUsers for Users<'_> {
-    fn is_reserved(&self, hash: &Hash) -> bool {
-        is_leased(self.coordinator, self.leases, hash)
-            || self.transfers.is_offered(hash)
-            || self.channels.is_served(hash)
-            || self.publishers.is_waiting_for_payload(self.pools, hash)
+    fn is_reserved(&self, payload_id: &PayloadId) -> bool {
+        is_leased(self.coordinator, self.leases, payload_id)
+            || self.transfers.is_offered(payload_id)
+            || self.channels.is_served(payload_id)
+            || self.publishers.is_waiting_for_payload(self.pools, payload_id)
     }
 
-    fn is_needed_by_merge(&self, hash: &Hash) -> bool {
-        self.publishers.is_needed_by_merge(self.now, hash)
+    fn is_needed_by_merge(&self, payload_id: &PayloadId) -> bool {
+        self.publishers.is_needed_by_merge(self.now, payload_id)
     }
 
-    fn is_in_version(&self, hash: &Hash) -> bool {
-        self.publishers.is_in_version(self.pools, hash)
+    fn is_in_version(&self, payload_id: &PayloadId) -> bool {
+        self.publishers.is_in_version(self.pools, payload_id)
     }
 
-    fn get_transferred_blob(&self, hash: &Hash) -> Option<BlobRef> {
-        self.transfers.get_blob(hash)
+    fn get_transferred_blob(&self, payload_id: &PayloadId) -> Option<StoredBlob> {
+        self.transfers.get_blob(payload_id)
     }
 }

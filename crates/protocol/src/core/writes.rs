@@ -1,7 +1,7 @@
 //! Routes what the coordinator and the leases need from other components.
 
 use mergemesh_crdt::Record;
-use mergemesh_types::{BlobRef, Hash};
+use mergemesh_types::{BlobRef, PayloadId};
 
 use super::Core;
 use crate::{
@@ -28,8 +28,8 @@ impl Core {
             }
             Some(WriteOutput::Finished(FinishedWrite { result, uploads, is_refused })) => {
                 for blob in uploads {
-                    self.finish_own_offers(blob.hash, is_refused);
-                    self.release_blobs([blob.hash]);
+                    self.finish_own_offers(blob.get_payload_id(), is_refused);
+                    self.release_blobs([blob.get_payload_id()]);
                 }
                 self.context.emit_effect(Effect::WriteFinished { request_id: write_id, result });
             }
@@ -66,7 +66,7 @@ impl Core {
 
     /// A blob that has a record spreads without an offer.
     fn offer_upload(&mut self, blob: BlobRef) {
-        if !self.records.get_pools().is_referenced(&blob.hash) {
+        if !self.records.get_pools().is_referenced(&blob.get_payload_id()) {
             let view = transfer_view!(self);
             let select_replicas =
                 |context: &mut Context| select_intended_replicas(context, view.links);
@@ -74,8 +74,8 @@ impl Core {
         }
     }
 
-    pub(super) fn finish_own_offers(&mut self, hash: Hash, is_refused: bool) {
-        for key in self.transfers.finish_own_offers(hash).into_iter().filter(|_| is_refused) {
+    pub(super) fn finish_own_offers(&mut self, payload_id: PayloadId, is_refused: bool) {
+        for key in self.transfers.finish_own_offers(payload_id).into_iter().filter(|_| is_refused) {
             let released =
                 self.transfers.withdraw_own_offer(&mut self.context, transfer_view!(self), key);
             self.release_blobs(released);
@@ -107,21 +107,21 @@ impl Core {
     }
 
     fn advance_lease(&mut self, key: LeaseKey, is_polled: bool) {
-        for (hash, verified_after) in self.leases.iter_required_blobs(key) {
-            self.blobs.verify_and_sync_blob(&mut self.context, hash, verified_after);
+        for (payload_id, verified_after) in self.leases.iter_required_blobs(key) {
+            self.blobs.verify_and_sync_blob(&mut self.context, payload_id, verified_after);
         }
         let released =
             self.leases.report_status(&mut self.context, write_view!(self), key, is_polled);
-        self.release_blobs(released.into_hashes());
+        self.release_blobs(released.into_payload_ids());
     }
 
     /// Tells the leases of a blob that it has become held, verified or durable.
-    pub(super) fn advance_blob_leases(&mut self, hash: &Hash) {
-        for key in self.leases.list_with_blob(hash) {
-            if let Some(verified_after) = self.leases.get_verification_time(key, hash) {
-                self.blobs.verify_and_sync_blob(&mut self.context, hash, verified_after);
+    pub(super) fn advance_blob_leases(&mut self, payload_id: &PayloadId) {
+        for key in self.leases.list_with_blob(payload_id) {
+            if let Some(verified_after) = self.leases.get_verification_time(key, payload_id) {
+                self.blobs.verify_and_sync_blob(&mut self.context, payload_id, verified_after);
             }
-            if self.leases.update_blob(&self.blobs, key, hash) {
+            if self.leases.update_blob(&self.blobs, key, payload_id) {
                 self.advance_lease(key, false);
             }
         }
@@ -136,12 +136,12 @@ impl Core {
     pub(super) fn end_lease(&mut self, key: LeaseKey, status: ReplicaStatus) {
         let released =
             self.leases.end_lease(&mut self.context, self.peers.get_links(), key, status);
-        self.release_blobs(released.into_hashes());
+        self.release_blobs(released.into_payload_ids());
     }
 
     pub(super) fn remove_lease(&mut self, key: LeaseKey) {
         let released = self.leases.remove_lease(key);
-        self.release_blobs(released.into_hashes());
+        self.release_blobs(released.into_payload_ids());
     }
 
     pub(super) fn remove_link_from_writes(&mut self, link: LinkId) {

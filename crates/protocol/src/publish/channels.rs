@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mergemesh_crdt::{Channel, ChannelVersion, Pool, Pools};
-use mergemesh_types::{BlobRef, Hash};
+use mergemesh_types::{BlobRef, Hash, PayloadId};
 
 use crate::{Effect, context::Context};
 
@@ -22,14 +22,14 @@ struct PoolChannels {
     /// By name. This node holds the files of each.
     served: BTreeMap<String, ChannelVersion>,
     /// The files that the records pin.
-    pinned_hashes: BTreeSet<Hash>,
+    pinned_ids: BTreeSet<PayloadId>,
 }
 
 /// Returns the newest held version of `channel`, unless it precedes `served`.
 fn select_version(
     channel: &Channel,
     served: Option<&ChannelVersion>,
-    is_held: &impl Fn(&Hash) -> bool,
+    is_held: &impl Fn(&PayloadId) -> bool,
 ) -> Option<ChannelVersion> {
     let (_, head) = channel.get_head();
     let is_newer = |candidate: &ChannelVersion| {
@@ -37,7 +37,7 @@ fn select_version(
             || served.is_some_and(|served| candidate.sequence > served.sequence)
     };
     let has_files = |candidate: &ChannelVersion| {
-        candidate.version.get_blobs().iter().all(|blob| is_held(&blob.hash))
+        candidate.version.get_blobs().iter().all(|blob| is_held(&blob.get_payload_id()))
     };
     head.iter_versions().copied().filter(is_newer).find(has_files)
 }
@@ -48,7 +48,7 @@ impl PoolChannels {
         context: &mut Context,
         pool_id: Hash,
         pool: &Pool,
-        is_held: &impl Fn(&Hash) -> bool,
+        is_held: &impl Fn(&PayloadId) -> bool,
     ) {
         for (name, channel) in pool.channels.iter_channels() {
             let served = self.served.get(name);
@@ -75,9 +75,9 @@ impl ServedChannels {
     }
 
     /// Returns whether the blob is a file of a served version, which no record may pin any more.
-    pub fn is_served(&self, hash: &Hash) -> bool {
+    pub fn is_served(&self, payload_id: &PayloadId) -> bool {
         let mut versions = self.pools.values().flat_map(|channels| channels.served.values());
-        versions.any(|served| served.version.has_blob(hash))
+        versions.any(|served| served.version.has_blob(payload_id))
     }
 
     /// Applies the pool's heads. Returns the files that they newly pin, and those that they unpin.
@@ -86,19 +86,19 @@ impl ServedChannels {
         context: &mut Context,
         pool_id: Hash,
         pool: &Pool,
-        is_held: impl Fn(&Hash) -> bool,
-    ) -> (Vec<BlobRef>, Vec<Hash>) {
+        is_held: impl Fn(&PayloadId) -> bool,
+    ) -> (Vec<BlobRef>, Vec<PayloadId>) {
         let pinned = pool.channels.iter_channels().flat_map(|(_, channel)| channel.iter_pinned());
         let mut blobs: Vec<_> = pinned.flat_map(|(_, version)| version.get_blobs()).collect();
         if blobs.is_empty() {
             return Default::default();
         }
         let channels = self.pools.entry(pool_id).or_default();
-        let hashes = blobs.iter().map(|blob| blob.hash).collect();
-        let before = std::mem::replace(&mut channels.pinned_hashes, hashes);
+        let payload_ids = blobs.iter().map(|blob| blob.get_payload_id()).collect();
+        let before = std::mem::replace(&mut channels.pinned_ids, payload_ids);
         channels.advance_channels(context, pool_id, pool, &is_held);
-        blobs.retain(|blob| !before.contains(&blob.hash));
-        (blobs, before.difference(&channels.pinned_hashes).copied().collect())
+        blobs.retain(|blob| !before.contains(&blob.get_payload_id()));
+        (blobs, before.difference(&channels.pinned_ids).copied().collect())
     }
 
     pub fn remove_pool(&mut self, pool_id: &Hash) {
@@ -109,20 +109,20 @@ impl ServedChannels {
         &mut self,
         context: &mut Context,
         pools: &Pools,
-        hash: &Hash,
-        is_held: impl Fn(&Hash) -> bool,
+        payload_id: &PayloadId,
+        is_held: impl Fn(&PayloadId) -> bool,
     ) {
         for (pool_id, channels) in &mut self.pools {
-            let pool = pools.get_pool(pool_id).filter(|_| channels.pinned_hashes.contains(hash));
+            let pool = pools.get_pool(pool_id).filter(|_| channels.pinned_ids.contains(payload_id));
             if let Some(pool) = pool {
                 channels.advance_channels(context, *pool_id, pool, &is_held);
             }
         }
     }
 
-    pub fn handle_blob_lost(&mut self, hash: &Hash) {
+    pub fn handle_blob_lost(&mut self, payload_id: &PayloadId) {
         for channels in self.pools.values_mut() {
-            channels.served.retain(|_, served| !served.version.has_blob(hash));
+            channels.served.retain(|_, served| !served.version.has_blob(payload_id));
         }
     }
 }
@@ -141,7 +141,7 @@ mod tests {
         context: Context,
         pools: Pools,
         channels: ServedChannels,
-        held: BTreeSet<Hash>,
+        held: BTreeSet<PayloadId>,
     }
 
     impl Fixture {
@@ -162,17 +162,17 @@ mod tests {
 
         fn update_pool(&mut self) -> Vec<u8> {
             let (pool, is_held) =
-                (self.pools.get_pool(&POOL_ID), |hash: &_| self.held.contains(hash));
+                (self.pools.get_pool(&POOL_ID), |payload_id: &_| self.held.contains(payload_id));
             let (_, unpinned) =
                 self.channels.update_pool(&mut self.context, POOL_ID, pool.unwrap(), is_held);
-            unpinned.iter().map(|hash| hash.0[0]).collect()
+            unpinned.iter().map(|payload_id| payload_id.0.0[0]).collect()
         }
 
         fn hold_version(&mut self, byte: u8) -> Option<u8> {
-            let hash = Hash([byte; 32]);
-            self.held.insert(hash);
-            let is_held = |hash: &_| self.held.contains(hash);
-            self.channels.handle_blob_held(&mut self.context, &self.pools, &hash, is_held);
+            let payload_id = PayloadId(Hash([byte; 32]));
+            self.held.insert(payload_id);
+            let is_held = |payload_id: &_| self.held.contains(payload_id);
+            self.channels.handle_blob_held(&mut self.context, &self.pools, &payload_id, is_held);
             self.get_served()
         }
 
@@ -187,9 +187,12 @@ mod tests {
         fixture.promote_version(1);
         assert_eq!((fixture.get_served(), fixture.hold_version(1)), (None, Some(1)));
         assert_eq!([2, 3, 4].map(|byte| fixture.promote_version(byte)), [vec![], vec![], vec![1]]);
-        assert!(fixture.get_served() == Some(1) && fixture.channels.is_served(&Hash([1; 32])));
+        assert!(
+            fixture.get_served() == Some(1)
+                && fixture.channels.is_served(&PayloadId(Hash([1; 32])))
+        );
         assert_eq!([3, 2, 4].map(|byte| fixture.hold_version(byte)), [Some(3), Some(3), Some(4)]);
-        assert!(!fixture.channels.is_served(&Hash([1; 32])));
+        assert!(!fixture.channels.is_served(&PayloadId(Hash([1; 32]))));
         fixture.promote_version(3);
         assert_eq!(fixture.get_served(), Some(3));
     }
@@ -203,8 +206,8 @@ mod tests {
         fixture.channels.remove_pool(&POOL_ID);
         fixture.update_pool();
         assert_eq!((fixture.get_served(), fixture.hold_version(2)), (None, Some(2)));
-        fixture.held.remove(&Hash([2; 32]));
-        fixture.channels.handle_blob_lost(&Hash([2; 32]));
+        fixture.held.remove(&PayloadId(Hash([2; 32])));
+        fixture.channels.handle_blob_lost(&PayloadId(Hash([2; 32])));
         assert_eq!((fixture.hold_version(1), fixture.hold_version(2)), (None, Some(2)));
     }
 }

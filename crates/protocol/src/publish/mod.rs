@@ -31,7 +31,7 @@ use std::{
 };
 
 use mergemesh_crdt::{AppliedWrite, ContributionChange, OrSet, Pool, Pools, Record};
-use mergemesh_types::{Hash, derive_contribution_id};
+use mergemesh_types::{Hash, PayloadId, derive_contribution_id};
 
 pub(crate) use self::channels::ServedChannels;
 use self::{publisher::Publisher, tuning::POOLS_PER_SUMMARY};
@@ -60,7 +60,7 @@ pub(crate) struct PublishView<'a> {
 pub(crate) enum PublishOutput {
     /// The retractions that waited for the job can be stored.
     DeferralEnded,
-    BlobUnreadable(Hash),
+    BlobUnreadable(PayloadId),
 }
 
 /// What other components may read.
@@ -96,14 +96,14 @@ impl Publishers {
     }
 
     /// Returns whether a payload must be fetched even if it has been replaced.
-    pub fn is_waiting_for_payload(&self, pools: &Pools, hash: &Hash) -> bool {
+    pub fn is_waiting_for_payload(&self, pools: &Pools, payload_id: &PayloadId) -> bool {
         self.iter_with_sets(pools)
-            .any(|(publisher, set)| publisher.is_waiting_for_payload(set, hash))
+            .any(|(publisher, set)| publisher.is_waiting_for_payload(set, payload_id))
     }
 
     /// Returns whether a published version, or the next one, has the payload.
-    pub fn is_in_version(&self, pools: &Pools, hash: &Hash) -> bool {
-        self.iter_with_sets(pools).any(|(publisher, set)| publisher.is_in_version(set, hash))
+    pub fn is_in_version(&self, pools: &Pools, payload_id: &PayloadId) -> bool {
+        self.iter_with_sets(pools).any(|(publisher, set)| publisher.is_in_version(set, payload_id))
     }
 
     pub fn get_lag(&self, now: Duration, pool_id: &Hash) -> Duration {
@@ -122,15 +122,14 @@ impl Publishers {
     /// Lists what stops the pool's publication, and then the payloads that its versions omit.
     pub fn list_pool_problems(&self, view: PublishView, pool_id: &Hash) -> Vec<PoolProblem> {
         let Some(pool) = view.pools.get_pool(pool_id) else { return Vec::new() };
-        let is_in_pool = |hash: &Hash| {
-            pool.contributions.is_required(hash)
-                || pool.is_pinned(hash)
-                || pool.iter_files().any(|(_, files)| files.bundle.hash == *hash)
+        let is_in_pool = |payload_id: &PayloadId| {
+            pool.contributions.is_required(payload_id)
+                || pool.is_pinned(payload_id)
+                || pool.iter_files().any(|(_, files)| files.bundle.get_payload_id() == *payload_id)
         };
-        let payloads = view
-            .transfers
-            .iter_unavailable()
-            .filter(|hash| is_in_pool(hash) && !view.transfers.lacks_space_for_blob(hash));
+        let payloads = view.transfers.iter_unavailable().filter(|payload_id| {
+            is_in_pool(payload_id) && !view.transfers.lacks_space_for_blob(payload_id)
+        });
         let stop_cause = self.get_stop_cause(view, pool_id);
         stop_cause.into_iter().chain(payloads.map(PoolProblem::PayloadUnavailable)).collect()
     }
@@ -155,8 +154,8 @@ impl Publishers {
     }
 
     /// Returns whether a merge may still read a blob that no record references.
-    pub fn is_needed_by_merge(&self, now: Duration, hash: &Hash) -> bool {
-        self.publishers.values().any(|publisher| publisher.is_needed_by_merge(now, hash))
+    pub fn is_needed_by_merge(&self, now: Duration, payload_id: &PayloadId) -> bool {
+        self.publishers.values().any(|publisher| publisher.is_needed_by_merge(now, payload_id))
     }
 
     /// Returns whether storing `record` now would invalidate a protected merge.
@@ -212,15 +211,15 @@ impl Publishers {
         }
     }
 
-    pub fn handle_blob_held(&mut self, now: Duration, view: PublishView, hash: Hash) {
+    pub fn handle_blob_held(&mut self, now: Duration, view: PublishView, payload_id: PayloadId) {
         self.iter_with_pools(view.pools).for_each(|(publisher, pool)| {
-            publisher.handle_blob_held(now, view, &pool.contributions, hash)
+            publisher.handle_blob_held(now, view, &pool.contributions, payload_id)
         });
     }
 
-    pub fn handle_blob_lost(&mut self, pools: &Pools, hash: Hash) {
+    pub fn handle_blob_lost(&mut self, pools: &Pools, payload_id: PayloadId) {
         self.iter_with_pools(pools)
-            .for_each(|(publisher, pool)| publisher.handle_blob_lost(pool, hash));
+            .for_each(|(publisher, pool)| publisher.handle_blob_lost(pool, payload_id));
     }
 
     fn iter_with_pools<'a>(

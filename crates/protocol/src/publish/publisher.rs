@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use mergemesh_crdt::{
     AppliedWrite, ContributionChange, LiveContribution, OrSet, Pool, Pools, Status,
 };
-use mergemesh_types::{Contribution, ContributionSet, Hash, defects::Defect};
+use mergemesh_types::{Contribution, ContributionSet, Hash, PayloadId, defects::Defect};
 
 use super::{
     PublishOutput, PublishView,
@@ -37,9 +37,10 @@ pub(super) struct Publisher {
     /// When the first retraction was stored that the published version does not reflect.
     retraction_time: Option<Duration>,
     /// The base, while the node lacks it.
-    missing_base: Option<Hash>,
-    /// Missing payloads that were published, or may have been before the start, with their ids.
-    awaited_blobs: BTreeMap<Hash, Hash>,
+    missing_base: Option<PayloadId>,
+    /// Missing payloads that were published, or may have been before the start, with their
+    /// contribution ids.
+    awaited_blobs: BTreeMap<PayloadId, Hash>,
     requires_upgrade: bool,
     /// Since when the backlog has had a record that removes something from the pool.
     unstored_removal_time: Option<Duration>,
@@ -58,24 +59,25 @@ impl Publisher {
         pool: &Pool,
         is_catch_up: bool,
     ) -> Option<Self> {
-        let base_hash = pool.get_definition()?.base.hash;
+        let base_id = pool.get_definition()?.base.get_payload_id();
         let mut publisher = Self {
             pool_id,
-            missing_base: (!blobs.is_held(&base_hash)).then_some(base_hash),
+            missing_base: (!blobs.is_held(&base_id)).then_some(base_id),
             has_snapshot: !is_catch_up,
             delays_readiness: is_catch_up,
             ..Self::default()
         };
         publisher.jobs.request_merge();
         for LiveContribution { contribution, .. } in pool.contributions.iter_live() {
-            let Contribution { contribution_id, payload_hash, .. } = contribution;
-            if blobs.is_held(&payload_hash) {
+            let (contribution_id, payload_id) =
+                (contribution.contribution_id, contribution.get_payload_id());
+            if blobs.is_held(&payload_id) {
                 publisher.ready.set_entry(contribution_id, Some(contribution));
             } else {
                 publisher.unpublished.record_write(contribution_id, true, false, context.now);
                 publisher
                     .awaited_blobs
-                    .extend(is_catch_up.then_some((payload_hash, contribution_id)));
+                    .extend(is_catch_up.then_some((payload_id, contribution_id)));
             }
         }
         if pool.requires_upgrade() {
@@ -100,17 +102,17 @@ impl Publisher {
     /// Derives the contribution's entry in the ready set again.
     fn update_entry(&mut self, now: Duration, blobs: &Blobs, set: &OrSet, id: Hash) {
         let Some(tag) = set.get_tag(&id) else { return };
-        let (hash, shown) = (tag.payload_hash, self.get_shown(set, &id));
-        if shown.is_none() && self.awaited_blobs.get(&hash) == Some(&id) {
-            self.awaited_blobs.remove(&hash);
+        let (payload_id, shown) = (PayloadId(tag.payload_hash), self.get_shown(set, &id));
+        if shown.is_none() && self.awaited_blobs.get(&payload_id) == Some(&id) {
+            self.awaited_blobs.remove(&payload_id);
         }
-        if set.is_removed(&hash, tag.revision) {
+        if set.is_removed(&payload_id, tag.revision) {
             if self.is_published(&id) {
                 self.retraction_time.get_or_insert(now);
             }
             self.remove_entry(id);
         } else {
-            let is_held = blobs.is_held(&hash) || Defect::PublishUnverified.is_active();
+            let is_held = blobs.is_held(&payload_id) || Defect::PublishUnverified.is_active();
             self.ready.set_entry(id, shown.filter(|_| is_held));
         }
     }
@@ -125,7 +127,7 @@ impl Publisher {
     ) {
         let is_arriving = |id: &Hash| {
             set.get_saved_by_id(id).map(|saved| saved.get_payload()).is_some_and(|payload| {
-                view.transfers.has_holder(&payload.hash)
+                view.transfers.has_holder(&payload.get_payload_id())
                     || view.transfers.count_present_chunks(&payload) > 0
             })
         };
@@ -146,33 +148,42 @@ impl Publisher {
             // An earlier alarm does not count, since the write has just leased the payload.
             let is_overdue = now > start_time + UNAVAILABLE_TIMEOUT;
             let Some(tag) = set.get_tag(id) else { return is_overdue };
-            let hash = &tag.payload_hash;
-            blobs.is_held(hash)
-                || set.is_removed(hash, tag.revision)
+            let payload_id = &PayloadId(tag.payload_hash);
+            blobs.is_held(payload_id)
+                || set.is_removed(payload_id, tag.revision)
                 || is_overdue
-                    && set.get_live(hash).is_some()
-                    && transfers.is_unavailable(blobs, hash)
-                    && !transfers.lacks_space_for_blob(hash)
+                    && set.get_live(payload_id).is_some()
+                    && transfers.is_unavailable(blobs, payload_id)
+                    && !transfers.lacks_space_for_blob(payload_id)
         };
         for id in self.transitions.advance_steps(is_settled) {
             self.update_entry(now, blobs, set, id);
         }
     }
 
-    pub fn handle_blob_held(&mut self, now: Duration, view: PublishView, set: &OrSet, hash: Hash) {
-        self.missing_base.take_if(|base| *base == hash);
-        self.awaited_blobs.remove(&hash);
-        if let Some(saved) = set.get_saved(&hash) {
+    pub fn handle_blob_held(
+        &mut self,
+        now: Duration,
+        view: PublishView,
+        set: &OrSet,
+        payload_id: PayloadId,
+    ) {
+        self.missing_base.take_if(|base| *base == payload_id);
+        self.awaited_blobs.remove(&payload_id);
+        if let Some(saved) = set.get_saved(&payload_id) {
             self.advance_steps(now, view, set);
             self.update_entry(now, view.blobs, set, saved.contribution.contribution_id);
         }
     }
 
-    pub fn handle_blob_lost(&mut self, pool: &Pool, hash: Hash) {
-        if pool.get_definition().is_some_and(|definition| definition.base.hash == hash) {
-            self.missing_base = Some(hash);
+    pub fn handle_blob_lost(&mut self, pool: &Pool, payload_id: PayloadId) {
+        if pool
+            .get_definition()
+            .is_some_and(|definition| definition.base.get_payload_id() == payload_id)
+        {
+            self.missing_base = Some(payload_id);
         }
-        let Some(saved) = pool.contributions.get_saved(&hash) else { return };
+        let Some(saved) = pool.contributions.get_saved(&payload_id) else { return };
         let id = saved.contribution.contribution_id;
         // A slot's predecessor may be in the published version instead of this contribution.
         let is_replacement = || {
@@ -185,29 +196,31 @@ impl Publisher {
             && (self.published.as_ref().is_none_or(|published| published.contains_id(&id))
                 || is_replacement())
         {
-            self.awaited_blobs.insert(hash, id);
+            self.awaited_blobs.insert(payload_id, id);
         }
         self.remove_entry(id);
     }
 
     /// Returns whether the payload must be fetched even if it has been replaced.
-    pub fn is_waiting_for_payload(&self, set: &OrSet, hash: &Hash) -> bool {
+    pub fn is_waiting_for_payload(&self, set: &OrSet, payload_id: &PayloadId) -> bool {
         let is_pending = |saved: LiveContribution| {
             let id = saved.contribution.contribution_id;
             (set.list_memberships(&id).iter())
                 .any(|membership| self.transitions.is_pending(&membership.slot, &id))
         };
-        self.awaited_blobs.contains_key(hash)
-            || self.transitions.has_steps() && set.get_saved(hash).is_some_and(is_pending)
+        self.awaited_blobs.contains_key(payload_id)
+            || self.transitions.has_steps() && set.get_saved(payload_id).is_some_and(is_pending)
     }
 
     /// Returns whether the published version, the running job or the ready set has the payload.
-    pub fn is_in_version(&self, set: &OrSet, hash: &Hash) -> bool {
-        set.get_saved(hash).map(|saved| saved.contribution.contribution_id).is_some_and(|id| {
-            self.is_published(&id)
-                || self.ready.get_merged().contains_id(&id)
-                || self.ready.contains_id(&id)
-        })
+    pub fn is_in_version(&self, set: &OrSet, payload_id: &PayloadId) -> bool {
+        set.get_saved(payload_id).map(|saved| saved.contribution.contribution_id).is_some_and(
+            |id| {
+                self.is_published(&id)
+                    || self.ready.get_merged().contains_id(&id)
+                    || self.ready.contains_id(&id)
+            },
+        )
     }
 }
 
@@ -239,7 +252,7 @@ impl Publisher {
     }
 
     /// Returns whether a merge may still read a blob that no record references.
-    pub fn is_needed_by_merge(&self, now: Duration, hash: &Hash) -> bool {
+    pub fn is_needed_by_merge(&self, now: Duration, payload_id: &PayloadId) -> bool {
         // A blocked publisher may be waiting for the disk space that this blob occupies.
         let is_blocked = !self.jobs.is_running()
             && (self.published.is_some() && self.is_blocked()
@@ -247,7 +260,7 @@ impl Publisher {
                 || self.missing_base.is_some()
                 || self.jobs.get_persistent_failure().is_some());
         !is_blocked
-            && (self.ready.may_subtract_payload(hash)
+            && (self.ready.may_subtract_payload(payload_id)
                 || !self.has_snapshot && now < SNAPSHOT_LOAD_TIMEOUT)
     }
 
@@ -338,14 +351,14 @@ impl Publisher {
         failure: MergeFailure,
     ) -> Option<PublishOutput> {
         match failure {
-            MergeFailure::InvalidPayload(hash) if self.ready.exclude_payload(hash) => {
-                tracing::error!(pool = %self.pool_id, payload = %hash, "leaving out a payload that does not match the base");
+            MergeFailure::InvalidPayload(payload_id) if self.ready.exclude_payload(payload_id) => {
+                tracing::error!(pool = %self.pool_id, payload = %payload_id, "leaving out a payload that does not match the base");
             }
             MergeFailure::UnsupportedRecipe => self.stop_for_upgrade(context),
             _ => self.jobs.record_failure(context.now, failure),
         }
-        let MergeFailure::UnreadableBlob(hash) = failure else { return None };
-        Some(PublishOutput::BlobUnreadable(hash))
+        let MergeFailure::UnreadableBlob(payload_id) = failure else { return None };
+        Some(PublishOutput::BlobUnreadable(payload_id))
     }
 
     pub fn handle_snapshot_updated(&mut self, job_number: u64) {
@@ -397,14 +410,14 @@ impl Publisher {
             return Some(PoolProblem::UpgradeRequired);
         } else if self.is_withdrawn && self.unstored_removal_time.is_some() {
             return Some(PoolProblem::RemovalNotStored);
-        } else if let Some(hash) = self.missing_base {
-            let lacks_space = view.transfers.lacks_space_for_blob(&hash);
+        } else if let Some(payload_id) = self.missing_base {
+            let lacks_space = view.transfers.lacks_space_for_blob(&payload_id);
             let cause = if lacks_space {
                 PoolProblem::DiskFull
             } else {
-                PoolProblem::BaseUnavailable(hash)
+                PoolProblem::BaseUnavailable(payload_id)
             };
-            return view.transfers.is_unavailable(view.blobs, &hash).then_some(cause);
+            return view.transfers.is_unavailable(view.blobs, &payload_id).then_some(cause);
         }
         self.jobs.get_persistent_failure().map(|failure| match failure {
             MergeFailure::DiskFull => PoolProblem::DiskFull,
@@ -415,14 +428,14 @@ impl Publisher {
     /// Ends the waits for payloads, and withdraws a version that a retraction cannot replace.
     pub fn check_timeouts(&mut self, context: &mut Context, view: PublishView) {
         let (now, PublishView { blobs, transfers, .. }) = (context.now, view);
-        let has_timed_out = |hash: &Hash, _: &mut Hash| {
-            transfers.is_unavailable(blobs, hash)
+        let has_timed_out = |payload_id: &PayloadId, _: &mut Hash| {
+            transfers.is_unavailable(blobs, payload_id)
                 || self.retraction_time.is_some()
-                    && transfers.is_idle(blobs, now, hash, RETRACTION_FETCH_TIMEOUT)
-                    && !transfers.has_holder(hash)
+                    && transfers.is_idle(blobs, now, payload_id, RETRACTION_FETCH_TIMEOUT)
+                    && !transfers.has_holder(payload_id)
         };
-        for (hash, _) in self.awaited_blobs.extract_if(.., has_timed_out) {
-            tracing::error!(pool_id = %self.pool_id, payload_hash = %hash, "publishing without a payload");
+        for (payload_id, _) in self.awaited_blobs.extract_if(.., has_timed_out) {
+            tracing::error!(pool_id = %self.pool_id, payload_hash = %payload_id, "publishing without a payload");
         }
         let is_stopped = self.get_stop_cause(view).is_some();
         self.delays_readiness &= !is_stopped;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use mergemesh_types::{Contribution, ContributionSet, Hash};
+use mergemesh_types::{Contribution, ContributionSet, Hash, PayloadId};
 
 #[derive(Default)]
 pub(super) struct ReadySet {
@@ -13,9 +13,9 @@ pub(super) struct ReadySet {
     /// The ids in `merged` that were retracted, lost or found invalid, so it must not be published.
     removed_ids: BTreeSet<Hash>,
     /// Payloads that match their hash but not the base. Every node leaves out the same ones.
-    invalid_payloads: BTreeSet<Hash>,
+    invalid_payloads: BTreeSet<PayloadId>,
     /// Payloads that left the set, with the first job that does not include them.
-    retired_payloads: BTreeMap<Hash, u64>,
+    retired_payloads: BTreeMap<PayloadId, u64>,
 }
 
 impl ReadySet {
@@ -40,7 +40,7 @@ impl ReadySet {
     /// Inserts, updates or drops the entry of `id`. The set of the last job stays valid.
     pub fn set_entry(&mut self, id: Hash, contribution: Option<Contribution>) {
         let contribution =
-            contribution.filter(|entry| !self.invalid_payloads.contains(&entry.payload_hash));
+            contribution.filter(|entry| !self.invalid_payloads.contains(&entry.get_payload_id()));
         if self.merged.find_contribution(&id) == contribution.as_ref() {
             self.changes.remove(&id);
         } else {
@@ -60,11 +60,11 @@ impl ReadySet {
     }
 
     /// Leaves the payload out for good. Returns whether it was included until now.
-    pub fn exclude_payload(&mut self, hash: Hash) -> bool {
-        if !self.invalid_payloads.insert(hash) {
+    pub fn exclude_payload(&mut self, payload_id: PayloadId) -> bool {
+        if !self.invalid_payloads.insert(payload_id) {
             return false;
         }
-        let invalid = self.merged.iter().find(|entry| entry.payload_hash == hash);
+        let invalid = self.merged.iter().find(|entry| entry.get_payload_id() == payload_id);
         if let Some(id) = invalid.map(|entry| entry.contribution_id) {
             self.remove_entry(id);
         }
@@ -76,7 +76,7 @@ impl ReadySet {
         let changes = std::mem::take(&mut self.changes);
         self.removed_ids.clear();
         for previous in changes.keys().filter_map(|id| self.merged.find_contribution(id)) {
-            self.retired_payloads.insert(previous.payload_hash, job_number);
+            self.retired_payloads.insert(previous.get_payload_id(), job_number);
         }
         self.merged.apply_changes(changes.keys().copied(), changes.values().flatten().copied());
     }
@@ -87,8 +87,9 @@ impl ReadySet {
     }
 
     /// Returns whether a merge may have to subtract the payload, which has left the set or changed.
-    pub fn may_subtract_payload(&self, hash: &Hash) -> bool {
+    pub fn may_subtract_payload(&self, payload_id: &PayloadId) -> bool {
         let mut leaving = self.changes.keys().filter_map(|id| self.merged.find_contribution(id));
-        self.retired_payloads.contains_key(hash) || leaving.any(|entry| entry.payload_hash == *hash)
+        self.retired_payloads.contains_key(payload_id)
+            || leaving.any(|entry| entry.get_payload_id() == *payload_id)
     }
 }

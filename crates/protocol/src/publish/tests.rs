@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use mergemesh_crdt::{Change, Record};
-use mergemesh_types::Hash;
+use mergemesh_types::{Hash, PayloadId};
 
 use super::{
     PublishView, Publishers,
@@ -13,7 +13,7 @@ use crate::{
     context::Context,
     records::Records,
     test_support::{
-        create_add_record, create_blobs, create_context, create_file, create_peers,
+        create_add_record, create_blobs, create_context, create_file, create_payload, create_peers,
         create_pool_record, create_records, create_retraction_record, create_slot_records,
         take_effects,
     },
@@ -35,7 +35,7 @@ struct Node {
 impl Node {
     /// Returns a node that has published `payloads`.
     fn new(payloads: &[u8]) -> Self {
-        let (pool_id, creation) = create_pool_record(create_file(0, 1).blob);
+        let (pool_id, creation) = create_pool_record(create_payload(0));
         let (mut context, records, mut blobs) =
             (create_context(), create_records(&[creation]), create_blobs());
         blobs.restore_file(create_file(0, 1));
@@ -70,12 +70,12 @@ impl Node {
             blobs: &self.blobs,
             transfers: &self.transfers,
         };
-        self.publishers.handle_blob_held(self.context.now, view, Hash([number; 32]));
+        self.publishers.handle_blob_held(self.context.now, view, PayloadId(Hash([number; 32])));
     }
 
     fn write_slots(&mut self, selections: &[(&str, u8)]) {
         let selections: Vec<_> =
-            selections.iter().map(|&(name, number)| (name, create_file(number, 1).blob)).collect();
+            selections.iter().map(|&(name, number)| (name, create_payload(number))).collect();
         for record in create_slot_records(&self.records, self.pool_id, &selections) {
             self.apply_record(&record);
         }
@@ -96,11 +96,11 @@ impl Node {
 
     fn push_payload(&mut self, number: u8) {
         self.hold_payload(number);
-        self.apply_record(&create_add_record(self.pool_id, create_file(number, 1).blob));
+        self.apply_record(&create_add_record(self.pool_id, create_payload(number)));
     }
 
     fn create_retraction(&self, number: u8) -> Record {
-        create_retraction_record(self.pool_id, create_file(number, 1).blob)
+        create_retraction_record(self.pool_id, create_payload(number))
     }
 
     fn schedule_merges(&mut self) {
@@ -137,7 +137,7 @@ impl Node {
 #[test]
 fn merges_only_held_payloads_and_coalesces_the_changes_during_a_merge() {
     let mut node = Node::new(&[]);
-    node.apply_record(&create_add_record(node.pool_id, create_file(1, 1).blob));
+    node.apply_record(&create_add_record(node.pool_id, create_payload(1)));
     assert_eq!(node.start_merge(), None);
     node.hold_payload(1);
     assert_eq!(node.start_merge(), Some(vec![1]));
@@ -177,7 +177,10 @@ fn a_retracted_payload_is_needed_until_a_snapshot_without_it_exists() {
     node.finish_merge(Ok(OUTPUT));
     for (job_number, expected) in [(1, true), (2, false)] {
         node.publishers.handle_snapshot_updated(&node.pool_id, job_number);
-        assert_eq!(node.publishers.is_needed_by_merge(node.context.now, &Hash([1; 32])), expected);
+        assert_eq!(
+            node.publishers.is_needed_by_merge(node.context.now, &PayloadId(Hash([1; 32]))),
+            expected
+        );
     }
 }
 
@@ -191,8 +194,8 @@ fn a_lost_payload_pauses_merges_until_it_is_unavailable() {
         blobs: &node.blobs,
         is_caught_up: true,
     };
-    node.transfers.fetch_blob(&node.context, view, file.blob);
-    node.publishers.handle_blob_lost(node.records.get_pools(), file.blob.hash);
+    node.transfers.fetch_blob(&node.context, view, file.blob.get_payload());
+    node.publishers.handle_blob_lost(node.records.get_pools(), file.get_payload_id());
     for (now, expected) in [(UNAVAILABLE_TIMEOUT, None), (2 * UNAVAILABLE_TIMEOUT, Some(vec![2]))] {
         node.context.now = now;
         node.transfers.report_unavailable_blobs(now, &node.blobs, node.records.get_pools());
@@ -206,7 +209,7 @@ fn an_invalid_payload_is_left_out_at_once() {
     let mut node = Node::new(&[1]);
     node.push_payload(2);
     node.start_merge();
-    node.finish_merge(Err(MergeFailure::InvalidPayload(Hash([2; 32]))));
+    node.finish_merge(Err(MergeFailure::InvalidPayload(PayloadId(Hash([2; 32])))));
     assert_eq!(node.start_merge(), Some(vec![1]));
 }
 
@@ -262,8 +265,9 @@ fn a_slot_keeps_its_contribution_until_the_next_is_held_and_cancels_no_job() {
     node.hold_payload(3);
     node.schedule_merges();
     assert!(node.finish_merge(Ok(OUTPUT)));
-    let is_in_version =
-        |node: &Node| node.publishers.is_in_version(node.records.get_pools(), &Hash([1; 32]));
+    let is_in_version = |node: &Node| {
+        node.publishers.is_in_version(node.records.get_pools(), &PayloadId(Hash([1; 32])))
+    };
     assert!(is_in_version(&node));
     assert_eq!(node.publish_version(), Some(vec![2, 3, 4]));
     assert!(!is_in_version(&node));
@@ -314,7 +318,9 @@ fn after_a_start_a_missing_head_is_awaited_until_a_later_one_is_held() {
     node.publishers.start_publisher(&mut node.context, &node.blobs, node.pool_id, pool, true);
     node.write_slots(&[("a", 4)]);
     assert_eq!(node.start_merge(), None);
-    assert!(node.publishers.is_waiting_for_payload(node.records.get_pools(), &Hash([3; 32])));
+    assert!(
+        node.publishers.is_waiting_for_payload(node.records.get_pools(), &PayloadId(Hash([3; 32])))
+    );
     node.hold_payload(4);
     assert_eq!(node.publish_version(), Some(vec![2, 4]));
 }

@@ -11,7 +11,7 @@ use std::{
 };
 
 use mergemesh_crdt::{Operation, Pools, Record};
-use mergemesh_types::{Contribution, Hash};
+use mergemesh_types::{Contribution, Hash, PayloadId};
 
 use super::{
     gossip::decode_removal,
@@ -82,9 +82,9 @@ impl Backlog {
         }
     }
 
-    pub fn list_added_payloads(&self) -> BTreeSet<Hash> {
+    pub fn list_added_payloads(&self) -> BTreeSet<PayloadId> {
         let get_payload =
-            |record: &Record| Some(record.decode_operation()?.into_add()?.payload.hash);
+            |record: &Record| Some(record.decode_operation()?.into_add()?.payload.get_payload_id());
         self.records.values().filter_map(get_payload).collect()
     }
 

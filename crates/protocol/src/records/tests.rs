@@ -15,15 +15,13 @@ use crate::{
     Effect, LinkId, Message, NotReady, Summary,
     peers::MemberFilter,
     test_support::{
-        create_add_record, create_context, create_file, create_identity, create_peers,
+        create_add_record, create_context, create_identity, create_payload, create_peers,
         create_pool_record, create_records, create_retraction_record, take_messages,
     },
 };
 
 fn create_adds(count: u8) -> Vec<Record> {
-    (0..count)
-        .map(|number| create_add_record(Hash::default(), create_file(number, 1).blob))
-        .collect()
+    (0..count).map(|number| create_add_record(Hash::default(), create_payload(number))).collect()
 }
 
 fn create_summary(records: &Records, probe_number: u64) -> Summary {
@@ -35,7 +33,7 @@ fn create_summary(records: &Records, probe_number: u64) -> Summary {
 fn forwards_a_record_once_and_applies_it_only_after_it_is_stored() {
     let (context, peers) = (&mut create_context(), create_peers(&[1, 2]));
     let (mut records, (pool_id, record)) =
-        (create_records(&[]), create_pool_record(create_file(1, 1).blob));
+        (create_records(&[]), create_pool_record(create_payload(1)));
     for source in [1, 2] {
         let new = records.forward_broadcast(
             context,
@@ -65,7 +63,7 @@ fn a_replica_syncs_a_record_again_that_it_read_at_the_start() {
 #[test]
 fn a_deferred_retraction_closes_its_revision_and_is_stored_when_the_deferral_ends() {
     let (context, mut records) = (&mut create_context(), create_records(&[]));
-    let (pool_id, payload) = (Hash::default(), create_file(1, 1).blob);
+    let (pool_id, payload) = (Hash::default(), create_payload(1));
     records.store_records(context, vec![create_retraction_record(pool_id, payload)], |_, _| true);
     records.store_deferred_records(context, |_, _| true);
     assert_effects!(context, []);
@@ -77,8 +75,7 @@ fn a_deferred_retraction_closes_its_revision_and_is_stored_when_the_deferral_end
 
 #[test]
 fn an_unstored_retraction_blocks_its_pool_only_where_the_contribution_is_present() {
-    let (payload, (pool_id, creation)) =
-        (create_file(2, 1).blob, create_pool_record(create_file(1, 1).blob));
+    let (payload, (pool_id, creation)) = (create_payload(2), create_pool_record(create_payload(1)));
     let mut records = create_records(&[creation, create_add_record(pool_id, payload)]);
     let retractions = [create_retraction_record(pool_id, payload)];
     records.add_to_backlog(&retractions, true);

@@ -1,7 +1,7 @@
 //! The blobs that every node fetches because a pool's records name them.
 
 use mergemesh_crdt::{BlobUse, Pool, Pools};
-use mergemesh_types::Hash;
+use mergemesh_types::PayloadId;
 
 use super::{TransferView, Transfers};
 use crate::context::Context;
@@ -30,22 +30,25 @@ impl Transfers {
         let created = pools.iter_created().map(|(.., pool)| pool);
         let deleted = created.filter(|pool| pool.is_deleted() && !pool.lifecycle.is_purged());
         let blobs = deleted.flat_map(|pool| pool.iter_blobs());
-        for blob in blobs.filter(|blob| pools.get_blob_use(&blob.hash) == BlobUse::Kept) {
+        for blob in blobs.filter(|blob| pools.get_blob_use(&blob.get_payload_id()) == BlobUse::Kept)
+        {
             self.fetch_blob(context, view, blob);
         }
     }
 
     pub fn count_missing_payloads(&self, pool: &Pool) -> usize {
-        self.iter_hashes().filter(|hash| pool.contributions.get_live(hash).is_some()).count()
+        self.iter_payload_ids()
+            .filter(|payload_id| pool.contributions.get_live(payload_id).is_some())
+            .count()
     }
 
     pub fn count_missing_files(&self, pool: &Pool) -> usize {
-        let base = pool.get_definition().map(|definition| definition.base.hash);
-        let is_pool_file = |hash: &Hash| {
-            base == Some(*hash)
-                || pool.iter_files().any(|(_, files)| files.bundle.hash == *hash)
-                || pool.is_pinned(hash)
+        let base = pool.get_definition().map(|definition| definition.base.get_payload_id());
+        let is_pool_file = |payload_id: &PayloadId| {
+            base == Some(*payload_id)
+                || pool.iter_files().any(|(_, files)| files.bundle.get_payload_id() == *payload_id)
+                || pool.is_pinned(payload_id)
         };
-        self.iter_hashes().filter(is_pool_file).count()
+        self.iter_payload_ids().filter(is_pool_file).count()
     }
 }

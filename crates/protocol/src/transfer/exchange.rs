@@ -1,6 +1,6 @@
 //! Tells peers which chunks this node has, learns which they have, and answers their requests.
 
-use mergemesh_types::{BlobFile, Hash, count_chunks};
+use mergemesh_types::{BlobFile, PayloadId, count_chunks};
 
 use super::{
     TransferView, Transfers,
@@ -10,11 +10,11 @@ use super::{
 use crate::{ChunkSet, Effect, LinkId, Message, context::Context, wire::Availability};
 
 impl Transfers {
-    fn get_availability(&self, view: TransferView, hash: &Hash) -> Option<Availability> {
-        if view.blobs.is_held(hash) {
+    fn get_availability(&self, view: TransferView, payload_id: &PayloadId) -> Option<Availability> {
+        if view.blobs.is_held(payload_id) {
             return Some(Availability::Complete);
         }
-        let present = &self.transfers.get(hash)?.present;
+        let present = &self.transfers.get(payload_id)?.present;
         (!present.is_empty()).then(|| Availability::Partial(present.clone()))
     }
 
@@ -23,14 +23,14 @@ impl Transfers {
         &self,
         context: &mut Context,
         view: TransferView,
-        hash: Hash,
+        payload_id: PayloadId,
         filter: impl Fn(LinkId, bool) -> bool,
     ) {
-        let Some(availability) = self.get_availability(view, &hash) else { return };
+        let Some(availability) = self.get_availability(view, &payload_id) else { return };
         for (link, _) in
             view.links.iter().filter(|(id, link)| filter(**id, link.is_remote_region()))
         {
-            let message = Message::Have(vec![(hash, availability.clone())]);
+            let message = Message::Have(vec![(payload_id, availability.clone())]);
             context.emit_effect(Effect::Send { link: *link, message });
         }
     }
@@ -41,11 +41,11 @@ impl Transfers {
         &self,
         context: &mut Context,
         view: TransferView,
-        hash: Hash,
+        payload_id: PayloadId,
         complete_links: &[LinkId],
     ) {
-        let is_seeding = self.seedings.contains_key(&hash);
-        self.broadcast_availability(context, view, hash, |link, is_remote_region| {
+        let is_seeding = self.seedings.contains_key(&payload_id);
+        self.broadcast_availability(context, view, payload_id, |link, is_remote_region| {
             !complete_links.contains(&link) && (is_remote_region || !is_seeding)
         });
     }
@@ -55,34 +55,38 @@ impl Transfers {
         &mut self,
         context: &mut Context,
         view: TransferView,
-        hash: Hash,
+        payload_id: PayloadId,
         indexes: &[u32],
     ) {
-        let Some(transfer) = self.transfers.get_mut(&hash) else { return };
+        let Some(transfer) = self.transfers.get_mut(&payload_id) else { return };
         let Some(file) = transfer.get_file() else { return };
         for &index in indexes {
-            for (link, requested_hash) in transfer.waiting_peers.remove(&index).unwrap_or_default()
-            {
-                context.emit_effect(Effect::SendChunk { link, file, index, requested_hash });
+            for (link, requested_id) in transfer.waiting_peers.remove(&index).unwrap_or_default() {
+                context.emit_effect(Effect::SendChunk { link, file, index, requested_id });
             }
         }
-        if self.seedings.contains_key(&hash) {
-            self.unannounced.insert(hash);
-            return self.advance_seeding(context, view, hash, indexes);
+        if self.seedings.contains_key(&payload_id) {
+            self.unannounced.insert(payload_id);
+            return self.advance_seeding(context, view, payload_id, indexes);
         }
         // The announcement of the whole blob follows at once.
         if transfer.is_being_checked() {
             return;
         }
-        self.unannounced.insert(hash);
+        self.unannounced.insert(payload_id);
         transfer.unannounced.extend(indexes);
         if transfer.requested.is_empty() || transfer.unannounced.len() >= ANNOUNCEMENT_BATCH_SIZE {
-            self.announce_to_own_region(context, view, hash);
+            self.announce_to_own_region(context, view, payload_id);
         }
     }
 
-    fn announce_to_own_region(&mut self, context: &mut Context, view: TransferView, hash: Hash) {
-        let Some(transfer) = self.transfers.get_mut(&hash) else { return };
+    fn announce_to_own_region(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        payload_id: PayloadId,
+    ) {
+        let Some(transfer) = self.transfers.get_mut(&payload_id) else { return };
         let indexes = std::mem::take(&mut transfer.unannounced);
         for (link, _) in view.links.iter().filter(|(_, link)| !link.is_remote_region()) {
             let holder = transfer.holders.get(link).filter(|_| transfer.seed_link != Some(*link));
@@ -90,40 +94,43 @@ impl Transfers {
                 |index: &u32| holder.is_none_or(|availability| !availability.contains(*index));
             let indexes: Vec<_> = indexes.iter().copied().filter(is_new).collect();
             if !indexes.is_empty() {
-                let message = Message::HaveChunks { blob_hash: hash, indexes, is_seed: false };
+                let message = Message::HaveChunks { payload_id, indexes, is_seed: false };
                 context.emit_effect(Effect::Send { link: *link, message });
             }
         }
     }
 
     pub(super) fn flush_announcements(&mut self, context: &mut Context, view: TransferView) {
-        for hash in self.unannounced.clone() {
-            self.announce_to_own_region(context, view, hash);
+        for payload_id in self.unannounced.clone() {
+            self.announce_to_own_region(context, view, payload_id);
         }
         if context.now >= self.next_remote_announcement {
             self.next_remote_announcement = context.now + REMOTE_ANNOUNCEMENT_INTERVAL;
-            for hash in std::mem::take(&mut self.unannounced) {
-                if !view.blobs.is_held(&hash) {
-                    self.broadcast_availability(context, view, hash, |_, is_remote_region| {
-                        is_remote_region
-                    });
+            for payload_id in std::mem::take(&mut self.unannounced) {
+                if !view.blobs.is_held(&payload_id) {
+                    self.broadcast_availability(
+                        context,
+                        view,
+                        payload_id,
+                        |_, is_remote_region| is_remote_region,
+                    );
                 }
             }
         }
     }
 
-    /// Returns the `Have` that answers a `Want` of `hashes` on `link`, if this node has any of them.
+    /// Returns the `Have` that answers a `Want` of `payload_ids` on `link`, if this node has any of them.
     pub fn create_have_message(
         &self,
         view: TransferView,
         link: LinkId,
-        hashes: impl Iterator<Item = Hash>,
+        payload_ids: impl Iterator<Item = PayloadId>,
     ) -> Option<Message> {
         let is_remote_region = view.links.is_remote_region(link);
-        let hashes = hashes.map(|hash| self.offers.resolve_key(hash));
-        let entries: Vec<_> = hashes
-            .filter(|hash| is_remote_region || !self.seedings.contains_key(hash))
-            .filter_map(|hash| Some((hash, self.get_availability(view, &hash)?)))
+        let payload_ids = payload_ids.map(|payload_id| self.offers.resolve_id(payload_id));
+        let entries: Vec<_> = payload_ids
+            .filter(|payload_id| is_remote_region || !self.seedings.contains_key(payload_id))
+            .filter_map(|payload_id| Some((payload_id, self.get_availability(view, &payload_id)?)))
             .collect();
         (!entries.is_empty()).then_some(Message::Have(entries))
     }
@@ -133,9 +140,9 @@ impl Transfers {
         context: &mut Context,
         view: TransferView,
         link: LinkId,
-        hashes: &[Hash],
+        payload_ids: &[PayloadId],
     ) {
-        if let Some(message) = self.create_have_message(view, link, hashes.iter().copied()) {
+        if let Some(message) = self.create_have_message(view, link, payload_ids.iter().copied()) {
             view.links.send_message(context, link, message);
         }
     }
@@ -145,12 +152,13 @@ impl Transfers {
         context: &mut Context,
         view: TransferView,
         link: LinkId,
-        entries: Vec<(Hash, Availability)>,
+        entries: Vec<(PayloadId, Availability)>,
     ) {
-        for (key, availability) in entries {
-            let hash = self.offers.resolve_key(key);
-            self.confirm_from_local_link(context, view, link, hash, &availability);
-            if let Some(transfer) = self.transfers.get_mut(&hash).filter(|_| link != LinkId::LOCAL)
+        for (announced_id, availability) in entries {
+            let payload_id = self.offers.resolve_id(announced_id);
+            self.confirm_from_local_link(context, view, link, payload_id, &availability);
+            if let Some(transfer) =
+                self.transfers.get_mut(&payload_id).filter(|_| link != LinkId::LOCAL)
             {
                 transfer.holders.insert(link, availability);
                 self.scheduler.enqueue_transfer(transfer);
@@ -163,11 +171,11 @@ impl Transfers {
         context: &mut Context,
         view: TransferView,
         link: LinkId,
-        hash: Hash,
+        payload_id: PayloadId,
         availability: &Availability,
     ) {
         if !view.links.is_remote_region(link) {
-            self.confirm_seeded_chunks(context, view, hash, availability);
+            self.confirm_seeded_chunks(context, view, payload_id, availability);
         }
     }
 
@@ -176,21 +184,21 @@ impl Transfers {
         context: &mut Context,
         view: TransferView,
         link: LinkId,
-        key: Hash,
+        announced_id: PayloadId,
         indexes: &[u32],
         is_seed: bool,
     ) {
-        let hash = self.offers.resolve_key(key);
-        if self.seedings.contains_key(&hash) {
+        let payload_id = self.offers.resolve_id(announced_id);
+        if self.seedings.contains_key(&payload_id) {
             self.confirm_from_local_link(
                 context,
                 view,
                 link,
-                hash,
+                payload_id,
                 &Availability::Partial(indexes.iter().collect()),
             );
         }
-        let Some(transfer) = self.transfers.get_mut(&hash) else { return };
+        let Some(transfer) = self.transfers.get_mut(&payload_id) else { return };
         let holder = transfer.holders.entry(link).or_insert(Availability::Partial(ChunkSet::new()));
         if let Availability::Partial(chunks) = holder {
             let chunk_count = count_chunks(transfer.blob.size);
@@ -216,13 +224,13 @@ impl Transfers {
         context: &mut Context,
         view: TransferView,
         link: LinkId,
-        requested_hash: Hash,
+        requested_id: PayloadId,
         indexes: &[u32],
         may_wait: bool,
     ) {
-        let hash = self.offers.resolve_key(requested_hash);
-        let held_file = view.blobs.get_file(&hash);
-        let mut transfer = self.transfers.get_mut(&hash);
+        let payload_id = self.offers.resolve_id(requested_id);
+        let held_file = view.blobs.get_file(&payload_id);
+        let mut transfer = self.transfers.get_mut(&payload_id);
         let mut is_any_missing = false;
         for &index in indexes {
             let partial_file = transfer
@@ -231,29 +239,34 @@ impl Transfers {
                 .and_then(|transfer| transfer.get_file());
             let is_in_range = |file: &BlobFile| index < count_chunks(file.blob.size);
             if let Some(file) = held_file.filter(is_in_range).or(partial_file) {
-                context.emit_effect(Effect::SendChunk { link, file, index, requested_hash });
+                context.emit_effect(Effect::SendChunk { link, file, index, requested_id });
             } else if let Some(transfer) = transfer
                 .as_mut()
                 .filter(|transfer| may_wait && index < count_chunks(transfer.blob.size))
             {
                 let peers = transfer.waiting_peers.entry(index).or_default();
                 peers.retain(|(other, _)| *other != link);
-                peers.push((link, requested_hash));
+                peers.push((link, requested_id));
             } else {
                 is_any_missing = true;
             }
         }
         if is_any_missing {
             let availability = self
-                .get_availability(view, &hash)
+                .get_availability(view, &payload_id)
                 .unwrap_or(Availability::Partial(ChunkSet::new()));
-            view.links.send_message(context, link, Message::Have(vec![(hash, availability)]));
+            view.links.send_message(context, link, Message::Have(vec![(payload_id, availability)]));
         }
     }
 
-    pub fn handle_cancel_stripe(&mut self, link: LinkId, key: Hash, stripe_index: u8) {
-        let hash = self.offers.resolve_key(key);
-        if let Some(transfer) = self.transfers.get_mut(&hash) {
+    pub fn handle_cancel_stripe(
+        &mut self,
+        link: LinkId,
+        announced_id: PayloadId,
+        stripe_index: u8,
+    ) {
+        let payload_id = self.offers.resolve_id(announced_id);
+        if let Some(transfer) = self.transfers.get_mut(&payload_id) {
             transfer.waiting_peers.retain(|index, peers| {
                 if get_stripe_index(*index) == usize::from(stripe_index) {
                     peers.retain(|(peer, _)| *peer != link);
@@ -265,16 +278,16 @@ impl Transfers {
 
     /// Asks a new peer about every blob that is being fetched.
     pub fn send_wants(&self, context: &mut Context, view: TransferView, link: LinkId) {
-        let hashes: Vec<_> = self.transfers.keys().copied().collect();
-        for batch in hashes.chunks(MAX_HASHES_PER_MESSAGE) {
+        let payload_ids: Vec<_> = self.transfers.keys().copied().collect();
+        for batch in payload_ids.chunks(MAX_HASHES_PER_MESSAGE) {
             view.links.send_message(context, link, Message::Want(batch.to_vec()));
         }
     }
 
     pub(super) fn broadcast_new_wants(&mut self, context: &mut Context, view: TransferView) {
-        let mut hashes = std::mem::take(&mut self.scheduler.new_wants);
-        hashes.retain(|hash| self.transfers.contains_key(hash));
-        for batch in hashes.chunks(MAX_HASHES_PER_MESSAGE) {
+        let mut payload_ids = std::mem::take(&mut self.scheduler.new_wants);
+        payload_ids.retain(|payload_id| self.transfers.contains_key(payload_id));
+        for batch in payload_ids.chunks(MAX_HASHES_PER_MESSAGE) {
             view.links.broadcast_message(context, LinkId::LOCAL, &Message::Want(batch.to_vec()));
         }
     }

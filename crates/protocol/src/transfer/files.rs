@@ -1,6 +1,6 @@
 //! The results of disk operations on the files of transfers.
 
-use mergemesh_types::{BlobFile, BlobRef, Hash, count_chunks};
+use mergemesh_types::{BlobFile, PayloadId, StoredBlob, count_chunks};
 
 use super::{TransferView, Transfers, state::Phase};
 use crate::{ChunkSet, Effect, LinkId, Message, context::Context, wire::Availability};
@@ -11,7 +11,7 @@ pub(crate) enum TransferOutput {
     /// The file matches its hash, and should be held.
     Complete(BlobFile),
     /// The disk has refused this blob, so no write should wait for it here.
-    Suspended(Hash),
+    Suspended(PayloadId),
 }
 
 impl Transfers {
@@ -25,8 +25,8 @@ impl Transfers {
     }
 
     /// Returns the file to write a received chunk to, or `None` if the chunk is not needed.
-    pub fn get_chunk_target(&self, blob_hash: &Hash, index: u32) -> Option<BlobFile> {
-        let transfer = self.transfers.get(&self.offers.resolve_key(*blob_hash))?;
+    pub fn get_chunk_target(&self, payload_id: &PayloadId, index: u32) -> Option<BlobFile> {
+        let transfer = self.transfers.get(&self.offers.resolve_id(*payload_id))?;
         let is_needed = transfer.phase == Phase::Receiving
             && index < count_chunks(transfer.blob.size)
             && !transfer.present.contains(index);
@@ -42,7 +42,7 @@ impl Transfers {
         index: u32,
     ) {
         let (now, file) = (context.now, self.resolve_file(file));
-        self.finish_chunk_request(context, view, link, file.blob.hash, index);
+        self.finish_chunk_request(context, view, link, file.get_payload_id(), index);
         let Some(transfer) = self.get_transfer(file) else { return };
 
         if transfer.phase == Phase::Receiving && transfer.present.insert(index) {
@@ -52,7 +52,7 @@ impl Transfers {
             }
             let check = transfer.start_check();
             self.scheduler.is_dirty = true;
-            self.announce_chunks(context, view, file.blob.hash, &[index]);
+            self.announce_chunks(context, view, file.get_payload_id(), &[index]);
             context.emit_effects(check);
         }
     }
@@ -66,8 +66,12 @@ impl Transfers {
         index: u32,
     ) {
         let file = self.resolve_file(file);
-        self.finish_chunk_request(context, view, link, file.blob.hash, index);
-        view.links.send_message(context, link, Message::CorruptChunk { blob_hash: file.blob.hash });
+        self.finish_chunk_request(context, view, link, file.get_payload_id(), index);
+        view.links.send_message(
+            context,
+            link,
+            Message::CorruptChunk { payload_id: file.get_payload_id() },
+        );
         let Some(transfer) = self.get_transfer(file) else { return };
         transfer.has_failed = true;
         // The holder's other chunks may be the only valid copies.
@@ -87,18 +91,18 @@ impl Transfers {
     ) -> Option<TransferOutput> {
         let file = self.resolve_file(file);
         if self.get_transfer(file)?.phase == Phase::Creating {
-            self.restart_transfer(context, file.blob.hash, None);
+            self.restart_transfer(context, file.get_payload_id(), None);
         } else {
             // The file may have been removed.
-            self.scan_transfer(context, &file.blob.hash);
+            self.scan_transfer(context, &file.get_payload_id());
         }
-        self.delay_transfer(context, file.blob.hash);
-        Some(TransferOutput::Suspended(file.blob.hash))
+        self.delay_transfer(context, file.get_payload_id());
+        Some(TransferOutput::Suspended(file.get_payload_id()))
     }
 
     pub fn handle_file_unreadable(&mut self, context: &mut Context, file: BlobFile) {
         if self.get_transfer(file).is_some() {
-            self.scan_transfer(context, &file.blob.hash);
+            self.scan_transfer(context, &file.get_payload_id());
         }
     }
 
@@ -112,12 +116,12 @@ impl Transfers {
         self.get_transfer(file)?;
         if is_repair {
             // The driver has dropped the cached pages, so a scan finds what the disk holds.
-            self.scan_transfer(context, &file.blob.hash);
+            self.scan_transfer(context, &file.get_payload_id());
         } else {
-            self.restart_transfer(context, file.blob.hash, None);
+            self.restart_transfer(context, file.get_payload_id(), None);
         }
-        self.delay_transfer(context, file.blob.hash);
-        Some(TransferOutput::Suspended(file.blob.hash))
+        self.delay_transfer(context, file.get_payload_id());
+        Some(TransferOutput::Suspended(file.get_payload_id()))
     }
 
     pub fn handle_file_checked(
@@ -134,8 +138,8 @@ impl Transfers {
     }
 
     /// Reads the chunks that have arrived back from the disk.
-    pub fn scan_transfer(&mut self, context: &mut Context, hash: &Hash) {
-        if let Some(transfer) = self.transfers.get_mut(hash)
+    pub fn scan_transfer(&mut self, context: &mut Context, payload_id: &PayloadId) {
+        if let Some(transfer) = self.transfers.get_mut(payload_id)
             && let (Phase::Receiving, Some(file)) = (transfer.phase, transfer.get_file())
         {
             transfer.phase = Phase::Verifying;
@@ -154,14 +158,14 @@ impl Transfers {
         if has_every_chunk(&file.blob, valid_chunks.as_ref()) {
             return Some(TransferOutput::Complete(file));
         } else if valid_chunks.as_ref().map_or(0, ChunkSet::len) < transfer.present.len() {
-            tracing::warn!(blob = %file.blob.hash, "payload file is corrupt; fetching the damaged chunks");
+            tracing::warn!(blob = %file.get_payload_id(), "payload file is corrupt; fetching the damaged chunks");
             context.counters.corrupt_files += 1;
         }
-        self.restart_transfer(context, file.blob.hash, valid_chunks);
+        self.restart_transfer(context, file.get_payload_id(), valid_chunks);
         None
     }
 }
 
-pub fn has_every_chunk(blob: &BlobRef, chunks: Option<&ChunkSet>) -> bool {
+pub fn has_every_chunk(blob: &StoredBlob, chunks: Option<&ChunkSet>) -> bool {
     chunks.map_or(0, ChunkSet::len) == u64::from(count_chunks(blob.size))
 }

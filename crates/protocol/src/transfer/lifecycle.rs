@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use mergemesh_crdt::Pools;
-use mergemesh_types::{BlobFile, BlobRef, Hash, MAX_BLOB_SIZE};
+use mergemesh_types::{BlobFile, BlobRef, MAX_BLOB_SIZE, PayloadId, StoredBlob};
 
 use super::{
     TransferView, Transfers,
@@ -23,18 +23,20 @@ use crate::{
 };
 
 impl Transfers {
-    fn is_fetch_needed(&self, view: TransferView, blob: &BlobRef) -> bool {
+    fn is_fetch_needed(&self, view: TransferView, blob: &StoredBlob) -> bool {
         blob.size <= MAX_BLOB_SIZE
-            && !view.blobs.is_held(&blob.hash)
-            && !self.transfers.contains_key(&blob.hash)
+            && !view.blobs.is_held(&blob.get_payload_id())
+            && !self.transfers.contains_key(&blob.get_payload_id())
     }
 
     /// Starts fetching the blob, unless it is held or being fetched.
-    pub fn fetch_blob(&mut self, context: &Context, view: TransferView, blob: BlobRef) {
+    pub fn fetch_blob(&mut self, context: &Context, view: TransferView, payload: BlobRef) {
+        let blob = StoredBlob::for_payload(payload);
         if self.is_fetch_needed(view, &blob) {
-            let route = Route::select_importers(view.peers, blob.hash.get_prefix(), blob.size);
-            self.transfers.insert(blob.hash, Transfer::new(blob, route, context.now));
-            self.scheduler.new_wants.push(blob.hash);
+            let route =
+                Route::select_importers(view.peers, blob.get_payload_id().get_prefix(), blob.size);
+            self.transfers.insert(blob.get_payload_id(), Transfer::new(blob, route, context.now));
+            self.scheduler.new_wants.push(blob.get_payload_id());
         }
     }
 
@@ -42,8 +44,9 @@ impl Transfers {
     pub fn fetch_leased_blob(&mut self, context: &Context, view: TransferView, blob: BlobRef) {
         self.fetch_blob(context, view, blob);
         // Without an offer, no other node of the region is importing a blob that has no record yet.
-        let max_distance = if self.is_offered(&blob.hash) { MAX_REPLICA_DISTANCE } else { 0 };
-        let Some(transfer) = self.transfers.get_mut(&blob.hash) else { return };
+        let max_distance =
+            if self.is_offered(&blob.get_payload_id()) { MAX_REPLICA_DISTANCE } else { 0 };
+        let Some(transfer) = self.transfers.get_mut(&blob.get_payload_id()) else { return };
         transfer.route.limit_distances(max_distance);
         if max_distance == 0 && !std::mem::replace(&mut transfer.is_urgent, true) {
             self.scheduler.set_deadline(transfer, transfer.deadline.saturating_sub(LEASE_PRIORITY));
@@ -60,7 +63,7 @@ impl Transfers {
         &mut self,
         context: &Context,
         view: TransferView,
-        blob: BlobRef,
+        blob: StoredBlob,
         offer: &Offer,
     ) {
         if self.is_fetch_needed(view, &blob) {
@@ -68,44 +71,45 @@ impl Transfers {
             let mut transfer = Transfer::new(blob, route, context.now);
             transfer.is_sealed = offer.state != OfferState::Uploading;
             self.scheduler.enqueue_transfer(&transfer);
-            self.transfers.insert(blob.hash, transfer);
+            self.transfers.insert(blob.get_payload_id(), transfer);
         }
     }
 
-    /// Continues the transfer of an upload under its hash, unless that blob is already further along.
+    /// Continues the transfer of an upload under its payload id, unless that blob is already further along.
     pub(super) fn rename_transfer(
         &mut self,
         context: &mut Context,
         view: TransferView,
-        key: Hash,
-        hash: Hash,
+        provisional_id: PayloadId,
+        payload_id: PayloadId,
     ) {
-        if let Some(seeding) = self.seedings.remove(&key) {
-            self.seedings.insert(hash, seeding);
+        if let Some(seeding) = self.seedings.remove(&provisional_id) {
+            self.seedings.insert(payload_id, seeding);
         }
-        if self.unannounced.remove(&key) {
-            self.unannounced.insert(hash);
+        if self.unannounced.remove(&provisional_id) {
+            self.unannounced.insert(payload_id);
         }
-        let Some(transfer) = self.transfers.get(&key) else { return };
+        let Some(transfer) = self.transfers.get(&provisional_id) else { return };
         let (phase, present_count) = (transfer.phase, transfer.present.len());
-        let other = self.transfers.get(&hash);
-        let is_redundant = view.blobs.is_held(&hash)
+        let other = self.transfers.get(&payload_id);
+        let is_redundant = view.blobs.is_held(&payload_id)
             || other.is_some_and(|other| {
                 other.get_file().is_some_and(|file| view.blobs.is_being_repaired(file))
                     || other.present.len() >= present_count
             });
         if is_redundant {
-            let file = self.remove_transfer(&key).and_then(|transfer| transfer.get_file());
+            let file =
+                self.remove_transfer(&provisional_id).and_then(|transfer| transfer.get_file());
             return context
                 .emit_effects(file.filter(|_| phase != Phase::Uploading).map(Effect::DeleteFile));
         }
-        let replaced_file = self.remove_transfer(&hash).and_then(|other| other.get_file());
+        let replaced_file = self.remove_transfer(&payload_id).and_then(|other| other.get_file());
         context.emit_effects(replaced_file.map(Effect::DeleteFile));
-        let Some(mut transfer) = self.transfers.remove(&key) else { return };
-        self.scheduler.rename_transfer(&mut transfer, hash);
+        let Some(mut transfer) = self.transfers.remove(&provisional_id) else { return };
+        self.scheduler.rename_transfer(&mut transfer, payload_id);
         transfer.is_sealed = true;
         context.emit_effects(transfer.start_check());
-        self.transfers.insert(hash, transfer);
+        self.transfers.insert(payload_id, transfer);
     }
 
     /// Creates a transfer for an existing file.
@@ -117,7 +121,7 @@ impl Transfers {
     ) -> &mut Transfer {
         let mut transfer = Transfer::new(file.blob, Route::new(file.blob.size), now);
         (transfer.file_id, transfer.phase) = (Some(file.file_id), phase);
-        self.transfers.entry(file.blob.hash).insert_entry(transfer).into_mut()
+        self.transfers.entry(file.get_payload_id()).insert_entry(transfer).into_mut()
     }
 
     /// Continues a transfer that a restart has interrupted.
@@ -134,10 +138,10 @@ impl Transfers {
 
     /// Ends the transfer of a blob that is now held in `file`, and passes the blob on.
     pub fn finish_transfer(&mut self, context: &mut Context, view: TransferView, file: BlobFile) {
-        let Some(transfer) = self.remove_transfer(&file.blob.hash) else { return };
+        let Some(transfer) = self.remove_transfer(&file.get_payload_id()) else { return };
         for (index, peers) in transfer.waiting_peers {
-            for (link, requested_hash) in peers {
-                context.emit_effect(Effect::SendChunk { link, file, index, requested_hash });
+            for (link, requested_id) in peers {
+                context.emit_effect(Effect::SendChunk { link, file, index, requested_id });
             }
         }
         let complete = transfer
@@ -145,23 +149,23 @@ impl Transfers {
             .iter()
             .filter(|(_, availability)| **availability == Availability::Complete);
         let complete_links: Vec<_> = complete.map(|(link, _)| *link).collect();
-        self.announce_blob(context, view, file.blob.hash, &complete_links);
+        self.announce_blob(context, view, file.get_payload_id(), &complete_links);
     }
 
     /// Stops fetching and seeding the blob. Returns its partial file, which the caller deletes.
-    pub fn cancel_transfer(&mut self, hash: &Hash) -> Option<BlobFile> {
-        self.seedings.remove(hash);
-        self.remove_transfer(hash)?.get_file()
+    pub fn cancel_transfer(&mut self, payload_id: &PayloadId) -> Option<BlobFile> {
+        self.seedings.remove(payload_id);
+        self.remove_transfer(payload_id)?.get_file()
     }
 
     /// Continues with only `valid_chunks` present, or with a new file if that is `None`.
     pub(super) fn restart_transfer(
         &mut self,
         context: &mut Context,
-        hash: Hash,
+        payload_id: PayloadId,
         valid_chunks: Option<ChunkSet>,
     ) {
-        let Some(transfer) = self.transfers.get_mut(&hash) else { return };
+        let Some(transfer) = self.transfers.get_mut(&payload_id) else { return };
         transfer.phase = Phase::Receiving;
         if valid_chunks.is_none() {
             context.emit_effects(transfer.get_file().map(Effect::DeleteFile));
@@ -171,18 +175,18 @@ impl Transfers {
         }
         transfer.present = valid_chunks.unwrap_or_default();
         self.scheduler.enqueue_transfer(transfer);
-        self.scheduler.new_wants.push(hash);
+        self.scheduler.new_wants.push(payload_id);
     }
 
-    pub(super) fn delay_transfer(&mut self, context: &Context, hash: Hash) {
-        if let Some(transfer) = self.transfers.get_mut(&hash) {
+    pub(super) fn delay_transfer(&mut self, context: &Context, payload_id: PayloadId) {
+        if let Some(transfer) = self.transfers.get_mut(&payload_id) {
             transfer.suspended_until = context.now + SUSPENSION;
             transfer.has_failed = true;
         }
     }
 
-    pub(super) fn remove_transfer(&mut self, hash: &Hash) -> Option<Transfer> {
-        let transfer = self.transfers.remove(hash)?;
+    pub(super) fn remove_transfer(&mut self, payload_id: &PayloadId) -> Option<Transfer> {
+        let transfer = self.transfers.remove(payload_id)?;
         self.scheduler.remove_transfer(&transfer);
         Some(transfer)
     }
@@ -203,31 +207,31 @@ impl Transfers {
             {
                 transfer.retry_delay = (transfer.retry_delay * 2).min(MAX_RETRY_DELAY);
                 transfer.next_retry = now + transfer.retry_delay;
-                scheduler.new_wants.push(transfer.blob.hash);
+                scheduler.new_wants.push(transfer.blob.get_payload_id());
                 needs_new_peer |=
                     now > transfer.last_progress + STALL_TIMEOUT && transfer.holders.is_empty();
                 // The read error that ended its verification may have been transient.
                 if transfer.was_held {
-                    rescans.push(transfer.blob.hash);
+                    rescans.push(transfer.blob.get_payload_id());
                 }
             }
         }
-        rescans.into_iter().for_each(|hash| self.scan_transfer(context, &hash));
+        rescans.into_iter().for_each(|payload_id| self.scan_transfer(context, &payload_id));
         needs_new_peer.then_some(MemberFilter::Live)
     }
 
     /// Must be called only after the catch-up.
     pub fn report_unavailable_blobs(&mut self, now: Duration, blobs: &Blobs, pools: &Pools) {
-        let transfers = self.transfers.iter().filter(|(hash, transfer)| {
+        let transfers = self.transfers.iter().filter(|(payload_id, transfer)| {
             !transfer.is_unavailable
-                && self.is_idle(blobs, now, hash, UNAVAILABLE_TIMEOUT)
-                && pools.is_referenced(hash)
+                && self.is_idle(blobs, now, payload_id, UNAVAILABLE_TIMEOUT)
+                && pools.is_referenced(payload_id)
         });
-        for hash in transfers.map(|(hash, _)| *hash).collect::<Vec<_>>() {
-            if !self.lacks_space_for_blob(&hash) {
-                tracing::error!(payload_hash = %hash, "no reachable node supplies a payload");
+        for payload_id in transfers.map(|(payload_id, _)| *payload_id).collect::<Vec<_>>() {
+            if !self.lacks_space_for_blob(&payload_id) {
+                tracing::error!(payload_hash = %payload_id, "no reachable node supplies a payload");
             }
-            self.transfers.entry(hash).and_modify(|transfer| transfer.is_unavailable = true);
+            self.transfers.entry(payload_id).and_modify(|transfer| transfer.is_unavailable = true);
         }
     }
 }

@@ -29,7 +29,7 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_types::{BlobFile, BlobRef, Hash, count_chunks};
+use mergemesh_types::{BlobFile, BlobRef, PayloadId, StoredBlob, count_chunks};
 
 pub(crate) use self::files::{TransferOutput, has_every_chunk};
 pub use self::tuning::{MAX_SPACE_WAIT, UNAVAILABLE_TIMEOUT};
@@ -47,12 +47,12 @@ use crate::{
 
 #[derive(Default)]
 pub(crate) struct Transfers {
-    transfers: BTreeMap<Hash, Transfer>,
+    transfers: BTreeMap<PayloadId, Transfer>,
     scheduler: Scheduler,
     offers: Offers,
-    seedings: BTreeMap<Hash, Seeding>,
+    seedings: BTreeMap<PayloadId, Seeding>,
     /// Transfers with chunks that peers in other regions have not been told of.
-    unannounced: BTreeSet<Hash>,
+    unannounced: BTreeSet<PayloadId>,
     next_remote_announcement: Duration,
 }
 
@@ -71,42 +71,47 @@ impl Transfers {
         self.scheduler.is_busy() || !self.seedings.is_empty() || !self.unannounced.is_empty()
     }
 
-    pub fn iter_hashes(&self) -> impl ExactSizeIterator<Item = Hash> {
+    pub fn iter_payload_ids(&self) -> impl ExactSizeIterator<Item = PayloadId> {
         self.transfers.keys().copied()
     }
 
-    pub fn get_blob(&self, hash: &Hash) -> Option<BlobRef> {
-        self.transfers.get(hash).map(|transfer| transfer.blob)
+    pub fn get_blob(&self, payload_id: &PayloadId) -> Option<StoredBlob> {
+        self.transfers.get(payload_id).map(|transfer| transfer.blob)
     }
 
-    pub fn get_partial_file(&self, hash: &Hash) -> Option<BlobFile> {
-        self.transfers.get(hash)?.get_file()
+    pub fn get_partial_file(&self, payload_id: &PayloadId) -> Option<BlobFile> {
+        self.transfers.get(payload_id)?.get_file()
     }
 
     /// Returns whether any file of the blob exists, complete or not.
-    pub fn has_any_file(&self, blobs: &Blobs, hash: &Hash) -> bool {
-        blobs.is_held(hash) || self.get_partial_file(hash).is_some()
+    pub fn has_any_file(&self, blobs: &Blobs, payload_id: &PayloadId) -> bool {
+        blobs.is_held(payload_id) || self.get_partial_file(payload_id).is_some()
     }
 
     /// Returns the current description of a file that was named before its offer was sealed.
-    pub fn resolve_file(&self, mut file: BlobFile) -> BlobFile {
-        file.blob.hash = self.offers.resolve_key(file.blob.hash);
-        file
+    pub fn resolve_file(&self, file: BlobFile) -> BlobFile {
+        let payload_id = self.offers.resolve_id(file.get_payload_id());
+        if payload_id == file.get_payload_id() {
+            return file;
+        }
+        BlobFile { blob: file.blob.seal_upload(payload_id), ..file }
     }
 
     /// Returns how many chunks of `blob` this node has, given that it holds or fetches it.
     pub fn count_present_chunks(&self, blob: &BlobRef) -> u64 {
-        let transfer = self.transfers.get(&blob.hash);
-        transfer.map_or(count_chunks(blob.size).into(), |transfer| transfer.present.len())
+        let transfer = self.transfers.get(&blob.get_payload_id());
+        transfer.map_or(count_chunks(StoredBlob::for_payload(*blob).size).into(), |transfer| {
+            transfer.present.len()
+        })
     }
 
-    pub fn get_last_progress(&self, hash: &Hash) -> Option<Duration> {
-        self.transfers.get(hash).map(|transfer| transfer.last_progress)
+    pub fn get_last_progress(&self, payload_id: &PayloadId) -> Option<Duration> {
+        self.transfers.get(payload_id).map(|transfer| transfer.last_progress)
     }
 
     /// Returns whether a peer has announced a chunk of the blob that this node lacks.
-    pub fn has_holder(&self, hash: &Hash) -> bool {
-        self.transfers.get(hash).is_some_and(|transfer| {
+    pub fn has_holder(&self, payload_id: &PayloadId) -> bool {
+        self.transfers.get(payload_id).is_some_and(|transfer| {
             let missing = transfer.get_all_chunks() - &transfer.present;
             transfer.holders.values().any(|holder| !holder.select_chunks(&missing).is_empty())
         })
@@ -114,8 +119,16 @@ impl Transfers {
 
     /// Returns whether no peer has supplied a chunk of the blob for `timeout`, and none is about to.
     /// The time before the catch-up does not count: a resumed transfer may have had no peer to ask.
-    pub fn is_idle(&self, blobs: &Blobs, now: Duration, hash: &Hash, timeout: Duration) -> bool {
-        let Some(transfer) = self.transfers.get(hash) else { return !blobs.is_held(hash) };
+    pub fn is_idle(
+        &self,
+        blobs: &Blobs,
+        now: Duration,
+        payload_id: &PayloadId,
+        timeout: Duration,
+    ) -> bool {
+        let Some(transfer) = self.transfers.get(payload_id) else {
+            return !blobs.is_held(payload_id);
+        };
         let has_usable_holder = self.scheduler.is_queued(transfer) && !transfer.has_failed;
         now > transfer.last_progress.max(blobs.get_recovery_start()) + timeout
             && !has_usable_holder
@@ -123,29 +136,34 @@ impl Transfers {
     }
 
     /// Returns whether the blob is needed, and no node has supplied it for [`UNAVAILABLE_TIMEOUT`].
-    pub fn is_unavailable(&self, blobs: &Blobs, hash: &Hash) -> bool {
-        match self.transfers.get(hash) {
+    pub fn is_unavailable(&self, blobs: &Blobs, payload_id: &PayloadId) -> bool {
+        match self.transfers.get(payload_id) {
             Some(transfer) => transfer.is_unavailable,
             // A record may name a blob above the size limit, which is never fetched.
-            None => !blobs.is_held(hash),
+            None => !blobs.is_held(payload_id),
         }
     }
 
-    pub fn iter_unavailable(&self) -> impl Iterator<Item = Hash> {
-        self.transfers.iter().filter(|(_, transfer)| transfer.is_unavailable).map(|(hash, _)| *hash)
+    pub fn iter_unavailable(&self) -> impl Iterator<Item = PayloadId> {
+        self.transfers
+            .iter()
+            .filter(|(_, transfer)| transfer.is_unavailable)
+            .map(|(payload_id, _)| *payload_id)
     }
 }
 
 impl Transfers {
     fn get_transfer(&mut self, file: BlobFile) -> Option<&mut Transfer> {
-        self.transfers.get_mut(&file.blob.hash).filter(|transfer| transfer.get_file() == Some(file))
+        self.transfers
+            .get_mut(&file.get_payload_id())
+            .filter(|transfer| transfer.get_file() == Some(file))
     }
 
     pub fn handle_tick(&mut self, context: &mut Context, view: TransferView) {
         self.hedge_chunk_requests(context, view);
         self.flush_announcements(context, view);
-        for hash in self.seedings.keys().copied().collect::<Vec<_>>() {
-            self.advance_seeding(context, view, hash, &[]);
+        for payload_id in self.seedings.keys().copied().collect::<Vec<_>>() {
+            self.advance_seeding(context, view, payload_id, &[]);
         }
     }
 }

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_types::{BlobFile, BlobRef, Hash};
+use mergemesh_types::{BlobFile, BlobRef, Hash, PayloadId, StoredBlob, UploadKey};
 use rand::RngExt;
 
 use super::{
@@ -29,44 +29,50 @@ use crate::{
 
 #[derive(Default)]
 pub(super) struct Offers {
-    entries: BTreeMap<Hash, Entry>,
+    entries: BTreeMap<UploadKey, Entry>,
     /// The blobs that offers protect, with the key of the latest offer of each.
-    protected: BTreeMap<Hash, Hash>,
+    protected: BTreeMap<PayloadId, UploadKey>,
     /// The offers of this node whose upload or write is in progress, which it renews.
-    own_keys: Vec<Hash>,
+    own_keys: Vec<UploadKey>,
     unsealed_count: usize,
     recent_fingerprints: VecDeque<u64>,
 }
 
 struct Entry {
     offer: Offer,
-    /// The blob's hash once it is known. Late messages still use the key.
-    sealed_hash: Option<Hash>,
+    /// The payload's id once it is known. Late messages still use the provisional one.
+    sealed_id: Option<PayloadId>,
     updated_at: Duration,
 }
 
+impl Entry {
+    fn get_payload_id(&self) -> PayloadId {
+        self.sealed_id.unwrap_or(self.offer.key.get_provisional_id())
+    }
+}
+
 impl Offers {
-    /// Returns the current name of a blob that a peer or the driver called `key`.
-    pub fn resolve_key(&self, key: Hash) -> Hash {
-        self.entries.get(&key).and_then(|entry| entry.sealed_hash).unwrap_or(key)
+    /// Returns the payload's id if `id` is the provisional one of a sealed upload, and otherwise `id`.
+    pub fn resolve_id(&self, id: PayloadId) -> PayloadId {
+        self.entries.get(&UploadKey::from_provisional_id(id)).map_or(id, Entry::get_payload_id)
     }
 }
 
 impl Transfers {
-    pub fn is_offered(&self, hash: &Hash) -> bool {
-        self.offers.protected.contains_key(hash)
+    pub fn is_offered(&self, payload_id: &PayloadId) -> bool {
+        self.offers.protected.contains_key(payload_id)
     }
 
     /// Returns whether the latest offer of the blob names the member as a replica.
-    pub fn is_intended_replica(&self, hash: &Hash, member_key: u64) -> bool {
+    pub fn is_intended_replica(&self, payload_id: &PayloadId, member_key: u64) -> bool {
         let Offers { protected, entries, .. } = &self.offers;
-        let entry = protected.get(hash).and_then(|key| entries.get(key));
+        let entry = protected.get(payload_id).and_then(|key| entries.get(key));
         entry.is_some_and(|entry| entry.offer.replica_keys.contains(&Some(member_key)))
     }
 
     /// Ends the protection of a blob whose record has arrived, so that a retraction stops it.
-    pub fn end_offer_protection(&mut self, hash: &Hash) {
-        self.offers.protected.remove(hash);
+    pub fn end_offer_protection(&mut self, payload_id: &PayloadId) {
+        self.offers.protected.remove(payload_id);
     }
 
     /// Offers an upload at its first chunk.
@@ -101,14 +107,14 @@ impl Transfers {
         &mut self,
         context: &mut Context,
         view: TransferView,
-        blob: BlobRef,
+        blob: StoredBlob,
         fingerprint: u64,
         replica_keys: ReplicaKeys,
         state: OfferState,
     ) {
         let region = view.peers.get_identity().region.clone();
         let offer = Offer {
-            key: blob.hash,
+            key: UploadKey::from_provisional_id(blob.get_payload_id()),
             size: blob.size,
             fingerprint,
             region,
@@ -123,12 +129,13 @@ impl Transfers {
         &mut self,
         context: &mut Context,
         view: TransferView,
-        key: Hash,
+        key: UploadKey,
         indexes: &[u32],
     ) {
-        if let Some(transfer) = self.transfers.get_mut(&key) {
+        let provisional_id = key.get_provisional_id();
+        if let Some(transfer) = self.transfers.get_mut(&provisional_id) {
             transfer.present.extend(indexes);
-            self.announce_chunks(context, view, key, indexes);
+            self.announce_chunks(context, view, provisional_id, indexes);
         }
     }
 
@@ -137,19 +144,20 @@ impl Transfers {
         &mut self,
         context: &mut Context,
         view: TransferView,
-        blob: BlobRef,
+        payload: BlobRef,
         select_replicas: impl FnOnce(&mut Context) -> ReplicaKeys,
     ) {
-        if blob.size >= MIN_OFFER_SIZE && !self.is_offered(&blob.hash) {
-            let key = Hash(context.rng.random());
+        let blob = StoredBlob::for_payload(payload);
+        if blob.size >= MIN_OFFER_SIZE && !self.is_offered(&blob.get_payload_id()) {
+            let key = UploadKey(Hash(context.rng.random()));
             let replica_keys = select_replicas(context);
             self.start_own_offer(
                 context,
                 view,
-                BlobRef { hash: key, ..blob },
+                StoredBlob::for_upload(key, blob.size),
                 0,
                 replica_keys,
-                OfferState::Sealed(blob.hash),
+                OfferState::Sealed(blob.get_payload_id()),
             );
             self.start_seeding(context, view, blob);
         }
@@ -159,10 +167,10 @@ impl Transfers {
         &mut self,
         context: &mut Context,
         view: TransferView,
-        key: Hash,
-        hash: Hash,
+        key: UploadKey,
+        payload_id: PayloadId,
     ) {
-        self.update_own_offer(context, view, key, OfferState::Sealed(hash));
+        self.update_own_offer(context, view, key, OfferState::Sealed(payload_id));
     }
 
     /// Returns the blob that the offer has protected until now.
@@ -170,8 +178,8 @@ impl Transfers {
         &mut self,
         context: &mut Context,
         view: TransferView,
-        key: Hash,
-    ) -> Option<Hash> {
+        key: UploadKey,
+    ) -> Option<PayloadId> {
         self.update_own_offer(context, view, key, OfferState::Withdrawn)
     }
 
@@ -179,19 +187,19 @@ impl Transfers {
         &mut self,
         context: &mut Context,
         view: TransferView,
-        key: Hash,
+        key: UploadKey,
         state: OfferState,
-    ) -> Option<Hash> {
+    ) -> Option<PayloadId> {
         let offer = &self.offers.entries.get(&key)?.offer;
         let offer = Offer { sequence: offer.sequence.saturating_add(1), state, ..offer.clone() };
         self.handle_offer(context, view, LinkId::LOCAL, offer)
     }
 
     /// Stops renewing the offers of a blob whose write has ended, and returns their keys.
-    pub fn finish_own_offers(&mut self, hash: Hash) -> Vec<Hash> {
+    pub fn finish_own_offers(&mut self, payload_id: PayloadId) -> Vec<UploadKey> {
         let Offers { own_keys, entries, .. } = &mut self.offers;
-        let is_finished = |key: &mut Hash| {
-            entries.get(key).is_none_or(|entry| entry.sealed_hash.unwrap_or(*key) == hash)
+        let is_finished = |key: &mut UploadKey| {
+            entries.get(key).is_none_or(|entry| entry.get_payload_id() == payload_id)
         };
         own_keys.extract_if(.., is_finished).collect()
     }
@@ -203,7 +211,7 @@ impl Transfers {
         view: TransferView,
         source: LinkId,
         offer: Offer,
-    ) -> Option<Hash> {
+    ) -> Option<PayloadId> {
         let (key, offers) = (offer.key, &mut self.offers);
         let previous = offers.entries.get(&key);
         let previous_state = previous.map(|entry| entry.offer.state);
@@ -215,9 +223,9 @@ impl Transfers {
             return None;
         }
         tracing::debug!(?key, state = ?offer.state, is_own = source == LinkId::LOCAL, "offer");
-        let sealed_hash = match offer.state {
-            OfferState::Sealed(hash) => Some(hash),
-            _ => previous.and_then(|entry| entry.sealed_hash),
+        let sealed_id = match offer.state {
+            OfferState::Sealed(payload_id) => Some(payload_id),
+            _ => previous.and_then(|entry| entry.sealed_id),
         };
         if previous.is_none() {
             offers.recent_fingerprints.truncate(RECENT_FINGERPRINT_COUNT - 1);
@@ -228,20 +236,21 @@ impl Transfers {
         offers.unsealed_count -= usize::from(previous_state == Some(OfferState::Uploading));
         offers
             .entries
-            .insert(key, Entry { offer: offer.clone(), sealed_hash, updated_at: context.now });
+            .insert(key, Entry { offer: offer.clone(), sealed_id, updated_at: context.now });
         // Forwarded first, so that peers know the key before they hear of its chunks.
         view.links.broadcast_message(context, source, &Message::Offer(offer.clone()));
+        let provisional_id = key.get_provisional_id();
         match offer.state {
             _ if previous_state == Some(offer.state) => {}
             OfferState::Uploading if self.offers.unsealed_count > MAX_UNSEALED_OFFERS => {}
-            OfferState::Uploading => self.accept_offer(context, view, key, &offer),
-            OfferState::Sealed(hash) => {
-                self.offers.protected.remove(&key);
-                self.rename_transfer(context, view, key, hash);
-                self.accept_offer(context, view, hash, &offer);
+            OfferState::Uploading => self.accept_offer(context, view, provisional_id, &offer),
+            OfferState::Sealed(payload_id) => {
+                self.offers.protected.remove(&provisional_id);
+                self.rename_transfer(context, view, provisional_id, payload_id);
+                self.accept_offer(context, view, payload_id, &offer);
             }
             OfferState::Withdrawn => {
-                return self.release_offered_blob(key, sealed_hash.unwrap_or(key));
+                return self.release_offered_blob(key, sealed_id.unwrap_or(provisional_id));
             }
         }
         None
@@ -251,19 +260,20 @@ impl Transfers {
         &mut self,
         context: &mut Context,
         view: TransferView,
-        hash: Hash,
+        payload_id: PayloadId,
         offer: &Offer,
     ) {
-        self.offers.protected.insert(hash, offer.key);
+        self.offers.protected.insert(payload_id, offer.key);
         if view.is_caught_up {
-            self.fetch_offered_blob(context, view, BlobRef { hash, size: offer.size }, offer);
+            let blob = StoredBlob::for_upload(offer.key, offer.size).seal_upload(payload_id);
+            self.fetch_offered_blob(context, view, blob, offer);
         }
     }
 
-    /// Ends the protection of the blob, if the offer with `key` gives it. Returns its hash if so.
-    fn release_offered_blob(&mut self, key: Hash, hash: Hash) -> Option<Hash> {
-        let is_protected = self.offers.protected.get(&hash) == Some(&key);
-        is_protected.then(|| self.offers.protected.remove(&hash)).map(|_| hash)
+    /// Ends the protection of the blob, if the offer with `key` gives it. Returns its id if so.
+    fn release_offered_blob(&mut self, key: UploadKey, payload_id: PayloadId) -> Option<PayloadId> {
+        let is_protected = self.offers.protected.get(&payload_id) == Some(&key);
+        is_protected.then(|| self.offers.protected.remove(&payload_id)).map(|_| payload_id)
     }
 
     /// Returns the blobs whose protection has ended.
@@ -271,7 +281,7 @@ impl Transfers {
         &mut self,
         context: &mut Context,
         view: TransferView,
-    ) -> Vec<Hash> {
+    ) -> Vec<PayloadId> {
         let now = context.now;
         for key in self.offers.own_keys.clone() {
             let entry = self.offers.entries.get(&key);
@@ -287,7 +297,7 @@ impl Transfers {
         let mut released = Vec::new();
         for (key, entry) in expired {
             self.offers.unsealed_count -= usize::from(entry.offer.state == OfferState::Uploading);
-            released.extend(self.release_offered_blob(key, entry.sealed_hash.unwrap_or(key)));
+            released.extend(self.release_offered_blob(key, entry.get_payload_id()));
         }
         released
     }

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_types::{Hash, get_chunk_range};
+use mergemesh_types::{PayloadId, get_chunk_range};
 
 use super::{
     TransferView, Transfers,
@@ -19,17 +19,17 @@ use crate::{LinkId, context::Context};
 #[derive(Default)]
 pub(super) struct Scheduler {
     /// The transfers that may have a useful holder, most urgent first.
-    pub queue: BTreeSet<(Duration, Hash)>,
+    pub queue: BTreeSet<(Duration, PayloadId)>,
     pub sources: BTreeMap<LinkId, Source>,
     /// Blobs to ask the neighbors about.
-    pub new_wants: Vec<Hash>,
+    pub new_wants: Vec<PayloadId>,
     pub is_dirty: bool,
     pub shortage: Shortage,
 }
 
 #[derive(Default)]
 pub(super) struct Source {
-    requests: BTreeMap<(Hash, u32), Request>,
+    requests: BTreeMap<(PayloadId, u32), Request>,
     pub bytes_in_flight: u64,
     /// The smoothed time from a request to its chunk.
     pub latency: Duration,
@@ -53,12 +53,13 @@ impl Source {
         let range = get_chunk_range(transfer.blob.size, index);
         let cost = (range.end - range.start).max(MIN_REQUEST_COST);
         self.bytes_in_flight += cost;
-        self.requests.insert((transfer.blob.hash, index), Request { sent_at: now, cost });
+        self.requests
+            .insert((transfer.blob.get_payload_id(), index), Request { sent_at: now, cost });
         transfer.requested.insert(index);
         cost
     }
 
-    fn remove_request(&mut self, key: &(Hash, u32)) -> Option<Request> {
+    fn remove_request(&mut self, key: &(PayloadId, u32)) -> Option<Request> {
         self.requests.remove(key).inspect(|request| self.bytes_in_flight -= request.cost)
     }
 }
@@ -69,38 +70,41 @@ impl Scheduler {
     }
 
     pub fn enqueue_transfer(&mut self, transfer: &Transfer) {
-        self.queue.insert((transfer.deadline, transfer.blob.hash));
+        self.queue.insert((transfer.deadline, transfer.blob.get_payload_id()));
         self.is_dirty = true;
     }
 
     pub fn is_queued(&self, transfer: &Transfer) -> bool {
-        self.queue.contains(&(transfer.deadline, transfer.blob.hash))
+        self.queue.contains(&(transfer.deadline, transfer.blob.get_payload_id()))
     }
 
     pub fn set_deadline(&mut self, transfer: &mut Transfer, deadline: Duration) {
-        self.queue.remove(&(transfer.deadline, transfer.blob.hash));
+        self.queue.remove(&(transfer.deadline, transfer.blob.get_payload_id()));
         transfer.deadline = deadline;
         self.enqueue_transfer(transfer);
     }
 
-    pub fn rename_transfer(&mut self, transfer: &mut Transfer, hash: Hash) {
-        let key = std::mem::replace(&mut transfer.blob.hash, hash);
-        self.queue.remove(&(transfer.deadline, key));
+    pub fn rename_transfer(&mut self, transfer: &mut Transfer, payload_id: PayloadId) {
+        let provisional_id = transfer.blob.get_payload_id();
+        transfer.blob = transfer.blob.seal_upload(payload_id);
+        self.queue.remove(&(transfer.deadline, provisional_id));
         self.enqueue_transfer(transfer);
         for source in self.sources.values_mut() {
-            let requests: Vec<_> =
-                source.requests.extract_if((key, 0)..=(key, u32::MAX), |_, _| true).collect();
-            source
+            let requests: Vec<_> = source
                 .requests
-                .extend(requests.into_iter().map(|((_, index), request)| ((hash, index), request)));
+                .extract_if((provisional_id, 0)..=(provisional_id, u32::MAX), |_, _| true)
+                .collect();
+            source.requests.extend(
+                requests.into_iter().map(|((_, index), request)| ((payload_id, index), request)),
+            );
         }
     }
 
     pub fn remove_transfer(&mut self, transfer: &Transfer) {
-        self.queue.remove(&(transfer.deadline, transfer.blob.hash));
+        self.queue.remove(&(transfer.deadline, transfer.blob.get_payload_id()));
         for source in self.sources.values_mut() {
             for index in &transfer.requested {
-                source.remove_request(&(transfer.blob.hash, index));
+                source.remove_request(&(transfer.blob.get_payload_id(), index));
             }
         }
         self.is_dirty = true;
@@ -110,8 +114,8 @@ impl Scheduler {
 impl Transfers {
     pub fn remove_link(&mut self, link: LinkId) {
         let source = self.scheduler.sources.remove(&link).unwrap_or_default();
-        for (hash, index) in source.requests.into_keys() {
-            self.reopen_chunk(&hash, index);
+        for (payload_id, index) in source.requests.into_keys() {
+            self.reopen_chunk(&payload_id, index);
         }
         for transfer in self.transfers.values_mut() {
             transfer.holders.remove(&link);
@@ -121,8 +125,8 @@ impl Transfers {
         }
     }
 
-    fn reopen_chunk(&mut self, hash: &Hash, index: u32) -> Option<&mut Transfer> {
-        let transfer = self.transfers.get_mut(hash)?;
+    fn reopen_chunk(&mut self, payload_id: &PayloadId, index: u32) -> Option<&mut Transfer> {
+        let transfer = self.transfers.get_mut(payload_id)?;
         transfer.requested.remove(index);
         self.scheduler.enqueue_transfer(transfer);
         Some(transfer)
@@ -132,7 +136,7 @@ impl Transfers {
         context: &Context,
         view: TransferView,
         link: LinkId,
-        hash: Hash,
+        payload_id: PayloadId,
         index: u32,
     ) {
         if !view.links.is_open(link) {
@@ -140,11 +144,11 @@ impl Transfers {
         }
         let source = self.scheduler.sources.entry(link).or_default();
         source.last_delivery = context.now;
-        if let Some(request) = source.remove_request(&(hash, index)) {
+        if let Some(request) = source.remove_request(&(payload_id, index)) {
             let sample = context.now - request.sent_at;
             source.latency = sample.max((source.latency * 7 + sample) / 8);
             source.timeout_count = 0;
-            self.reopen_chunk(&hash, index);
+            self.reopen_chunk(&payload_id, index);
         }
     }
 
@@ -162,9 +166,9 @@ impl Transfers {
                 source.avoided_until = context.now + MIN_REQUEST_TIMEOUT;
             }
         }
-        for (hash, index) in late_requests {
+        for (payload_id, index) in late_requests {
             context.counters.hedged_chunks += 1;
-            if let Some(transfer) = self.reopen_chunk(&hash, index) {
+            if let Some(transfer) = self.reopen_chunk(&payload_id, index) {
                 transfer.has_failed = true;
             }
         }

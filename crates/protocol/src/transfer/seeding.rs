@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use mergemesh_types::{BlobRef, Hash, count_chunks};
+use mergemesh_types::{PayloadId, StoredBlob, count_chunks};
 
 use super::{
     TransferView, Transfers,
@@ -42,7 +42,7 @@ impl Transfers {
         &mut self,
         context: &mut Context,
         view: TransferView,
-        blob: BlobRef,
+        blob: StoredBlob,
     ) {
         let local_links = view
             .links
@@ -52,12 +52,16 @@ impl Transfers {
             local_links.map(|(id, _)| (*id, Neighbor::default())).collect();
         if neighbors.len() > 1 && count_chunks(blob.size) >= MIN_SEEDED_CHUNK_COUNT {
             let unconfirmed: ChunkSet = (0..count_chunks(blob.size)).collect();
-            let unassigned =
-                if view.blobs.is_held(&blob.hash) { unconfirmed.clone() } else { ChunkSet::new() };
-            self.seedings.insert(blob.hash, Seeding { unassigned, unconfirmed, neighbors });
+            let unassigned = if view.blobs.is_held(&blob.get_payload_id()) {
+                unconfirmed.clone()
+            } else {
+                ChunkSet::new()
+            };
+            self.seedings
+                .insert(blob.get_payload_id(), Seeding { unassigned, unconfirmed, neighbors });
         }
-        self.advance_seeding(context, view, blob.hash, &[]);
-        self.announce_blob(context, view, blob.hash, &[]);
+        self.advance_seeding(context, view, blob.get_payload_id(), &[]);
+        self.announce_blob(context, view, blob.get_payload_id(), &[]);
     }
 
     /// Assigns chunks to neighbors, after adding `new_indexes` to those that this node has.
@@ -65,10 +69,10 @@ impl Transfers {
         &mut self,
         context: &mut Context,
         view: TransferView,
-        hash: Hash,
+        payload_id: PayloadId,
         new_indexes: &[u32],
     ) {
-        let Some(mut seeding) = self.seedings.remove(&hash) else { return };
+        let Some(mut seeding) = self.seedings.remove(&payload_id) else { return };
         let now = context.now;
         seeding.unassigned.extend(new_indexes);
         let is_any_idle = seeding.neighbors.values().any(|neighbor| neighbor.assigned.is_empty());
@@ -79,9 +83,12 @@ impl Transfers {
         });
         failed.for_each(|(_, neighbor)| seeding.unassigned |= neighbor.assigned);
         if seeding.unconfirmed.is_empty() || seeding.neighbors.is_empty() {
-            return self.broadcast_availability(context, view, hash, |_, is_remote_region| {
-                !is_remote_region
-            });
+            return self.broadcast_availability(
+                context,
+                view,
+                payload_id,
+                |_, is_remote_region| !is_remote_region,
+            );
         }
         let mut assignments: BTreeMap<LinkId, Vec<u32>> = BTreeMap::new();
         while let Some(index) = seeding.unassigned.min()
@@ -101,20 +108,20 @@ impl Transfers {
             view.links.send_message(
                 context,
                 link,
-                Message::HaveChunks { blob_hash: hash, indexes, is_seed: true },
+                Message::HaveChunks { payload_id, indexes, is_seed: true },
             );
         }
-        self.seedings.insert(hash, seeding);
+        self.seedings.insert(payload_id, seeding);
     }
 
     pub(super) fn confirm_seeded_chunks(
         &mut self,
         context: &mut Context,
         view: TransferView,
-        hash: Hash,
+        payload_id: PayloadId,
         availability: &Availability,
     ) {
-        let Some(seeding) = self.seedings.get_mut(&hash) else { return };
+        let Some(seeding) = self.seedings.get_mut(&payload_id) else { return };
         let confirmed = match availability {
             Availability::Complete => &seeding.unconfirmed.clone(),
             Availability::Partial(chunks) => chunks,
@@ -129,6 +136,6 @@ impl Transfers {
             neighbor.assigned -= confirmed;
             neighbor.last_progress = context.now;
         }
-        self.advance_seeding(context, view, hash, &[]);
+        self.advance_seeding(context, view, payload_id, &[]);
     }
 }

@@ -6,7 +6,7 @@
 
 use std::{ops::Bound, time::Duration};
 
-use mergemesh_types::{BlobFile, CHUNK_SIZE, Hash, count_chunks};
+use mergemesh_types::{BlobFile, CHUNK_SIZE, PayloadId, count_chunks};
 use rand::RngExt;
 
 use super::{
@@ -51,7 +51,7 @@ impl Transfers {
         &mut self,
         context: &mut Context,
         view: TransferView,
-        is_leased: impl Fn(&Hash) -> bool,
+        is_leased: impl Fn(&PayloadId) -> bool,
     ) {
         self.broadcast_new_wants(context, view);
         if !std::mem::take(&mut self.scheduler.is_dirty) || !self.scheduler.is_busy() {
@@ -88,11 +88,11 @@ impl Transfers {
         &mut self,
         context: &mut Context,
         view: TransferView,
-        hash: Hash,
+        payload_id: PayloadId,
         pass: &mut Pass,
     ) -> bool {
-        let is_offered = self.is_offered(&hash);
-        let Some(transfer) = self.transfers.get_mut(&hash) else { return false };
+        let is_offered = self.is_offered(&payload_id);
+        let Some(transfer) = self.transfers.get_mut(&payload_id) else { return false };
         match transfer.phase {
             _ if context.now < transfer.suspended_until => false,
             Phase::Unallocated if is_offered || !transfer.holders.is_empty() => {
@@ -104,16 +104,16 @@ impl Transfers {
             }
             Phase::Creating => true,
             Phase::Receiving => {
-                let is_useful = self.request_chunks(context, view, hash, pass);
-                self.request_from_upstreams(context, hash);
+                let is_useful = self.request_chunks(context, view, payload_id, pass);
+                self.request_from_upstreams(context, payload_id);
                 is_useful
             }
             Phase::Unallocated | Phase::Uploading | Phase::Verifying => false,
         }
     }
 
-    fn request_from_upstreams(&mut self, context: &mut Context, blob_hash: Hash) {
-        let Some(transfer) = self.transfers.get_mut(&blob_hash) else { return };
+    fn request_from_upstreams(&mut self, context: &mut Context, payload_id: PayloadId) {
+        let Some(transfer) = self.transfers.get_mut(&payload_id) else { return };
         let (chunk_count, step) = (count_chunks(transfer.blob.size), STRIPE_COUNT as u32);
         for stripe in &mut transfer.route.stripes {
             let Some(link) = stripe.upstream.filter(|_| stripe.next_index < chunk_count) else {
@@ -131,7 +131,7 @@ impl Transfers {
                 .collect();
             if let Some(last) = indexes.last() {
                 stripe.next_index = last + step;
-                let message = Message::RequestChunks { blob_hash, indexes, may_wait: true };
+                let message = Message::RequestChunks { payload_id, indexes, may_wait: true };
                 context.emit_effect(Effect::Send { link, message });
             }
         }
@@ -142,10 +142,10 @@ impl Transfers {
         &mut self,
         context: &mut Context,
         view: TransferView,
-        blob_hash: Hash,
+        payload_id: PayloadId,
         pass: &mut Pass,
     ) -> bool {
-        let Some(transfer) = self.transfers.get(&blob_hash) else { return false };
+        let Some(transfer) = self.transfers.get(&payload_id) else { return false };
         let busy_until = pass.last_progress;
         if !transfer.present.is_empty() {
             pass.last_progress = busy_until.max(transfer.last_progress);
@@ -180,9 +180,9 @@ impl Transfers {
                 in_region |= &candidate.chunks;
             }
         }
-        self.open_overdue_stripes(context, view, blob_hash, &candidates, busy_until);
+        self.open_overdue_stripes(context, view, payload_id, &candidates, busy_until);
         for candidate in &candidates {
-            self.request_from_candidate(context, view, blob_hash, candidate, &candidates, pass);
+            self.request_from_candidate(context, view, payload_id, candidate, &candidates, pass);
         }
         is_useful
     }
@@ -202,11 +202,11 @@ impl Transfers {
         &mut self,
         context: &mut Context,
         view: TransferView,
-        blob_hash: Hash,
+        payload_id: PayloadId,
         candidates: &[Candidate],
         busy_until: Duration,
     ) {
-        let Some(transfer) = self.transfers.get_mut(&blob_hash) else { return };
+        let Some(transfer) = self.transfers.get_mut(&payload_id) else { return };
         let has_upstream = transfer.route.has_upstream();
         let silent_since = view.peers.get_predecessor_silence_start(context.now);
         let (last_progress, duration) =
@@ -238,10 +238,10 @@ impl Transfers {
                 upstream.map_or(busy_until.max(own_progress), |source| source.last_delivery);
             if stripe.check_overdue(context.now, busy_until, silent_since, round_trip) {
                 context.counters.backup_imports += 1;
-                tracing::debug!(blob = ?blob_hash, stripe_index, stripe.distance, "backup import");
+                tracing::debug!(blob = ?payload_id, stripe_index, stripe.distance, "backup import");
                 match stripe.upstream.take() {
                     Some(link) => {
-                        let message = Message::CancelStripe { blob_hash, stripe_index };
+                        let message = Message::CancelStripe { payload_id, stripe_index };
                         context.emit_effect(Effect::Send { link, message });
                     }
                     None => stripe.is_taken_over = true,
@@ -254,12 +254,12 @@ impl Transfers {
         &mut self,
         context: &mut Context,
         view: TransferView,
-        blob_hash: Hash,
+        payload_id: PayloadId,
         candidate: &Candidate,
         candidates: &[Candidate],
         pass: &mut Pass,
     ) {
-        let Some(transfer) = self.transfers.get_mut(&blob_hash) else { return };
+        let Some(transfer) = self.transfers.get_mut(&payload_id) else { return };
         let &Candidate { link, is_remote_region, ref chunks } = candidate;
         let source = self.scheduler.sources.entry(link).or_default();
         let window = if is_remote_region {
@@ -309,7 +309,7 @@ impl Transfers {
             view.links.send_message(
                 context,
                 link,
-                Message::RequestChunks { blob_hash, indexes, may_wait: false },
+                Message::RequestChunks { payload_id, indexes, may_wait: false },
             );
         }
     }

@@ -1,14 +1,14 @@
 //! Which blob gets a full disk's next free space.
 //!
 //! Concurrent writes may each hold space on some of their replicas, and none on all three. Every
-//! node ranks them alike, by hash: a write waits for space that a lower-ranked one holds, and
+//! node ranks them alike, by id: a write waits for space that a lower-ranked one holds, and
 //! otherwise fails, which frees its space elsewhere. New uploads take no space while a write waits.
 //! So at least one write completes.
 
 use std::time::Duration;
 
 use mergemesh_crdt::Pools;
-use mergemesh_types::{BlobFile, Hash};
+use mergemesh_types::{BlobFile, PayloadId};
 
 use super::{
     Transfers,
@@ -31,56 +31,56 @@ impl Shortage {
 }
 
 impl Transfers {
-    pub fn lacks_space_for_blob(&self, hash: &Hash) -> bool {
-        self.transfers.get(hash).is_some_and(|transfer| transfer.lacks_space)
+    pub fn lacks_space_for_blob(&self, payload_id: &PayloadId) -> bool {
+        self.transfers.get(payload_id).is_some_and(|transfer| transfer.lacks_space)
     }
 
-    /// Returns how long a write may wait for the space of the blob `hash`. `other_hashes` are the
+    /// Returns how long a write may wait for the space of the blob `payload_id`. `other_payload_ids` are the
     /// blobs that are leased or may be deleted soon.
     pub fn get_space_timeout(
         &self,
         blobs: &Blobs,
         pools: &Pools,
-        hash: &Hash,
-        other_hashes: impl Iterator<Item = Hash>,
-        is_leased: impl Fn(&Hash) -> bool,
+        payload_id: &PayloadId,
+        other_payload_ids: impl Iterator<Item = PayloadId>,
+        is_leased: impl Fn(&PayloadId) -> bool,
     ) -> Duration {
-        let is_unsealed = |other: &Hash| {
+        let is_unsealed = |other: &PayloadId| {
             self.transfers
                 .get(other)
                 .is_some_and(|transfer| !transfer.is_sealed || transfer.phase == Phase::Uploading)
         };
-        // A blob without a record frees its space if it is unneeded, or ranks below `hash`.
-        let expects_space = self.iter_hashes().chain(other_hashes).any(|other| {
+        // A blob without a record frees its space if it is unneeded, or ranks below `payload_id`.
+        let expects_space = self.iter_payload_ids().chain(other_payload_ids).any(|other| {
             let is_unneeded = || !is_leased(&other) && !self.is_offered(&other);
             self.has_any_file(blobs, &other)
                 && !pools.is_referenced(&other)
-                && (other > *hash || is_unsealed(&other) || is_unneeded())
+                && (other > *payload_id || is_unsealed(&other) || is_unneeded())
         });
         if expects_space { MAX_SPACE_WAIT } else { MIN_SPACE_WAIT }
     }
 
-    /// Returns the blob's hash, if `file` belongs to a transfer.
+    /// Returns the payload's id, if `file` belongs to a transfer.
     pub fn handle_no_space_for_file(
         &mut self,
         context: &mut Context,
         file: BlobFile,
-    ) -> Option<Hash> {
+    ) -> Option<PayloadId> {
         let file = self.resolve_file(file);
-        let hash = file.blob.hash;
+        let payload_id = file.get_payload_id();
         self.get_transfer(file)?;
-        self.restart_transfer(context, hash, None);
-        self.delay_transfer_without_space(context, hash);
+        self.restart_transfer(context, payload_id, None);
+        self.delay_transfer_without_space(context, payload_id);
         let shortage = &mut self.scheduler.shortage;
         if !shortage.includes_size(file.blob.size, context.now) {
             *shortage = Shortage { size: file.blob.size, expiry: context.now + SUSPENSION };
         }
-        Some(hash)
+        Some(payload_id)
     }
 
-    fn delay_transfer_without_space(&mut self, context: &mut Context, hash: Hash) {
-        self.delay_transfer(context, hash);
-        self.transfers.entry(hash).and_modify(|transfer| transfer.lacks_space = true);
+    fn delay_transfer_without_space(&mut self, context: &mut Context, payload_id: PayloadId) {
+        self.delay_transfer(context, payload_id);
+        self.transfers.entry(payload_id).and_modify(|transfer| transfer.lacks_space = true);
     }
 
     /// One attempt stands for all blobs that are at least as large. With thousands of missing blobs,
@@ -88,17 +88,17 @@ impl Transfers {
     pub(super) fn delay_transfer_during_shortage(
         &mut self,
         context: &mut Context,
-        hash: Hash,
-        is_leased: impl Fn(&Hash) -> bool,
+        payload_id: PayloadId,
+        is_leased: impl Fn(&PayloadId) -> bool,
     ) {
-        let is_affected = self.transfers.get(&hash).is_some_and(|transfer| {
+        let is_affected = self.transfers.get(&payload_id).is_some_and(|transfer| {
             transfer.phase == Phase::Unallocated
                 && context.now >= transfer.suspended_until
                 && !transfer.holders.is_empty()
                 && self.scheduler.shortage.includes_size(transfer.blob.size, context.now)
         });
-        if is_affected && !is_leased(&hash) {
-            self.delay_transfer_without_space(context, hash);
+        if is_affected && !is_leased(&payload_id) {
+            self.delay_transfer_without_space(context, payload_id);
         }
     }
 }

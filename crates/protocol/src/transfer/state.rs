@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use mergemesh_types::{BlobFile, BlobRef, Hash, count_chunks};
+use mergemesh_types::{BlobFile, PayloadId, StoredBlob, count_chunks};
 
 use super::{
     route::Route,
@@ -11,7 +11,7 @@ use super::{
 use crate::{ChunkSet, Effect, LinkId, wire::Availability};
 
 pub(super) struct Transfer {
-    pub blob: BlobRef,
+    pub blob: StoredBlob,
     pub file_id: Option<u64>,
     pub phase: Phase,
     /// Whether the file was complete until a read failed, so that it may still be intact.
@@ -26,9 +26,9 @@ pub(super) struct Transfer {
     /// The link to the node that is seeding the blob.
     pub seed_link: Option<LinkId>,
     /// By chunk, the peers that requested it before it arrived, and their names for the blob.
-    pub waiting_peers: BTreeMap<u32, Vec<(LinkId, Hash)>>,
+    pub waiting_peers: BTreeMap<u32, Vec<(LinkId, PayloadId)>>,
     pub route: Route,
-    /// False while `blob.hash` is the key of an upload.
+    /// False while the payload id is the provisional one of an upload.
     pub is_sealed: bool,
     /// Whether `deadline` includes [`LEASE_PRIORITY`].
     pub is_urgent: bool,
@@ -57,12 +57,12 @@ pub(super) enum Phase {
     Verifying,
 }
 
-pub(super) fn get_nominal_duration(blob: &BlobRef) -> Duration {
+pub(super) fn get_nominal_duration(blob: &StoredBlob) -> Duration {
     Duration::from_secs_f64(blob.size as f64 / NOMINAL_BYTES_PER_SECOND)
 }
 
 impl Transfer {
-    pub fn new(blob: BlobRef, route: Route, now: Duration) -> Self {
+    pub fn new(blob: StoredBlob, route: Route, now: Duration) -> Self {
         Self {
             blob,
             file_id: None,

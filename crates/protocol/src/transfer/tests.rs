@@ -1,4 +1,4 @@
-use mergemesh_types::{BlobFile, BlobRef, Hash};
+use mergemesh_types::{BlobFile, BlobRef, Hash, StoredBlob, UploadKey};
 
 use super::{
     TransferView, Transfers,
@@ -12,8 +12,8 @@ use crate::{
     peers::{MemberFilter, Peers},
     test_support::{
         FIRST_REMOTE_INDEX, advance_time, create_blobs, create_context, create_file,
-        create_identity, create_peers, create_pool_record, create_records, take_effects,
-        take_messages,
+        create_identity, create_payload, create_peers, create_pool_record, create_records,
+        take_effects, take_messages,
     },
     wire::{Availability, Offer, OfferState},
 };
@@ -49,7 +49,7 @@ fn start_fetch(
             context,
             view,
             LinkId(link),
-            vec![(blob.hash, Availability::Complete)],
+            vec![(blob.get_payload_id(), Availability::Complete)],
         );
     }
     let file = create_partial_file(&mut transfers, context, view);
@@ -79,12 +79,12 @@ fn requests_chunks_within_the_region_and_checks_the_file_after_the_last() {
         (&mut create_context(), create_peers(&[1, FIRST_REMOTE_INDEX]), create_blobs());
     let view = create_view(&peers, &blobs);
     let (mut transfers, file) =
-        start_fetch(context, view, create_file(1, 2).blob, &[1, FIRST_REMOTE_INDEX]);
+        start_fetch(context, view, create_file(1, 2).blob.get_payload(), &[1, FIRST_REMOTE_INDEX]);
     assert_eq!(take_requests(&mut transfers, context, view), [(1, 0), (1, 1)]);
     for index in [1, 0] {
-        assert_eq!(transfers.get_chunk_target(&file.blob.hash, index), Some(file));
+        assert_eq!(transfers.get_chunk_target(&file.get_payload_id(), index), Some(file));
         transfers.handle_chunk_stored(context, view, LinkId(1), file, index);
-        assert_eq!(transfers.get_chunk_target(&file.blob.hash, index), None);
+        assert_eq!(transfers.get_chunk_target(&file.get_payload_id(), index), None);
     }
     assert_effects!(context, [Effect::CheckFile(_)]);
     assert_eq!(
@@ -99,7 +99,7 @@ fn a_late_or_corrupt_chunk_is_requested_from_another_holder() {
         let (context, peers, blobs) =
             (&mut create_context(), create_peers(&[1, 2]), create_blobs());
         let view = create_view(&peers, &blobs);
-        let (mut transfers, file) = start_fetch(context, view, create_file(1, 1).blob, &[1, 2]);
+        let (mut transfers, file) = start_fetch(context, view, create_payload(1), &[1, 2]);
         assert_eq!(take_requests(&mut transfers, context, view), [(1, 0)]);
         if is_corrupt {
             transfers.handle_chunk_corrupt(context, view, LinkId(1), file, 0);
@@ -118,7 +118,12 @@ fn a_repair_fetches_only_the_damaged_chunks() {
         (create_view(&peers, &blobs), Transfers::default(), create_file(1, 3));
     transfers.start_repair(context.now, file);
     assert_eq!(transfers.handle_file_scanned(context, file, Some([0, 2].into())), None);
-    transfers.handle_have(context, view, LinkId(1), vec![(file.blob.hash, Availability::Complete)]);
+    transfers.handle_have(
+        context,
+        view,
+        LinkId(1),
+        vec![(file.get_payload_id(), Availability::Complete)],
+    );
     assert_eq!(take_requests(&mut transfers, context, view), [(1, 1)]);
     assert_eq!(context.counters.corrupt_files, 1);
 }
@@ -127,9 +132,9 @@ fn a_repair_fetches_only_the_damaged_chunks() {
 fn an_offered_upload_is_checked_under_its_hash_once_sealed_and_released_if_withdrawn() {
     let (context, peers, blobs) = (&mut create_context(), create_peers(&[1]), create_blobs());
     let (view, mut transfers, blob) =
-        (create_view(&peers, &blobs), Transfers::default(), create_file(1, 1).blob);
+        (create_view(&peers, &blobs), Transfers::default(), create_payload(1));
     let create_offer = |sequence, state| Offer {
-        key: Hash([9; 32]),
+        key: UploadKey(Hash([9; 32])),
         size: blob.size,
         fingerprint: 0,
         region: create_identity(1).region,
@@ -146,16 +151,16 @@ fn an_offered_upload_is_checked_under_its_hash_once_sealed_and_released_if_withd
         context,
         view,
         LinkId(1),
-        create_offer(1, OfferState::Sealed(blob.hash)),
+        create_offer(1, OfferState::Sealed(blob.get_payload_id())),
     );
-    assert_effects!(context, [Effect::CheckFile(file)] if file == BlobFile { blob, ..unsealed_file });
+    assert_effects!(context, [Effect::CheckFile(file)] if file == BlobFile { blob: StoredBlob::for_payload(blob), ..unsealed_file });
     assert_eq!(
         transfers.handle_offer(context, view, LinkId(1), create_offer(1, OfferState::Withdrawn)),
         None
     );
     assert_eq!(
         transfers.handle_offer(context, view, LinkId(1), create_offer(2, OfferState::Withdrawn)),
-        Some(blob.hash)
+        Some(blob.get_payload_id())
     );
 }
 
@@ -164,18 +169,23 @@ fn the_entry_node_tells_only_one_neighbor_of_each_chunk() {
     let (context, peers, mut blobs, file) =
         (&mut create_context(), create_peers(&[1, 2]), create_blobs(), create_file(1, 4));
     blobs.restore_file(file);
-    Transfers::default().offer_blob(context, create_view(&peers, &blobs), file.blob, |_| [None; 2]);
+    Transfers::default().offer_blob(
+        context,
+        create_view(&peers, &blobs),
+        file.blob.get_payload(),
+        |_| [None; 2],
+    );
     let mut messages = take_messages(context);
     messages.retain(|(_, message)| !matches!(message, Message::Offer(_)));
     let create_message =
-        |indexes| Message::HaveChunks { blob_hash: file.blob.hash, indexes, is_seed: true };
+        |indexes| Message::HaveChunks { payload_id: file.get_payload_id(), indexes, is_seed: true };
     assert_eq!(messages, [(1, create_message(vec![0, 2])), (2, create_message(vec![1, 3]))]);
 }
 
 #[test]
 fn a_blob_that_no_neighbor_has_is_sought_elsewhere_and_then_unavailable() {
     let (context, peers, blobs) = (&mut create_context(), create_peers(&[1]), create_blobs());
-    let (mut transfers, base) = (Transfers::default(), create_file(1, 1).blob);
+    let (mut transfers, base) = (Transfers::default(), create_payload(1));
     let (pool_id, creation) = create_pool_record(base);
     let records = create_records(&[creation]);
     let pools = records.get_pools();
@@ -188,7 +198,7 @@ fn a_blob_that_no_neighbor_has_is_sought_elsewhere_and_then_unavailable() {
     assert_eq!(transfers.retry_idle_transfers(context), Some(MemberFilter::Live));
     for expected in [false, true] {
         transfers.report_unavailable_blobs(context.now, &blobs, pools);
-        assert_eq!(transfers.is_unavailable(&blobs, &base.hash), expected);
+        assert_eq!(transfers.is_unavailable(&blobs, &base.get_payload_id()), expected);
         advance_time(context, 1);
     }
 }
@@ -197,14 +207,14 @@ fn a_blob_that_no_neighbor_has_is_sought_elsewhere_and_then_unavailable() {
 fn a_full_disk_pauses_a_transfer_unless_a_write_waits_for_it() {
     let (context, peers, blobs) = (&mut create_context(), create_peers(&[1]), create_blobs());
     let view = create_view(&peers, &blobs);
-    let (mut transfers, file) = start_fetch(context, view, create_file(1, 1).blob, &[1]);
-    assert_eq!(transfers.handle_no_space_for_file(context, file), Some(file.blob.hash));
+    let (mut transfers, file) = start_fetch(context, view, create_payload(1), &[1]);
+    assert_eq!(transfers.handle_no_space_for_file(context, file), Some(file.get_payload_id()));
     transfers.schedule_transfers(context, view, |_| false);
     assert_effects!(
         context,
         [Effect::DeleteFile(_), Effect::Send { message: Message::Want(_), .. }]
     );
-    transfers.fetch_leased_blob(context, view, file.blob);
+    transfers.fetch_leased_blob(context, view, file.blob.get_payload());
     transfers.schedule_transfers(context, view, |_| true);
     assert_effects!(context, [Effect::CreateFile(_)]);
 }

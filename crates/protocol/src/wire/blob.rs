@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use mergemesh_types::{BlobRef, Hash};
+use mergemesh_types::{BlobRef, PayloadId, UploadKey};
 use serde::{Deserialize, Serialize};
 
 use crate::ChunkSet;
@@ -40,8 +40,9 @@ pub struct LeasedBlob {
 /// A payload that a client is writing. It is flooded, and a higher `sequence` replaces a lower.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offer {
-    /// Random. It stands in for the blob's hash until the offer is sealed.
-    pub key: Hash,
+    /// It gives the payload's provisional id until the offer is sealed.
+    pub key: UploadKey,
+    /// The stored size.
     pub size: u64,
     /// A hash of the first chunk, by which a node recognizes a retry of this upload.
     pub fingerprint: u64,
@@ -56,7 +57,7 @@ pub struct Offer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OfferState {
     Uploading,
-    Sealed(Hash),
+    Sealed(PayloadId),
     Withdrawn,
 }
 

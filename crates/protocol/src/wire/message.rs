@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use mergemesh_crdt::{Record, RecordRoot};
-use mergemesh_types::Hash;
+use mergemesh_types::{Hash, PayloadId};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -107,25 +107,26 @@ pub enum Message {
         status: ReplicaStatus,
     },
 
-    /// Asks for a [`Message::Have`] about these blobs.
-    Want(Vec<Hash>),
-    Have(Vec<(Hash, Availability)>),
+    /// Asks for a [`Message::Have`] about these payloads. In this and the following messages, the id
+    /// of an upload may be [provisional](mergemesh_types::UploadKey::get_provisional_id).
+    Want(Vec<PayloadId>),
+    Have(Vec<(PayloadId, Availability)>),
     /// Adds to the last `Have`. With `is_seed`, no other peer has been told of these chunks.
     HaveChunks {
-        blob_hash: Hash,
+        payload_id: PayloadId,
         indexes: Vec<u32>,
         is_seed: bool,
     },
     Offer(Offer),
     /// The chunks arrive on the link's bulk connection; with `may_wait`, whenever the peer has them.
     RequestChunks {
-        blob_hash: Hash,
+        payload_id: PayloadId,
         indexes: Vec<u32>,
         may_wait: bool,
     },
     /// A chunk that the receiver of this message sent did not match its hash.
     CorruptChunk {
-        blob_hash: Hash,
+        payload_id: PayloadId,
     },
 
     /// Asks for the records after the sender's newest one, if the receiver's others have `root`.
@@ -148,7 +149,7 @@ pub enum Message {
 
     /// Withdraws requests with `may_wait` for the chunks of one stripe.
     CancelStripe {
-        blob_hash: Hash,
+        payload_id: PayloadId,
         stripe_index: u8,
     },
 }

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use mergemesh_crdt::PinOwner;
-use mergemesh_types::{Hash, Weight};
+use mergemesh_types::{Hash, PayloadId, Weight};
 
 use super::tuning::{MAX_CHANNELS_PER_POOL, MAX_NAMED_OWNERS, MAX_PINS_PER_POOL};
 use crate::REPLICA_COUNT;
@@ -205,9 +205,9 @@ impl fmt::Display for BlobOwner {
     }
 }
 
-/// The hash and the owner of each blob that no node supplied.
+/// The payload id and the owner of each blob that no node supplied.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct GoneBlobs(pub Vec<(Hash, BlobOwner)>);
+pub struct GoneBlobs(pub Vec<(PayloadId, BlobOwner)>);
 
 impl GoneBlobs {
     pub fn describe_owners(&self) -> Vec<String> {

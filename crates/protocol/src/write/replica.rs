@@ -6,7 +6,7 @@ use std::{
 };
 
 use mergemesh_crdt::Record;
-use mergemesh_types::Hash;
+use mergemesh_types::PayloadId;
 
 use super::{
     WriteView,
@@ -30,9 +30,9 @@ pub(crate) struct Leases {
 }
 
 struct Lease {
-    blobs: BTreeMap<Hash, LeasedBlob>,
+    blobs: BTreeMap<PayloadId, LeasedBlob>,
     /// The blobs that were not verified and durable at their last check.
-    pending_hashes: BTreeSet<Hash>,
+    pending_payload_ids: BTreeSet<PayloadId>,
     verified_after: Duration,
     expiry: Duration,
     poll_ms: u64,
@@ -42,22 +42,22 @@ struct Lease {
 }
 
 impl Lease {
-    fn includes_blob(&self, hash: &Hash) -> bool {
-        self.blobs.contains_key(hash)
+    fn includes_blob(&self, payload_id: &PayloadId) -> bool {
+        self.blobs.contains_key(payload_id)
     }
 
     /// Every blob is verified at least once since the start: a power loss can undo a repair.
-    fn get_verification_time(&self, hash: &Hash) -> Duration {
-        let must_reverify = self.blobs.get(hash).is_some_and(|leased| leased.must_reverify);
+    fn get_verification_time(&self, payload_id: &PayloadId) -> Duration {
+        let must_reverify = self.blobs.get(payload_id).is_some_and(|leased| leased.must_reverify);
         if must_reverify { self.verified_after } else { Duration::ZERO }
     }
 
     fn update_status(&mut self, view: WriteView) -> ReplicaStatus {
-        let is_pending = |hash: &Hash| {
-            !view.blobs.is_verified_and_durable(hash, self.get_verification_time(hash))
+        let is_pending = |payload_id: &PayloadId| {
+            !view.blobs.is_verified_and_durable(payload_id, self.get_verification_time(payload_id))
         };
-        self.pending_hashes = self.blobs.keys().copied().filter(is_pending).collect();
-        self.is_prepared = self.pending_hashes.is_empty();
+        self.pending_payload_ids = self.blobs.keys().copied().filter(is_pending).collect();
+        self.is_prepared = self.pending_payload_ids.is_empty();
         match &self.records {
             Some(records) if self.is_prepared => get_commit_status(view.records, records),
             Some(_) => ReplicaStatus::Failed,
@@ -67,7 +67,7 @@ impl Lease {
                     .blobs
                     .values()
                     .map(|leased| view.transfers.count_present_chunks(&leased.blob));
-                let durable_count = (self.blobs.len() - self.pending_hashes.len()) as u64;
+                let durable_count = (self.blobs.len() - self.pending_payload_ids.len()) as u64;
                 ReplicaStatus::Preparing { progress: chunk_counts.sum::<u64>() + durable_count }
             }
         }
@@ -92,10 +92,10 @@ fn get_commit_status(records: &Records, committed: &[Record]) -> ReplicaStatus {
 /// The blobs of a lease that has ended. The caller must release them.
 #[derive(Default)]
 #[must_use]
-pub(crate) struct ReleasedBlobs(BTreeMap<Hash, LeasedBlob>);
+pub(crate) struct ReleasedBlobs(BTreeMap<PayloadId, LeasedBlob>);
 
 impl ReleasedBlobs {
-    pub fn into_hashes(self) -> impl Iterator<Item = Hash> {
+    pub fn into_payload_ids(self) -> impl Iterator<Item = PayloadId> {
         self.0.into_keys()
     }
 }
@@ -114,11 +114,11 @@ impl Leases {
         self.leases.len()
     }
 
-    pub fn includes_blob(&self, hash: &Hash) -> bool {
-        self.leases.values().any(|lease| lease.includes_blob(hash))
+    pub fn includes_blob(&self, payload_id: &PayloadId) -> bool {
+        self.leases.values().any(|lease| lease.includes_blob(payload_id))
     }
 
-    pub fn iter_hashes(&self) -> impl Iterator<Item = Hash> {
+    pub fn iter_payload_ids(&self) -> impl Iterator<Item = PayloadId> {
         self.leases.values().flat_map(|lease| lease.blobs.keys().copied())
     }
 
@@ -129,23 +129,29 @@ impl Leases {
 
     /// Iterates over the blobs that the lease needs durable, each with the time after which it must
     /// have been verified.
-    pub fn iter_required_blobs(&self, key: LeaseKey) -> impl Iterator<Item = (&Hash, Duration)> {
+    pub fn iter_required_blobs(
+        &self,
+        key: LeaseKey,
+    ) -> impl Iterator<Item = (&PayloadId, Duration)> {
         let lease = self.leases.get(&key).into_iter();
         lease.flat_map(|lease| {
-            lease.blobs.keys().map(|hash| (hash, lease.get_verification_time(hash)))
+            lease
+                .blobs
+                .keys()
+                .map(|payload_id| (payload_id, lease.get_verification_time(payload_id)))
         })
     }
 
-    pub fn get_verification_time(&self, key: LeaseKey, hash: &Hash) -> Option<Duration> {
-        self.leases.get(&key).map(|lease| lease.get_verification_time(hash))
+    pub fn get_verification_time(&self, key: LeaseKey, payload_id: &PayloadId) -> Option<Duration> {
+        self.leases.get(&key).map(|lease| lease.get_verification_time(payload_id))
     }
 
     fn list_keys(&self, filter: impl Fn(&LeaseKey, &Lease) -> bool) -> Vec<LeaseKey> {
         self.leases.iter().filter(|(key, lease)| filter(key, lease)).map(|(key, _)| *key).collect()
     }
 
-    pub fn list_with_blob(&self, hash: &Hash) -> Vec<LeaseKey> {
-        self.list_keys(|_, lease| lease.includes_blob(hash))
+    pub fn list_with_blob(&self, payload_id: &PayloadId) -> Vec<LeaseKey> {
+        self.list_keys(|_, lease| lease.includes_blob(payload_id))
     }
 
     pub fn list_committing(&self) -> Vec<LeaseKey> {
@@ -163,9 +169,14 @@ impl Leases {
     }
 
     /// Lists the leases that have waited at least `timeout` for the blob.
-    pub fn list_timed_out(&self, now: Duration, hash: &Hash, timeout: Duration) -> Vec<LeaseKey> {
+    pub fn list_timed_out(
+        &self,
+        now: Duration,
+        payload_id: &PayloadId,
+        timeout: Duration,
+    ) -> Vec<LeaseKey> {
         self.list_keys(|_, lease| {
-            lease.includes_blob(hash)
+            lease.includes_blob(payload_id)
                 && now >= lease.verified_after + VERIFICATION_VALIDITY + timeout
         })
     }
@@ -202,8 +213,8 @@ impl Leases {
         let expiry = context.now + LEASE_TIMEOUT;
         let lease = self.leases.entry(key).or_insert_with(|| Lease {
             // An upload that equals the base comes after it, so it is still verified again.
-            blobs: blobs.iter().map(|leased| (leased.blob.hash, *leased)).collect(),
-            pending_hashes: BTreeSet::new(),
+            blobs: blobs.iter().map(|leased| (leased.blob.get_payload_id(), *leased)).collect(),
+            pending_payload_ids: BTreeSet::new(),
             verified_after: context.now.saturating_sub(VERIFICATION_VALIDITY),
             expiry,
             poll_ms,
@@ -234,12 +245,12 @@ impl Leases {
 
     /// Notes a change of one blob, and returns whether the lease's status may have changed. A
     /// restore leases thousands of blobs, so only the last one checks all of them again.
-    pub fn update_blob(&mut self, blobs: &Blobs, key: LeaseKey, hash: &Hash) -> bool {
+    pub fn update_blob(&mut self, blobs: &Blobs, key: LeaseKey, payload_id: &PayloadId) -> bool {
         let Some(lease) = self.leases.get_mut(&key) else { return false };
-        if blobs.is_verified_and_durable(hash, lease.get_verification_time(hash)) {
-            lease.pending_hashes.remove(hash);
+        if blobs.is_verified_and_durable(payload_id, lease.get_verification_time(payload_id)) {
+            lease.pending_payload_ids.remove(payload_id);
         }
-        lease.pending_hashes.is_empty() || lease.records.is_some()
+        lease.pending_payload_ids.is_empty() || lease.records.is_some()
     }
 
     /// Reports a change of the lease's status, or its status in any case if `is_polled`.

@@ -17,8 +17,8 @@ use crate::{
     records::Records,
     test_support::{
         FIRST_REMOTE_INDEX, advance_time, create_add_record, create_blobs, create_context,
-        create_file, create_identity, create_peers, create_pool_record, create_records,
-        take_messages,
+        create_file, create_identity, create_payload, create_peers, create_pool_record,
+        create_records, take_messages,
     },
     transfer::{TransferView, Transfers},
     wire::{LeasedBlob, ReplicaStatus},
@@ -38,7 +38,7 @@ struct Node {
 
 impl Node {
     fn new(peer_indexes: &[u64]) -> Self {
-        let (pool_id, creation) = create_pool_record(create_file(1, 1).blob);
+        let (pool_id, creation) = create_pool_record(create_payload(1));
         let (peers, records) = (create_peers(peer_indexes), create_records(&[creation]));
         Self { peers, records, blobs: create_blobs(), transfers: Transfers::default(), pool_id }
     }
@@ -51,7 +51,7 @@ impl Node {
     fn start_push(&self, context: &mut Context) -> Coordinator {
         let request = WriteRequest::Push {
             pool_id: self.pool_id,
-            payload: create_file(2, 1).blob,
+            payload: create_payload(2),
             revision: Some(0),
             weight: Weight::ONE,
             label: None,
@@ -163,7 +163,7 @@ fn a_write_prepares_the_replicas_that_its_offer_names() {
         let intended_keys = select_intended_replicas(context, links);
         let view =
             TransferView { peers: &node.peers, links, blobs: &node.blobs, is_caught_up: true };
-        node.transfers.offer_blob(context, view, create_file(2, 1).blob, |_| intended_keys);
+        node.transfers.offer_blob(context, view, create_payload(2), |_| intended_keys);
         node.start_push(context);
         let get_key = |link| links.get_link(LinkId(link)).map(Link::get_peer_key);
         let prepared_keys: BTreeSet<_> =
@@ -177,23 +177,28 @@ fn a_replica_confirms_each_phase_only_after_its_fsync() {
     let (context, mut node, mut leases) =
         (&mut create_context(), Node::new(&[1]), Leases::default());
     let (key, file) = ((LinkId(1), WRITE_ID), create_file(2, 1));
-    let records = [create_add_record(node.pool_id, file.blob)];
+    let records = [create_add_record(node.pool_id, file.blob.get_payload())];
     let poll_status = |leases: &mut Leases, context: &mut Context, node: &Node| {
         let released = leases.report_status(context, node.get_view(), key, true);
         let [(1, Message::ReplicaStatus { status, .. })] = take_messages(context)[..] else {
             panic!("expected one status")
         };
-        (status, released.into_hashes().count())
+        (status, released.into_payload_ids().count())
     };
     node.blobs.hold_file(context, file, false, None);
-    leases.handle_prepare(context, key, 0, &[LeasedBlob { blob: file.blob, must_reverify: true }]);
+    leases.handle_prepare(
+        context,
+        key,
+        0,
+        &[LeasedBlob { blob: file.blob.get_payload(), must_reverify: true }],
+    );
     assert_eq!(
         poll_status(&mut leases, context, &node),
         (ReplicaStatus::Preparing { progress: 1 }, 0)
     );
     assert_eq!(leases.handle_commit(context, key, 0, &records), CommitOutcome::NotPrepared);
 
-    node.blobs.verify_and_sync_blob(context, &file.blob.hash, Duration::ZERO);
+    node.blobs.verify_and_sync_blob(context, &file.get_payload_id(), Duration::ZERO);
     node.blobs.handle_file_synced(context, file, true);
     assert_eq!(poll_status(&mut leases, context, &node), (ReplicaStatus::Prepared, 0));
     assert_eq!(leases.list_preparing(LinkId(1)), [key]);
@@ -208,7 +213,7 @@ fn a_replica_confirms_each_phase_only_after_its_fsync() {
 
 #[test]
 fn a_replica_declines_before_its_catch_up_and_declines_uploads_on_a_full_disk() {
-    let (mut node, leases, blob) = (Node::new(&[1]), Leases::default(), create_file(2, 1).blob);
+    let (mut node, leases, blob) = (Node::new(&[1]), Leases::default(), create_payload(2));
     assert_eq!(
         leases.check_prepare(WriteView { is_caught_up: false, ..node.get_view() }, &[]),
         Err(ReplicaStatus::Failed)

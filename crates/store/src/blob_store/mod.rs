@@ -20,7 +20,7 @@ use std::{
 };
 
 use mergemesh_tensor::ChunkSink;
-use mergemesh_types::{BlobFile, BlobRef, Hash, MAX_BLOB_SIZE};
+use mergemesh_types::{BlobFile, Hash, MAX_BLOB_SIZE, StoredBlob};
 pub(crate) use unsynced::UnsyncedFiles;
 pub use upload::Upload;
 
@@ -51,7 +51,7 @@ fn parse_final_name(name: &str) -> Option<BlobFile> {
     let hash = parts.next()?.parse().ok()?;
     let size = parts.next()?.parse().ok().filter(|size| *size <= MAX_BLOB_SIZE)?;
     let file_id = u64::from_str_radix(parts.next()?, 16).ok()?;
-    parts.next().is_none().then_some(BlobFile { blob: BlobRef { hash, size }, file_id })
+    parts.next().is_none().then_some(BlobFile { blob: StoredBlob { hash, size }, file_id })
 }
 
 fn is_not_found<T>(result: &io::Result<T>) -> bool {
@@ -59,7 +59,7 @@ fn is_not_found<T>(result: &io::Result<T>) -> bool {
 }
 
 /// Finds a truncated, zeroed or misplaced file without reading its chunks, which the scrub does.
-fn check_final_file(path: &Path, blob: BlobRef) -> io::Result<()> {
+fn check_final_file(path: &Path, blob: StoredBlob) -> io::Result<()> {
     let file = File::open(path)?;
     if read_trailer(&file).ok() != Some(blob) {
         // A repair renames the file, and only its trailer then names it at the next start.

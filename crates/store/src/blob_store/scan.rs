@@ -3,7 +3,7 @@
 use std::{io, os::unix::fs::FileExt};
 
 use mergemesh_tensor::chunk::{combine_chunk_hashes, hash_chunk};
-use mergemesh_types::{BlobFile, BlobRef, Hash, count_chunks, get_chunk_range};
+use mergemesh_types::{BlobFile, Hash, StoredBlob, count_chunks, get_chunk_range};
 
 use super::{BlobStore, is_not_found};
 use crate::{
@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Returns whether the disk holds the blob's bytes and, after them, their chunk hashes.
-fn is_intact(reader: &mut DirectReader, BlobRef { hash, size }: BlobRef) -> io::Result<bool> {
+fn is_intact(reader: &mut DirectReader, StoredBlob { hash, size }: StoredBlob) -> io::Result<bool> {
     let compute_hash =
         |index| Ok(hash_chunk(size, index, reader.read_range(get_chunk_range(size, index))?));
     let hashes = (0..count_chunks(size)).map(compute_hash).collect::<io::Result<Vec<_>>>()?;
@@ -48,7 +48,7 @@ impl BlobStore {
         if self.is_packed(file) {
             return Some(self.pack.read_blob(file).map(|_| vec![0]).unwrap_or_default());
         }
-        let BlobRef { hash, size } = file.blob;
+        let StoredBlob { hash, size } = file.blob;
         let handle = self.open_file(file, false);
         if is_not_found(&handle) {
             return None;

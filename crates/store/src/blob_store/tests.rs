@@ -1,7 +1,7 @@
 use std::{os::unix::fs::FileExt, path::Path};
 
 use mergemesh_tensor::{ChunkSource, chunk::hash_chunk};
-use mergemesh_types::CHUNK_SIZE;
+use mergemesh_types::{CHUNK_SIZE, Hash, StoredBlob, UploadKey};
 
 use super::*;
 use crate::MAX_PACKED_SIZE;
@@ -14,7 +14,7 @@ fn open_store(directory: &Path) -> (BlobStore, StoredFiles) {
 /// Creates a blob of three chunks, and writes those in `indexes`.
 fn write_blob(store: &BlobStore, indexes: &[u32]) -> BlobFile {
     let bytes: Vec<u8> = (0..2 * CHUNK_SIZE + 1).map(|offset| (offset % 251) as u8).collect();
-    let blob = BlobRef { hash: Hash::hash_bytes(&bytes), size: bytes.len() as u64 };
+    let blob = StoredBlob { hash: Hash::hash_bytes(&bytes), size: bytes.len() as u64 };
     let file = BlobFile { blob, file_id: 7 };
     store.create_file(file).unwrap();
     for &index in indexes {
@@ -112,8 +112,10 @@ fn a_checked_transfer_of_an_upload_is_found_under_its_hash_after_a_kill() {
     let directory = tempfile::tempdir().unwrap();
     let (store, _) = open_store(directory.path());
     let file = write_blob(&store, &[0, 1, 2]);
-    let upload_key = Hash([7; 32]);
-    store.label_file(BlobFile { blob: BlobRef { hash: upload_key, ..file.blob }, ..file }).unwrap();
+    let upload_key = UploadKey(Hash([7; 32]));
+    store
+        .label_file(BlobFile { blob: StoredBlob::for_upload(upload_key, file.blob.size), ..file })
+        .unwrap();
     store.check_file(file).unwrap();
     assert_eq!(open_store(directory.path()).1.partial, [file]);
 }

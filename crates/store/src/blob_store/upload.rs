@@ -6,7 +6,7 @@ use std::{
 };
 
 use mergemesh_tensor::ChunkSink;
-use mergemesh_types::{BlobFile, BlobRef, Hash};
+use mergemesh_types::{BlobFile, Hash, StoredBlob, UploadKey};
 
 use super::BlobStore;
 use crate::{BlobWriter, TemporaryPath, pack::Pack};
@@ -28,9 +28,9 @@ enum Destination {
 }
 
 impl Upload {
-    /// Describes the file under the provisional hash `key`.
-    pub fn get_file(&self, key: Hash) -> BlobFile {
-        BlobFile { blob: BlobRef { hash: key, size: self.blob_size }, file_id: self.file_id }
+    /// Describes the file while its hash is unknown.
+    pub fn get_file(&self, key: UploadKey) -> BlobFile {
+        BlobFile { blob: StoredBlob::for_upload(key, self.blob_size), file_id: self.file_id }
     }
 
     /// Returns the index and hash of each chunk written since the last call.
@@ -39,7 +39,7 @@ impl Upload {
     }
 
     /// Returns the file, and the guard that still removes it.
-    pub fn finish(self, blob: BlobRef) -> io::Result<(BlobFile, TemporaryPath)> {
+    pub fn finish(self, blob: StoredBlob) -> io::Result<(BlobFile, TemporaryPath)> {
         if let Destination::File(writer) = &self.destination {
             writer.write_trailer(&blob.hash)?;
         }

@@ -7,7 +7,7 @@ use anyhow::Result;
 use mergemesh_crdt::{Add, Operation, Record};
 use mergemesh_store::{BlobStore, RecordLog, Reserve};
 use mergemesh_tensor::chunk::hash_chunk;
-use mergemesh_types::{BlobFile, BlobRef, CHUNK_SIZE, Contribution};
+use mergemesh_types::{BlobFile, BlobRef, CHUNK_SIZE, Contribution, StoredBlob};
 use rayon::prelude::*;
 
 use super::{
@@ -15,7 +15,8 @@ use super::{
     nodes::{NODE_COUNT, Nodes},
 };
 
-fn store_payload(store: &BlobStore, blob: BlobRef, bytes: &[u8]) -> Result<()> {
+fn store_payload(store: &BlobStore, payload: BlobRef, bytes: &[u8]) -> Result<()> {
+    let blob = StoredBlob::for_payload(payload);
     let file = BlobFile { blob, file_id: rand::random() };
     store.create_file(file)?;
     for (index, chunk) in (0..).zip(bytes.chunks(CHUNK_SIZE)) {

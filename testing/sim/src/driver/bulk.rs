@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use mergemesh_protocol::{Event, LinkId};
-use mergemesh_types::{BlobFile, BlobRef, Hash, get_chunk_range};
+use mergemesh_types::{BlobFile, Hash, PayloadId, StoredBlob, get_chunk_range};
 
 use super::transport::RETRANSMISSION_TIMEOUT;
 use crate::{Defect, world::World};
@@ -13,14 +13,16 @@ const CHUNK_QUEUE_SIZE: usize = 1024;
 #[derive(Default)]
 pub(super) struct BulkLane {
     /// The first chunk of each queue is in progress.
-    outgoing: VecDeque<(BlobFile, u32, Hash)>,
+    outgoing: VecDeque<(BlobFile, u32, PayloadId)>,
     incoming: VecDeque<Chunk>,
 }
 
 #[derive(Clone, Copy)]
 struct Chunk {
     /// The blob under the name that the receiver used.
-    blob: BlobRef,
+    /// The id under which the receiver has requested it.
+    payload_id: PayloadId,
+    blob: StoredBlob,
     index: u32,
     /// The hash of the blob that the bytes belong to, or `None` if they are corrupt.
     content_hash: Option<Hash>,
@@ -40,7 +42,7 @@ impl World {
         link: LinkId,
         file: BlobFile,
         index: u32,
-        requested_hash: Hash,
+        requested_id: PayloadId,
     ) {
         let content_hash =
             self.hosts[node].disk.files.get(&file.file_id).and_then(|file| file.content_hash);
@@ -51,7 +53,7 @@ impl World {
         }
         let Some(end) = self.get_link(node, link) else { return };
         if end.bulk.outgoing.len() < CHUNK_QUEUE_SIZE {
-            end.bulk.outgoing.push_back((file, index, requested_hash));
+            end.bulk.outgoing.push_back((file, index, requested_id));
         }
         if end.bulk.outgoing.len() == 1 {
             self.schedule_work(node, Duration::ZERO, move |world| world.read_chunk(node, link));
@@ -60,12 +62,12 @@ impl World {
 
     fn read_chunk(&mut self, node: usize, link: LinkId) {
         let next = self.get_link(node, link).and_then(|end| end.bulk.outgoing.front());
-        let Some(&(file, index, hash)) = next else { return };
+        let Some(&(file, index, payload_id)) = next else { return };
         let has_failed = self.draw_io_error(node);
         match self.hosts[node].disk.files.get(&file.file_id).filter(|_| !has_failed) {
             Some(state) => {
                 let content_hash = state.content_hash.filter(|_| state.is_chunk_valid(index));
-                let chunk = Chunk { blob: BlobRef { hash, ..file.blob }, index, content_hash };
+                let chunk = Chunk { payload_id, blob: file.blob, index, content_hash };
                 self.send_segment(node, link, chunk, chunk.get_size());
             }
             None => {
@@ -112,7 +114,7 @@ impl World {
             let Some(process) = self.get_process(node) else { return };
             let Some(end) = process.links.get_mut(&link) else { return };
             let Some(&chunk) = end.bulk.incoming.front() else { return };
-            match process.core.get_chunk_target(&chunk.blob.hash, chunk.index) {
+            match process.core.get_chunk_target(&chunk.payload_id, chunk.index) {
                 Some(file) => break (chunk, file),
                 None => end.bulk.incoming.pop_front(),
             };

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use mergemesh_merge::hash_set;
 use mergemesh_protocol::{Event, MergeFailure, MergeJob, MergeOutput};
-use mergemesh_types::{Contribution, Hash};
+use mergemesh_types::{Contribution, Hash, PayloadId};
 use rand::RngExt;
 
 use crate::{Defect, workload::is_recipe_supported, world::World};
@@ -117,7 +117,8 @@ impl World {
 
     fn is_blob_readable(&self, node: usize, hash: Hash) -> bool {
         let host = &self.hosts[node];
-        let file = host.process.as_ref().and_then(|process| process.core.get_file(&hash));
+        let file =
+            host.process.as_ref().and_then(|process| process.core.get_file(&PayloadId(hash)));
         let file = file.and_then(|file| host.disk.files.get(&file.file_id));
         file.is_some_and(|file| file.content_hash == Some(hash) && file.is_intact())
     }
@@ -142,7 +143,7 @@ impl World {
             job.contributions.iter().filter(|entry| !is_reusable || !cached_set.contains(entry));
         for hash in new_entries.map(|entry| entry.payload_hash).chain([job.definition.base.hash]) {
             if !self.is_blob_readable(node, hash) || self.draw_io_error(node) {
-                return Err(MergeFailure::UnreadableBlob(hash));
+                return Err(MergeFailure::UnreadableBlob(PayloadId(hash)));
             }
         }
         if self.scenario.defect != Some(Defect::SkipPackWrite) {

@@ -162,7 +162,7 @@ impl World {
         ));
         for message in self.oracle.captured_messages.iter().flatten().rev().take(48) {
             match message {
-                Message::Offer(offer) => dictionary.hashes.push(offer.key),
+                Message::Offer(offer) => dictionary.hashes.push(offer.key.0),
                 Message::Prepare { write_id: number, .. }
                 | Message::Probe { number }
                 | Message::Query { query_id: number, .. } => dictionary.numbers.push(*number),

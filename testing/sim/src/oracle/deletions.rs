@@ -6,7 +6,7 @@ use std::{
 };
 
 use mergemesh_protocol::{WriteAck, WriteRequest};
-use mergemesh_types::Hash;
+use mergemesh_types::{Hash, PayloadId};
 
 use super::{Ledger, durability::Subject};
 use crate::{Check, world::World};
@@ -99,7 +99,9 @@ impl World {
     /// A replica may delete a saved blob of a deleted pool only by an eviction that the rules allow.
     pub fn observe_file_deletion(&mut self, node: usize, hash: Hash) {
         let core = self.hosts[node].process.as_ref().map(|process| &process.core);
-        if core.is_some_and(|core| !core.has_any_file(&hash)) && self.may_evict(node, hash) {
+        if core.is_some_and(|core| !core.has_any_file(&PayloadId(hash)))
+            && self.may_evict(node, hash)
+        {
             self.report.eviction_count += 1;
             self.excuse_eviction(node, hash);
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use mergemesh_protocol::{ChunkSet, Event, MergeFailure, MergeJob};
-use mergemesh_types::{Hash, count_chunks};
+use mergemesh_types::{Hash, PayloadId, count_chunks};
 
 use super::versions::RECOVERY_TIME;
 use crate::{Check, driver::Process, world::World};
@@ -25,7 +25,9 @@ impl World {
         let host = &self.hosts[node];
         let core = host.process.as_ref().map(|process| &process.core);
         self.is_node_healthy(node)
-            && core.is_some_and(|core| core.is_caught_up() && core.get_file(&hash).is_some())
+            && core.is_some_and(|core| {
+                core.is_caught_up() && core.get_file(&PayloadId(hash)).is_some()
+            })
             && host.disk.iter_copies(hash).all(|file| file.is_intact() && !file.was_damaged)
     }
 
@@ -54,11 +56,13 @@ impl World {
             }
             Event::FileUnreadable(file)
             | Event::FileScanned { file, .. }
-            | Event::FileSynced { file, is_durable: false } => core.resolve_file(*file).blob.hash,
-            Event::MergeFinished { result: Err(MergeFailure::UnreadableBlob(hash)), .. } => *hash,
+            | Event::FileSynced { file, is_durable: false } => {
+                core.resolve_file(*file).get_payload_id().0
+            }
+            Event::MergeFinished { result: Err(MergeFailure::UnreadableBlob(id)), .. } => id.0,
             _ => return,
         };
-        if core.get_file(&hash).is_some() {
+        if core.get_file(&PayloadId(hash)).is_some() {
             self.record_loss(node, hash);
             self.get_process(node).map(|process| process.observation.unreadable_blobs.insert(hash));
         }
@@ -116,7 +120,9 @@ impl World {
         hash: Hash,
     ) -> Result<(), String> {
         let loss = process.observation.losses.get(&hash);
-        let loss = loss.filter(|_| process.core.get_file(&hash).is_none()).ok_or("it holds it")?;
+        let loss = loss
+            .filter(|_| process.core.get_file(&PayloadId(hash)).is_none())
+            .ok_or("it holds it")?;
         let has_waited = self.now >= loss.time + PAYLOAD_WAIT;
         if !has_waited && !self.has_pending_retraction(process, pool_id) {
             return Err(format!("it has waited only since {:?}", loss.time));
@@ -145,7 +151,7 @@ impl World {
     pub fn check_withdrawal(&mut self, node: usize, pool_id: Hash) {
         self.report.withdrawal_count += 1;
         let Some(process) = &self.hosts[node].process else { return };
-        let is_missing = |hash: &Hash| process.core.get_file(hash).is_none();
+        let is_missing = |hash: &Hash| process.core.get_file(&PayloadId(*hash)).is_none();
         let ledger = &process.observation.ledger;
         let base_hash = ledger.get_base(&pool_id).map(|base| base.hash);
         let payloads = ledger.iter_live(pool_id).map(|(tag, _)| tag.payload_hash);
@@ -156,8 +162,9 @@ impl World {
         // A peer offers a corrupt copy until it is asked for the damaged chunk.
         let is_offered = |hash: &Hash| {
             let mut peers = self.iter_processes().map(|(_, peer)| peer);
-            peers.any(|peer| peer.core.get_file(hash).is_some() || was_lost_recently(peer, hash))
-                || self.hosts.iter().any(|host| host.disk.has_intact_copy(*hash))
+            peers.any(|peer| {
+                peer.core.get_file(&PayloadId(*hash)).is_some() || was_lost_recently(peer, hash)
+            }) || self.hosts.iter().any(|host| host.disk.has_intact_copy(*hash))
         };
         let is_repairing = payloads.chain(base_hash).any(|hash| {
             was_lost_recently(process, &hash)

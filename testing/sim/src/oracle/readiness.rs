@@ -50,7 +50,9 @@ impl World {
         let lacks_model_space = process.pools.iter().any(|(pool_id, pool)| {
             pool.full_disk_count >= MAX_FULL_DISK_MERGES
                 && !ledger.requires_upgrade(pool_id)
-                && ledger.get_base(pool_id).is_some_and(|base| core.get_file(&base.hash).is_some())
+                && ledger
+                    .get_base(pool_id)
+                    .is_some_and(|base| core.get_file(&base.get_payload_id()).is_some())
         });
         let unstored_count = process.observation.unstored_records.len();
         if lacks_model_space || unstored_count > 0 {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mergemesh_protocol::PoolProblem;
-use mergemesh_types::{Contribution, Hash};
+use mergemesh_types::{Contribution, Hash, PayloadId};
 
 use super::{Ledger, deletions::RetainedBlobs, state::check_reported_state};
 use crate::{Check, disk::Name, driver::Process, world::World};
@@ -24,7 +24,8 @@ struct FinalState {
 /// and the pools that require an upgrade.
 fn check_alarms(process: &Process, state: &FinalState) -> Result<(), String> {
     let (core, ledger) = (&process.core, &process.observation.ledger);
-    let is_missing = |hash: &Hash| state.lost_blobs.contains(hash) && core.get_file(hash).is_none();
+    let is_missing =
+        |hash: &Hash| state.lost_blobs.contains(hash) && core.get_file(&PayloadId(*hash)).is_none();
     for (pool_id, base) in ledger.iter_pools() {
         let problems = core.list_pool_problems(&pool_id);
         if problems.contains(&PoolProblem::UpgradeRequired) && ledger.requires_upgrade(&pool_id) {
@@ -35,9 +36,7 @@ fn check_alarms(process: &Process, state: &FinalState) -> Result<(), String> {
             ));
         }
         let named = problems.iter().map(|problem| match problem {
-            PoolProblem::PayloadUnavailable(hash) | PoolProblem::BaseUnavailable(hash) => {
-                Some(*hash)
-            }
+            PoolProblem::PayloadUnavailable(id) | PoolProblem::BaseUnavailable(id) => Some(id.0),
             _ => None,
         });
         let expected: BTreeSet<_> =
@@ -70,7 +69,9 @@ impl World {
             if is_available { &mut blobs } else { &mut lost_blobs }.insert(hash);
             // Until some node reads the damage, all may serve the sums from before it.
             is_available
-                || self.iter_processes().all(|(_, process)| process.core.get_file(&hash).is_some())
+                || self
+                    .iter_processes()
+                    .all(|(_, process)| process.core.get_file(&PayloadId(hash)).is_some())
         };
         let mut sets = BTreeMap::new();
         for (pool_id, base) in ledger.iter_pools() {
@@ -263,7 +264,7 @@ impl World {
         };
         let retained = state.retained.kept.union(&state.retained.evictable);
         let damaged = retained.filter(|hash| {
-            core.get_transfer_idle_time(hash).is_some()
+            core.get_transfer_idle_time(&PayloadId(**hash)).is_some()
                 && !self.hosts.iter().any(|host| host.disk.has_intact_copy(**hash))
         });
         let lost_count = damaged.chain(&state.lost_blobs).collect::<BTreeSet<_>>().len();

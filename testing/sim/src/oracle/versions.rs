@@ -6,7 +6,7 @@ use std::{
 };
 
 use mergemesh_protocol::{MergeJob, REPLICA_COUNT};
-use mergemesh_types::{Contribution, Hash};
+use mergemesh_types::{Contribution, Hash, PayloadId};
 
 use super::Ledger;
 use crate::{Check, driver::Version, world::World};
@@ -71,7 +71,9 @@ impl World {
         let live = ledger.iter_pools().flat_map(|(pool_id, _)| ledger.iter_live(pool_id));
         observation.initial_tags = live.map(|(tag, _)| tag).collect();
         let hashes = observation.initial_tags.iter().map(|tag| tag.payload_hash);
-        for hash in hashes.filter(|hash| process.core.get_file(hash).is_none()).collect::<Vec<_>>()
+        for hash in hashes
+            .filter(|hash| process.core.get_file(&PayloadId(*hash)).is_none())
+            .collect::<Vec<_>>()
         {
             self.record_loss(node, hash);
         }

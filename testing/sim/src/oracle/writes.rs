@@ -326,7 +326,7 @@ impl World {
             (WriteError::OutcomeUnknown { .. }, _) => self.report.unknown_outcome_count += 1,
             (WriteError::PayloadsGone(gone), _) if self.is_fault_free_since(write.start_time) => {
                 let is_held = |hash| self.hosts.iter().any(|host| host.disk.has_intact_copy(hash));
-                if gone.0.iter().any(|(hash, _)| is_held(*hash)) {
+                if gone.0.iter().any(|(hash, _)| is_held(hash.0)) {
                     self.report_violation(Check::CorrectResponse, message);
                 }
             }

@@ -3,7 +3,7 @@
 use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_crdt::{OrSet, Status};
 use mergemesh_protocol::Core;
-use mergemesh_types::{ContributionSet, Hash};
+use mergemesh_types::{ContributionSet, Hash, PayloadId};
 use serde::{Deserialize, Serialize};
 
 use crate::service::slots::convert_status;
@@ -82,7 +82,7 @@ impl Condition {
         }
         if let Some(id) = self.holds {
             let is_replaced = matches!(get_unretracted_status(set, id)?, Status::Replaced { .. });
-            let file = set.get_tag(&id).and_then(|tag| core.get_file(&tag.payload_hash));
+            let file = set.get_tag(&id).and_then(|tag| core.get_file(&PayloadId(tag.payload_hash)));
             if file.is_none() && !is_replaced {
                 return Err(describe_lag(&format!("the payload of contribution {id}")));
             }

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_types::{BlobRef, Hash};
+use mergemesh_types::{BlobRef, Hash, PayloadId};
 
 use self::deadline::Deadline;
 pub(crate) use self::selection::select_intended_replicas;
@@ -161,10 +161,10 @@ impl Coordinator {
     }
 
     /// Returns whether a client has uploaded the blob for a write that is in progress.
-    pub fn has_upload(&self, hash: &Hash) -> bool {
+    pub fn has_upload(&self, payload_id: &PayloadId) -> bool {
         let mut uploads =
             self.writes.values().flat_map(|write| write.request.list_uploaded_blobs());
-        uploads.any(|blob| blob.hash == *hash)
+        uploads.any(|blob| blob.get_payload_id() == *payload_id)
     }
 
     pub fn start_write(

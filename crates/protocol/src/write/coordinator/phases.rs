@@ -145,7 +145,11 @@ impl Write {
         });
         self.phase == Phase::Preparing
             && has_failed_locally
-            && self.request.list_uploaded_blobs().iter().any(|blob| !view.blobs.is_held(&blob.hash))
+            && self
+                .request
+                .list_uploaded_blobs()
+                .iter()
+                .any(|blob| !view.blobs.is_held(&blob.get_payload_id()))
     }
 
     pub(super) fn poll_replicas(&mut self, context: &mut Context, view: WriteView) {
@@ -251,8 +255,8 @@ pub(super) fn send_prepare(
     let uploads = plan.blobs.iter().filter(|leased| leased.must_reverify && link != LinkId::LOCAL);
     let WriteView { peers, links, blobs, is_caught_up, .. } = view;
     let transfer_view = TransferView { peers, links, blobs, is_caught_up };
-    let hashes = uploads.map(|leased| leased.blob.hash);
-    if let Some(message) = view.transfers.create_have_message(transfer_view, link, hashes) {
+    let payload_ids = uploads.map(|leased| leased.blob.get_payload_id());
+    if let Some(message) = view.transfers.create_have_message(transfer_view, link, payload_ids) {
         links.send_message(context, link, message);
     }
 }

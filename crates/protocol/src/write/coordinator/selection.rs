@@ -147,8 +147,11 @@ impl Write {
         excluded_region: Option<&Arc<str>>,
     ) -> Option<LinkId> {
         let uploads = self.request.list_uploaded_blobs();
-        let is_intended =
-            |key| uploads.iter().any(|blob| view.transfers.is_intended_replica(&blob.hash, key));
+        let is_intended = |key| {
+            uploads
+                .iter()
+                .any(|blob| view.transfers.is_intended_replica(&blob.get_payload_id(), key))
+        };
         select_peer(context, view.links, is_intended, |id, link| {
             // A node whose link failed may be asked again over a new link.
             let is_used = self.replicas.iter().any(|replica| {

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use mergemesh_types::{BlobRef, Hash};
+use mergemesh_types::{BlobRef, PayloadId};
 
 use super::Plan;
 use crate::{
@@ -17,7 +17,7 @@ use crate::{
 
 #[derive(Clone, Default)]
 pub(in crate::write) struct RecalledBlobs {
-    owners: Vec<(Hash, BlobOwner)>,
+    owners: Vec<(PayloadId, BlobOwner)>,
     pub total_size: u64,
 }
 
@@ -28,7 +28,7 @@ impl Plan {
     ) -> Result<(), PoolError> {
         for (blob, owner) in blobs {
             self.blobs.push(LeasedBlob { blob, must_reverify: false });
-            self.recalled.owners.push((blob.hash, owner));
+            self.recalled.owners.push((blob.get_payload_id(), owner));
             self.recalled.total_size = self.recalled.total_size.saturating_add(blob.size);
         }
         let (blob_count, limit) = (self.blobs.len(), MAX_RECALLED_BLOBS);
@@ -38,8 +38,9 @@ impl Plan {
 
 impl RecalledBlobs {
     pub fn is_subset(&self, other: &Self) -> bool {
-        let hashes: BTreeSet<_> = other.owners.iter().map(|(hash, _)| hash).collect();
-        self.owners.iter().all(|(hash, _)| hashes.contains(hash))
+        let payload_ids: BTreeSet<_> =
+            other.owners.iter().map(|(payload_id, _)| payload_id).collect();
+        self.owners.iter().all(|(payload_id, _)| payload_ids.contains(payload_id))
     }
 
     /// Returns the blobs that this node has been fetching in vain since `lease_time`.
@@ -52,8 +53,10 @@ impl RecalledBlobs {
         if now <= lease_time + GONE_TIMEOUT {
             return None;
         }
-        let is_gone = |hash| view.transfers.is_idle(view.blobs, now, hash, GONE_TIMEOUT);
-        let gone: Vec<_> = self.owners.iter().filter(|(hash, _)| is_gone(hash)).cloned().collect();
+        let is_gone =
+            |payload_id| view.transfers.is_idle(view.blobs, now, payload_id, GONE_TIMEOUT);
+        let gone: Vec<_> =
+            self.owners.iter().filter(|(payload_id, _)| is_gone(payload_id)).cloned().collect();
         (!gone.is_empty()).then_some(GoneBlobs(gone))
     }
 }
