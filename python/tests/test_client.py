@@ -4,6 +4,7 @@ import os
 import signal
 import socket
 from contextlib import closing
+from datetime import datetime, timedelta, timezone
 
 import blake3
 import numpy as np
@@ -11,7 +12,7 @@ import pytest
 from safetensors.numpy import load_file, save_file
 
 import mergemesh
-from product import create_client, run_command, start_cluster
+from product import create_client, run_command, start_cluster, wait_until
 
 BASE = {"weight": np.arange(64, dtype=np.float32).reshape(8, 8), "scale": np.array(1, np.float32)}
 DELTA = {"weight": np.ones((8, 8), np.float32)}
@@ -43,7 +44,8 @@ def test_pushes_pulls_pins_and_retracts(cluster, client, pool, tmp_path):
 
     other_client = create_client(cluster.nodes[3])
     assert other_client.get_version(pool).set_digest == empty_digest
-    model = other_client.pull(pool, tmp_path / "model.safetensors", version="tuned")
+    with pytest.warns(UserWarning, match=pushed.contribution_id):
+        model = other_client.pull(pool, tmp_path / "model.safetensors", version="tuned")
     assert blake3.blake3(model.path.read_bytes()).hexdigest() == model.model_hash == pin.model_hash
     np.testing.assert_equal(load_file(model.path), tuned)
 
@@ -72,6 +74,59 @@ def test_stages_activates_deactivates_and_rolls_back(client, pool):
     entries = {entry.state: entry for entry in client.list_contributions(pool)}
     assert (entries["live"].slot, entries["live"].owners) == ("run", [entries["live"].team])
     assert client.get_pool(pool).inactive_count == 1
+
+
+def test_promotes_watches_and_reports_a_channel(client, pool, tmp_path):
+    first = client.push(pool, DELTA, wait="fleet", wait_timeout_seconds=60)
+    promoted = client.promote(pool, "production")
+    with closing(client.watch(pool, channel="production")) as events:
+        assert next(events).added == [first.contribution_id]
+        second = client.push(pool, {"weight": 3 * DELTA["weight"]}, wait="fleet")
+        moved = client.promote(pool, "production", expect=promoted.set_digest)
+        assert (moved.moved_from, moved.sequence) == (promoted.set_digest, 2)
+        assert next(events).added == [second.contribution_id]
+    with pytest.raises(mergemesh.ConflictError, match="expected"):
+        client.promote(pool, "production", previous=True, expect=promoted.set_digest)
+
+    path = tmp_path / "model.safetensors"
+    variant = client.pull(pool, path, version="production", without=second.contribution_id)
+    assert (variant.set_digest, variant.unchanged) == (promoted.set_digest, False)
+    client.retract(pool, second.contribution_id, wait="fleet")
+    assert client.pull(pool, path, excludes=second.contribution_id).unchanged
+    (channel,) = client.list_channels(pool)
+    assert (channel.previous, channel.retracted) == (
+        [promoted.set_digest],
+        [second.contribution_id],
+    )
+    for status in client.get_status(), client.get_fleet_status():
+        assert [entry.channel for entry in status.channel_warnings] == ["production"]
+    assert client.promote(pool, "production", previous=True).set_digest == promoted.set_digest
+
+
+def test_lists_compares_and_unpins_versions(client, pool):
+    client.pin(pool, "empty")
+    pushed = client.push(pool, DELTA, wait="node")
+    newest, oldest = client.list_versions(pool)
+    assert client.list_versions(pool, before=newest.sequence, limit=1) == [oldest]
+    diff = client.diff(pool, "empty")
+    assert (diff.from_digest, diff.to_digest) == (oldest.set_digest, newest.set_digest)
+    assert [entry.contribution_id for entry in diff.added] == [pushed.contribution_id]
+    client.unpin(pool, "empty")
+    assert [pin.state for pin in client.list_pins(pool)] == ["unpinned"]
+    client.pin(pool, "empty", version=oldest.set_digest, repin=True)
+    assert [pin.state for pin in client.list_pins(pool)] == ["live"]
+
+
+def test_revokes_tokens(cluster, client):
+    flags = (f"--cluster-key-file={cluster.cluster_key_file}", "--role=read")
+    first, second = (run_command("token", "create", f"--team={team}", *flags) for team in "ab")
+    client.revoke_token(first["token_id"])
+    client.revoke_team_tokens("b", issued_before=datetime.now(timezone(timedelta(hours=-5))))
+    revoked = {(entry.token_id, entry.team) for entry in client.list_revocations()}
+    assert revoked >= {(first["token_id"], None), (None, "b")}
+    for created in first, second:
+        with pytest.raises(mergemesh.AuthenticationError):
+            mergemesh.Client(cluster.nodes[0].url, created["token"]).get_status()
 
 
 def test_deletes_restores_and_purges_a_pool(client, pool):
@@ -146,3 +201,36 @@ def test_watch_continues_on_another_node(tmp_path):
             writer.retract("chat", first.contribution_id)
             event = next(events)
             assert (event.added, event.removed) == ([], [first.contribution_id])
+
+
+def test_a_node_that_cannot_fetch_a_new_model_serves_the_old_one(tmp_path):
+    with start_cluster(tmp_path / "cluster", node_count=4) as cluster:
+        *others, lagging = cluster.nodes
+        writer, reader = create_client(others[0]), create_client(lagging)
+        writer.create_pool("chat", BASE, strategy="average")
+        old = writer.promote("chat", "production")
+        wait_until(lambda: [entry.state for entry in reader.list_channels("chat")], ["live"].__eq__)
+
+        def get_channel():
+            return lagging.http.get("/v1/pools/chat/channels").json()["channels"][0]
+
+        # The paused node finds the record in its sockets, but no peer sends it a file.
+        writer.push("chat", DELTA, wait="fleet")
+        os.kill(lagging.process_id, signal.SIGSTOP)
+        try:
+            new = others[0].http.post("/v1/pools/chat/channels/production").json()
+            for node in others:
+                os.kill(node.process_id, signal.SIGSTOP)
+            os.kill(lagging.process_id, signal.SIGCONT)
+            channel = wait_until(get_channel, lambda entry: entry["head"] == new["head"])
+            assert channel["state"] == "pending"
+            pulled = reader.pull("chat", tmp_path / "model.safetensors", version="production")
+            assert pulled.model_hash == old.model_hash
+            assert lagging.http.get("/v1/pools/chat").json()["pending_count"] == 2
+        finally:
+            for node in cluster.nodes:
+                os.kill(node.process_id, signal.SIGCONT)
+        wait_until(get_channel, lambda entry: entry["state"] == "live")
+        assert (
+            reader.pull("chat", pulled.path, version="production").model_hash == new["model_hash"]
+        )

@@ -95,13 +95,15 @@ def test_responses_match_their_openapi_schemas(monitored_cluster):
     http = monitored_cluster.nodes[0].http
     document = http.get("/openapi.json").json()
     entry = http.get(PUSH_PATH).json()["contributions"][0]
+    identifiers = {"contribution_id": entry["contribution_id"]}
+    http.post("/v1/pools/chat/channels/production").raise_for_status()
     success_count = 0
     for path, item in document["paths"].items():
         responses = item.get("get", {}).get("responses", {})
         if "application/json" not in responses.get("200", {}).get("content", {}):
             continue
         response = http.get(
-            path.format(pool="chat", revision="main", contribution_id=entry["contribution_id"])
+            path.format(pool="chat", revision="main", name="production", **identifiers)
         )
         described = responses.get(str(response.status_code), responses["default"])
         schema = described["content"]["application/json"]["schema"]

@@ -138,6 +138,56 @@ def test_merges_three_fine_tunes_and_rolls_back(base_path, directory):
             assert hash_file(directory / "restored" / name) == hash_file(base_path / name)
 
 
+def test_stages_promotes_finds_a_bad_delta_and_rolls_back(base_path, directory):
+    text = "The fleet has four regions."
+    batch = AutoTokenizer.from_pretrained(base_path)(text, return_tensors="pt")
+    first = train_model(load_model(base_path), base_path, text)
+    other = train_model(load_model(base_path), base_path, "Two plus two is four.")
+
+    with start_cluster(directory / "cluster", node_count=3) as cluster:
+        writer, reader = create_client(cluster.nodes[0]), create_client(cluster.nodes[2])
+
+        def evaluate_version(**options):
+            pulled = reader.pull("gpt", directory / "model", **options)
+            with torch.no_grad():
+                loss = load_model(directory / "model")(**batch, labels=batch.input_ids).loss
+            return pulled, loss.item()
+
+        def push_model(model, **options):
+            return writer.push("gpt", model.state_dict(), checkpoint=True, **options)
+
+        writer.create_pool("gpt", base_path, strategy="average")
+        other_id = push_model(other, slot="math", wait="fleet").contribution_id
+        initial, initial_loss = evaluate_version()
+        first_id = push_model(first, slot="fleet", stage=True).contribution_id
+        staged, staged_loss = evaluate_version(with_=first_id)
+        assert staged_loss < initial_loss
+        assert reader.get_version("gpt").set_digest == initial.set_digest
+        writer.activate("gpt", first_id, wait="fleet")
+        assert writer.promote("gpt", "production").model_hash == staged.model_hash
+
+        # The run diverges, and its next checkpoint replaces the good one.
+        with torch.no_grad():
+            for parameter in first.transformer.h.parameters():
+                parameter.add_(torch.randn_like(parameter), alpha=0.1)
+        bad_id = push_model(first, slot="fleet", force=True, wait="fleet").contribution_id
+        _, diverged_loss = evaluate_version()
+        assert diverged_loss > initial_loss
+        assert evaluate_version(version="production")[1] == staged_loss
+        assert evaluate_version(with_=first_id)[0].set_digest == staged.set_digest
+        losses = {id_: evaluate_version(without=id_)[1] for id_ in (other_id, bad_id)}
+        assert losses[bad_id] == initial_loss < losses[other_id]
+
+        writer.retract("gpt", bad_id, wait="fleet")
+        assert reader.get_version("gpt").set_digest == initial.set_digest
+        writer.rollback("gpt", "production", wait="fleet")
+        restored = reader.pull("gpt", directory / "restored.safetensors")
+        assert (restored.set_digest, hash_file(restored.path)) == (
+            staged.set_digest,
+            staged.model_hash,
+        )
+
+
 @pytest.mark.filterwarnings("ignore::UserWarning")
 @pytest.mark.parametrize(
     "options",

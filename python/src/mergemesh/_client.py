@@ -2,6 +2,7 @@ import os
 import warnings
 from collections.abc import Generator, Sequence
 from contextlib import closing
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any, Literal, TypeAlias
 
@@ -9,20 +10,36 @@ from mergemesh._command import format_arguments, stream_command
 from mergemesh._errors import UnavailableError
 from mergemesh._results import (
     Activation,
+    Channel,
     Contribution,
+    FleetStatus,
+    LogEntry,
+    NodeStatus,
     Pin,
+    PinInfo,
     Pool,
     PoolInfo,
+    Promotion,
     PulledModel,
     PushResult,
     RestoredPool,
+    Revocation,
     Rollback,
     Version,
+    VersionDiff,
     VersionEvent,
 )
 from mergemesh._state_dict import PeftModel, StrPath, Tensors, provide_path
 
 WaitScope: TypeAlias = Literal["node", "fleet"]
+
+
+def _join_ids(ids: str | Sequence[str]) -> str | None:
+    return ids if isinstance(ids, str) else ",".join(ids) or None
+
+
+def _format_seconds(seconds: float | None) -> str | None:
+    return None if seconds is None else f"{round(seconds * 1000)}ms"
 
 
 class Client:
@@ -45,9 +62,8 @@ class Client:
             "MERGEMESH_URL": url if url is None or isinstance(url, str) else ",".join(url),
             "MERGEMESH_TOKEN": token,
             "MERGEMESH_CA_FILE": None if ca_file is None else os.fspath(ca_file),
+            "MERGEMESH_RETRY_TIMEOUT": _format_seconds(retry_timeout_seconds),
         }
-        if retry_timeout_seconds is not None:
-            environment["MERGEMESH_RETRY_TIMEOUT"] = f"{round(retry_timeout_seconds * 1000)}ms"
         self._environment = {key: value for key, value in environment.items() if value is not None}
 
     def _run_command(self, command: str, /, *operands: object, **options: object) -> dict[str, Any]:
@@ -112,6 +128,7 @@ class Client:
         resubmit: bool = False,
         force: bool = False,
         wait: WaitScope | None = None,
+        wait_timeout_seconds: float | None = None,
     ) -> PushResult:
         """Add a delta or a LoRA adapter or, with `checkpoint`, a fine-tuned model minus the base.
 
@@ -133,6 +150,7 @@ class Client:
                 resubmit=resubmit,
                 force=force,
                 wait=wait,
+                wait_timeout=_format_seconds(wait_timeout_seconds),
             )
         pushed = PushResult.from_json(result)
         for difference in pushed.file_differences:
@@ -140,9 +158,22 @@ class Client:
             warnings.warn(message, stacklevel=2)
         return pushed
 
-    def retract(self, pool: str, contribution_id: str, *, wait: WaitScope | None = None) -> None:
+    def retract(
+        self,
+        pool: str,
+        contribution_id: str,
+        *,
+        wait: WaitScope | None = None,
+        wait_timeout_seconds: float | None = None,
+    ) -> None:
         """Remove a contribution. It returns once the retraction is durable on 3 nodes."""
-        self._run_command("retract", pool, contribution_id, wait=wait)
+        self._run_command(
+            "retract",
+            pool,
+            contribution_id,
+            wait=wait,
+            wait_timeout=_format_seconds(wait_timeout_seconds),
+        )
 
     def activate(
         self,
@@ -151,21 +182,55 @@ class Client:
         *,
         weight: float | None = None,
         wait: WaitScope | None = None,
+        wait_timeout_seconds: float | None = None,
     ) -> Activation:
         """Make an inactive or replaced contribution live, or change a live one's `weight`."""
-        result = self._run_command("activate", pool, contribution_id, weight=weight, wait=wait)
+        result = self._run_command(
+            "activate",
+            pool,
+            contribution_id,
+            weight=weight,
+            wait=wait,
+            wait_timeout=_format_seconds(wait_timeout_seconds),
+        )
         return Activation.from_json(result)
 
     def deactivate(
-        self, pool: str, contribution_id: str, *, wait: WaitScope | None = None
+        self,
+        pool: str,
+        contribution_id: str,
+        *,
+        wait: WaitScope | None = None,
+        wait_timeout_seconds: float | None = None,
     ) -> Activation:
         """Take a contribution out of the model, and keep it until it is retracted."""
-        result = self._run_command("deactivate", pool, contribution_id, wait=wait)
+        result = self._run_command(
+            "deactivate",
+            pool,
+            contribution_id,
+            wait=wait,
+            wait_timeout=_format_seconds(wait_timeout_seconds),
+        )
         return Activation.from_json(result)
 
-    def rollback(self, pool: str, version: str, *, wait: WaitScope | None = None) -> Rollback:
+    def rollback(
+        self,
+        pool: str,
+        version: str,
+        *,
+        wait: WaitScope | None = None,
+        wait_timeout_seconds: float | None = None,
+    ) -> Rollback:
         """Make the live set that of `version`: a digest, pin or channel. Needs the admin role."""
-        return Rollback.from_json(self._run_command("rollback", pool, version, wait=wait))
+        return Rollback.from_json(
+            self._run_command(
+                "rollback",
+                pool,
+                version,
+                wait=wait,
+                wait_timeout=_format_seconds(wait_timeout_seconds),
+            )
+        )
 
     def pull(
         self,
@@ -174,11 +239,16 @@ class Client:
         *,
         version: str | None = None,
         lockfile: StrPath | None = None,
+        includes: str | None = None,
+        excludes: str | None = None,
+        with_: str | Sequence[str] = (),
+        without: str | Sequence[str] = (),
     ) -> PulledModel:
-        """Download `version` (a set digest or a pin; default latest), and verify its hash.
+        """Download `version` (a set digest, a pin or a channel; default latest), and verify it.
 
         `output` is a file if it ends in `.safetensors`, and otherwise a model directory.
-        An existing `lockfile` selects the version unless `version` is given; else it is written.
+        An existing `lockfile` selects the version unless another argument does; else it is written.
+        `with_` and `without` are contribution ids to add to the version and to remove from it.
         """
         result = self._run_command(
             "pull",
@@ -186,12 +256,59 @@ class Client:
             output=os.fspath(output),
             version=version,
             lockfile=None if lockfile is None else os.fspath(lockfile),
+            includes=includes,
+            excludes=excludes,
+            **{"with": _join_ids(with_), "without": _join_ids(without)},
         )
-        return PulledModel.from_json({**result, "path": Path(result["output"])})
+        pulled = PulledModel.from_json({"retracted": [], **result, "path": Path(result["output"])})
+        if pulled.retracted:
+            ids = ", ".join(pulled.retracted)
+            message = f"version {pulled.set_digest} has retracted contributions: {ids}"
+            warnings.warn(message, stacklevel=2)
+        return pulled
 
-    def pin(self, pool: str, name: str, *, version: str | None = None) -> Pin:
+    def pin(self, pool: str, name: str, *, version: str | None = None, repin: bool = False) -> Pin:
         """Keep the bytes of `version` (default latest) under `name`, despite later retractions."""
-        return Pin.from_json(self._run_command("pin", pool, name, version=version))
+        return Pin.from_json(self._run_command("pin", pool, name, version=version, repin=repin))
+
+    def unpin(self, pool: str, name: str, *, version: str | None = None) -> None:
+        """Remove a pin. Needs the admin role, and `version` if several were pinned as `name`."""
+        self._run_command("unpin", pool, name, version=version)
+
+    def list_pins(self, pool: str) -> list[PinInfo]:
+        return [PinInfo.from_json(entry) for entry in self._run_command("pins", pool)["pins"]]
+
+    def promote(
+        self,
+        pool: str,
+        name: str,
+        *,
+        version: str | None = None,
+        previous: bool = False,
+        expect: str | None = None,
+    ) -> Promotion:
+        """Move the channel `name` to `version` (default latest), or back to its `previous` one.
+
+        It raises `ConflictError` if `expect` is given and the channel has another version.
+        """
+        result = self._run_command(
+            "promote", pool, name, version=version, previous=previous, expect=expect
+        )
+        return Promotion.from_json(result)
+
+    def list_channels(self, pool: str) -> list[Channel]:
+        entries = self._run_command("channels", pool)["channels"]
+        return [Channel.from_json(entry) for entry in entries]
+
+    def list_versions(
+        self, pool: str, *, limit: int | None = None, before: int | None = None
+    ) -> list[LogEntry]:
+        """Return the versions that one node has published, latest first."""
+        entries = self._run_command("log", pool, limit=limit, before=before)["versions"]
+        return [LogEntry.from_json(entry) for entry in entries]
+
+    def diff(self, pool: str, from_version: str, to_version: str = "latest") -> VersionDiff:
+        return VersionDiff.from_json(self._run_command("diff", pool, from_version, to_version))
 
     def list_contributions(self, pool: str) -> list[Contribution]:
         entries = self._run_command("list", pool)["contributions"]
@@ -204,8 +321,30 @@ class Client:
             raise UnavailableError("catching_up", f"no node serves pool {pool!r} yet")
         return Version.from_json(version)
 
-    def watch(self, pool: str) -> Generator[VersionEvent, None, None]:
-        """Yield the served version and then each new one, until the generator is closed."""
-        arguments = format_arguments("watch", [pool], {})
+    def watch(
+        self, pool: str, *, channel: str | None = None
+    ) -> Generator[VersionEvent, None, None]:
+        """Yield the served version, or `channel`'s, and each new one, until it is closed."""
+        arguments = format_arguments("watch", [pool], {"channel": channel})
         with closing(stream_command(arguments, self._environment)) as events:
             yield from map(VersionEvent.from_json, events)
+
+    def get_status(self) -> NodeStatus:
+        """Return the status of the first available node."""
+        return NodeStatus.from_json(self._run_command("status"))
+
+    def get_fleet_status(self) -> FleetStatus:
+        return FleetStatus.from_json(self._run_command("status", fleet=True))
+
+    def revoke_token(self, token_id: str) -> None:
+        """Revoke one token permanently, on every node. Needs the admin role."""
+        self._run_command("token revoke", token_id)
+
+    def revoke_team_tokens(self, team: str, *, issued_before: datetime | None = None) -> None:
+        """Revoke the tokens that `team` got before `issued_before` (default now). Needs admin."""
+        time = issued_before and issued_before.astimezone(UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+        self._run_command("token revoke", team=team, issued_before=time)
+
+    def list_revocations(self) -> list[Revocation]:
+        entries = self._run_command("token revocations")["revocations"]
+        return [Revocation.from_json(entry) for entry in entries]

@@ -27,7 +27,7 @@ class VersionGoneError(NotFoundError):
 
 
 class ConflictError(MergemeshError):
-    """Another weight, recipe or pin exists under the same name."""
+    """Another weight, recipe or pin has the name, or a slot or a channel has moved."""
 
 
 class RetractedError(ConflictError):

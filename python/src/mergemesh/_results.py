@@ -146,6 +146,10 @@ class PulledModel(_Result):
     """The safetensors file."""
     conflicting_files: list[ConflictingFiles]
     """Empty unless a model directory was pulled."""
+    retracted: list[str]
+    """The contributions of a pinned version that have since been retracted."""
+    unchanged: bool
+    """Whether `path` already had these bytes, so that none were transferred."""
 
     @classmethod
     def from_json(cls, values: Mapping[str, Any]) -> Self:
@@ -158,6 +162,66 @@ class Pin(_Result):
     set_digest: str
     model_hash: str
     replicas: list[str]
+
+
+@dataclass(frozen=True)
+class PinInfo(_Result):
+    name: str
+    set_digest: str
+    model_hash: str
+    team: str
+    pinned_at_ms: int
+    state: Literal["pending", "live", "unpinned"]
+    conflict: bool
+
+
+@dataclass(frozen=True)
+class Promotion(_Result):
+    name: str
+    set_digest: str
+    model_hash: str
+    sequence: int
+    moved_from: str | None
+    """The set digest that the channel had before."""
+    replicas: list[str]
+
+
+@dataclass(frozen=True)
+class Channel(_Result):
+    name: str
+    owner: str
+    set_digest: str
+    model_hash: str
+    sequence: int
+    promoted_at_ms: int
+    state: Literal["pending", "live"]
+    previous: list[str]
+    conflicts: list[str]
+    retracted: list[str]
+
+
+@dataclass(frozen=True)
+class LogEntry(_Result):
+    sequence: int
+    published_at_ms: int
+    set_digest: str
+    model_hash: str
+    contribution_count: int
+    added_count: int
+    removed_count: int
+
+
+@dataclass(frozen=True)
+class VersionDiff(_Result):
+    from_digest: str
+    to_digest: str
+    added: list[Contribution]
+    removed: list[Contribution]
+
+    @classmethod
+    def from_json(cls, values: Mapping[str, Any]) -> Self:
+        added, removed = (map(Contribution.from_json, values[key]) for key in ("added", "removed"))
+        return cls(values["from"], values["to"], list(added), list(removed))
 
 
 @dataclass(frozen=True)
@@ -176,3 +240,52 @@ class VersionEvent(_Result):
     model_hash: str
     added: list[str]
     removed: list[str]
+
+
+@dataclass(frozen=True)
+class ChannelWarning(_Result):
+    """A channel whose version has contributions that were retracted after its promotion."""
+
+    pool: str
+    channel: str
+    set_digest: str
+    retracted_id: str
+    retracted_count: int
+
+
+@dataclass(frozen=True)
+class _Status(_Result):
+    channel_warnings: list[ChannelWarning]
+
+    @classmethod
+    def from_json(cls, values: Mapping[str, Any]) -> Self:
+        warnings = [ChannelWarning.from_json(entry) for entry in values["channel_warnings"]]
+        return super().from_json({**values, "channel_warnings": warnings})
+
+
+@dataclass(frozen=True)
+class NodeStatus(_Status):
+    node_id: str
+    region: str
+    ready: bool
+    member_count: int
+    record_count: int
+    record_root: str
+
+
+@dataclass(frozen=True)
+class FleetStatus(_Status):
+    """`nodes` and `pools` have the fields of `GET /v1/fleet`."""
+
+    queried_at: str
+    nodes: list[dict[str, Any]]
+    pools: list[dict[str, Any]]
+
+
+@dataclass(frozen=True)
+class Revocation(_Result):
+    token_id: str | None
+    team: str | None
+    issued_before: str | None
+    revoked_at: str
+    revoked_by: str

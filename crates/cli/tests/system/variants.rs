@@ -107,3 +107,29 @@ fn transfers_a_model_only_if_the_output_has_other_bytes() {
     fs::write(&path, vec![0; expected.1.len()]).unwrap();
     assert!(pull_model(&cluster, "") == expected);
 }
+
+#[test]
+fn derives_the_version_that_an_activation_would_publish() {
+    let cluster = TestCluster::start_with_pool();
+    let other_id = push_delta(&cluster, 8.0, "");
+    let first_id = push_delta(&cluster, 2.0, "--slot math --weight 3 --wait fleet");
+    cluster.wait_for_contribution_count(2);
+    let first = pull_model(&cluster, "");
+    let second_id = push_delta(&cluster, 4.0, "--slot math --stage");
+    let staged = pull_model(&cluster, &format!("--with {second_id}"));
+    assert!(staged != first && pull_model(&cluster, "") == first);
+    let flags = format!("pull chat --output unused --with {first_id},{second_id}");
+    assert_command_fails(&mut cluster.build_command(&flags), "of one slot");
+
+    cluster.run_json(&format!("activate chat {second_id} --wait fleet"));
+    assert!(pull_model(&cluster, "") == staged);
+    assert!(pull_model(&cluster, &format!("--with {first_id}")) == first);
+    let flags = format!("--version {} --with {second_id}", get_text(&first.0));
+    assert!(pull_model(&cluster, &flags) == staged);
+    cluster.run_json(&format!("deactivate chat {other_id} --wait fleet"));
+    assert!(pull_model(&cluster, &format!("--with {other_id} --with {first_id}")) == first);
+
+    let variant = pull_model(&cluster, &format!("--with {first_id}"));
+    cluster.run_json(&format!("promote chat trial --version {}", get_text(&variant.0)));
+    assert!(crate::versions::download_model(&cluster, 2, "trial") == variant.1);
+}
