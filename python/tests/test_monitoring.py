@@ -64,6 +64,11 @@ def test_metrics_count_writes_and_versions(monitored_cluster):
 def test_alerts_and_documentation_name_existing_metrics(monitored_cluster):
     names = {key[0] for key in get_samples(monitored_cluster.nodes[0])}
     names |= {name.removesuffix("_bucket") for name in names}
+    # These have no series on a healthy node.
+    source = (REPOSITORY_ROOT / "crates/http/src/metrics.rs").read_text()
+    for name in ["unavailable_payload", "channel_retractions"]:
+        assert f'registry.register("{name}"' in source
+        names.add(f"mergemesh_{name}")
     for path in ["deploy/alerts.yml", "docs/operations.md"]:
         text = (REPOSITORY_ROOT / path).read_text()
         mentioned = set(re.findall(r"mergemesh_\w+", text))
