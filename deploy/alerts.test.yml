@@ -211,3 +211,17 @@ tests:
             exp_annotations:
               summary: A stored file failed verification.
       - {eval_time: 70m, alertname: MergemeshCorruptFiles, exp_alerts: []}
+  - name: a retraction in a channel fires once for the fleet, until the channel moves
+    interval: 1m
+    input_series:
+      - {series: 'mergemesh_channel_retractions{instance="a",pool="chat",channel="production"}', values: _ _ 1x3 stale}
+      - {series: 'mergemesh_channel_retractions{instance="b",pool="chat",channel="production"}', values: _ _ 1x3 stale}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: MergemeshChannelRetracted, exp_alerts: []}
+      - eval_time: 2m
+        alertname: MergemeshChannelRetracted
+        exp_alerts:
+          - exp_labels: {severity: critical, pool: chat, channel: production}
+            exp_annotations:
+              summary: This channel serves a contribution that was retracted after its promotion.
+      - {eval_time: 7m, alertname: MergemeshChannelRetracted, exp_alerts: []}

@@ -45,6 +45,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No reachable node supplies this payload, so nodes publish without it.
+      - alert: MergemeshChannelRetracted
+        expr: max by (pool, channel) (mergemesh_channel_retractions) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: This channel serves a contribution that was retracted after its promotion.
       - alert: MergemeshPoolStopped
         expr: mergemesh_pool_stopped > 0
         for: 1m
