@@ -28,4 +28,4 @@ changed or measured again.
 
 For seeds 0 to 299, `mergemesh-sim replay SEED --trace | sha256sum` is the same on 8c541fd (before) and 6e47baf (after). The
 300 hashes are distinct. A trace has every event and effect with its time; that of seed 3 has about 100,000 lines.
-The crate has 71 unit tests, each of one component except two of the catch-up.
+The crate then had 71 unit tests, each of one component except two of the catch-up.
