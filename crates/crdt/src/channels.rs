@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use mergemesh_types::Hash;
+use mergemesh_types::{Hash, defects::Defect};
 use serde::{Deserialize, Serialize};
 
 use crate::{PinnedVersion, Record, SlotOrder};
@@ -133,7 +133,9 @@ impl ChannelSet {
     }
 
     pub fn get_channel(&self, name: &str) -> Option<&Channel> {
-        self.0.get(name)
+        self.0.get(name).filter(|channel| {
+            !Defect::HideContestedChannel.is_active() || channel.iter_conflicts().next().is_none()
+        })
     }
 
     /// Iterates in name order.

@@ -33,6 +33,21 @@ pub enum Defect {
     /// One bit of the next model is wrong.
     WrongModelOnce,
     OtherProtocolVersion,
+    /// A slot's earlier contributions stay live.
+    KeepReplacedLive,
+    /// A slot is empty until the node holds its new contribution.
+    DropBeforeFetch,
+    SelectStaged,
+    /// Every attempt of a push to a slot is a new write, whatever head it names.
+    RepeatSlotPush,
+    RollbackBeatsPush,
+    /// A rollback writes only one slot.
+    PartialRollback,
+    /// The loser of concurrent writes counts as replaced.
+    EvictConflictLoser,
+    SkipReplacedRetention,
+    /// A channel that was moved concurrently has no version.
+    HideContestedChannel,
 }
 
 impl Defect {

@@ -44,6 +44,15 @@ pub const DEFECT_TESTS: &[DefectTest] = &[
     define_test(Defect::PublishUnverified, "withheld-payload", Load::Normal, Check::PublishedWithPayload),
     define_test(Defect::SkipReadVerification, "bit-flips-running", Load::Normal, Check::DownloadMatchesHash),
     define_test(Defect::F32ArrivalOrder, "partition-regions", Load::Normal, Check::OneModelPerDigest),
+    define_test(Defect::KeepReplacedLive, "slots-random-kills", Load::Heavy, Check::OnePerSlot),
+    define_test(Defect::DropBeforeFetch, "withheld-replacement", Load::Normal, Check::NoGap),
+    define_test(Defect::SelectStaged, "slots-random-kills", Load::Heavy, Check::StagedIsInvisible),
+    define_test(Defect::RepeatSlotPush, "slot-order", Load::Normal, Check::WriteOrder),
+    define_test(Defect::RollbackBeatsPush, "slots-across-partition", Load::Normal, Check::PushBeatsRollback),
+    define_test(Defect::PartialRollback, "rollback", Load::Normal, Check::AtomicRollback),
+    define_test(Defect::EvictConflictLoser, "slots-across-partition", Load::Normal, Check::InactiveIsKept),
+    define_test(Defect::SkipReplacedRetention, "channel-moves", Load::Heavy, Check::ReplacedIsRetained),
+    define_test(Defect::HideContestedChannel, "channel-moves", Load::Normal, Check::ChannelResolves),
 ];
 
 pub fn find_defect_test(name: &str) -> Result<&'static DefectTest, String> {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use mergemesh_types::{Hash, Weight};
+use mergemesh_types::{Hash, Weight, defects::Defect};
 
 use super::OrSet;
 use crate::{
@@ -113,7 +113,9 @@ impl OrSet {
         }
         for membership in memberships.iter_mut().filter(|membership| membership.is_live()) {
             let head = self.slots.get_head(&membership.slot);
-            if head.is_none_or(|head| Some(head.order) == membership.order) {
+            if head.is_none_or(|head| Some(head.order) == membership.order)
+                || Defect::KeepReplacedLive.is_active()
+            {
                 continue;
             }
             let own_head = membership.compute_own_head();
@@ -121,6 +123,9 @@ impl OrSet {
             membership.status = match time_ms {
                 _ if history.is_some_and(|history| history.is_kept(&own_head)) => INACTIVE,
                 Some(replaced_at_ms) => Status::Replaced { replaced_at_ms },
+                None if Defect::EvictConflictLoser.is_active() => {
+                    Status::Replaced { replaced_at_ms: 0 }
+                }
                 None => Status::Inactive { is_conflict: true },
             };
         }

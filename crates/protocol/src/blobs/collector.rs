@@ -7,7 +7,7 @@ use std::{
 };
 
 use mergemesh_crdt::{BlobUse, Pools};
-use mergemesh_types::{Hash, PayloadId, StoredBlob};
+use mergemesh_types::{Hash, PayloadId, StoredBlob, defects::Defect};
 
 use super::{
     Blobs,
@@ -255,7 +255,9 @@ impl Collector {
         {
             let age_ms =
                 if was_restored { context.unix_ms.saturating_sub(removed_at_ms) } else { 0 };
-            let period = if is_replaced {
+            let period = if is_replaced && Defect::SkipReplacedRetention.is_active() {
+                Duration::ZERO
+            } else if is_replaced {
                 self.config.replaced_period
             } else {
                 self.config.deleted_pool_period

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use mergemesh_crdt::{AppliedWrite, Selection, SlotChange, SlotKey, SlotOrder};
-use mergemesh_types::Hash;
+use mergemesh_types::{Hash, defects::Defect};
 
 #[derive(Default)]
 pub(super) struct Transitions {
@@ -77,7 +77,7 @@ impl Transitions {
         for SlotChange { previous_selection, previous_order, head } in changes {
             let slot = &head.write.slot;
             let transition = self.slots.entry(slot.clone()).or_insert_with(|| Transition {
-                shown: previous_selection,
+                shown: previous_selection.filter(|_| !Defect::DropBeforeFetch.is_active()),
                 shown_order: previous_order,
                 published_order: previous_order,
                 head_order: head.order,

@@ -1,7 +1,7 @@
 //! A push with a slot, or a staged one.
 
 use mergemesh_crdt::{Add, Membership, Operation, Record, SlotKey, SlotName, Stage, Status};
-use mergemesh_types::{Hash, Weight, derive_contribution_id};
+use mergemesh_types::{Hash, Weight, defects::Defect, derive_contribution_id};
 
 use super::{SlotPlanner, compute_write_id};
 use crate::write::{
@@ -33,7 +33,7 @@ impl SlotPlanner<'_> {
         let batch = self.set.find_batch(write_id).filter(|_| !push.is_staged);
         let is_known = (push.is_staged || guard.head.is_none())
             && slots.iter().any(|slot| self.set.has_slot_write(&id, slot));
-        if batch.is_some() || is_known {
+        if (batch.is_some() || is_known) && !Defect::RepeatSlotPush.is_active() {
             return Ok(self.confirm_contribution(id, batch));
         }
         let current_head = match *target {
@@ -47,10 +47,12 @@ impl SlotPlanner<'_> {
             .or_else(|| self.set.select_weight(id, |_| None))
             .unwrap_or(Weight::ONE);
         let add = Add { team: slots[0].team.clone(), weight, ..add };
-        if push.is_staged {
+        if push.is_staged && !Defect::SelectStaged.is_active() {
             return self.plan_staging(add, slots.swap_remove(0), push.weight);
         }
-        guard.check_head(current_head)?;
+        if !Defect::RepeatSlotPush.is_active() {
+            guard.check_head(current_head)?;
+        }
         self.check_shared_weight(id, weight, requester)?;
         let is_selected = |slot| {
             let selection = self.set.get_head_write(slot).and_then(|head| head.get_selection());

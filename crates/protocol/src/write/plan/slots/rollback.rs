@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeSet};
 
 use mergemesh_crdt::{BatchKey, Record, SlotAction, SlotWrite};
-use mergemesh_types::{ContributionSet, Hash};
+use mergemesh_types::{ContributionSet, Hash, defects::Defect};
 
 use super::{SlotPlanner, compute_write_id};
 use crate::write::{
@@ -29,6 +29,11 @@ impl SlotPlanner<'_> {
         writes.retain(|write| batch.is_none() && heads.contains(&write.observed_head));
         self.plan.subject_id = self.pool_id;
         self.plan.slots.concurrent_count = difference_count - writes.len();
+        if Defect::RollbackBeatsPush.is_active() {
+            writes.iter_mut().for_each(|write| write.major += 2);
+        } else if Defect::PartialRollback.is_active() {
+            writes.truncate(1);
+        }
         if writes.is_empty() {
             return self.confirm_rollback(batch);
         }
