@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::Subcommand;
 use mergemesh_api::{
     ApiError, DiffParameters, ErrorCode, LogParameters, PinParameters, PinState, PoolAddress,
-    UnpinParameters, VersionParameters,
+    UnpinParameters, VersionParameters, VersionSelector,
 };
 use mergemesh_client::Client;
 use mergemesh_types::Hash;
@@ -137,6 +137,12 @@ pub async fn resolve_digest(
         resolve_version(client, pool, version.unwrap_or_else(|| "latest".to_owned())).await?;
     if let Ok(set_digest) = version.parse() {
         return Ok(set_digest);
+    }
+    // A manifest could be that of an older version, which the node still serves for the channel.
+    if let VersionSelector::Name(name) = VersionSelector::parse(Some(&version))?
+        && let Some(channel) = client.find_channel(pool, name).await?
+    {
+        return Ok(channel.set_digest);
     }
     let parameters = VersionParameters { version: Some(version), ..Default::default() };
     Ok(client.get_manifest(pool, &parameters).await?.set_digest)

@@ -9,7 +9,7 @@ use std::{
 
 use mergemesh_api::{
     ApiError, ChannelEntry, ChannelList, ChannelWarning, ErrorCode, PinState, PoolAddress,
-    VersionEvent, validate_channel_name,
+    VersionEvent, VersionParameters, VersionSelector, validate_channel_name,
 };
 use mergemesh_crdt::{Channel, ChannelVersion};
 use mergemesh_protocol::Core;
@@ -95,6 +95,25 @@ impl Node {
             self.0.driver.wait_with_deadline(condition, deadline).await;
         }
         Some(select_version(&self.read_state().core, pool_id, name)?.version.set_digest)
+    }
+
+    /// Selects `version` for a write. A channel stands for its current version, since a pin, a
+    /// promotion or a rollback would make the older one that this node serves permanent.
+    pub(super) async fn select_written_version(
+        &self,
+        address: &PoolAddress,
+        version: Option<String>,
+    ) -> Result<VersionParameters, ApiError> {
+        if let VersionSelector::Name(name) = VersionSelector::parse(version.as_deref())? {
+            let pool_id = self.resolve_pool(address).await?;
+            self.0.driver.refresh_records().await;
+            if let Ok(channel) = find_channel(&self.read_state().core, pool_id, name) {
+                return Ok(VersionParameters::for_digest(
+                    channel.get_head().1.current.version.set_digest,
+                ));
+            }
+        }
+        Ok(VersionParameters { version, ..Default::default() })
     }
 
     /// Leaves `retracted` empty while this node lacks the version's manifest.

@@ -4,7 +4,7 @@ use std::{io, time::Duration};
 
 use mergemesh_api::{
     ApiError, ErrorCode, PinCreated, PinDeleted, PinEntry, PinList, PinParameters, PinState,
-    PoolAddress, Principal, UnpinParameters, VersionParameters, VersionSelector, validate_pin_name,
+    PoolAddress, Principal, UnpinParameters, VersionSelector, validate_pin_name,
 };
 use mergemesh_crdt::{Pin, PinElement, PinSet, PinnedVersion};
 use mergemesh_protocol::{Core, WriteRequest};
@@ -123,7 +123,7 @@ impl Node {
         validate_pin_name(name)?;
         let selector = VersionSelector::parse(parameters.version.as_deref())?;
         let is_digest_explicit = matches!(selector, VersionSelector::Digest(_));
-        let version = VersionParameters { version: parameters.version, ..Default::default() };
+        let version = self.select_written_version(address, parameters.version).await?;
         let resolved = self.resolve_version(address, &version, Access::New).await?;
         let VersionDescription { pool_id, model_hash, .. } = resolved.description;
         let (PinnedVersion { set_digest, model, manifest }, uploads) =

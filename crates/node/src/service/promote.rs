@@ -77,7 +77,7 @@ impl Node {
         address: &PoolAddress,
         version: Option<String>,
     ) -> Result<Candidate, ApiError> {
-        let parameters = VersionParameters { version, ..Default::default() };
+        let parameters = self.select_written_version(address, version).await?;
         let description = self.describe_version(address, &parameters).await?;
         let (set_digest, contributions) = (description.set_digest, description.contributions);
         if let Some(&contribution_id) = description.retracted.first() {

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, io, time::Duration};
 use mergemesh_api::{
     ActivationParameters, ActivationResponse, ApiError, ContributionState, DeactivationParameters,
     ErrorCode, HeadParameters, HeadResponse, PoolAddress, Principal, RollbackParameters,
-    RollbackPlan, RollbackResponse, SlotOutcome, VersionParameters, validate_slot_name,
+    RollbackPlan, RollbackResponse, SlotOutcome, validate_slot_name,
 };
 use mergemesh_crdt::{OrSet, SlotKey, SlotName, Status};
 use mergemesh_protocol::{SlotAck, SlotGuard, WriteAck, WriteError, WriteRequest};
@@ -187,7 +187,7 @@ impl Node {
         address: &PoolAddress,
         version: String,
     ) -> Result<VersionDescription, ApiError> {
-        let parameters = VersionParameters { version: Some(version), ..Default::default() };
+        let parameters = self.select_written_version(address, Some(version)).await?;
         self.describe_version(address, &parameters).await
     }
 
