@@ -47,6 +47,13 @@ impl AlignedBuffer {
         self.ensure_length::<u8>(size)[..used_size].fill(0);
     }
 
+    /// Keeps the first `size` bytes, and frees the memory after them.
+    pub(crate) fn truncate_bytes(&mut self, size: usize) {
+        if self.as_slice::<u8>().len() > size.next_multiple_of(size_of::<CacheLine>()) {
+            self.reallocate_bytes(size);
+        }
+    }
+
     #[inline]
     pub(crate) fn as_slice<T: Pod>(&self) -> &[T] {
         match &self.0 {
@@ -68,6 +75,7 @@ impl AlignedBuffer {
         };
         let previous = std::mem::replace(self, Self(allocation));
         let bytes = previous.as_slice::<u8>();
-        self.ensure_length(bytes.len()).copy_from_slice(bytes);
+        let kept_size = bytes.len().min(size);
+        self.ensure_length(kept_size).copy_from_slice(&bytes[..kept_size]);
     }
 }

@@ -32,7 +32,7 @@ fn read_resident_size() -> usize {
 
 /// Returns a set of 8 deltas of 4 MiB.
 fn create_set(options: &str, weight: f32) -> TestSet {
-    let values: Vec<f32> = (0..1 << 20).map(|index| (index % 1009) as f32 / 1e4).collect();
+    let values: Vec<f32> = (0..1 << 20).map(|index| (index % 1009) as f32 / 1e2).collect();
     let mut set = TestSet::new(options, build_vector(&values));
     (0..8).for_each(|_| _ = set.add_delta(build_vector(&values), weight));
     set
@@ -41,8 +41,7 @@ fn create_set(options: &str, weight: f32) -> TestSet {
 #[test]
 fn memory_stays_within_the_limit_for_any_weight_and_count_of_engines() {
     // The first needs 128-bit sums, which do not all fit.
-    let cases =
-        [(create_set("average", 5000.0), 1, 30), (create_set("ties density=0.2", 1.0), 30, 1)];
+    let cases = [(create_set("average", 1e6), 1, 30), (create_set("ties density=0.2", 1.0), 30, 1)];
     let initial_size = read_resident_size();
     for (set, engine_count, merge_count) in &cases {
         let memory_budget = MemoryBudget::new(MEMORY_LIMIT);

@@ -60,8 +60,7 @@ impl Engine {
         sink: &dyn ChunkSink,
     ) -> Result<MergedModel, MergeError> {
         let plan = SetPlan::new(&self.recipe, contributions)?;
-        let capacity = self.state.lock().capacity.max(contributions.len().next_power_of_two());
-        let target = Arc::new(SummedSet { contributions: contributions.clone(), capacity });
+        let target = Arc::new(SummedSet { contributions: contributions.clone() });
         let base_hash = self.recipe.get_base_payload_hash();
         let base =
             open_payload(&base_hash).map_err(|error| MergeError::for_payload(base_hash, error))?;

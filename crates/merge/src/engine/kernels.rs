@@ -10,8 +10,8 @@ compile_error!("the merge engine reads little-endian elements in place");
 /// Adding 1.5 * 2^52 rounds an f64 of at most 2^51 in magnitude to an integer, ties to even, and
 /// leaves that integer in the low bits. Unlike a cast, this vectorizes on every x86-64 CPU.
 pub(super) const ROUNDING_BIAS: f64 = (3u64 << 51) as f64;
-/// The largest addend of an i64 sum, which is within the range of that rounding.
-pub(super) const MAX_NARROW_ADDEND: i64 = 1 << 50;
+/// A larger term is rounded in two steps.
+pub(super) const MAX_SMALL_TERM: u128 = 1 << 50;
 
 /// Rounds `product` to the nearest integer, ties to even. A valid one is below 2^102, so its
 /// multiple of 2^51 and the exact remainder are both in the range of [`ROUNDING_BIAS`]. That avoids

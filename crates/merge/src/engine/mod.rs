@@ -14,6 +14,7 @@ mod options;
 mod parallel;
 mod pass;
 mod persist;
+mod planes;
 mod scan;
 mod shared;
 mod snapshot;
@@ -48,10 +49,11 @@ pub(crate) use self::{
 use self::{
     options::Reservation,
     pass::Pass,
+    planes::{Planes, WeightRange},
     shared::EngineCache,
     snapshot::{Snapshot, identify_format},
     summed_set::SummedSet,
-    sums::{Planes, Shape, TileSums},
+    sums::{Shape, TileSums},
     tile::{Tile, TileMask},
     update::{PassError, Updater},
 };
@@ -93,7 +95,6 @@ struct State {
     /// The set of the last successful merge.
     latest: Option<Arc<SummedSet>>,
     is_accumulating: bool,
-    capacity: usize,
     snapshot: Option<Arc<Snapshot>>,
     snapshot_path: Option<PathBuf>,
     damaged_snapshot_count: u64,
@@ -109,6 +110,7 @@ pub struct Engine {
     /// Its header has the zero digest, at `digest_offset`.
     model_layout: Layout,
     digest_offset: usize,
+    /// The layout of empty sums.
     planes: Planes,
     /// The masks of the accumulators, if the recipe drops at random.
     accumulator_masks: Option<Masks>,
@@ -163,15 +165,16 @@ impl Engine {
         let planes = match recipe.get_strategy().has_sign_election() {
             false => Planes::Terms,
             true if Finalizer::new(recipe, 0).uses_agreeing_weight => {
-                Planes::SignedTermsAndPackedWeights
+                Planes::for_weights(WeightRange::default(), 0)
             }
             true => Planes::SignedTerms,
         };
         let accumulator_masks = Masks::for_accumulators(recipe);
         let tile_size = options.tuning.tile_size.unwrap_or_else(|| {
             let group_count = accumulator_masks.as_ref().map_or(1, Masks::get_rotation_count);
-            // An F32 element has 8 bytes in each plane, and three planes can become four.
-            let size = TILE_SUMS_SIZE / (2 * (planes as usize).next_power_of_two() * group_count);
+            // An F32 element has 8 bytes in each plane, and planes with weights can become four.
+            let plane_count = if planes.has_weights() { 4 } else { planes.count_planes() };
+            let size = TILE_SUMS_SIZE / (2 * plane_count * group_count);
             size.clamp(MIN_DEFAULT_TILE_SIZE, CHUNK_SIZE / 2)
         });
         let tile_size = tile_size.next_power_of_two().clamp(64, CHUNK_SIZE) as u64;
@@ -182,12 +185,11 @@ impl Engine {
         let mut damage = None;
         match snapshot {
             Some(Ok(snapshot)) => {
-                let capacities =
-                    snapshot.get_summed_sets().iter().map(|summed_set| summed_set.capacity);
-                state.capacity = capacities.max().unwrap_or(0);
                 state.is_accumulating = true;
                 state.snapshot = Some(Arc::new(snapshot));
             }
+            // That of another release is replaced or deleted at the next update.
+            Some(Err(error)) if error.kind() == io::ErrorKind::Unsupported => {}
             Some(Err(error)) if error.kind() != io::ErrorKind::NotFound => damage = Some(error),
             _ => {}
         }
@@ -265,8 +267,8 @@ impl Engine {
     ) -> Result<MergedModel, MergeError> {
         let _merge_guard = self.merge_lock.lock();
         let plan = SetPlan::new(&self.recipe, contributions)?;
-        let (capacity, is_accumulating) = self.choose_accumulators(contributions.len());
-        let target = Arc::new(SummedSet { contributions: contributions.clone(), capacity });
+        let is_accumulating = self.choose_accumulators(contributions.len());
+        let target = Arc::new(SummedSet { contributions: contributions.clone() });
         let base_hash = self.recipe.get_base_payload_hash();
         let base =
             open_payload(&base_hash).map_err(|error| MergeError::for_payload(base_hash, error))?;
@@ -306,19 +308,16 @@ impl Engine {
         }
     }
 
-    /// Returns the capacity of the sums for a set of `set_size`, and whether to keep them.
-    fn choose_accumulators(&self, set_size: usize) -> (usize, bool) {
-        let Tuning { must_accumulate, min_capacity, .. } = self.indexer.tuning;
+    /// Returns whether to keep the sums of a set of `set_size`.
+    fn choose_accumulators(&self, set_size: usize) -> bool {
+        let must_accumulate = self.indexer.tuning.must_accumulate;
         let mut state = self.state.lock();
-        if set_size > state.capacity || state.capacity == 0 {
-            state.capacity = (4 * set_size).max(min_capacity).next_power_of_two();
-        }
-        let Some(direct_limit) = self.get_direct_limit() else { return (state.capacity, false) };
+        let Some(direct_limit) = self.get_direct_limit() else { return false };
         // With hysteresis, a set that crosses the limit back and forth is not rebuilt each time.
         let limit = if state.is_accumulating { direct_limit / 2 } else { direct_limit };
         let has_storage = self.memory_budget.get_limit() > 0 || state.snapshot_path.is_some();
         state.is_accumulating = has_storage && (must_accumulate || set_size > limit);
-        (state.capacity, state.is_accumulating)
+        state.is_accumulating
     }
 
     /// Returns the size of the largest set that needs no accumulators, unless none does.
@@ -386,7 +385,7 @@ impl Engine {
     }
 
     fn count_planes(&self) -> usize {
-        self.planes as usize * self.count_groups()
+        self.planes.count_planes() * self.count_groups()
     }
 
     fn get_shape(&self, tile: &Tile<'_>) -> Shape {

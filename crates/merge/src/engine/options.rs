@@ -37,8 +37,6 @@ pub struct Tuning {
     pub max_buffered_tensor_size: u64,
     /// Keeps accumulators and snapshots even where a direct merge is cheaper.
     pub must_accumulate: bool,
-    /// The contribution count for which new i64 sums leave room, at least.
-    pub min_capacity: usize,
     /// A build that is spread over several merges makes at least this many bytes of sums in each.
     pub min_build_size: usize,
 }
@@ -51,7 +49,6 @@ impl Default for Tuning {
             bytes_per_thread: 8 << 20,
             max_buffered_tensor_size: 4 << 20,
             must_accumulate: false,
-            min_capacity: 1 << 16,
             min_build_size: 8 << 20,
         }
     }

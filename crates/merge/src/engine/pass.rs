@@ -12,7 +12,7 @@ use super::{
     Engine, ResidentTile,
     options::Reservation,
     snapshot::Snapshot,
-    sums::{Shape, SumBuffers, TileSums},
+    sums::{Shape, TileSums},
     tile::{Tile, TileMask},
     update::{Changes, PassError, Updater},
     workers::Scratch,
@@ -251,12 +251,11 @@ impl<'a> Pass<'a> {
             None => {
                 let reservation =
                     engine.memory_budget.reserve_memory(shape.count_sums() * size_of::<i64>());
-                let sums = match (&reservation, origin) {
-                    (Some(_), _) => TileSums::new(shape, SumBuffers::default()),
-                    (None, Origin::Snapshot(_)) if !self.is_redrawn => scratch.take_sums(shape),
-                    (None, _) => return Ok(None),
-                };
-                (sums, reservation)
+                let is_restored = matches!(origin, Origin::Snapshot(_)) && !self.is_redrawn;
+                if reservation.is_none() && !is_restored {
+                    return Ok(None);
+                }
+                (scratch.take_sums(shape), reservation)
             }
         };
         let changes = match (origin, &self.snapshot) {
@@ -275,6 +274,9 @@ impl<'a> Pass<'a> {
             &mut sums,
             scratch,
         )?;
+        if reservation.is_some() {
+            sums.shrink_planes(engine.indexer.tuning.simd_level);
+        }
         let resize = |mut reservation: Reservation| {
             reservation.try_resize(sums.compute_size()).then_some(reservation)
         };

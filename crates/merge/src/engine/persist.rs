@@ -23,7 +23,7 @@ impl Engine {
         self.get_snapshot().is_some()
     }
 
-    /// Returns the size in bytes of all accumulators, without i128 parts, unpacked weights and padding.
+    /// Returns the size in bytes of all accumulators, in their smallest layout and without padding.
     pub fn estimate_accumulator_size(&self) -> u64 {
         let tensors = self.model_layout.get_tensors().iter();
         let floats = tensors.filter(|tensor| tensor.dtype.to_float().is_some());
@@ -59,9 +59,7 @@ impl Engine {
         let max_addition_count = if must_accumulate { 0 } else { 2 * self.count_planes() };
         let is_recent = |summed_set: &Arc<SummedSet>| {
             let changes = summed_set.list_changes(&target);
-            summed_set.capacity == target.capacity
-                && changes.len() <= max_addition_count
-                && !changes.iter().any(|change| change.is_removal)
+            changes.len() <= max_addition_count && !changes.iter().any(|change| change.is_removal)
         };
         if self.get_snapshot().is_some_and(|old| old.get_summed_sets().iter().all(is_recent)) {
             return Ok(false);

@@ -16,12 +16,12 @@ use tempfile::NamedTempFile;
 
 use super::{
     summed_set::{SummedSet, intern_summed_set},
-    sums::TileSums,
+    sums::{Shape, SumRange, TileSums},
 };
 use crate::{AlignedBuffer, payload::compute_checksum};
 
 /// Changes whenever the meaning of a tile's bytes does.
-const LAYOUT_VERSION: u32 = 3;
+const LAYOUT_VERSION: u32 = 4;
 const TRAILER_SIZE: u64 = 8 + 32;
 /// Writes are synced in pieces, so that a write's fsync never waits behind more than this.
 const SYNC_INTERVAL: u64 = 4 << 20;
@@ -32,15 +32,20 @@ pub const TEMPORARY_SNAPSHOT_SUFFIX: &str = ".partial";
 #[derive(Serialize, Deserialize)]
 struct TileEntry {
     offset: u64,
-    narrow_size: usize,
+    shape: Shape,
+    range: SumRange,
     summed_set_index: usize,
     narrow_checksum: u64,
     wide_checksum: Option<u64>,
 }
 
 impl TileEntry {
+    fn get_narrow_size(&self) -> usize {
+        self.shape.count_sums() * size_of::<i64>()
+    }
+
     fn get_wide_offset(&self) -> u64 {
-        self.offset + self.narrow_size as u64
+        self.offset + self.get_narrow_size() as u64
     }
 }
 
@@ -69,14 +74,16 @@ pub(super) struct Snapshot {
 impl Snapshot {
     pub fn open(path: &Path, format: &Hash) -> io::Result<Self> {
         let file = File::open(path)?;
-        let manifest = Self::read_manifest(&file)?;
-        if manifest.format != *format {
-            return Err(describe_damage("the file has another recipe or layout"));
+        let bytes = Self::read_manifest(&file)?;
+        if !bytes.starts_with(&format.0) {
+            let message = "the file has another recipe or layout";
+            return Err(io::Error::new(io::ErrorKind::Unsupported, message));
         }
-        Ok(Self { file, manifest })
+        Ok(Self { file, manifest: postcard::from_bytes(&bytes).map_err(describe_damage)? })
     }
 
-    fn read_manifest(file: &File) -> io::Result<SnapshotManifest> {
+    /// Returns the manifest's verified bytes.
+    fn read_manifest(file: &File) -> io::Result<Vec<u8>> {
         let trailer_offset = file.metadata()?.len().saturating_sub(TRAILER_SIZE);
         let mut trailer = [[0; 8]; TRAILER_SIZE as usize / 8];
         file.read_exact_at(trailer.as_flattened_mut(), trailer_offset)?;
@@ -90,7 +97,7 @@ impl Snapshot {
         if Hash::hash_bytes(&bytes).0 != trailer[1..].as_flattened() {
             return Err(describe_damage("the manifest does not match its hash"));
         }
-        postcard::from_bytes(&bytes).map_err(describe_damage)
+        Ok(bytes)
     }
 
     pub fn verify_file(&self) -> io::Result<()> {
@@ -98,13 +105,13 @@ impl Snapshot {
         let mut buffer = AlignedBuffer::default();
         self.manifest.tiles.iter().try_for_each(|entry| {
             self.read_part(
-                buffer.ensure_length(entry.narrow_size),
+                buffer.ensure_length(entry.get_narrow_size()),
                 entry.offset,
                 entry.narrow_checksum,
             )?;
             let Some(checksum) = entry.wide_checksum else { return Ok(()) };
             self.read_part(
-                buffer.ensure_length(2 * entry.narrow_size),
+                buffer.ensure_length(2 * entry.get_narrow_size()),
                 entry.get_wide_offset(),
                 checksum,
             )
@@ -119,12 +126,10 @@ impl Snapshot {
         &self.manifest.summed_sets[self.manifest.tiles[tile_index].summed_set_index]
     }
 
-    /// Overwrites `sums`, which has the tile's shape. After an error its content is undefined.
+    /// Overwrites `sums`, which has no i128 parts. After an error its content is undefined.
     pub fn read_tile(&self, tile_index: usize, sums: &mut TileSums) -> io::Result<()> {
         let entry = &self.manifest.tiles[tile_index];
-        if entry.narrow_size > size_of_val(sums.get_narrow()) {
-            sums.unpack_weights();
-        }
+        (sums.shape, sums.range) = (entry.shape, entry.range);
         let narrow = bytemuck::cast_slice_mut(sums.get_narrow_mut());
         self.read_part(narrow, entry.offset, entry.narrow_checksum)?;
         let Some(checksum) = entry.wide_checksum else { return Ok(()) };
@@ -173,11 +178,11 @@ impl SnapshotWriter {
         let narrow_checksum = add_part(bytemuck::cast_slice(sums.get_narrow()));
         let wide_checksum =
             (!sums.get_wide().is_empty()).then(|| add_part(bytemuck::cast_slice(sums.get_wide())));
-        let narrow_size = size_of_val(sums.get_narrow());
         let summed_set_index = intern_summed_set(&mut self.manifest.summed_sets, summed_set);
         self.manifest.tiles.push(TileEntry {
             offset,
-            narrow_size,
+            shape: sums.shape,
+            range: sums.range,
             summed_set_index,
             narrow_checksum,
             wide_checksum,

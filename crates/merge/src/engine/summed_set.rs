@@ -8,8 +8,6 @@ use serde::{Deserialize, Serialize};
 #[derive(Serialize, Deserialize)]
 pub(super) struct SummedSet {
     pub contributions: ContributionSet,
-    /// The contribution count for which the i64 sums leave room.
-    pub capacity: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -32,7 +30,7 @@ impl SummedSet {
             removed.into_iter().map(|contribution| Change { contribution, is_removal: true });
         let additions =
             added.into_iter().map(|contribution| Change { contribution, is_removal: false });
-        // Subtracting first keeps the count of addends within the capacity.
+        // Subtracting first keeps each step a subset of one of the two sets.
         removals.chain(additions).collect()
     }
 }

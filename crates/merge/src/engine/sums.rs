@@ -1,37 +1,43 @@
 //! The exact sums of one tile (the spec's steps 2 to 4).
 //!
-//! They are planes of one integer per element: one plane of terms, or with a sign election the
-//! positive and the negative terms and perhaps their weights. The accumulators of `rotate` have one
-//! such group of planes for each offset. Each sum is the total of an i64 and an i128 part, and the
-//! i128 parts exist only while an addend that could overflow the i64 parts is in the set.
-//!
-//! Small sums of weights share one plane, 32 bits each. A tile splits that plane from its own
-//! content once a set needs more, so that step reads no delta.
+//! They are [`Planes`] of one i64 per element. The accumulators of `rotate` have one such group of
+//! planes for each offset. A tile knows a bound on its sums, which grows with each addend and is
+//! measured again when it reaches the layout's limit. If the sums really need more bits, the tile
+//! converts its own content to a larger layout, and in the end adds an i128 part to each sum. It
+//! converts back once they shrink, so no step reads a delta.
 
-use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, prelude::*};
 use mergemesh_tensor::FloatDtype;
 use mergemesh_types::Weight;
+use serde::{Deserialize, Serialize};
 
 use super::{
-    kernels::{MAX_NARROW_ADDEND, find_max_magnitude, round_wide_term},
-    vector::{self, MAX_LANE_COUNT, PACKED_WEIGHT_UNIT, Selector},
+    kernels::{MAX_SMALL_TERM, round_wide_term},
+    planes::{MAX_NARROW_SUM, Planes, WeightRange},
+    vector::{self, MAX_LANE_COUNT, Selector, TermFactors, UpdateFactors},
 };
 use crate::{
     AlignedBuffer,
     arithmetic::{Finalizer, TERM_SCALE},
 };
 
-/// The planes of one group.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Planes {
-    Terms = 1,
-    SignedTerms = 2,
-    /// The positive terms' weight is in the low half of the third plane, in [`PACKED_WEIGHT_UNIT`]s.
-    SignedTermsAndPackedWeights = 3,
-    SignedTermsAndWeights = 4,
+/// A smaller layout must hold this many times the sums, so that no tile converts back and forth.
+const SHRINK_MARGIN: u128 = 4;
+
+/// Calls the macro `$run` with the constant parameters of the vector loops for `$planes`.
+macro_rules! dispatch_planes {
+    ($planes:expr, $run:ident) => {
+        match $planes {
+            Planes::Terms => $run!(1, false),
+            Planes::SignedTerms => $run!(2, false),
+            Planes::InlineWeights { .. } => $run!(2, true),
+            Planes::PackedWeights { .. } => $run!(3, false),
+            Planes::SeparateWeights => $run!(4, false),
+        }
+    };
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Shape {
     pub planes: Planes,
     pub group_count: usize,
@@ -41,11 +47,11 @@ pub(super) struct Shape {
 
 impl Shape {
     pub fn count_sums(self) -> usize {
-        self.planes as usize * self.group_count * self.plane_length
+        self.planes.count_planes() * self.group_count * self.plane_length
     }
 
     fn get_sum_index(self, group: usize, plane: usize, index: usize) -> usize {
-        (group * self.planes as usize + plane) * self.plane_length + index
+        (group * self.planes.count_planes() + plane) * self.plane_length + index
     }
 
     /// Returns the sums from index `start` on for `length` values, in each of the first `N` planes.
@@ -69,44 +75,41 @@ impl Shape {
 pub(super) struct Addend {
     factor: f64,
     integer_weight: i64,
-    /// Values of at most this magnitude go to the i64 parts. It is negative if none may.
-    narrow_magnitude: f64,
-    is_always_narrow: bool,
+    /// No term has a larger magnitude.
+    pub max_term: u128,
 }
 
 impl Addend {
-    /// `capacity` bounds the count of contributions, each of which adds once to each sum.
-    pub fn new(
-        weight: Weight,
-        is_removal: bool,
-        max_magnitude: f32,
-        planes: Planes,
-        capacity: usize,
-    ) -> Self {
-        // A power of two, which a rounded term cannot exceed if its product does not.
-        let limit = ((1 << 62) / capacity.next_power_of_two() as i64).min(MAX_NARROW_ADDEND);
-        let factor = f64::from(weight.to_f32()) * TERM_SCALE;
-        let integer_weight = weight.to_integer();
-        let is_weight_wide =
-            planes >= Planes::SignedTermsAndPackedWeights && integer_weight > limit;
-        let narrow_magnitude = if is_weight_wide { -1.0 } else { limit as f64 / factor };
+    pub fn new(weight: Weight, is_removal: bool, max_magnitude: f32) -> Self {
         let sign = if is_removal { -1 } else { 1 };
-        Self {
-            factor: factor * sign as f64,
-            integer_weight: integer_weight * sign,
-            narrow_magnitude,
-            is_always_narrow: f64::from(max_magnitude) <= narrow_magnitude,
-        }
+        let factor = f64::from(weight.to_f32()) * TERM_SCALE * sign as f64;
+        Self { factor, integer_weight: weight.to_integer() * sign, max_term: 0 }
+            .with_magnitude(max_magnitude)
     }
 
-    /// The result is the same when `values` are subtracted as when they were added.
-    #[inline(always)]
-    fn is_narrow(&self, values: &[f32]) -> bool {
-        self.is_always_narrow || {
-            let bits = find_max_magnitude(FloatDtype::F32, bytemuck::cast_slice(values));
-            f64::from(f32::from_bits(bits)) <= self.narrow_magnitude
-        }
+    fn with_magnitude(self, max_magnitude: f32) -> Self {
+        Self { max_term: (self.factor.abs() * f64::from(max_magnitude)) as u128 + 1, ..self }
     }
+
+    /// Returns the most that it changes a sum in a plain plane of `planes`.
+    fn get_max_change(&self, planes: Planes) -> u128 {
+        let has_plain_weights = planes == Planes::SeparateWeights;
+        self.max_term.max(if has_plain_weights {
+            self.integer_weight.unsigned_abs().into()
+        } else {
+            0
+        })
+    }
+}
+
+/// What a tile knows about its sums without reading them.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct SumRange {
+    weights: WeightRange,
+    /// No i64 part in a plain plane has a larger magnitude.
+    max_sum: u128,
+    /// Whether the sums may be far below `max_sum`.
+    is_loose: bool,
 }
 
 /// The memory of a [`TileSums`], with any content.
@@ -118,8 +121,9 @@ pub(super) struct SumBuffers {
 
 pub(super) struct TileSums {
     pub shape: Shape,
+    pub range: SumRange,
     narrow: AlignedBuffer,
-    /// Its content is undefined unless `is_wide`.
+    /// Its content is undefined unless `is_wide`, which implies that every plane is plain.
     wide: AlignedBuffer,
     is_wide: bool,
 }
@@ -128,7 +132,7 @@ impl TileSums {
     /// Returns zero sums.
     pub fn new(shape: Shape, SumBuffers { mut narrow, wide }: SumBuffers) -> Self {
         narrow.fill_zeros::<i64>(shape.count_sums());
-        Self { shape, narrow, wide, is_wide: false }
+        Self { shape, range: SumRange::default(), narrow, wide, is_wide: false }
     }
 
     pub fn into_buffers(self) -> SumBuffers {
@@ -161,58 +165,152 @@ impl TileSums {
     }
 
     pub fn copy_from(&mut self, source: &Self) {
-        (self.shape, self.is_wide) = (source.shape, source.is_wide);
+        (self.shape, self.range, self.is_wide) = (source.shape, source.range, source.is_wide);
         self.get_narrow_mut().copy_from_slice(source.get_narrow());
         self.wide.ensure_length(source.get_wide().len()).copy_from_slice(source.get_wide());
     }
 
-    /// Prepares for adding or subtracting `weights`, after which the set has `total_weight`.
-    pub fn reserve_weights(
+    /// Prepares for changes that lead to a set of `weights`. `estimate_sum` bounds the sums of a
+    /// tile that is still empty.
+    pub fn start_changes(
         &mut self,
-        total_weight: i128,
-        mut weights: impl Iterator<Item = Weight>,
+        level: Level,
+        weights: WeightRange,
+        estimate_sum: impl FnOnce() -> u128,
     ) {
-        if self.shape.planes == Planes::SignedTermsAndPackedWeights
-            && (total_weight >= i128::from(PACKED_WEIGHT_UNIT) << 32
-                || weights.any(|weight| weight.to_integer() % PACKED_WEIGHT_UNIT != 0))
-        {
-            self.unpack_weights();
+        let is_empty = self.range.max_sum == 0 && !self.is_wide;
+        self.range.weights = self.range.weights.join_range(weights);
+        self.range.is_loose |= is_empty;
+        if is_empty && self.shape.planes.has_weights() {
+            let zero_count = self.shape.count_sums();
+            self.shape.planes =
+                Planes::for_weights(self.range.weights, estimate_sum().min(MAX_NARROW_SUM));
+            self.get_narrow_mut().iter_mut().skip(zero_count).for_each(|sum| *sum = 0);
+        } else if !self.shape.planes.can_hold_weights(self.range.weights) {
+            self.convert_planes(level, Planes::for_weights(self.range.weights, self.range.max_sum));
         }
     }
 
-    /// Gives each sum of weights a plane of its own, if they are packed.
-    pub fn unpack_weights(&mut self) {
-        if self.shape.planes != Planes::SignedTermsAndPackedWeights {
+    /// Makes room for `addend`, and returns it with the bound that [`Self::add_values`] needs.
+    /// `find_magnitude` returns the largest magnitude of the values that fall in this tile.
+    pub fn reserve_addend(
+        &mut self,
+        level: Level,
+        mut addend: Addend,
+        find_magnitude: impl FnOnce() -> f32,
+    ) -> Addend {
+        let has_room = |sums: &Self, addend: &Addend| {
+            let planes = sums.shape.planes;
+            sums.range.max_sum + addend.get_max_change(planes) <= planes.get_sum_limit()
+        };
+        if !has_room(self, &addend) {
+            addend = addend.with_magnitude(find_magnitude());
+        }
+        if !has_room(self, &addend) {
+            self.measure_sums(level);
+        }
+        let has_compact_weights = matches!(
+            self.shape.planes,
+            Planes::InlineWeights { .. } | Planes::PackedWeights { .. }
+        );
+        if has_compact_weights && !has_room(self, &addend) {
+            let max_sum = self.range.max_sum + addend.max_term;
+            self.convert_planes(level, Planes::for_weights(self.range.weights, max_sum));
+        }
+        if addend.max_term > MAX_NARROW_SUM {
+            return addend;
+        }
+        if !has_room(self, &addend) {
+            self.spill_sums();
+        }
+        let max_change = addend.get_max_change(self.shape.planes);
+        let is_removal = addend.integer_weight < 0;
+        self.range.is_loose |= is_removal && SHRINK_MARGIN * max_change >= self.range.max_sum;
+        self.range.max_sum += max_change;
+        addend
+    }
+
+    /// Ends the changes to a set of `weights`, and drops the i128 parts if no sum needs them.
+    pub fn finish_changes(&mut self, level: Level, weights: WeightRange) {
+        self.range.weights = weights;
+        let count = self.get_wide().len();
+        let (narrow, wide) =
+            (self.narrow.ensure_length::<i64>(count), self.wide.ensure_length::<i128>(count));
+        let is_narrow = |(&narrow, wide): (&i64, &i128)| {
+            (i128::from(narrow) + wide).unsigned_abs() <= MAX_NARROW_SUM
+        };
+        if self.is_wide && narrow.iter().zip(&*wide).all(is_narrow) {
+            for (narrow, wide) in narrow.iter_mut().zip(wide) {
+                *narrow = narrow.wrapping_add(*wide as i64);
+            }
+            self.is_wide = false;
+            self.measure_sums(level);
+        }
+    }
+
+    /// Converts the sums to their smallest layout, for a tile that is kept.
+    pub fn shrink_planes(&mut self, level: Level) {
+        let (weights, plane_count) = (self.range.weights, self.shape.planes.count_planes());
+        let is_smaller = |planes: Planes| planes.count_planes() < plane_count;
+        if self.is_wide || !is_smaller(Planes::for_weights(weights, 0)) {
             return;
         }
-        self.shape.planes = Planes::SignedTermsAndWeights;
-        let (count, length) = (self.shape.count_sums(), self.shape.plane_length);
-        let (positives, negatives) =
-            self.narrow.ensure_length::<i64>(count)[2 * length..].split_at_mut(length);
-        for (positive, negative) in positives.iter_mut().zip(negatives) {
-            [*positive, *negative] = split_weights(*positive);
+        if self.range.is_loose {
+            self.measure_sums(level);
         }
-        if self.is_wide {
-            let (positives, negatives) = self.widen_sums()[2 * length..].split_at_mut(length);
-            for (positive, negative) in positives.iter_mut().zip(negatives) {
-                [*positive, *negative] = split_weights(*positive as i64).map(i128::from);
-            }
+        let planes = Planes::for_weights(weights, SHRINK_MARGIN * self.range.max_sum);
+        if is_smaller(planes) {
+            self.convert_planes(level, planes);
         }
-    }
-
-    /// Removes the i128 parts if the last addend that needed them has been subtracted.
-    pub fn shrink_sums(&mut self) {
-        self.is_wide = self.get_wide().iter().any(|&sum| sum != 0);
     }
 
     pub fn free_unused_memory(&mut self) {
-        if !self.is_wide {
-            self.wide = AlignedBuffer::default();
+        self.narrow.truncate_bytes(size_of_val(self.get_narrow()));
+        self.wide.truncate_bytes(size_of_val(self.get_wide()));
+    }
+
+    fn measure_sums(&mut self, level: Level) {
+        let Shape { planes, group_count, plane_length } = self.shape;
+        let sums = &self.get_narrow()[..planes.count_plain_planes() * group_count * plane_length];
+        let max_word =
+            dispatch!(level, _ => sums.iter().fold(0, |max, sum| sum.unsigned_abs().max(max)));
+        self.range.max_sum = max_word.div_ceil(1 << planes.get_shift()).into();
+        self.range.is_loose = false;
+    }
+
+    /// Both layouts have weights, and so one group.
+    fn convert_planes(&mut self, level: Level, planes: Planes) {
+        let (previous, length) = (self.shape.planes, self.shape.plane_length);
+        if planes == previous {
+            return;
         }
+        let (previous_count, count) = (previous.count_planes(), planes.count_planes());
+        let sums = self.narrow.ensure_length::<i64>(previous_count.max(count) * length);
+        for index in 0..length {
+            let words = std::array::from_fn(|plane| {
+                if plane < previous_count { sums[plane * length + index] } else { 0 }
+            });
+            let words = planes.encode_words(previous.decode_words(words));
+            for (plane, word) in words.into_iter().enumerate().take(count) {
+                sums[plane * length + index] = word;
+            }
+        }
+        self.shape.planes = planes;
+        self.measure_sums(level);
+    }
+
+    /// Moves the i64 parts into the i128 parts, so that the next addends stay vectorized.
+    fn spill_sums(&mut self) {
+        let count = self.widen_sums().len();
+        let narrow = self.narrow.ensure_length::<i64>(count);
+        for (wide, narrow) in self.wide.ensure_length::<i128>(count).iter_mut().zip(narrow) {
+            *wide += i128::from(std::mem::take(narrow));
+        }
+        self.range.max_sum = 0;
     }
 
     /// Adds the selected `values` to the elements of `group` from index `start` on, which is a
-    /// multiple of [`MAX_LANE_COUNT`].
+    /// multiple of [`MAX_LANE_COUNT`]. `addend` is from [`Self::reserve_addend`].
     #[inline(always)]
     pub fn add_values<S: Simd>(
         &mut self,
@@ -222,7 +320,7 @@ impl TileSums {
         selector: impl Selector<S>,
         addend: &Addend,
     ) {
-        if !addend.is_narrow(values) {
+        if addend.max_term > MAX_NARROW_SUM {
             return vector::visit_selected(
                 simd,
                 values,
@@ -236,25 +334,21 @@ impl TileSums {
         let (shape, length) = (self.shape, values.len());
         let sums =
             &mut self.narrow.ensure_length(shape.count_sums())[shape.get_sum_index(group, 0, 0)..];
-        let factors = (addend.factor, addend.integer_weight);
-        match shape.planes {
-            Planes::Terms => {
-                let planes = shape.split_planes::<1>(sums, start, length);
-                vector::add_terms(simd, values, selector, factors, planes);
-            }
-            Planes::SignedTerms => {
-                let planes = shape.split_planes::<2>(sums, start, length);
-                vector::add_terms(simd, values, selector, factors, planes);
-            }
-            Planes::SignedTermsAndPackedWeights => {
-                let planes = shape.split_planes::<3>(sums, start, length);
-                vector::add_terms(simd, values, selector, factors, planes);
-            }
-            Planes::SignedTermsAndWeights => {
-                let planes = shape.split_planes::<4>(sums, start, length);
-                vector::add_terms(simd, values, selector, factors, planes);
-            }
+        let factors = TermFactors {
+            factor: addend.factor,
+            weight: addend.integer_weight / shape.planes.get_unit(),
+            shift: shape.planes.get_shift(),
+            is_large: addend.max_term > MAX_SMALL_TERM,
+        };
+        macro_rules! add_terms {
+            ($plane_count:literal, $is_inline:literal) => {{
+                let planes = shape.split_planes(sums, start, length);
+                vector::add_terms::<S, $plane_count, $is_inline>(
+                    simd, values, selector, factors, planes,
+                )
+            }};
         }
+        dispatch_planes!(shape.planes, add_terms);
     }
 
     #[inline(never)]
@@ -264,20 +358,16 @@ impl TileSums {
             let term = round_wide_term(f64::from(value) * addend.factor);
             let side = usize::from(shape.planes != Planes::Terms && value < 0.0);
             wide[shape.get_sum_index(group, side, index)] += term;
-            let weight = addend.integer_weight * i64::from(term != 0);
-            let (plane, weight) = match shape.planes {
-                Planes::Terms | Planes::SignedTerms => continue,
-                Planes::SignedTermsAndPackedWeights => {
-                    (2, i128::from(weight / PACKED_WEIGHT_UNIT) << (32 * side))
-                }
-                Planes::SignedTermsAndWeights => (2 + side, weight.into()),
-            };
-            wide[shape.get_sum_index(group, plane, index)] += weight;
+            if shape.planes.has_weights() && term != 0 {
+                wide[shape.get_sum_index(group, 2 + side, index)] +=
+                    i128::from(addend.integer_weight);
+            }
         }
     }
 
     /// Sets `targets`, which has one group, to each element's sums in the group of its rotation.
     pub fn gather_groups(&self, rotations: &[u32], targets: &mut Self) {
+        targets.range = self.range;
         gather_planes(self.get_narrow(), rotations, targets.get_narrow_mut());
         if self.is_wide {
             gather_planes(self.get_wide(), rotations, targets.widen_sums());
@@ -297,27 +387,30 @@ impl TileSums {
         if self.is_wide {
             return self.finalize_wide_values(finalizer, dtype, start, values);
         }
-        let (largest, scale) = (dtype.get_max(), finalizer.scale);
+        let planes = self.shape.planes;
+        let factors = UpdateFactors {
+            scale: finalizer.scale,
+            weight_unit: planes.get_unit() as f64,
+            shift: planes.get_shift(),
+        };
         let (sums, length) = (self.get_narrow(), values.len().next_multiple_of(MAX_LANE_COUNT));
         let get_plane = |plane| &sums[self.shape.get_sum_index(0, plane, start)..][..length];
-        match self.shape.planes {
-            Planes::Terms => vector::finalize_values(simd, [get_plane(0)], scale, largest, values),
-            Planes::SignedTerms => {
-                vector::finalize_values(simd, [0, 1].map(get_plane), scale, largest, values);
-            }
-            Planes::SignedTermsAndPackedWeights => {
-                vector::finalize_values(simd, [0, 1, 2].map(get_plane), scale, largest, values);
-            }
-            Planes::SignedTermsAndWeights => {
-                vector::finalize_values(simd, [0, 1, 2, 3].map(get_plane), scale, largest, values);
-            }
+        macro_rules! finalize_values {
+            ($plane_count:literal, $is_inline:literal) => {{
+                let (planes, largest) = (std::array::from_fn(get_plane), dtype.get_max());
+                vector::finalize_values::<S, $plane_count, $is_inline>(
+                    simd, planes, factors, largest, values,
+                )
+            }};
         }
+        dispatch_planes!(planes, finalize_values);
     }
 
-    /// Returns the sum at `index` of a plane of the first group.
+    /// Returns the sum at `index` of a plain plane of the first group.
     fn get_sum(&self, plane: usize, index: usize) -> i128 {
         let index = self.shape.get_sum_index(0, plane, index);
-        i128::from(self.get_narrow()[index]) + self.get_wide().get(index).unwrap_or(&0)
+        let narrow = self.get_narrow()[index] >> self.shape.planes.get_shift();
+        i128::from(narrow) + self.get_wide().get(index).unwrap_or(&0)
     }
 
     /// Like [`Self::finalize_values`] for a running statistic, which is too short to vectorize.
@@ -329,7 +422,7 @@ impl TileSums {
         start: usize,
         values: &mut [f32],
     ) {
-        let term_planes = 0..self.shape.planes.min(Planes::SignedTerms) as usize;
+        let term_planes = 0..self.shape.planes.count_planes().min(2);
         let finalizer = Finalizer::for_statistics();
         for (index, value) in (start..).zip(values) {
             let sum = term_planes.clone().map(|plane| self.get_sum(plane, index)).sum();
@@ -349,22 +442,11 @@ impl TileSums {
         for (index, value) in (start..).zip(values) {
             let get_sum = |plane: usize| self.get_sum(plane, index);
             let side = usize::from(planes != Planes::Terms && get_sum(0) + get_sum(1) < 0);
-            let weight = match planes {
-                Planes::Terms | Planes::SignedTerms => 0,
-                Planes::SignedTermsAndPackedWeights => {
-                    split_weights(get_sum(2) as i64)[side].into()
-                }
-                Planes::SignedTermsAndWeights => get_sum(2 + side),
-            };
+            let weight = if planes.has_weights() { get_sum(2 + side) } else { 0 };
             *value =
                 finalizer.compute_value(dtype, *value, get_sum(side), weight).unwrap_or(*value);
         }
     }
-}
-
-/// Returns the integer weights of the positive and of the negative terms.
-fn split_weights(packed: i64) -> [i64; 2] {
-    [packed as u32, (packed >> 32) as u32].map(|weight| i64::from(weight) * PACKED_WEIGHT_UNIT)
 }
 
 /// `rotations` has the length of a plane, and `targets` that of a group.

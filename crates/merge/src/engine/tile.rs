@@ -163,15 +163,27 @@ impl<'a> Tile<'a> {
             let trim = trims.get(index).copied().filter(|_| is_selective);
             pieces.push(Piece { span, dtype: table.tensors[index].dtype, trim, mask, range });
         }
+        if pieces.is_empty() {
+            return Ok(());
+        }
         // A delta with other dtypes than the base has another data order.
         pieces
             .sort_unstable_by_key(|Piece { range, .. }| (range.tensor.index, range.elements.start));
         let ranges: Vec<_> = pieces.iter().map(|piece| piece.range.clone()).collect();
         let mut remaining_bytes = &*delta.reader.read_elements(&ranges, checksums, input)?;
-        for piece in &pieces {
+        let parts = pieces.iter().map(move |piece| {
             let bytes;
             (bytes, remaining_bytes) = remaining_bytes.split_at(piece.range.get_size());
-            dispatch!(self.level, simd => piece.add_bytes(simd, bytes, &delta.addend, sums, scratch));
+            (piece, bytes)
+        });
+        let addend = sums.reserve_addend(self.level, delta.addend, || {
+            let find_bits = |(piece, bytes): (&Piece<'_>, _)| {
+                dispatch!(self.level, _ => kernels::find_max_magnitude(piece.dtype, bytes))
+            };
+            f32::from_bits(parts.clone().map(find_bits).max().unwrap_or(0))
+        });
+        for (piece, bytes) in parts {
+            dispatch!(self.level, simd => piece.add_bytes(simd, bytes, &addend, sums, scratch));
         }
         Ok(())
     }

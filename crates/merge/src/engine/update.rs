@@ -13,6 +13,7 @@ use super::{
     Engine, OpenPayload,
     cancellation::CancellationFlag,
     index::PayloadIndex,
+    planes::WeightRange,
     scan::ScanOptions,
     summed_set::{Change, SummedSet},
     sums::{Addend, TileSums},
@@ -61,6 +62,7 @@ struct OpenDelta {
 pub(super) struct Updater<'a> {
     engine: &'a Engine,
     pub target: &'a Arc<SummedSet>,
+    weights: WeightRange,
     open_payload: &'a OpenPayload<'a>,
     pub cancellation: &'a CancellationFlag,
     /// Payloads that cannot be subtracted.
@@ -82,6 +84,7 @@ impl<'a> Updater<'a> {
         Self {
             engine,
             target,
+            weights: WeightRange::for_set(&target.contributions),
             open_payload,
             cancellation: CancellationFlag::get_unset(),
             lost_payloads,
@@ -123,9 +126,8 @@ impl<'a> Updater<'a> {
         let is_lost = |change: &Change| {
             change.is_removal && self.lost_payloads.contains(&change.contribution.payload_hash)
         };
-        let is_useful = summed_set.capacity == self.target.capacity
-            && (changes.len() < self.target.contributions.len()
-                || self.engine.indexer.tuning.must_accumulate)
+        let is_useful = (changes.len() < self.target.contributions.len()
+            || self.engine.indexer.tuning.must_accumulate)
             && !changes.iter().any(is_lost);
         let changes = is_useful.then(|| Changes::from(changes));
         self.open_deltas(changes.as_deref().unwrap_or_default(), is_parallel)?;
@@ -195,20 +197,19 @@ impl<'a> Updater<'a> {
         sums: &mut TileSums,
         scratch: &mut Scratch,
     ) -> Result<(), PassError> {
-        let weights = changes.iter().map(|change| change.contribution.weight);
-        sums.reserve_weights(self.target.contributions.get_total_weight(), weights);
+        let level = self.engine.indexer.tuning.simd_level;
+        let create_addend = |Change { contribution, is_removal }: &Change, index: &PayloadIndex| {
+            Addend::new(contribution.weight, *is_removal, index.max_magnitude)
+        };
+        let max_terms = changes.iter().map(|change| {
+            create_addend(change, &self.deltas[&change.contribution.payload_hash].index).max_term
+        });
+        sums.start_changes(level, self.weights, || max_terms.sum());
         for change in changes.iter().filter(|_| tile.plane_length > 0) {
-            let Change { contribution, is_removal } = change;
+            let contribution = &change.contribution;
             let OpenDelta { index, retained_reader } = &self.deltas[&contribution.payload_hash];
             let mut add_delta = |reader: &dyn PayloadReader| {
-                let (planes, capacity) = (sums.shape.planes, self.target.capacity);
-                let addend = Addend::new(
-                    contribution.weight,
-                    *is_removal,
-                    index.max_magnitude,
-                    planes,
-                    capacity,
-                );
+                let addend = create_addend(change, index);
                 let contribution_id = &contribution.contribution_id;
                 let delta = DeltaInput { contribution_id, reader, index, addend };
                 tile.add_delta(&delta, mask, sums, &mut scratch.input, &mut scratch.batch)
@@ -220,7 +221,7 @@ impl<'a> Updater<'a> {
             };
             result.map_err(|error| change.describe_failure(error))?;
         }
-        sums.shrink_sums();
+        sums.finish_changes(level, self.weights);
         Ok(())
     }
 }

@@ -3,12 +3,10 @@
 
 use fearless_simd::prelude::*;
 
-use super::kernels::ROUNDING_BIAS;
+use super::{kernels::ROUNDING_BIAS, planes::PACKED_WEIGHT_BIT_COUNT};
 
 /// The most f32 lanes of any level. A slice of sums is padded to a multiple of this.
 pub(super) const MAX_LANE_COUNT: usize = 16;
-/// The integer weight of 2^-24. Every weight from 0.5 on is a multiple of it, and 32 bits reach 256.
-pub(super) const PACKED_WEIGHT_UNIT: i64 = 1 << 9;
 /// In sums. The CPU's own prefetcher starts again at each page.
 const PREFETCH_DISTANCE: usize = 128;
 
@@ -57,19 +55,45 @@ fn prefetch_sum(_address: *const i64) {
     }
 }
 
-/// Adds the selected `values` to the `N` planes of [`super::sums::Planes`]. `factor` and `weight`
-/// are negative to subtract, which is exact because the rounding is symmetric.
+/// What turns a value into the addends of a layout of [`super::planes::Planes`].
+#[derive(Clone, Copy)]
+pub(super) struct TermFactors {
+    /// It and `weight` are negative to subtract, which is exact because the rounding is symmetric.
+    pub factor: f64,
+    /// In the layout's unit.
+    pub weight: i64,
+    pub shift: u32,
+    /// Whether a term may exceed [`super::kernels::MAX_SMALL_TERM`].
+    pub is_large: bool,
+}
+
+/// Returns `values * factor`, rounded to the nearest integer with ties to even.
 #[inline(always)]
-pub(super) fn add_terms<S: Simd, const N: usize>(
+fn round_terms<S: Simd>(simd: S, values: S::f64s, factor: f64, is_large: bool) -> S::i64s {
+    let bias = S::f64s::splat(simd, ROUNDING_BIAS);
+    // The product is exact, so it makes no difference whether the level fuses it with a sum.
+    if !is_large {
+        return values.mul_add(factor, bias).bitcast::<S::i64s>() - bias.bitcast::<S::i64s>();
+    }
+    // The nearest multiple of 2^32 is even, so the exact remainder has the product's ties.
+    let high_bias = S::f64s::splat(simd, ROUNDING_BIAS * (1u64 << 32) as f64);
+    let high = values.mul_add(factor, high_bias);
+    let low = values.mul_add(factor, high_bias - high) + bias;
+    (high.bitcast::<S::i64s>() << 32) + (low.bitcast::<S::i64s>() - bias.bitcast::<S::i64s>())
+}
+
+/// Adds the selected `values` to `N` planes, whose low bits are weights if `IS_INLINE`.
+#[inline(always)]
+pub(super) fn add_terms<S: Simd, const N: usize, const IS_INLINE: bool>(
     simd: S,
     values: &[f32],
     selector: impl Selector<S>,
-    (factor, weight): (f64, i64),
+    TermFactors { factor, weight, shift, is_large }: TermFactors,
     mut planes: [&mut [i64]; N],
 ) {
-    let weight = S::i64s::splat(simd, if N == 3 { weight / PACKED_WEIGHT_UNIT } else { weight });
+    let high_weight = S::i64s::splat(simd, weight << PACKED_WEIGHT_BIT_COUNT);
+    let weight = S::i64s::splat(simd, weight);
     let zero = S::i64s::splat(simd, 0);
-    let bias = S::f64s::splat(simd, ROUNDING_BIAS);
     visit_selected(
         simd,
         values,
@@ -79,12 +103,11 @@ pub(super) fn add_terms<S: Simd, const N: usize>(
             let (low, high) = values.widen();
             let mut addends = [[zero; 4]; 2];
             for (addends, values) in addends.iter_mut().zip([low, high]) {
-                // The product is exact, so it makes no difference whether the level fuses this.
-                let term =
-                    values.mul_add(factor, bias).bitcast::<S::i64s>() - bias.bitcast::<S::i64s>();
+                let term = round_terms(simd, values, factor, is_large);
                 let is_positive = values.simd_gt(0.0);
-                let weight = if N == 3 { is_positive.select(weight, weight << 32) } else { weight };
+                let weight = if N == 3 { is_positive.select(weight, high_weight) } else { weight };
                 let weight = term.simd_eq(zero).select(zero, weight);
+                let term = if IS_INLINE { (term << shift) + weight } else { term };
                 let positive_term = if N == 1 { term } else { is_positive.select(term, zero) };
                 let positive_weight =
                     if N == 3 { weight } else { is_positive.select(weight, zero) };
@@ -108,41 +131,52 @@ pub(super) fn add_terms<S: Simd, const N: usize>(
     );
 }
 
+/// What turns the sums of a layout into an update.
+#[derive(Clone, Copy)]
+pub(super) struct UpdateFactors {
+    pub scale: f64,
+    pub weight_unit: f64,
+    pub shift: u32,
+}
+
 /// The spec's steps 3 and 4, up to the rounding to f32. Replaces the base's `values`.
 #[inline(always)]
-pub(super) fn finalize_values<S: Simd, const N: usize>(
+pub(super) fn finalize_values<S: Simd, const N: usize, const IS_INLINE: bool>(
     simd: S,
     planes: [&[i64]; N],
-    scale: f64,
+    factors: UpdateFactors,
     largest: f32,
     values: &mut [f32],
 ) {
     let (mut vectors, mut index) = (values.chunks_exact_mut(S::f32s::LEN), 0);
     for vector in &mut vectors {
         let base = S::f32s::from_slice(simd, vector);
-        finalize_vector(simd, &planes, index, scale, largest, base).store_slice(vector);
+        finalize_vector::<S, N, IS_INLINE>(simd, &planes, index, factors, largest, base)
+            .store_slice(vector);
         index += S::f32s::LEN;
     }
     let remainder = vectors.into_remainder();
     if !remainder.is_empty() {
         let base = load_padded(simd, remainder);
-        let vector = finalize_vector(simd, &planes, index, scale, largest, base);
+        let vector =
+            finalize_vector::<S, N, IS_INLINE>(simd, &planes, index, factors, largest, base);
         remainder.copy_from_slice(&vector.as_slice()[..remainder.len()]);
     }
 }
 
 #[inline(always)]
-fn finalize_vector<S: Simd, const N: usize>(
+fn finalize_vector<S: Simd, const N: usize, const IS_INLINE: bool>(
     simd: S,
     planes: &[&[i64]; N],
     index: usize,
-    scale: f64,
+    factors: UpdateFactors,
     largest: f32,
     base: S::f32s,
 ) -> S::f32s {
     let (low, high) = base.widen();
-    let (low_sum, low_update) = compute_update(simd, planes, index, scale);
-    let (high_sum, high_update) = compute_update(simd, planes, index + S::i64s::LEN, scale);
+    let (low_sum, low_update) = compute_update::<S, N, IS_INLINE>(simd, planes, index, factors);
+    let (high_sum, high_update) =
+        compute_update::<S, N, IS_INLINE>(simd, planes, index + S::i64s::LEN, factors);
     // Rounding is monotonic and `largest` is an f32, so it commutes with the clamp.
     let value = (low + low_update).narrow(high + high_update).max(-largest).min(largest);
     let is_unchanged = low_sum.simd_eq(0).narrow(high_sum.simd_eq(0)) | !base.is_finite();
@@ -151,29 +185,33 @@ fn finalize_vector<S: Simd, const N: usize>(
 
 /// Returns the elected sums at `index`, and their updates.
 #[inline(always)]
-fn compute_update<S: Simd, const N: usize>(
+fn compute_update<S: Simd, const N: usize, const IS_INLINE: bool>(
     simd: S,
     planes: &[&[i64]; N],
     index: usize,
-    scale: f64,
+    UpdateFactors { scale, weight_unit, shift }: UpdateFactors,
 ) -> (S::i64s, S::f64s) {
     let mut sums = [S::i64s::splat(simd, 0); 4];
     for (sums, plane) in sums.iter_mut().zip(planes) {
         *sums = S::i64s::from_slice(simd, &plane[index..index + S::i64s::LEN]);
     }
+    let words = sums;
+    if IS_INLINE {
+        (sums[0], sums[1]) = (sums[0] >> shift, sums[1] >> shift);
+    }
     let is_negative = (sums[0] + sums[1]).simd_lt(0);
     let sum = if N == 1 { sums[0] } else { is_negative.select(sums[1], sums[0]) };
     let update = sum.to_float::<S::f64s>() * scale;
-    let weight = match N {
+    let units: S::u64s = match N {
+        2 if IS_INLINE => (is_negative.select(words[1], words[0]) & ((1 << shift) - 1)).bitcast(),
         3 => {
-            // The last bit of this number is worth one unit.
-            let bias = S::f64s::splat(simd, (PACKED_WEIGHT_UNIT << 52) as f64);
             let packed: S::u64s = sums[2].bitcast();
-            let units = is_negative.select(packed >> 32, packed & u64::from(u32::MAX));
-            S::f64s::from_bits(units | bias.to_bits()) - bias
+            is_negative.select(packed >> PACKED_WEIGHT_BIT_COUNT, packed & u64::from(u32::MAX))
         }
-        4 => is_negative.select(sums[3], sums[2]).to_float(),
+        4 => return (sum, update / is_negative.select(sums[3], sums[2]).to_float::<S::f64s>()),
         _ => return (sum, update),
     };
-    (sum, update / weight)
+    // The last bit of this number is worth 1. Both factors are exact, so the weight is rounded once.
+    let bias = S::f64s::splat(simd, (1u64 << 52) as f64);
+    (sum, update / ((S::f64s::from_bits(units | bias.to_bits()) - bias) * weight_unit))
 }

@@ -254,14 +254,19 @@ proptest! {
         max_buffered_tensor_size in prop_oneof![Just(0), Just(400), Just(u64::MAX)],
         memory_limit in prop_oneof![Just(0), 0..100_000usize, Just(usize::MAX)],
         must_accumulate: bool,
-        min_capacity in prop_oneof![Just(1), Just(1 << 16), Just(1 << 24)],
         seed: u64,
     ) {
         let options = format!("{strategy} density={} normalize={normalize}", f64::from(percent) / 100.0);
         let mut set = generate_set(&options, seed, 1..max_length, 45);
-        // Without the largest weights, `ties` keeps its sums of weights packed.
-        for entry in set.contributions.iter_mut().filter(|_| seed % 4 < 2) {
-            entry.weight = entry.weight.to_f32().min(40.0).try_into().unwrap();
+        // Each of the first three cases keeps `ties` in another layout of its weights.
+        for (index, entry) in set.contributions.iter_mut().enumerate() {
+            let weight = match seed / 2 % 5 {
+                0 => 5000.0,
+                1 => entry.weight.to_f32().min(40.0),
+                2 => (1 + index * 7919 % 50_000) as f32,
+                _ => continue,
+            };
+            entry.weight = weight.try_into().unwrap();
         }
         let tuning = Tuning {
             simd_level,
@@ -269,7 +274,6 @@ proptest! {
             bytes_per_thread: 1,
             max_buffered_tensor_size,
             must_accumulate,
-            min_capacity,
             min_build_size: if seed % 2 == 0 { 0 } else { usize::MAX },
         };
         let mut subject = Subject::new(set, thread_count, memory_limit, tuning);
@@ -422,31 +426,53 @@ fn an_exploded_delta_is_added_and_retracted_without_a_rebuild() {
 }
 
 #[test]
-fn weights_outgrow_32_bits_without_a_rebuild() {
-    // With 20 of weight 1, these are the largest packed total, the first beyond it, and a weight
-    // that is not a multiple of 2^-24.
-    for (weight, is_packed) in [(236f32.next_down(), true), (236.0, false), (0.1, false)] {
-        for (is_exploded, is_restarted) in [(false, false), (true, false), (true, true)] {
-            let mut subject = Subject::with_vectors("ties density=1", 19, usize::MAX);
-            let value = if is_exploded { -1e9 } else { -0.01 };
-            subject.set.add_delta(build_vector(&vec![value; 70_000]), 1.0);
-            subject.merge_checked();
-            let get_used_size = |subject: &Subject| subject.options.memory_budget.get_used_size();
-            let packed_size = get_used_size(&subject);
-            subject.set.add_delta(build_vector(&vec![-0.02; 70_000]), weight);
+fn the_layout_follows_the_weights_and_the_sums_without_a_rebuild() {
+    // Beside 20 of weight 1: the largest total of 10 bits and the next, a smaller unit, a sum past
+    // 53 bits, two units that leave the terms too few bits, a total past 32 bits, and a sum past 63.
+    for (weight, value, plane_count) in [
+        (1003.0, -0.02, 2),
+        (1004.0, -0.02, 2),
+        (0.5, -0.02, 2),
+        (1.0, -3000.0, 3),
+        (12.0 - 1.0 / 1_048_576.0, -200.0, 3),
+        (0.3, -0.02, 3),
+        (0.01, -0.02, 4),
+        (1.0, -1e9, 12),
+    ] {
+        for is_restarted in [false, true] {
+            let mut subject = Subject::with_vectors("ties density=1", 20, usize::MAX);
+            let count_planes = |subject: &Subject| {
+                subject.options.memory_budget.get_used_size() / (70_000 * size_of::<i64>())
+            };
+            assert_eq!(count_planes(&subject), 2);
+            subject.set.add_delta(build_vector(&vec![value; 70_000]), weight);
             assert_eq!(subject.merge_checked().delta_count, 1);
-            assert_eq!(get_used_size(&subject), packed_size / 3 * if is_packed { 3 } else { 4 });
+            assert_eq!(count_planes(&subject), plane_count, "{weight} * {value}");
             if is_restarted {
-                (0..6).for_each(|_| subject.add_contribution());
-                subject.merge_checked();
                 assert!(subject.update_snapshot().unwrap());
                 subject.restart_engine();
             }
-            for index in [20, 19] {
-                subject.retract_contribution(index);
-                subject.derive_checked();
-                assert_eq!(subject.merge_checked().delta_count, 1);
+            subject.retract_contribution(20);
+            subject.derive_checked();
+            assert_eq!(subject.merge_checked().delta_count, 1);
+            assert_eq!(count_planes(&subject), 2, "{weight} * {value}");
+        }
+    }
+}
+
+#[test]
+fn weights_that_are_sample_counts_need_no_128_bit_sums() {
+    for strategy in STRATEGIES {
+        let mut subject = Subject::with_vectors(&format!("{strategy} density=0.5"), 33, usize::MAX);
+        let unit_size = subject.options.memory_budget.get_used_size();
+        for step in [0, 3001] {
+            for (index, entry) in (0..).zip(&mut subject.set.contributions) {
+                entry.weight = ((5000 + index * step) as f32).try_into().unwrap();
             }
+            subject.merge_checked();
+            // `ties` has no room for its weights beside sums of this size.
+            let max_size = if strategy == "ties" { unit_size / 2 * 3 } else { unit_size };
+            assert!(subject.options.memory_budget.get_used_size() <= max_size, "{strategy}");
         }
     }
 }
@@ -465,7 +491,7 @@ fn crossing_the_switch_of_auto_rebuilds_only_once() {
 #[test]
 fn a_set_that_grows_past_the_direct_limit_builds_its_accumulators_in_steps() {
     for (options, direct_limit) in
-        [("ties density=0.2", 6), ("dare_linear density=0.5 mask=auto", 32)]
+        [("ties density=0.2", 4), ("dare_linear density=0.5 mask=auto", 32)]
     {
         let mut subject = Subject::with_vectors(options, direct_limit, usize::MAX);
         subject.options.tuning =

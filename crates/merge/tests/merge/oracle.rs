@@ -146,8 +146,11 @@ fn matches_the_reference_when_the_header_spans_tiles() {
 
 #[test]
 fn sums_beyond_the_range_of_i64() {
-    // 9,000 terms of 2^50 exceed 2^63, and so do 9,000 integer weights of 2^50.
-    for (value, weight) in [(256.0, 1.0), (1.0 / 1024.0, 131_072.0)] {
+    // 9,000 terms of 2^50 exceed 2^63, and so do 9,000 integer weights of 2^50, with large or
+    // with small terms.
+    for (value, weight) in
+        [(256.0, 1.0), (1.0 / 1024.0, 131_072.0), (1.0 / 1_073_741_824.0, 131_072.0)]
+    {
         let delta = [value, -value];
         for options in ["average", "ties density=1"] {
             assert_eq!(merge_vectors(options, &[0.0; 2], &vec![(&delta[..], weight); 9000]), delta);

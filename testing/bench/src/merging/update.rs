@@ -7,7 +7,7 @@ use clap::Args;
 use mergemesh_merge::{Engine, EngineOptions, MemoryBudget, PayloadReader};
 use mergemesh_store::BlobWriter;
 use mergemesh_tensor::{ChunkSink, ChunkSource, chunk::hash_chunk};
-use mergemesh_types::{CHUNK_SIZE, Hash};
+use mergemesh_types::{CHUNK_SIZE, Hash, Weight};
 use tempfile::TempDir;
 
 use super::{Dataset, RecipeArguments, TuningArguments, measure_seconds, rates::MergeRates};
@@ -24,6 +24,9 @@ pub struct UpdateArguments {
     delta_size: u64,
     #[arg(long, value_delimiter = ',', default_value = "79,81")]
     live_counts: Vec<usize>,
+    /// The deltas take these weights in turn
+    #[arg(long, value_delimiter = ',', default_value = "1")]
+    weights: Vec<Weight>,
     /// Each is one addition and one retraction
     #[arg(long, default_value_t = 15)]
     rounds: usize,
@@ -44,7 +47,10 @@ pub struct UpdateArguments {
 pub fn run_benchmark(arguments: &UpdateArguments) -> Result<()> {
     let directory = TempDir::with_prefix_in("mergemesh-bench-", &arguments.scratch_directory)?;
     let max_live_count = arguments.live_counts.iter().max().context("--live-counts is empty")?;
-    let dataset = Dataset::generate(arguments.delta_size, max_live_count + arguments.rounds)?;
+    let mut dataset = Dataset::generate(arguments.delta_size, max_live_count + arguments.rounds)?;
+    for (entry, &weight) in dataset.contributions.iter_mut().zip(arguments.weights.iter().cycle()) {
+        entry.weight = weight;
+    }
     let mut readers = BTreeMap::<Hash, Arc<dyn PayloadReader>>::new();
     for (hash, payload) in &dataset.payloads {
         let size = payload.get_size();
