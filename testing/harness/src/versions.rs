@@ -12,6 +12,9 @@ use crate::{
     record::{Download, Record, Response, ShortHash},
 };
 
+/// The text of a pull whose connection ended before the declared length.
+pub(crate) const TRUNCATED_MODEL: &str = "the model is truncated";
+
 /// One request to pin a digest under a name, or to unpin it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PinWrite {
@@ -156,7 +159,12 @@ impl Client {
             let ids = get_header("X-Retracted")?.into_iter().flat_map(|ids| ids.split(','));
             let retracted = ids.map(|id| Ok(id.parse::<Hash>()?.into())).collect::<Result<_>>()?;
             let retracted_count = get_header("X-Retracted-Count")?.map_or(Ok(0), str::parse)?;
-            let download = hash_download(node, start, response).await?;
+            let download = match hash_download(node, start, response).await {
+                Err(error) if error.downcast_ref().is_some_and(reqwest::Error::is_decode) => {
+                    return Ok(Err(Response::Interrupted(TRUNCATED_MODEL.into())));
+                }
+                result => result?,
+            };
             Ok(Ok(PulledModel { download, retracted, retracted_count }))
         };
         let result = read_model.await.unwrap_or_else(|error| Err(describe_failure(error)));

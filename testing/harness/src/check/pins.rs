@@ -11,7 +11,7 @@ use crate::{
     history::Timed,
     record::{Response, ShortHash, WriteKind},
     timeline::ServedSet,
-    versions::{PinWrite, Pull, PulledModel, Selector},
+    versions::{PinWrite, Pull, PulledModel, Selector, TRUNCATED_MODEL},
 };
 
 /// Time for an acknowledged record to reach every connected node.
@@ -244,11 +244,16 @@ impl Checker<'_> {
     ) -> bool {
         let describe = || describe_pull(pull);
         let Response::Error { status, code, message } = response else {
-            self.require(
-                Check::DocumentedResponse,
-                !matches!(response, Response::Malformed(_)),
-                describe,
-            );
+            let (node, end) = (pull.node, pull.time + pull.duration);
+            let is_documented = match response {
+                // A node ends the download of a corrupt file.
+                Response::Interrupted(text) if text == TRUNCATED_MODEL => {
+                    self.faults.is_down(node, pull.time, end)
+                        || self.faults.has_disk_errors(node, 0, end)
+                }
+                response => !matches!(response, Response::Malformed(_)),
+            };
+            self.require(Check::DocumentedResponse, is_documented, describe);
             return false;
         };
         self.require(Check::DocumentedResponse, is_read_error(*status, code), describe);

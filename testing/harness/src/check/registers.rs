@@ -65,6 +65,17 @@ impl Register<'_> {
         self.writes[later].predecessors.get(earlier) == Some(&true)
     }
 
+    /// A deactivation of another contribution does not write the slot.
+    pub fn supersedes(&self, later: usize, earlier: usize) -> bool {
+        self.precedes(earlier, later)
+            && match &self.writes[later].get_first().action {
+                GuardedAction::Deactivate(delta) => {
+                    self.writes[earlier].value == Some(delta.get_contribution_id().into())
+                }
+                _ => true,
+            }
+    }
+
     /// Returns true if write `index` may be the same as, or ordered after, one of `current`.
     pub fn may_follow(&self, index: usize, current: Option<&[usize]>) -> bool {
         current.is_none_or(|current| current.iter().any(|&other| !self.precedes(index, other)))
@@ -179,17 +190,7 @@ impl<'a> Checker<'a> {
         let indexes = || 0..register.writes.len();
         let saved: Vec<_> =
             indexes().rev().filter(|&i| self.is_saved(&register.writes[i].attempts)).collect();
-        let is_superseded = |index: usize| {
-            saved.iter().any(|&later| {
-                let is_affected = match &register.writes[later].get_first().action {
-                    GuardedAction::Deactivate(delta) => {
-                        register.writes[index].value == Some(delta.get_contribution_id().into())
-                    }
-                    _ => true,
-                };
-                is_affected && register.precedes(index, later)
-            })
-        };
+        let is_superseded = |index| saved.iter().any(|&later| register.supersedes(later, index));
         indexes().filter(|&index| !is_superseded(index)).collect()
     }
 

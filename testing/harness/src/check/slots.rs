@@ -152,8 +152,21 @@ impl<'a> Checker<'a> {
         }
     }
 
-    /// Only `rollback` explains `change`, so the same version has its result in every slot that has
-    /// no concurrent or later write.
+    /// Returns true if the slot may have had the rollback's value already. The write that gave it
+    /// that value is not part of the rollback, and a node may publish it later.
+    fn may_leave_unchanged(&self, register: &Register, rollback_index: usize) -> bool {
+        let rollback = &register.writes[rollback_index];
+        let predecessors = || (0..rollback_index).filter(|&i| register.precedes(i, rollback_index));
+        predecessors().any(|index| {
+            let write = &register.writes[index];
+            let is_masked = self.may_be_masked(write, rollback.get_first().get_end());
+            (write.value == rollback.value || rollback.value.is_none() && is_masked)
+                && !predecessors().any(|later| register.supersedes(later, index))
+        })
+    }
+
+    /// Only `rollback` explains `change`, so the same version has its result in every slot that it
+    /// changes, unless that has a concurrent or later write.
     fn check_rollback_step(
         &self,
         registers: &SlotRegisters,
@@ -161,7 +174,7 @@ impl<'a> Checker<'a> {
         node: usize,
         change: &SlotChange,
     ) {
-        let (request_id, time) = (rollback.get_first().request_id, change.time);
+        let (request_id, time, ids) = (rollback.get_first().request_id, change.time, &change.ids);
         for (&slot, register) in registers {
             let mut indexes = 0..register.writes.len();
             let is_rollback = |&i: &usize| register.writes[i].get_first().request_id == request_id;
@@ -172,7 +185,7 @@ impl<'a> Checker<'a> {
                     && self.has_started(&register.writes[index], time)
                     && !register.precedes(index, own_index)
             });
-            if !is_contested {
+            if !is_contested && !self.may_leave_unchanged(register, own_index) {
                 let value = self.slots.get_value(node, slot, change.version_index);
                 let is_complete = value == own_write.value
                     || self.may_be_unavailable(own_write, node, time)
@@ -180,7 +193,7 @@ impl<'a> Checker<'a> {
                 self.require(Check::AtomicRollback, is_complete, || {
                     let (action, time) = (&rollback.get_first().action, format_time(time));
                     format!(
-                        "node {node} published {action:?} at {time} with {value:?} in slot {slot}"
+                        "node {node} published {ids:?} of {action:?} at {time}, with {value:?} in slot {slot}"
                     )
                 });
             }

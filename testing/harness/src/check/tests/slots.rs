@@ -239,6 +239,16 @@ fn detects_a_rollback_in_two_steps() {
 }
 
 #[test]
+fn a_rollback_does_not_wait_for_an_earlier_write_to_a_slot_that_it_leaves_unchanged() {
+    assert_slot_failures(&[], |builder| {
+        builder.add_guarded(39.0, builder.build_push(8));
+        builder.add_guarded(40.0, Rollback(builder.build_version(&[1, 3, 8])));
+        builder.publish(3, 40.2, &[1, 3, 7]);
+        builder.publish_everywhere(40.5, &[1, 3, 8]);
+    });
+}
+
+#[test]
 fn detects_the_return_of_a_retracted_contribution() {
     assert_slot_failures(&[RetractionIsFinal], |builder| {
         builder.add_write(WriteKind::Retraction, 4, 40.0, build_error(504, "outcome_unknown"));
