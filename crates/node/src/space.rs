@@ -18,6 +18,8 @@ use crate::{
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// Deleting a file of a few GB takes about a second.
 const DELETION_TIMEOUT: Duration = Duration::from_secs(3);
+/// A retained payload becomes evictable with a publication or a snapshot, which no request awaits.
+const EVICTION_INTERVAL: Duration = Duration::from_millis(200);
 const REFILL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) trait SpaceHost: EventSink {
@@ -29,6 +31,8 @@ pub(crate) trait SpaceHost: EventSink {
     fn delete_unused_models(&self);
     /// It blocks.
     fn delete_snapshots(&self);
+    /// Starts the snapshots after which no replaced payload is needed.
+    fn request_snapshots(&self);
 }
 
 pub(crate) struct Space {
@@ -96,13 +100,21 @@ impl Space {
     fn evict_caches(&self, size: u64) {
         self.update_reserve_target();
         self.host.delete_unused_models();
-        let mut shortfall = self.reserve.read_shortfall(size);
+        self.evict_payloads(size);
+    }
+
+    fn evict_payloads(&self, size: u64) {
+        let (mut shortfall, retained_size) =
+            (self.reserve.read_shortfall(size), self.host.get_retained_size());
         if size == 0 {
             // The reserve can use any part of what it lacks.
-            shortfall = shortfall.min(self.host.get_retained_size());
+            shortfall = shortfall.min(retained_size);
         }
         if shortfall > 0 {
             self.host.send_event(Event::SpaceNeeded { size: shortfall });
+            if shortfall <= retained_size && self.host.get_retained_size() >= retained_size {
+                self.host.request_snapshots();
+            }
         }
     }
 
@@ -135,6 +147,13 @@ impl Space {
             return result;
         }
         self.evict_caches(size);
-        self.retry_during_deletions(min_wait, allocate)
+        let mut last_eviction = Instant::now();
+        self.retry_during_deletions(min_wait, || {
+            if self.deletions.is_empty() && last_eviction.elapsed() >= EVICTION_INTERVAL {
+                last_eviction = Instant::now();
+                self.evict_payloads(size);
+            }
+            allocate()
+        })
     }
 }

@@ -33,6 +33,8 @@ const EVENT_TIMEOUT: Duration = Duration::from_secs(30);
 struct RecordingHost {
     events: mpsc::Sender<Event>,
     eviction_count: Arc<Mutex<usize>>,
+    retained_size: Arc<Mutex<u64>>,
+    snapshot_request_count: Arc<Mutex<usize>>,
     link_handle: Arc<Mutex<Option<LinkHandle>>>,
     chunk_target: Arc<Mutex<Option<BlobFile>>>,
     is_admitting_files: bool,
@@ -50,12 +52,15 @@ impl SpaceHost for RecordingHost {
         None
     }
     fn get_retained_size(&self) -> u64 {
-        0
+        *self.retained_size.lock().unwrap()
     }
     fn delete_unused_models(&self) {
         *self.eviction_count.lock().unwrap() += 1;
     }
     fn delete_snapshots(&self) {}
+    fn request_snapshots(&self) {
+        *self.snapshot_request_count.lock().unwrap() += 1;
+    }
 }
 
 impl StorageHost for RecordingHost {
@@ -117,6 +122,8 @@ impl Fixture {
         let (tasks, (sender, events)) = (Tasks::new(runtime.handle().clone()), mpsc::channel());
         let (eviction_count, link_handle, chunk_target) = Default::default();
         let host = RecordingHost {
+            retained_size: Arc::default(),
+            snapshot_request_count: Arc::default(),
             events: sender,
             eviction_count,
             link_handle,
@@ -220,6 +227,17 @@ fn space_evicts_models_only_on_a_full_disk() {
             fixture.space.allocate_with_eviction(1, Duration::ZERO, || results.next().unwrap());
         assert_eq!(result.is_ok(), error_kind == io::ErrorKind::StorageFull);
         assert_eq!(*fixture.host.eviction_count.lock().unwrap(), expected_count);
+    }
+}
+
+#[test]
+fn space_requests_snapshots_if_the_retained_payloads_would_suffice_and_none_is_evicted() {
+    let fixture = Fixture::new(true);
+    for (retained_size, expected_count) in [(1, 0), (u64::MAX, 1)] {
+        *fixture.host.retained_size.lock().unwrap() = retained_size;
+        let allocate = || io::Result::<()>::Err(io::ErrorKind::StorageFull.into());
+        assert!(fixture.space.allocate_with_eviction(1 << 60, Duration::ZERO, allocate).is_err());
+        assert_eq!(*fixture.host.snapshot_request_count.lock().unwrap(), expected_count);
     }
 }
 

@@ -113,6 +113,10 @@ impl SpaceHost for DriverHandle {
         });
     }
 
+    fn request_snapshots(&self) {
+        self.call_driver(|driver| driver.components.merger.request_snapshots());
+    }
+
     fn delete_snapshots(&self) {
         self.call_driver(|driver| driver.components.merger.delete_snapshots());
     }

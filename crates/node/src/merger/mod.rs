@@ -19,7 +19,7 @@ use mergemesh_merge::{
 use mergemesh_protocol::{Event, MergeFailure, MergeJob};
 use mergemesh_store::{BlobReader, BlobStore, is_disk_full};
 use mergemesh_types::{Hash, PayloadId};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 
 pub(crate) use self::snapshots::delete_incomplete_snapshots;
 use self::{queue::MergeQueue, scheduling::MergeTask, snapshots::get_snapshot_path};
@@ -81,6 +81,7 @@ pub(crate) struct Merger {
     memory_budget: Arc<MemoryBudget>,
     snapshot_interval: Duration,
     snapshot_permits: Semaphore,
+    snapshot_request: Notify,
     queue: Mutex<MergeQueue<MergeTask>>,
     /// Numbers the model files. Job numbers start again when a pool is restored.
     model_count: AtomicU64,
@@ -108,6 +109,7 @@ impl Merger {
             memory_budget: MemoryBudget::new(config.merge_memory),
             snapshot_interval: config.snapshot_interval,
             snapshot_permits: Semaphore::new(MAX_SNAPSHOT_WRITER_COUNT),
+            snapshot_request: Notify::new(),
             queue: Mutex::default(),
             model_count: AtomicU64::new(0),
             counters: Mutex::default(),

@@ -95,7 +95,7 @@ impl BlobUsers for Users<'_> {
     }
 
     fn is_needed_by_merge(&self, payload_id: &PayloadId) -> bool {
-        self.publishers.is_needed_by_merge(self.now, payload_id)
+        self.publishers.is_needed_by_merge(self.now, self.pools, payload_id)
     }
 
     fn is_in_version(&self, payload_id: &PayloadId) -> bool {

@@ -154,8 +154,11 @@ impl Publishers {
     }
 
     /// Returns whether a merge may still read a blob that no record references.
-    pub fn is_needed_by_merge(&self, now: Duration, payload_id: &PayloadId) -> bool {
-        self.publishers.values().any(|publisher| publisher.is_needed_by_merge(now, payload_id))
+    pub fn is_needed_by_merge(&self, now: Duration, pools: &Pools, payload_id: &PayloadId) -> bool {
+        self.iter_with_sets(pools).any(|(publisher, set)| {
+            set.get_payload_status(payload_id).is_some()
+                && publisher.is_needed_by_merge(now, payload_id)
+        })
     }
 
     /// Returns whether storing `record` now would invalidate a protected merge.

@@ -178,7 +178,11 @@ fn a_retracted_payload_is_needed_until_a_snapshot_without_it_exists() {
     for (job_number, expected) in [(1, true), (2, false)] {
         node.publishers.handle_snapshot_updated(&node.pool_id, job_number);
         assert_eq!(
-            node.publishers.is_needed_by_merge(node.context.now, &PayloadId(Hash([1; 32]))),
+            node.publishers.is_needed_by_merge(
+                node.context.now,
+                node.records.get_pools(),
+                &PayloadId(Hash([1; 32]))
+            ),
             expected
         );
     }

@@ -9,7 +9,7 @@ use reqwest::Method;
 
 use super::Setup;
 use crate::{
-    api::{Reply, encode_tensors, read_reply, send_request},
+    api::{Reply, encode_tensors, get_reply, read_reply, send_request},
     context::{Context, sleep_seconds},
 };
 
@@ -209,6 +209,43 @@ pub async fn compete_for_space(context: &Context) -> Result<()> {
     context.disks[0].limit_free_size(None);
     let reply = send_push(context, 0, encode_large_tensors(1000)).await?;
     ensure!(reply.has_error_code("disk_full"), "a push without replicas got {reply:?}");
+    context.disks.iter().for_each(|disk| disk.limit_free_size(None));
+    context.wait_until_recovered().await
+}
+
+/// A run pushes three times as many checkpoints as the disks have room for.
+pub async fn replace_on_full_disks(context: &Context) -> Result<()> {
+    const FREE_DELTA_COUNT: u64 = 4;
+    let (nodes, fleet) = (context.list_nodes(), &context.get_client().fleet);
+    create_large_pool(context, 0, encode_small_tensor).await?;
+    let wait_for_write = async |reply: Reply| {
+        ensure!(reply.is_success(), "a write that fits after an eviction got {reply:?}");
+        let path = format!("{POOL_PATH}/wait?scope=fleet&write={}", reply.get_string("write_id")?);
+        context.wait_for_replies(&[0], &path, |reply| reply.body["complete"] == true).await?;
+        get_reply(fleet, 0, &format!("{POOL_PATH}/version")).await?.get_string("set_digest")
+    };
+    let push_checkpoint = async |value: usize| {
+        let (path, delta) =
+            (format!("{POOL_PATH}/contributions?slot=run"), encode_large_tensors(value));
+        wait_for_write(send_request(fleet, value % 3, Method::POST, &path, delta).await?).await
+    };
+    let pinned_digest = push_checkpoint(1).await?;
+    context.save_request(0, Method::PUT, &format!("{POOL_PATH}/pins/first"), Bytes::new()).await?;
+    let evicted_digest = push_checkpoint(2).await?;
+    for &node in &nodes {
+        limit_disk(context, node, (FREE_DELTA_COUNT * MODEL_MIB + 4) * MIB).await?;
+    }
+    for value in 3..3 + 3 * FREE_DELTA_COUNT as usize {
+        push_checkpoint(value).await?;
+    }
+    let roll_back = async |digest: &str| {
+        let path = format!("{POOL_PATH}/rollback?version={digest}");
+        context.complete_request(0, Method::POST, &path, Bytes::new()).await
+    };
+    let reply = roll_back(&evicted_digest).await?;
+    ensure!(reply.has_error_code("version_gone"), "a rollback to an evicted version got {reply:?}");
+    let digest = wait_for_write(roll_back(&pinned_digest).await?).await?;
+    ensure!(digest == pinned_digest, "the rollback to the pin gave version {digest}");
     context.disks.iter().for_each(|disk| disk.limit_free_size(None));
     context.wait_until_recovered().await
 }

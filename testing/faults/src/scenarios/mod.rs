@@ -166,6 +166,7 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("full-disk", disks::fill_disks, quick_load: NORMAL, configure: Setup::use_simulated_disks),
     define_scenario!("full-disk-records", full_disks::exhaust_reserve_with_records, loads: &[Load::Normal], configure: full_disks::configure_four_nodes),
     define_scenario!("full-disk-models", full_disks::exhaust_reserve_with_models, loads: &[Load::Normal], quick_load: NORMAL, configure: full_disks::configure_three_nodes),
+    define_scenario!("full-disk-replacements", full_disks::replace_on_full_disks, loads: &[Load::Normal], configure: full_disks::configure_three_nodes),
     define_scenario!("full-disk-pushes", full_disks::compete_for_space, loads: &[Load::Normal], configure: full_disks::configure_three_nodes),
     define_scenario!("unstored-retraction", full_disks::fail_to_store_retraction, loads: &[Load::Normal], quick_load: NORMAL, configure: full_disks::configure_four_nodes),
     define_scenario!("fsync-errors", disks::fail_syncs, quick_load: HEAVY, configure: Setup::use_three_nodes),
