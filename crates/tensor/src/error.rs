@@ -81,6 +81,8 @@ pub enum PayloadError {
     TrailingBytes { expected_size: u64 },
     #[error("the file is not in canonical form")]
     NotCanonical,
+    #[error("the encoded payload is malformed: {0}")]
+    MalformedEncoding(String),
 }
 
 fn describe_non_finite(value: f32) -> &'static str {

@@ -172,7 +172,8 @@ impl Body {
 }
 
 /// Refuses a delta's NaNs, infinities, oversized terms and changes of quantized weights.
-struct ElementValidator {
+#[derive(Clone)]
+pub struct ElementValidator {
     base: Arc<Layout>,
     /// Whether an element that a merge uses was not zero.
     has_change: bool,
@@ -184,7 +185,7 @@ struct ElementValidator {
 }
 
 impl ElementValidator {
-    fn new(base: Arc<Layout>, weight: Weight) -> Self {
+    pub fn new(base: Arc<Layout>, weight: Weight) -> Self {
         let mut max_bits = [0; 3];
         for dtype in [FloatDtype::F32, FloatDtype::BF16, FloatDtype::F16] {
             max_bits[dtype as usize] = dtype.find_max_accepted_bits(weight);
@@ -192,8 +193,14 @@ impl ElementValidator {
         Self { base, has_change: false, weight, max_bits, partial_element: [0; 8] }
     }
 
-    /// Validates `piece`, which starts `offset` bytes into `tensor` and follows the previous piece.
-    fn validate_piece(
+    /// Returns whether a merged element was not zero.
+    pub fn has_change(&self) -> bool {
+        self.has_change
+    }
+
+    /// Validates `piece`, which starts `offset` bytes into `tensor`: at an element, or where the
+    /// previous piece ended. [`Layout::match_delta_tensor`] must have accepted `tensor`.
+    pub fn validate_piece(
         &mut self,
         tensor: &Tensor,
         offset: u64,

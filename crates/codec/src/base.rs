@@ -1,0 +1,91 @@
+//! The model that a checkpoint's difference refers to.
+
+use std::{io, ops::Range, sync::Arc};
+
+use mergemesh_tensor::{
+    ChunkSource, Dtype, FloatDtype, IngestError, Layout, Tensor, chunk::visit_ranges,
+};
+use mergemesh_types::Hash;
+
+use crate::{buffers::ensure_length, error::BaseError};
+
+pub struct Base {
+    hash: Hash,
+    layout: Arc<Layout>,
+    source: Arc<dyn ChunkSource>,
+}
+
+impl Base {
+    /// `source` has the canonical bytes of the payload with `hash`.
+    pub fn open(hash: Hash, source: Arc<dyn ChunkSource>) -> Result<Arc<Self>, IngestError> {
+        Ok(Self::new(hash, Arc::new(Layout::read(&*source)?), source))
+    }
+
+    /// Like [`Self::open`], for a caller that has parsed the `layout` of `source`.
+    pub fn new(hash: Hash, layout: Arc<Layout>, source: Arc<dyn ChunkSource>) -> Arc<Self> {
+        Arc::new(Self { hash, layout, source })
+    }
+
+    pub fn get_hash(&self) -> Hash {
+        self.hash
+    }
+
+    pub fn get_layout(&self) -> &Arc<Layout> {
+        &self.layout
+    }
+
+    /// Returns the tensor of which a delta's `tensor` can be a difference.
+    pub(crate) fn find_tensor(&self, tensor: &Tensor) -> Option<BaseTensor<'_>> {
+        let Tensor { dtype, shape, range, .. } = self.layout.find_tensor(&tensor.name)?;
+        let dtype = dtype.to_float().filter(|_| tensor.dtype == Dtype::F32)?;
+        (*shape == tensor.shape).then_some(BaseTensor { base: self, dtype, offset: range.start })
+    }
+}
+
+/// Little-endian elements of a float tensor.
+#[derive(Clone, Copy)]
+pub(crate) struct Floats<'a> {
+    pub dtype: FloatDtype,
+    pub bytes: &'a [u8],
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct BaseTensor<'a> {
+    base: &'a Base,
+    dtype: FloatDtype,
+    offset: u64,
+}
+
+impl BaseTensor<'_> {
+    fn get_byte_range(&self, elements: &Range<u64>) -> Range<u64> {
+        let size = self.dtype.get_size() as u64;
+        self.offset + elements.start * size..self.offset + elements.end * size
+    }
+
+    fn describe_error(&self, cause: io::Error) -> io::Error {
+        io::Error::new(cause.kind(), BaseError { hash: self.base.hash, cause })
+    }
+
+    /// The caller verifies the result, by the checksum of the frame that it decodes.
+    pub fn read_elements<'a>(
+        &self,
+        elements: &Range<u64>,
+        buffer: &'a mut Vec<u8>,
+    ) -> io::Result<Floats<'a>> {
+        let range = self.get_byte_range(elements);
+        let bytes = ensure_length(buffer, (range.end - range.start) as usize);
+        self.base.source.read_unverified(range.start, bytes).map_err(|e| self.describe_error(e))?;
+        Ok(Floats { dtype: self.dtype, bytes })
+    }
+
+    /// Fails if the chunks that hold `elements` are damaged.
+    pub fn verify_elements(&self, elements: &Range<u64>) -> io::Result<()> {
+        verify_range(&*self.base.source, self.get_byte_range(elements))
+            .map_err(|error| self.describe_error(error))
+    }
+}
+
+/// Fails if the chunks of `source` that hold `range` are damaged.
+pub(crate) fn verify_range(source: &dyn ChunkSource, range: Range<u64>) -> io::Result<()> {
+    visit_ranges(source, [((), range)], &mut Vec::new(), |(), _, _| Ok(()))
+}

@@ -1,0 +1,54 @@
+use std::io::{self, Write};
+
+use mergemesh_types::Hash;
+
+use super::{Content, Header, Index, IndexEntry, MAGIC, compute_checksum};
+
+/// Writes a container in one pass. Tensors may come in any order, each with its frames in order.
+pub(crate) struct ContainerWriter<W> {
+    output: W,
+    header: Vec<u8>,
+    index: Index,
+}
+
+impl<W: Write> ContainerWriter<W> {
+    pub fn new(header: &Header, mut output: W) -> io::Result<Self> {
+        let header = header.serialize_header();
+        output.write_all(&header)?;
+        Ok(Self { output, header, index: Index::default() })
+    }
+
+    pub fn get_output(&mut self) -> &mut W {
+        &mut self.output
+    }
+
+    /// Appends `bytes`, which are the tensor's next frames of `frame_sizes`.
+    pub fn write_frames(
+        &mut self,
+        (tensor_index, content): (usize, Content),
+        frame_sizes: &[u32],
+        bytes: &[u8],
+        needs_base: bool,
+    ) -> io::Result<()> {
+        let (tensor_index, entries) = (tensor_index as u32, &mut self.index.entries);
+        match entries.last_mut().filter(|entry| entry.tensor_index == tensor_index) {
+            Some(entry) => entry.frame_sizes.extend(frame_sizes),
+            None => {
+                entries.push(IndexEntry { tensor_index, content, frame_sizes: frame_sizes.into() })
+            }
+        }
+        self.index.needs_base |= needs_base;
+        self.output.write_all(bytes)
+    }
+
+    pub fn finish(mut self, payload_hash: Hash) -> io::Result<W> {
+        let mut bytes = postcard::to_stdvec(&self.index).map_err(io::Error::other)?;
+        let index_size = bytes.len() as u64;
+        bytes.extend(payload_hash.0);
+        bytes.extend(index_size.to_le_bytes());
+        bytes.extend(compute_checksum(&self.header, &bytes));
+        bytes.extend(MAGIC);
+        self.output.write_all(&bytes)?;
+        Ok(self.output)
+    }
+}

@@ -1,0 +1,196 @@
+//! Decodes any range of an encoded payload. Each frame is checked against its own checksum, so a
+//! read gives what [`Decoder::verify_payload`] once accepted, or an error.
+
+mod canonical;
+mod reader;
+
+use std::{
+    cell::RefCell,
+    io,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use fearless_simd::Level;
+use mergemesh_tensor::{ChunkSource, IngestError, Layout, PayloadError};
+
+pub use self::canonical::CanonicalSource;
+use crate::{
+    Base, Container, FactorCache, Factors,
+    base::verify_range,
+    buffers::ensure_length,
+    container::{Content, Section},
+    error::{add_context, describe_malformed},
+    frame::{Frame, FrameDecoder},
+};
+
+/// A thread's working memory, about 0.5 MB.
+#[derive(Default)]
+struct Scratch {
+    decoder: FrameDecoder,
+    encoded: Vec<u8>,
+}
+
+/// The last frame of which a read needed only a part. The thread's next read usually needs the rest.
+#[derive(Default)]
+struct CachedFrame {
+    /// The decoder's id, the tensor's index and the frame's index.
+    key: Option<(u64, usize, usize)>,
+    bytes: Vec<u8>,
+}
+
+thread_local! {
+    /// A stack, because reading a base that is itself encoded nests two reads.
+    static SCRATCHES: RefCell<Vec<(Scratch, CachedFrame)>> = RefCell::default();
+}
+
+fn with_scratch<T>(run: impl FnOnce(&mut Scratch, &mut CachedFrame) -> T) -> T {
+    let mut scratch = SCRATCHES.with_borrow_mut(Vec::pop).unwrap_or_default();
+    let result = run(&mut scratch.0, &mut scratch.1);
+    SCRATCHES.with_borrow_mut(|scratches| scratches.push(scratch));
+    result
+}
+
+/// An opened encoded payload, which any number of threads can read.
+pub struct Decoder {
+    id: u64,
+    level: Level,
+    source: Arc<dyn ChunkSource>,
+    container: Arc<Container>,
+    base: Option<Arc<Base>>,
+    factors: FactorCache,
+}
+
+impl Decoder {
+    /// `container` was read from `source`. It fails unless `base` is the one that is needed, if any.
+    pub fn new(
+        source: Arc<dyn ChunkSource>,
+        container: impl Into<Arc<Container>>,
+        base: Option<Arc<Base>>,
+    ) -> Result<Self, IngestError> {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        let container = container.into();
+        let base = base.filter(|base| Some(base.get_hash()) == container.get_base_hash());
+        if let (Some(hash), None) = (container.get_base_hash(), &base) {
+            let cause = format!("it is a difference from another base, whose hash is {hash}");
+            return Err(PayloadError::MalformedEncoding(cause).into());
+        }
+        let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
+        Ok(Self {
+            id,
+            level: Level::new(),
+            source,
+            container,
+            base,
+            factors: FactorCache::default(),
+        })
+    }
+
+    /// Decodes with the instructions of `level`. No level gives other bytes.
+    pub fn with_simd_level(self, level: Level) -> Self {
+        Self { level, ..self }
+    }
+
+    pub fn get_container(&self) -> &Arc<Container> {
+        &self.container
+    }
+
+    fn get_layout(&self) -> &Layout {
+        self.container.get_layout()
+    }
+
+    /// Fills `output` with the tensor's elements from index `start` on.
+    fn decode_elements(
+        &self,
+        tensor_index: usize,
+        start: u64,
+        output: &mut [u8],
+    ) -> io::Result<()> {
+        let Some(section) = self.container.get_section(tensor_index) else { return Ok(()) };
+        if let Content::Factors { rank, scale } = section.content {
+            let load = || self.load_factors(tensor_index, section, rank as usize, scale);
+            self.factors.get_or_load(tensor_index, load)?.expand_range(self.level, start, output);
+            return Ok(());
+        }
+        let tensor = &self.get_layout().get_tensors()[tensor_index];
+        let base = self.base.as_ref().and_then(|base| base.find_tensor(tensor));
+        let (mut output, mut frame_index) = (output, section.grid.find_frame(start));
+        with_scratch(|scratch, cached| {
+            while !output.is_empty() {
+                let elements = section.grid.get_elements(frame_index);
+                let offset =
+                    start.saturating_sub(elements.start) as usize * tensor.dtype.get_size();
+                let frame = Frame { tensor_index, dtype: tensor.dtype, elements, base };
+                let size = output.len().min(frame.get_size() - offset);
+                let piece = output.split_off_mut(..size).expect("the size is within the output");
+                let (range, key) = (
+                    section.get_frame_range(frame_index),
+                    Some((self.id, tensor_index, frame_index)),
+                );
+                frame_index += 1;
+                if size == frame.get_size() {
+                    self.decode_frame(&frame, range, scratch, piece)?;
+                    continue;
+                }
+                let bytes = ensure_length(&mut cached.bytes, frame.get_size());
+                if cached.key.take() != key {
+                    self.decode_frame(&frame, range, scratch, bytes)?;
+                }
+                cached.key = key;
+                piece.copy_from_slice(&bytes[offset..][..size]);
+            }
+            Ok(())
+        })
+    }
+
+    /// Decodes the frame at `range` of the source. After a failure, verified reads tell a damaged
+    /// file from a malformed encoding.
+    fn decode_frame(
+        &self,
+        frame: &Frame<'_>,
+        range: Range<u64>,
+        Scratch { decoder, encoded }: &mut Scratch,
+        output: &mut [u8],
+    ) -> io::Result<()> {
+        let encoded = ensure_length(encoded, (range.end - range.start) as usize);
+        self.source.read_unverified(range.start, encoded)?;
+        decoder.decode_frame(self.level, frame, encoded, output).or_else(|error| {
+            verify_range(&*self.source, range.clone())?;
+            frame.base.map_or(Ok(()), |base| base.verify_elements(&frame.elements))?;
+            let name = &self.get_layout().get_tensors()[frame.tensor_index].name;
+            Err(add_context(
+                error,
+                &format!("the frame of tensor {name:?} at offset {}", range.start),
+            ))
+        })
+    }
+
+    fn load_factors(
+        &self,
+        tensor_index: usize,
+        section: &Section,
+        rank: usize,
+        scale: f64,
+    ) -> io::Result<Factors> {
+        let tensor = &self.get_layout().get_tensors()[tensor_index];
+        let mut values = vec![0f32; section.grid.element_count as usize];
+        for frame_index in 0..section.grid.count_frames() {
+            let elements = section.grid.get_elements(frame_index);
+            let output = &mut values[elements.start as usize..elements.end as usize];
+            let frame = Frame { tensor_index, dtype: tensor.dtype, elements, base: None };
+            let (range, output) =
+                (section.get_frame_range(frame_index), bytemuck::cast_slice_mut(output));
+            with_scratch(|scratch, _| self.decode_frame(&frame, range, scratch, output))?;
+        }
+        if let Some(value) = values.iter().find(|value| !value.is_finite()) {
+            let cause =
+                format!("a factor of tensor {:?} holds {value}; it must be finite", tensor.name);
+            return Err(describe_malformed(cause));
+        }
+        let (left, right) = values.split_at(tensor.shape[0] as usize * rank);
+        Ok(Factors::new(left.to_vec(), right, rank, scale))
+    }
+}

@@ -1,0 +1,85 @@
+//! The merge's view of an encoded payload.
+
+use std::io;
+
+use mergemesh_merge::{
+    AlignedBuffer, ElementRange, PayloadReader, PayloadScan, PayloadTensor, ScanDigests,
+    VisitElements,
+};
+use mergemesh_tensor::{ChunkSource, IngestError, chunk::hash_chunk};
+use mergemesh_types::{count_chunks, get_chunk_range};
+
+use super::{CanonicalSource, Decoder};
+
+impl PayloadReader for Decoder {
+    fn start_scan<'a>(
+        &'a self,
+        _buffer: &'a mut Vec<u8>,
+    ) -> Result<Box<dyn PayloadScan + 'a>, IngestError> {
+        Ok(Box::new(EncodedScan(self)))
+    }
+
+    /// Frames carry their own checksums, so the scan leaves none.
+    fn read_elements<'a>(
+        &self,
+        ranges: &[ElementRange<'_>],
+        _checksums: &[u64],
+        buffer: &'a mut AlignedBuffer,
+    ) -> io::Result<&'a mut [u8]> {
+        let bytes = buffer.ensure_length(ranges.iter().map(ElementRange::get_size).sum());
+        let mut offset = 0;
+        for range in ranges {
+            let output = &mut bytes[offset..][..range.get_size()];
+            self.decode_elements(range.tensor.index, range.elements.start, output)?;
+            offset += output.len();
+        }
+        Ok(bytes)
+    }
+}
+
+/// Its segments are the chunks of the canonical form.
+struct EncodedScan<'a>(&'a Decoder);
+
+impl PayloadScan for EncodedScan<'_> {
+    fn get_header(&self) -> &[u8] {
+        self.0.get_layout().get_header()
+    }
+
+    fn get_canonical_size(&self) -> u64 {
+        self.0.get_layout().get_size()
+    }
+
+    fn count_segments(&self) -> usize {
+        count_chunks(self.get_canonical_size()) as usize
+    }
+
+    fn scan_segment(
+        &self,
+        index: usize,
+        tensors: &[PayloadTensor],
+        digests: &mut ScanDigests,
+        buffer: &mut Vec<u8>,
+        visit: &mut VisitElements<'_>,
+    ) -> io::Result<()> {
+        let (source, size, index) =
+            (CanonicalSource(self.0), self.get_canonical_size(), index as u32);
+        let (bytes, range) = (source.read_chunk(index, buffer)?, get_chunk_range(size, index));
+        if let Some(hashes) = &mut digests.chunk_hashes {
+            hashes.push(hash_chunk(size, index, bytes));
+        }
+        for (tensor_index, overlap) in self.0.get_layout().find_overlaps(range.clone()) {
+            if let Ok(position) = tensors.binary_search_by_key(&tensor_index, |tensor| tensor.index)
+            {
+                let PayloadTensor { canonical_offset, element_size, .. } = tensors[position];
+                let piece =
+                    (overlap.start - range.start) as usize..(overlap.end - range.start) as usize;
+                visit(
+                    position,
+                    (overlap.start - canonical_offset) / element_size as u64,
+                    &bytes[piece],
+                )?;
+            }
+        }
+        Ok(())
+    }
+}

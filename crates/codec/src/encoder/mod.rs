@@ -1,0 +1,243 @@
+//! Encodes a payload that can be read at any offset, on several threads.
+
+mod stream;
+
+use std::{
+    io::{self, Write},
+    ops::Range,
+    sync::Arc,
+};
+
+use fearless_simd::Level;
+use mergemesh_merge::compute_model_size;
+use mergemesh_tensor::{
+    CheckpointReader, ChunkSource, Dtype, Layout, Tensor, chunk::combine_chunk_hashes,
+};
+use mergemesh_types::Hash;
+
+pub use self::stream::StreamEncoder;
+use crate::{
+    Base, FRAME_LENGTH, Factors, Header,
+    buffers::ensure_length,
+    container::{ContainerWriter, Content},
+    frame::{Frame, FrameEncoder, FrameGrid},
+    hashes::hash_chunks,
+    low_rank::count_factor_elements,
+    parallel::map_in_order,
+};
+
+/// The frames that a thread encodes at a time: enough to make passing them on negligible.
+const BATCH_FRAME_COUNT: usize = 16;
+
+/// How frames are coded. Every decoder reads all of them. `journal/payload-codecs.md` has figures.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Codec {
+    /// Splits residuals by the base's exponent, and codes every stream with zstd's Huffman coder.
+    #[default]
+    Huffman,
+    /// Byte planes under zstd level 1. It finds repeated elements, which trained weights don't
+    /// have, and is otherwise larger and slower. Select it for data with repetition.
+    ZstdPlanes,
+    /// No entropy coder. It decodes faster, but has over 4 bits for each element of a dense
+    /// checkpoint. Select it where a core receives several hundred megabytes a second.
+    BitPacking,
+}
+
+#[derive(Clone)]
+pub struct EncodeOptions {
+    /// With a base, a checkpoint's delta is encoded as its difference, and frames fit the tiles.
+    pub base: Option<Arc<Base>>,
+    pub codec: Codec,
+    /// 0 is one for each core.
+    pub thread_count: usize,
+    /// Every level decodes what any level encodes.
+    pub simd_level: Level,
+}
+
+impl Default for EncodeOptions {
+    fn default() -> Self {
+        Self { base: None, codec: Codec::default(), thread_count: 0, simd_level: Level::new() }
+    }
+}
+
+/// The canonical form of a payload, which [`ChunkSource::read_unverified`] gives at any offset.
+pub trait PayloadSource: ChunkSource {
+    fn get_layout(&self) -> &Layout;
+
+    /// Returns the rank of the layout's tensor at `tensor_index`, if it is a product of factors.
+    fn get_rank(&self, _tensor_index: usize) -> Option<usize> {
+        None
+    }
+
+    /// Returns the factors of a tensor that has a rank.
+    fn load_factors(&self, tensor_index: usize) -> io::Result<Arc<Factors>> {
+        Err(io::Error::other(format!("tensor {tensor_index} has no factors")))
+    }
+}
+
+impl PayloadSource for CheckpointReader {
+    fn get_layout(&self) -> &Layout {
+        self.get_layout()
+    }
+}
+
+/// Returns the BLAKE3 hash of `source`, computed on `thread_count` threads, or one for each core.
+pub fn compute_payload_hash(source: &dyn ChunkSource, thread_count: usize) -> io::Result<Hash> {
+    let hashes = hash_chunks(source, thread_count, |_, _| io::Result::Ok(()))?;
+    Ok(combine_chunk_hashes(&hashes))
+}
+
+/// Divides the tensors of one payload into frames.
+struct Planner {
+    header: Header,
+    base: Option<Arc<Base>>,
+    /// By how many bytes the header of a merged model is longer than its base's.
+    metadata_size: u64,
+}
+
+impl Planner {
+    fn new(layout: Arc<Layout>, base: Option<Arc<Base>>) -> Self {
+        // Without the base, the best guess is that it has the delta's layout.
+        let model = base.as_ref().map_or(&layout, |base| base.get_layout());
+        let metadata_size = compute_model_size(model).map_or(0, |size| size - model.get_size());
+        let header = Header { layout, base_hash: base.as_ref().map(|base| base.get_hash()) };
+        Self { header, base, metadata_size }
+    }
+
+    fn get_tensor(&self, tensor_index: usize) -> &Tensor {
+        &self.header.layout.get_tensors()[tensor_index]
+    }
+
+    /// Returns frames that end where the merge's tiles do, which divide the model's file.
+    fn create_grid(&self, tensor_index: usize) -> FrameGrid {
+        let tensor = self.get_tensor(tensor_index);
+        let base = self.base.as_ref().and_then(|base| base.get_layout().find_tensor(&tensor.name));
+        let Tensor { range, dtype, .. } = base.unwrap_or(tensor);
+        let position = (range.start + self.metadata_size) / dtype.get_size() as u64;
+        let element_count = tensor.count_elements();
+        let phase = if element_count > FRAME_LENGTH { position % FRAME_LENGTH } else { 0 };
+        FrameGrid { element_count, phase }
+    }
+
+    fn create_frame(&self, tensor_index: usize, elements: Range<u64>) -> Frame<'_> {
+        let tensor = self.get_tensor(tensor_index);
+        let base = self.base.as_ref().and_then(|base| base.find_tensor(tensor));
+        Frame { tensor_index, dtype: tensor.dtype, elements, base }
+    }
+}
+
+/// Consecutive frames of one tensor.
+struct Batch {
+    section: (usize, Content),
+    bytes: Vec<u8>,
+    frame_sizes: Vec<u32>,
+    needs_base: bool,
+}
+
+impl Batch {
+    fn new(tensor_index: usize, content: Content) -> Self {
+        let (bytes, frame_sizes) = (Vec::new(), Vec::new());
+        Self { section: (tensor_index, content), bytes, frame_sizes, needs_base: false }
+    }
+
+    fn for_elements(tensor_index: usize, grid: FrameGrid) -> Self {
+        Self::new(tensor_index, Content::Elements { phase: grid.phase as u16 })
+    }
+
+    fn add_frame(
+        &mut self,
+        encoder: &mut FrameEncoder,
+        frame: &Frame<'_>,
+        bytes: &[u8],
+    ) -> io::Result<()> {
+        let start = self.bytes.len();
+        self.needs_base |= encoder.encode_frame(frame, bytes, &mut self.bytes)?;
+        self.frame_sizes.push((self.bytes.len() - start) as u32);
+        Ok(())
+    }
+
+    fn write_to(&self, writer: &mut ContainerWriter<impl Write>) -> io::Result<()> {
+        writer.write_frames(self.section, &self.frame_sizes, &self.bytes, self.needs_base)
+    }
+}
+
+/// The work that gives one batch.
+enum Job {
+    Elements { tensor_index: usize, frame_indexes: Range<usize> },
+    Factors { tensor_index: usize, rank: usize },
+}
+
+fn list_jobs(source: &dyn PayloadSource, planner: &Planner) -> Vec<Job> {
+    let mut jobs = Vec::new();
+    for (tensor_index, tensor) in source.get_layout().get_tensors().iter().enumerate() {
+        let rank = source.get_rank(tensor_index);
+        if let Some(rank) = rank.filter(|&rank| count_factor_elements(tensor, rank).is_some()) {
+            jobs.push(Job::Factors { tensor_index, rank });
+            continue;
+        }
+        let frame_count = planner.create_grid(tensor_index).count_frames();
+        jobs.extend((0..frame_count).step_by(BATCH_FRAME_COUNT).map(|start| Job::Elements {
+            tensor_index,
+            frame_indexes: start..frame_count.min(start + BATCH_FRAME_COUNT),
+        }));
+    }
+    jobs
+}
+
+fn run_job(
+    job: &Job,
+    source: &dyn PayloadSource,
+    planner: &Planner,
+    encoder: &mut FrameEncoder,
+    buffer: &mut Vec<u8>,
+) -> io::Result<Batch> {
+    match *job {
+        Job::Elements { tensor_index, ref frame_indexes } => {
+            let (tensor, grid) =
+                (planner.get_tensor(tensor_index), planner.create_grid(tensor_index));
+            let mut batch = Batch::for_elements(tensor_index, grid);
+            for frame_index in frame_indexes.clone() {
+                let frame = planner.create_frame(tensor_index, grid.get_elements(frame_index));
+                let offset = frame.elements.start * tensor.dtype.get_size() as u64;
+                let bytes = ensure_length(buffer, frame.get_size());
+                source.read_unverified(tensor.range.start + offset, bytes)?;
+                batch.add_frame(encoder, &frame, bytes)?;
+            }
+            Ok(batch)
+        }
+        Job::Factors { tensor_index, rank } => {
+            let factors = source.load_factors(tensor_index)?;
+            let content = Content::Factors { rank: rank as u32, scale: factors.get_scale() };
+            let mut batch = Batch::new(tensor_index, content);
+            let (values, length) = (factors.list_elements(), FRAME_LENGTH as usize);
+            for (start, values) in (0..).step_by(length).zip(values.chunks(length)) {
+                let elements = start..start + values.len() as u64;
+                let frame = Frame { tensor_index, dtype: Dtype::F32, elements, base: None };
+                batch.add_frame(encoder, &frame, bytemuck::cast_slice(values))?;
+            }
+            Ok(batch)
+        }
+    }
+}
+
+/// Writes the encoding of `source`, whose hash is `payload_hash`. The bytes do not depend on the
+/// thread count, and memory holds a few batches of frames for each thread.
+pub fn encode_payload(
+    source: &dyn PayloadSource,
+    payload_hash: Hash,
+    options: &EncodeOptions,
+    output: impl Write,
+) -> io::Result<()> {
+    let planner = Planner::new(Arc::new(source.get_layout().clone()), options.base.clone());
+    let mut writer = ContainerWriter::new(&planner.header, output)?;
+    let jobs = list_jobs(source, &planner);
+    let encode_batch = |(encoder, buffer): &mut (Option<FrameEncoder>, Vec<u8>), index: usize| {
+        let encoder =
+            encoder.get_or_insert_with(|| FrameEncoder::new(options.simd_level, options.codec));
+        run_job(&jobs[index], source, &planner, encoder, buffer)
+    };
+    map_in_order(options.thread_count, jobs.len(), encode_batch, |batch| {
+        batch.write_to(&mut writer)
+    })?;
+    writer.finish(payload_hash)?.flush()
+}

@@ -1,0 +1,88 @@
+//! A stream is bytes of a known length: a 16-bit stored size, then one zstd frame without its magic
+//! number, or the bytes themselves if the stored size equals the length.
+
+use std::io;
+
+use zstd_safe::{CCtx, CParameter, DCtx, DParameter, FrameFormat, ParamSwitch};
+
+use crate::{
+    Codec,
+    buffers::{Input, ensure_length, write_count},
+    error::describe_malformed,
+};
+
+/// Setting up a Huffman table takes as long as receiving this many bytes at 50 MB/s.
+const MIN_SAVED_SIZE: usize = 32;
+/// Decoding a byte costs a sixteenth of receiving it at 100 MB/s, so a smaller gain is a loss.
+const MIN_SAVED_FRACTION: usize = 16;
+
+pub(crate) struct EntropyEncoder {
+    context: Option<CCtx<'static>>,
+    compressed: Vec<u8>,
+}
+
+impl EntropyEncoder {
+    pub fn new(codec: Codec) -> Self {
+        let parameters: &[_] = match codec {
+            // The lowest level skips the search for matches, which residuals don't have.
+            Codec::Huffman => &[
+                CParameter::CompressionLevel(zstd_safe::min_c_level()),
+                CParameter::LiteralCompressionMode(ParamSwitch::Enable),
+                CParameter::HashLog(zstd_safe::HASHLOG_MIN),
+            ],
+            Codec::ZstdPlanes => &[CParameter::CompressionLevel(1)],
+            Codec::BitPacking => return Self { context: None, compressed: Vec::new() },
+        };
+        let mut context = CCtx::create();
+        for &parameter in parameters.iter().chain(&[CParameter::Format(FrameFormat::Magicless)]) {
+            context.set_parameter(parameter).expect("zstd accepts the constant parameters");
+        }
+        Self { context: Some(context), compressed: Vec::new() }
+    }
+
+    pub fn write_stream(&mut self, bytes: &[u8], output: &mut Vec<u8>) {
+        let min_saved_size = MIN_SAVED_SIZE.max(bytes.len() / MIN_SAVED_FRACTION);
+        let mut stored = bytes;
+        if let Some(context) = self.context.as_mut().filter(|_| bytes.len() > 2 * MIN_SAVED_SIZE) {
+            let buffer =
+                ensure_length(&mut self.compressed, zstd_safe::compress_bound(bytes.len()));
+            let size = context.compress2(buffer, bytes).unwrap_or(bytes.len());
+            if size + min_saved_size <= bytes.len() {
+                stored = &buffer[..size];
+            }
+        }
+        write_count(stored.len(), output);
+        output.extend_from_slice(stored);
+    }
+}
+
+pub(crate) struct EntropyDecoder(DCtx<'static>);
+
+impl Default for EntropyDecoder {
+    fn default() -> Self {
+        let (mut context, format) = (DCtx::create(), DParameter::Format(FrameFormat::Magicless));
+        context.set_parameter(format).expect("zstd accepts the constant parameter");
+        Self(context)
+    }
+}
+
+impl EntropyDecoder {
+    /// Returns a stream of the length of `buffer`, which holds it if it is compressed.
+    pub fn read_stream<'a, 'i: 'a>(
+        &mut self,
+        input: &mut Input<'i>,
+        buffer: &'a mut [u8],
+    ) -> io::Result<&'a [u8]> {
+        let length = buffer.len();
+        let stored_size = input.read_count("stored size of a stream", length)?;
+        let stored = input.read_bytes(stored_size)?;
+        if stored_size == length {
+            return Ok(stored);
+        }
+        match self.0.decompress(buffer, stored).map_err(zstd_safe::get_error_name) {
+            Ok(size) if size == length => Ok(buffer),
+            Ok(size) => Err(describe_malformed(format!("a stream has {size} of {length} bytes"))),
+            Err(cause) => Err(describe_malformed(format!("zstd refuses a stream: {cause}"))),
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! Lossless encodings of a payload's canonical form. `docs/encodings.md` defines every byte.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `container` | The header, the index of tensors and frames, and the trailer |
+//! | `frame` | Selects the encoding of one frame, and checks what it decodes to |
+//! | `low_rank` | A LoRA layer's factors |
+//! | `difference` | A checkpoint's difference from the base, in units in the last place |
+//! | `planes` | Zero runs and byte planes |
+//! | `entropy` | The entropy coder of byte streams |
+//! | `encoder` | [`encode_payload`] for random access, [`StreamEncoder`] for a stream |
+//! | `decoder` | [`Decoder`]: verification, the merge's reader, and the canonical bytes |
+
+mod base;
+mod buffers;
+mod container;
+mod decoder;
+mod difference;
+mod encoder;
+mod entropy;
+mod error;
+mod factor_cache;
+mod frame;
+mod hashes;
+mod low_rank;
+mod parallel;
+mod planes;
+mod ranges;
+
+pub use base::Base;
+pub use container::{CONTENT_TYPE, Container, Header, MAGIC_SIZE, compute_max_size, is_encoded};
+pub use decoder::{CanonicalSource, Decoder};
+pub use difference::subtract_elements;
+pub use encoder::{
+    Codec, EncodeOptions, PayloadSource, StreamEncoder, compute_payload_hash, encode_payload,
+};
+pub use error::is_base_error;
+pub use factor_cache::FactorCache;
+pub use frame::FRAME_LENGTH;
+pub use low_rank::Factors;
+pub use ranges::read_canonical_range;
+
+#[cfg(target_endian = "big")]
+compile_error!("the codec reads little-endian elements in place");

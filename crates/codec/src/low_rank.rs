@@ -1,0 +1,141 @@
+//! A tensor that is the scaled product of two thin matrices, as a LoRA layer's update is.
+//!
+//! Each element is a sum in f64, in rank order, of products that are exact. So neither the SIMD
+//! width nor a fused multiply-add can change a bit.
+
+use std::ops::Range;
+
+use fearless_simd::{Level, dispatch, prelude::*};
+use mergemesh_tensor::{Dtype, Tensor};
+
+/// Bounds the work for each element. At this rank, expanding is slower than receiving a dense delta.
+pub(crate) const MAX_RANK: usize = 512;
+/// Bounds the memory of one tensor's factors to 64 MiB: rank 64 for 256,000 embeddings.
+pub(crate) const MAX_FACTOR_COUNT: u64 = 1 << 24;
+/// The columns of the right factor that are stored together: the most f32 lanes of any SIMD level.
+const PANEL_WIDTH: usize = 16;
+
+/// `scale * left * right`, of row-major matrices.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Factors {
+    left: Vec<f32>,
+    /// The right factor by panel, then by row, so that the inner loop reads it in order.
+    panels: Vec<[f32; PANEL_WIDTH]>,
+    column_count: usize,
+    rank: usize,
+    scale: f64,
+}
+
+/// Returns the element count of both factors, unless `tensor` may not be stored at `rank`.
+pub(crate) fn count_factor_elements(tensor: &Tensor, rank: usize) -> Option<u64> {
+    let (count, &[row_count, _, ..]) = (tensor.count_elements(), &tensor.shape[..]) else {
+        return None;
+    };
+    let factor_count = (row_count + count.checked_div(row_count)?).checked_mul(rank as u64)?;
+    let is_compact = factor_count < count && factor_count <= MAX_FACTOR_COUNT;
+    (tensor.dtype == Dtype::F32 && (1..=MAX_RANK).contains(&rank) && is_compact)
+        .then_some(factor_count)
+}
+
+impl Factors {
+    /// `left` has `rank` columns and `right` has `rank` rows, which is at least 1.
+    pub fn new(left: Vec<f32>, right: &[f32], rank: usize, scale: f64) -> Self {
+        let column_count = right.len() / rank;
+        let mut panels = vec![[0.0; PANEL_WIDTH]; column_count.div_ceil(PANEL_WIDTH) * rank];
+        for (row_index, row) in right.chunks(column_count.max(1)).enumerate() {
+            for (panel, values) in panels.chunks_mut(rank).zip(row.chunks(PANEL_WIDTH)) {
+                panel[row_index][..values.len()].copy_from_slice(values);
+            }
+        }
+        Self { left, panels, column_count, rank, scale }
+    }
+
+    pub(crate) fn get_scale(&self) -> f64 {
+        self.scale
+    }
+
+    /// Returns the elements of the left factor, followed by those of the right one.
+    pub(crate) fn list_elements(&self) -> Vec<f32> {
+        let mut elements = self.left.clone();
+        for row_index in 0..self.rank {
+            let row = self.panels.chunks(self.rank).flat_map(|panel| panel[row_index]);
+            elements.extend(row.take(self.column_count));
+        }
+        elements
+    }
+
+    /// Returns the elements in `range` before their rounding to f32.
+    pub fn multiply_range(&self, range: Range<u64>) -> Vec<f64> {
+        let compute_element = |index: u64| {
+            let (row, column) =
+                (index as usize / self.column_count, index as usize % self.column_count);
+            let panel = &self.panels[column / PANEL_WIDTH * self.rank..][..self.rank];
+            let add_product = |sum: f64, (&left, right): (&f32, &[f32; PANEL_WIDTH])| {
+                sum + f64::from(left) * f64::from(right[column % PANEL_WIDTH])
+            };
+            self.left[row * self.rank..].iter().zip(panel).fold(0.0, add_product) * self.scale
+        };
+        range.map(compute_element).collect()
+    }
+
+    /// Fills `output` with little-endian F32 elements from index `start` on.
+    pub fn expand_range(&self, level: Level, start: u64, output: &mut [u8]) {
+        let (mut index, mut output) = (start as usize, output.as_chunks_mut::<4>().0);
+        let mut widened = vec![0.0; 4 * self.rank];
+        while !output.is_empty() {
+            let (row, column) = (index / self.column_count, index % self.column_count);
+            let columns = column..self.column_count.min(column + output.len());
+            let whole_count = if column == 0 { output.len() / self.column_count } else { 0 };
+            let row_count = [4, 2].into_iter().find(|&count| count <= whole_count).unwrap_or(1);
+            let block = output.split_off_mut(..row_count * columns.len()).expect("the rows fit");
+            index += block.len();
+            let left = &self.left[row * self.rank..][..row_count * self.rank];
+            dispatch!(level, simd => match row_count {
+                4 => self.expand_rows::<_, 4>(simd, left, &mut widened, columns, block),
+                2 => self.expand_rows::<_, 2>(simd, left, &mut widened, columns, block),
+                _ => self.expand_rows::<_, 1>(simd, left, &mut widened, columns, block),
+            });
+        }
+    }
+
+    /// Fills `output` with `columns` of the `N` rows whose part of the left factor is `left`. Four
+    /// rows have the 8 sums that hide the latency of two multiply-add units.
+    #[inline(always)]
+    fn expand_rows<S: Simd, const N: usize>(
+        &self,
+        simd: S,
+        left: &[f32],
+        widened: &mut [f64],
+        columns: Range<usize>,
+        output: &mut [[u8; 4]],
+    ) {
+        let (rank, width) = (self.rank, S::f32s::LEN);
+        let widened = &mut widened.as_chunks_mut::<N>().0[..rank];
+        for (index, values) in widened.iter_mut().enumerate() {
+            *values = std::array::from_fn(|row| f64::from(left[row * rank + index]));
+        }
+        for start in (columns.start / width * width..columns.end).step_by(width) {
+            let panel = &self.panels[start / PANEL_WIDTH * rank..][..rank];
+            let offset = start % PANEL_WIDTH / width * width;
+            let mut sums = [[S::f64s::splat(simd, 0.0); 2]; N];
+            for (right, left) in panel.iter().zip(&*widened) {
+                let (low, high) = S::f32s::from_slice(simd, &right[offset..][..width]).widen();
+                for (sums, &left) in sums.iter_mut().zip(left) {
+                    *sums = [low.mul_add(left, sums[0]), high.mul_add(left, sums[1])];
+                }
+            }
+            let used = start.max(columns.start)..columns.end.min(start + width);
+            for (row, [low, high]) in sums.into_iter().enumerate() {
+                let values = (low * self.scale).narrow(high * self.scale);
+                let elements: &[[u8; 4]] = bytemuck::cast_slice(values.as_slice());
+                let output = &mut output[row * columns.len() + used.start - columns.start..];
+                if used.len() == width {
+                    output[..width].copy_from_slice(elements);
+                } else {
+                    output[..used.len()]
+                        .copy_from_slice(&elements[used.start - start..][..used.len()]);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,4 @@
+mod fixture;
+mod lossless;
+mod malformed;
+mod sizes;

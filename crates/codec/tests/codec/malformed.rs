@@ -1,0 +1,197 @@
+//! Damaged and malformed encodings get an error that names the cause.
+
+use std::{io, sync::Arc};
+
+use mergemesh_codec::{
+    Base, CanonicalSource, EncodeOptions, Factors, Header, encode_payload, is_base_error,
+};
+use mergemesh_tensor::{
+    ChunkSource,
+    FloatDtype::{BF16, F32},
+    IngestError, Layout, TensorSpec,
+};
+use mergemesh_types::Hash;
+use rand::{SeedableRng, rngs::StdRng};
+use twox_hash::XxHash3_64;
+
+use crate::fixture::*;
+
+const SHAPE: [u64; 2] = [24, 40];
+const COUNT: usize = 24 * 40;
+const TRAILER_SIZE: usize = 56;
+
+/// Returns a base, and a delta whose tensors are a difference, factors and planes.
+fn create_pair(first_factor: f32, scale: f64) -> (TestPayload, TestPayload) {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let base = round_values(BF16, &sample_values(rng, COUNT, 0.03));
+    let [mut left, right] = SHAPE.map(|length| sample_values(rng, 2 * length as usize, 0.1));
+    left[0] = first_factor;
+    let mut delta = TestPayload::new(&[
+        create_tensor("a", F32, &SHAPE, &multiply_factors(&left, &right, 2, scale)),
+        create_tensor(
+            "b",
+            F32,
+            &SHAPE,
+            &compute_delta(&base, &sample_values(rng, COUNT, 2e-4), BF16),
+        ),
+        create_tensor("c", BF16, &SHAPE, &sample_values(rng, COUNT, 1e-3)),
+    ]);
+    delta.factors.insert("a".into(), (2, Arc::new(Factors::new(left, &right, 2, scale))));
+    (TestPayload::new(&["a", "b", "c"].map(|name| create_tensor(name, BF16, &SHAPE, &base))), delta)
+}
+
+fn encode_pair(first_factor: f32, scale: f64) -> (Arc<Base>, Vec<u8>) {
+    let (base, delta) = create_pair(first_factor, scale);
+    let base = base.open_as_base();
+    (base.clone(), delta.encode_for(&base))
+}
+
+/// Replaces the header or edits the index of `encoded`, and makes the trailer match.
+fn edit_metadata(
+    encoded: &[u8],
+    layout: Option<Layout>,
+    edit: impl FnOnce(&mut Vec<u8>),
+) -> Vec<u8> {
+    let (header, rest) = encoded.split_at(Header::parse_size(encoded).unwrap().unwrap());
+    let (rest, trailer) = rest.split_at(rest.len() - TRAILER_SIZE);
+    let index_size = u64::from_le_bytes(trailer[32..40].try_into().unwrap());
+    let (frames, index) = rest.split_at(rest.len() - index_size as usize);
+    let header = layout.map_or(header.to_vec(), |layout| {
+        let sizes =
+            ((layout.get_header().len() as u32).to_le_bytes(), layout.get_size().to_le_bytes());
+        [&header[..12], &sizes.0, &sizes.1, &header[24..56], layout.get_header()].concat()
+    });
+    let mut index = index.to_vec();
+    edit(&mut index);
+    let checked = [&index, &trailer[..32], &(index.len() as u64).to_le_bytes()].concat();
+    let checksum = XxHash3_64::oneshot_with_seed(XxHash3_64::oneshot(&header), &checked);
+    [&header, frames, &checked, &checksum.to_le_bytes(), &trailer[48..]].concat()
+}
+
+#[track_caller]
+fn assert_refused(encoded: &[u8], base: &Arc<Base>, expected: &str) {
+    match verify_delta(encoded, base) {
+        Err(IngestError::Payload(error)) => {
+            assert!(error.to_string().contains(expected), "{error}")
+        }
+        result => panic!("expected an error with {expected:?}, got {result:?}"),
+    }
+}
+
+#[test]
+fn every_truncation_is_refused() {
+    let (base, encoded) = encode_pair(1.0, 2.0);
+    verify_delta(&encoded, &base).unwrap();
+    (0..encoded.len()).for_each(|size| assert_refused(&encoded[..size], &base, "truncated"));
+}
+
+#[test]
+fn a_flipped_bit_is_refused_or_changes_no_decoded_byte() {
+    let (expected, (base, mut encoded)) = (create_pair(1.0, 2.0).1.bytes, encode_pair(1.0, 2.0));
+    for index in 0..8 * encoded.len() {
+        encoded[index / 8] ^= 1 << (index % 8);
+        // The merge reads without hashing, so the read itself must fail.
+        if let Ok(decoder) = open_decoder(&encoded, &base) {
+            let mut bytes = vec![0; expected.len()];
+            let result = CanonicalSource(&decoder).read_unverified(0, &mut bytes);
+            assert!(result.is_err() || bytes == expected, "bit {index}");
+        }
+        encoded[index / 8] ^= 1 << (index % 8);
+    }
+}
+
+#[test]
+fn a_wrong_payload_hash_is_refused() {
+    let ((base, delta), mut encoded) = (create_pair(1.0, 2.0), Vec::new());
+    encode_payload(&delta, Hash([7; 32]), &EncodeOptions::default(), &mut encoded).unwrap();
+    assert_refused(&encoded, &base.open_as_base(), "claims the payload hash 0707");
+}
+
+#[test]
+fn factors_that_are_not_finite_or_overflow_are_refused() {
+    for (first_factor, scale, expected) in [
+        (f32::NAN, 2.0, "a factor of tensor \"a\" holds NaN"),
+        (1.0, f64::INFINITY, "the scale of its factors is inf"),
+        (1e30, 1e30, "a delta must be finite"),
+        (1e30, 1.0, "must be below 2^60"),
+    ] {
+        let (base, encoded) = encode_pair(first_factor, scale);
+        assert_refused(&encoded, &base, expected);
+    }
+}
+
+#[test]
+fn a_rank_past_its_limits_is_refused() {
+    let (base, encoded) = encode_pair(1.0, 2.0);
+    for (varint, rank) in [(&[0][..], 0), (&[15], 15), (&[0xff, 0xff, 0xff, 0xff, 0x0f], u32::MAX)]
+    {
+        // The index starts with its flag, its count, a tensor's index, its content and its rank.
+        let edited =
+            edit_metadata(&encoded, None, |index| drop(index.splice(4..5, varint.to_vec())));
+        assert_refused(&edited, &base, &format!("rank {rank} is invalid"));
+    }
+}
+
+#[test]
+fn an_index_that_disagrees_with_the_frames_is_refused() {
+    let (base, encoded) = encode_pair(1.0, 2.0);
+    let edit_byte =
+        |offset: usize, value| edit_metadata(&encoded, None, |index| index[offset] = value);
+    assert_refused(&edit_byte(0, 0), &base, "no base tensor matches");
+    assert_refused(&edit_byte(1, 2), &base, "lacks tensor \"c\"");
+    assert_refused(&edit_byte(2, 9), &base, "unknown, empty or repeated");
+    let truncated_frame = [&encoded[..600], &encoded[601..]].concat();
+    assert_refused(&truncated_frame, &base, "its frames end at offset");
+}
+
+#[test]
+fn a_size_past_the_base_is_refused_before_decoding() {
+    let (base, encoded) = encode_pair(1.0, 2.0);
+    let spec = TensorSpec { name: "a".into(), dtype: F32.into(), shape: vec![400_000, 400_000] };
+    // Factors of rank 1 fill 49 frames, and would expand to 640 GB.
+    let frame_size = 9;
+    let index = [&[0, 1, 0, 1, 1][..], &1f64.to_le_bytes(), &[49], &[frame_size; 49]].concat();
+    let header_size = Header::parse_size(&encoded).unwrap().unwrap();
+    let mut trailer = encoded[encoded.len() - TRAILER_SIZE..].to_vec();
+    trailer[32..40].fill(0);
+    let empty = [&encoded[..header_size], &[0; 49 * 9], &trailer].concat();
+    let huge = edit_metadata(&empty, Some(Layout::new(vec![spec]).unwrap()), |old| *old = index);
+    assert_refused(&huge, &base, "but [24, 40] in the base model");
+}
+
+#[test]
+fn a_delta_of_zeros_and_another_version_or_base_are_refused() {
+    let (base, mut encoded) = encode_pair(1.0, 2.0);
+    let zeros = TestPayload::new(&[create_tensor("a", F32, &SHAPE, &[0.0; COUNT])]);
+    assert_refused(&zeros.encode_for(&base), &base, "is zero");
+    assert_refused(&encoded, &zeros.open_as_base(), "a difference from another base");
+    encoded[8] = 2;
+    assert_refused(&encoded, &base, "format version is 2");
+}
+
+/// Fails a verified read, as a stored blob with a damaged chunk does.
+struct DamagedSource(Vec<u8>);
+
+impl ChunkSource for DamagedSource {
+    fn get_size(&self) -> u64 {
+        self.0.get_size()
+    }
+
+    fn read_chunk<'a>(&'a self, _: u32, _: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
+        Err(io::Error::new(io::ErrorKind::InvalidData, "the chunk's hash does not match"))
+    }
+
+    fn read_unverified(&self, offset: u64, target: &mut [u8]) -> io::Result<()> {
+        self.0.read_unverified(offset, target)
+    }
+}
+
+#[test]
+fn a_damaged_base_is_not_blamed_on_the_payload() {
+    let (base, delta) = create_pair(1.0, 2.0);
+    let (encoded, mut bytes) = (delta.encode_for(&base.open_as_base()), base.bytes.clone());
+    bytes[base.layout.find_tensor("b").unwrap().range.start as usize..].fill(0x3c);
+    let damaged = Base::new(base.compute_hash(), base.layout, Arc::new(DamagedSource(bytes)));
+    let result = verify_delta(&encoded, &damaged);
+    assert!(matches!(&result, Err(IngestError::Io(error)) if is_base_error(error)), "{result:?}");
+}
