@@ -104,6 +104,18 @@ mod tests {
     }
 
     #[test]
+    fn every_defect_has_a_test_or_a_scenario_that_enables_it() {
+        let paths = list_files(&Path::new(WORKSPACE_PATH).join("testing/faults/src/scenarios"));
+        let sources: Vec<u8> = paths.iter().flat_map(|(path, _)| fs::read(path).unwrap()).collect();
+        for &defect in Defect::VARIANTS {
+            let is_enabled =
+                memmem::find(&sources, format!("Defect::{defect:?})").as_bytes()).is_some();
+            let has_test = DEFECT_TESTS.iter().any(|test| test.defect == defect);
+            assert!(has_test || is_enabled, "no scenario enables {defect:?}");
+        }
+    }
+
+    #[test]
     fn the_workspace_build_contains_no_defect() {
         let path = find_or_build_binary().unwrap();
         let binary = fs::read(&path).unwrap();

@@ -1,6 +1,10 @@
 //! The limits on concurrent requests, at their documented values, and how teams share them.
 
-use std::{fs, io::Write, net::TcpStream};
+use std::{
+    fs,
+    io::{Read, Write},
+    net::TcpStream,
+};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -183,10 +187,19 @@ fn stalled_downloads_block_no_other_teams_download() {
 fn more_connections_than_the_limit_block_no_other_team() {
     let cluster = TestCluster::start_with_pool();
     let [heavy, other] = ["heavy", "other"].map(|team| cluster.create_token(team, "write"));
+    let delta = create_checkpoint(3.0);
+    let push = "POST /v1/pools/chat/contributions";
+    let mut upload = start_requests_with_token(&cluster, &heavy, push, delta.len(), 1).remove(0);
     // The refused ones stay open, as idle connections.
     let subscribe = "GET /v1/pools/chat/events";
     let _streams = start_requests_with_token(&cluster, &heavy, subscribe, 0, 2100);
     assert_writes_succeed(&cluster, &other);
+
+    // The oldest connection has a request in progress, so the node has not closed it.
+    upload.write_all(&delta).unwrap();
+    let mut status_line = [0; 12];
+    upload.read_exact(&mut status_line).unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 201");
 }
 
 #[test]

@@ -121,6 +121,18 @@ fn a_checked_transfer_of_an_upload_is_found_under_its_hash_after_a_kill() {
 }
 
 #[test]
+fn a_finished_upload_is_partial_after_a_kill_before_its_fsync() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _) = open_store(directory.path());
+    let blob = StoredBlob { hash: Hash([7; 32]), size: MAX_PACKED_SIZE + 1 };
+    let (file, path) = store.create_upload(blob.size).unwrap().finish(blob).unwrap();
+    path.keep_file();
+    let (store, files) = open_store(directory.path());
+    assert_eq!((files.durable, files.partial), (vec![], vec![file]));
+    assert_eq!(store.scan_file(file), Some(vec![]));
+}
+
+#[test]
 fn lists_a_truncated_file_as_damaged() {
     let directory = tempfile::tempdir().unwrap();
     let (store, _) = open_store(directory.path());
