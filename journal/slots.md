@@ -47,6 +47,23 @@ The overrides are not stored. After a start, a missing head is awaited like any 
 Each check of the retained blobs visited all of them, and every new one triggered a check. That was harmless for deleted pools, but 50
 replacements a minute retain 72,000 blobs. They are now indexed by expiry and by eviction order, and a check visits only candidates.
 
+The first run of the scenario `full-disk-replacements` gave `disk_full` with four retained payloads on the disk. After a start, a pool whose
+snapshot was not yet rewritten protected every blob of the node; now it protects only its own. A node that lacks space also starts its due
+snapshots at once, instead of within 45 s.
+
+## Cost
+
+Three local nodes, deltas of 1 KB, the dev profile, and a shared machine with a load average near 50. Medians of three series of 60 writes:
+
+| Live contributions | Replacement: acknowledged | Served | Push without a slot: acknowledged | Served |
+|---|---|---|---|---|
+| 160 to 280 | 5.4 to 5.6 ms | 6.1 to 6.4 ms | 5.1 to 5.7 ms | 5.9 to 6.6 ms |
+| 25,240 to 25,360 | 6.1 to 6.3 ms | 7.3 to 7.4 ms | 5.8 to 8.0 ms | 6.9 to 9.1 ms |
+
+Three other runs varied from 5 to 26 ms with the machine's load, at both sizes. A rollback reads the whole set, four times, while it holds
+the entry node's state. At 25,000 live, one of 61 slots took 1.0 s (3.1 s before its plan was one pass, under other load), and one of 25,201
+slots 3.3 s. An index of the live set would shorten that, at a cost to every write and to memory; rollbacks are rare, so there is none.
+
 ## Limits of the promises
 
 Promises 2 and 45 gain the eviction of replaced payloads. Before, `--replaces` retracted them, so they were lost at once. Promise 29 loses

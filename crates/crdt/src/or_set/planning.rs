@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use mergemesh_types::{Contribution, ContributionSet, Hash, Weight};
 
-use super::OrSet;
+use super::{OrSet, selection::find_live_weight};
 use crate::{Membership, SlotAction, SlotKey, SlotOrder, SlotWrite};
 
 impl OrSet {
@@ -44,20 +44,29 @@ impl OrSet {
     /// Returns the writes that make `target` the live set, at most one for each slot. It leaves out
     /// the contributions of `target` that are retracted or have not arrived.
     pub fn plan_rollback(&self, target: &ContributionSet) -> Vec<SlotWrite> {
-        let mut writes = BTreeMap::new();
-        for live in self.iter_live().filter(|live| !target.contains(&live.contribution)) {
-            let id = live.contribution.contribution_id;
-            let (action, weight) = match target.find_contribution(&id) {
-                Some(entry) => (SlotAction::Select, entry.weight),
-                None => (SlotAction::Deselect, live.contribution.weight),
+        let (mut writes, mut missing) = (BTreeMap::new(), Vec::new());
+        // The caller holds a node's state, so each contribution's records are decoded only once.
+        for (&id, tag) in self.iter_tags(None) {
+            if self.is_removed(&tag.payload_hash, tag.revision) {
+                continue;
+            }
+            let (mut live, entry) = (self.list_memberships(&id), target.find_contribution(&id));
+            live.retain(Membership::is_live);
+            let (action, weight) = match (find_live_weight(&live), entry) {
+                (Some(weight), None) => (SlotAction::Deselect, weight),
+                (Some(weight), Some(entry)) if weight != entry.weight => {
+                    (SlotAction::Select, entry.weight)
+                }
+                (weight, entry) => {
+                    missing.extend(entry.filter(|_| weight.is_none()));
+                    continue;
+                }
             };
-            for Membership { slot, .. } in
-                self.list_memberships(&id).into_iter().filter(Membership::is_live)
-            {
+            for Membership { slot, .. } in live {
                 writes.insert(slot.clone(), self.create_minor_write(slot, action, id, weight));
             }
         }
-        for entry in target.iter().filter(|entry| self.get_live(&entry.payload_hash).is_none()) {
+        for entry in missing {
             let is_free = |slot: &SlotKey| match writes.get(slot) {
                 Some(write) => write.action == SlotAction::Deselect,
                 None => (self.get_selection(slot))

@@ -64,6 +64,12 @@ impl Membership {
     }
 }
 
+/// Returns the weight of the highest-ordered live membership, or of the first of equal ones.
+pub(super) fn find_live_weight(memberships: &[Membership]) -> Option<Weight> {
+    let live = memberships.iter().filter(|membership| membership.is_live());
+    live.rev().max_by_key(|membership| membership.order).map(|membership| membership.weight)
+}
+
 impl OrSet {
     /// Lists the slots of the contribution's adds, the prevailing one's first, as if no slot had a write.
     fn list_added_memberships(&self, contribution_id: &Hash) -> Vec<Membership> {
@@ -145,8 +151,7 @@ impl OrSet {
     /// Returns the slot that gives the contribution its status, with the weight that it has in the model.
     pub fn get_deciding_membership(&self, contribution_id: &Hash) -> Option<Membership> {
         let memberships = self.list_memberships(contribution_id);
-        let live = memberships.iter().filter(|membership| membership.is_live());
-        let weight = live.rev().max_by_key(|membership| membership.order).map(|live| live.weight);
+        let weight = find_live_weight(&memberships);
         let deciding = memberships.into_iter().rev().max_by_key(Membership::get_precedence)?;
         Some(Membership { weight: weight.unwrap_or(deciding.weight), ..deciding })
     }

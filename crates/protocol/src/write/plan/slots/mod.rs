@@ -47,14 +47,23 @@ impl SlotGuard {
 
 impl SlotPlanner<'_> {
     /// Fails if the contribution is unknown or retracted.
-    fn get_saved(&self, contribution_id: Hash) -> Result<LiveContribution, WriteError> {
-        let not_observed = WriteError::NotObserved { contribution_id };
-        let tag = self.set.get_tag(&contribution_id).ok_or(not_observed.clone())?;
+    fn check_saved(&self, contribution_id: Hash) -> Result<(), WriteError> {
+        let tag = self
+            .set
+            .get_tag(&contribution_id)
+            .ok_or(WriteError::NotObserved { contribution_id })?;
         let open_revision = (self.get_open_revision)(&tag.payload_hash);
         if tag.revision < open_revision || self.set.is_removed(&tag.payload_hash, tag.revision) {
             return Err(WriteError::Retracted { contribution_id, open_revision });
         }
-        self.set.get_saved_by_id(&contribution_id).ok_or(not_observed)
+        Ok(())
+    }
+
+    fn get_saved(&self, contribution_id: Hash) -> Result<LiveContribution, WriteError> {
+        self.check_saved(contribution_id)?;
+        self.set
+            .get_saved_by_id(&contribution_id)
+            .ok_or(WriteError::NotObserved { contribution_id })
     }
 
     fn get_owner(&self, contribution_id: &Hash) -> Option<String> {

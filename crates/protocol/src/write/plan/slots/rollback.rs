@@ -24,7 +24,7 @@ impl SlotPlanner<'_> {
         let mut writes = self.set.plan_rollback(target);
         let difference_count = writes.len();
         if batch.is_none() {
-            target.iter().try_for_each(|entry| self.get_saved(entry.contribution_id).map(drop))?;
+            target.iter().try_for_each(|entry| self.check_saved(entry.contribution_id))?;
         }
         writes.retain(|write| batch.is_none() && heads.contains(&write.observed_head));
         self.plan.subject_id = self.pool_id;
