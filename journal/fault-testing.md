@@ -254,3 +254,22 @@ Those about client authentication, resumption, early data, header limits and tim
 | Blocking threads have the process's priority | tokio creates one from the calling thread, whose niceness it inherits. Under load, 21 of 70 threads of the main runtimes had niceness 5 | Open; the effect was not measured |
 | An fsync reports every failed write of its file | Chunks are written through other descriptors. Linux forgets the error if it evicts the inode while none is open | Open; not reproduced |
 | A timeout ends a dial | It does not end the name lookup, which holds one of the 512 blocking threads that fsyncs use | Open; not reproduced |
+
+## Fourth independent review
+
+A model that wrote none of these changes read every change to an existing test or check between `fe223f3` and the first version with slots.
+It also compared the names of all tests, and the text of all one-line assertions, in the two trees.
+
+| Change | Verdict |
+|---|---|
+| At the connection limit, the node closes the oldest idle connection instead of answering 429 | Right for the new design, but nothing showed that a connection with a request survives. A system test now asserts it |
+| The median of an even count is the lower middle value | **Looser**: three upper bounds of the simulation's control plane compared a smaller value. They use the upper middle value again, and pass |
+| The greeting's unit tests | Stricter: they keep the partial greeting, the trailing bytes and the error's text, and add ranges and version 1 |
+| The defects' anchor test | As strict for injection points, but a defect no longer needed a scenario. A test now requires one |
+| The simulation treats `DiskFull` like `Refused` | Right for the time limit and for invisibility. **Looser** than needed: any fault excused it, not only a full disk. Open |
+| The simulation accepts `RestrictResubmission` from a retraction | As strict: it must match the pool and the contribution, and the check of rights rejects it from anyone but an admin |
+| The store's test forgets an unfinished upload | Right, since a finished one now has its hash in its trailer. That case had lost its test, and has one again: it is partial, never durable |
+| `replace-without-gap` adds `--wait fleet`, and its system test moved | Stricter: exactly one version, with one delta. The old test's five assertions have counterparts |
+| The simulation's defects get 100 seeds instead of 10 | Accepted: each must still fail its own check |
+| The simulation excuses blobs that were evicted or damaged everywhere, and omissions of unavailable payloads | The design's new rules. Each excuse names one blob, and new checks require the alarm |
+| Other regression seeds for the catch-up; Hub commits of 40 characters; nested config files; deltas of zeros; a mask and a spec version named explicitly; `checkpoint` renamed | They follow changes of the design, with assertions as strict |

@@ -191,6 +191,7 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("newer-pool", unmergeable_pools::stop_pools_of_newer_release, loads: &[Load::Normal], quick_load: NORMAL),
     define_scenario!("slots-sole-survivor", slots::restore_slots_from_one_survivor, quick_load: NORMAL, configure: slots::configure_three_nodes),
     define_scenario!("slots-across-partition", slot_conflicts::write_on_both_sides, quick_load: NORMAL, configure: slots::configure_reversible_load),
+    define_scenario!("slot-weights", slot_conflicts::change_weight_on_both_sides, loads: &[Load::Normal]),
     define_scenario!("slot-eviction", slot_conflicts::evict_replaced, quick_load: NORMAL, configure: slot_conflicts::configure_short_retention),
     define_scenario!("slot-order", slots::write_in_sequence, quick_load: NORMAL, configure: slots::configure_reversible_load),
     define_scenario!("withheld-replacement", slots::withhold_replacement, configure: slots::configure_reversible_load),

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
+use bytes::Bytes;
 use mergemesh_harness::{
     load::wait_until,
     slots::{GuardedAction, PushTarget, SlotDelta},
     versions::Selector,
 };
+use reqwest::Method;
 
 use super::{Setup, slots::configure_reversible_load};
 use crate::{
@@ -126,7 +128,7 @@ pub async fn evict_replaced(context: &Context) -> Result<()> {
             context.get_client().pull_version(nodes[3], Selector::Digest(version.set_digest)).await;
         let is_gone =
             result.as_ref().is_err_and(|response| has_error_code(response, "version_gone"));
-        anyhow::ensure!(is_gone, "a version with an evicted payload gave {result:?}");
+        ensure!(is_gone, "a version with an evicted payload gave {result:?}");
         Ok(())
     };
     tokio::try_join!(
@@ -141,4 +143,48 @@ pub async fn evict_replaced(context: &Context) -> Result<()> {
         context.wait_for_state(&delta, "live", &nodes).await?;
     }
     Ok(())
+}
+
+/// Both sides change one contribution's weight. The history has no weights, so this uses a pool whose
+/// model is the weighted sum of constant deltas.
+pub async fn change_weight_on_both_sides(context: &Context) -> Result<()> {
+    let nodes = context.shuffle_nodes();
+    let (near, far) = nodes.split_at(4);
+    let post = async |node, suffix: &str| {
+        let path = format!("/v1/pools/side{suffix}");
+        context.save_request(node, Method::POST, &path, Bytes::new()).await
+    };
+    context.create_sum_pool(near[0], "side", 0.0).await?;
+    let id = context.push_constant(near[0], "side", 1.0, "?slot=run&weight=2").await?;
+    context.wait_for_model(&nodes, "side", 2.0).await?;
+    let versions =
+        context.wait_for_replies(near, "/v1/pools/side/version", |r| r.is_success()).await?;
+    let first_digest = versions[0].get_string("set_digest")?;
+
+    let firewall = context.partition_nodes(&[near, far])?;
+    let mut write_ids = Vec::new();
+    for (side, weight) in [(near, 4.0), (far, 8.0)] {
+        let reply = post(side[0], &format!("/contributions/{id}/activate?weight={weight}")).await?;
+        write_ids.push(reply.get_string("write_id")?);
+        context.wait_for_model(side, "side", weight).await?;
+    }
+    firewall.heal_network()?;
+    for write_id in write_ids {
+        let path = format!("/v1/pools/side/wait?write={write_id}");
+        context.wait_for_replies(&nodes, &path, |reply| reply.body["complete"] == true).await?;
+    }
+    let models =
+        context.wait_for_replies(&nodes, "/v1/pools/side/model", |r| r.is_success()).await?;
+    let weight = models[0].model_value.unwrap_or_default();
+    let is_equal = models.iter().all(|model| model.model_value == Some(weight));
+    ensure!(is_equal && [4.0, 8.0].contains(&weight), "the nodes serve {models:?}");
+
+    // The next checkpoint inherits the winning weight, and a rollback restores the first one.
+    context.push_constant(far[1], "side", 3.0, "?slot=run").await?;
+    context.wait_for_model(&nodes, "side", 3.0 * weight).await?;
+    post(near[1], &format!("/rollback?version={first_digest}")).await?;
+    context.kill_nodes(&nodes)?;
+    context.start_nodes(&nodes)?;
+    context.wait_for_model(&nodes, "side", 2.0).await?;
+    context.wait_until_recovered().await
 }

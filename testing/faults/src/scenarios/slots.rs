@@ -9,10 +9,15 @@ use mergemesh_harness::{
 };
 
 use super::{
-    Setup, channels::create_promotion, publishing::separate_payload_from_record,
+    Setup,
+    channels::{create_promotion, get_selector},
+    publishing::separate_payload_from_record,
     replicas::keep_only_survivor,
 };
-use crate::context::{Context, sleep_seconds};
+use crate::{
+    context::{Context, sleep_seconds},
+    requests::PROGRESS_TIMEOUT,
+};
 
 /// Every kind of write, and evictions that race with activations and rollbacks.
 pub fn configure_mixed_load(setup: &mut Setup) {
@@ -153,7 +158,7 @@ pub async fn roll_back(context: &Context) -> Result<()> {
     sleep_seconds(context.select_by_suite(1.0, 5.0)).await;
     context.stop_load().await?;
     for round in 0..context.select_by_suite(2, 8) {
-        context.run.wait_until_converged(crate::requests::PROGRESS_TIMEOUT).await?;
+        context.run.wait_until_converged(PROGRESS_TIMEOUT).await?;
         let nodes = context.shuffle_nodes();
         let (victim, others) = (nodes[0], &nodes[1..]);
         let version = context.read_served_version(victim).await?;
@@ -180,7 +185,7 @@ pub async fn roll_back(context: &Context) -> Result<()> {
         } else {
             context.start_nodes(&[victim])?
         }
-        context.run.wait_until_converged(crate::requests::PROGRESS_TIMEOUT).await?;
+        context.run.wait_until_converged(PROGRESS_TIMEOUT).await?;
         let served = context.run.get_served_version(victim);
         ensure!(served == expected, "the rollback gave {served:?}, expected {expected:?}");
 
@@ -225,9 +230,7 @@ pub async fn restore_slots_from_one_survivor(context: &Context) -> Result<()> {
             context.wait_for_payload(&delta, true, &nodes).await?;
         }
         if index > 0 {
-            context
-                .wait_for_pulls(&super::channels::get_selector(), version.set_digest, &nodes)
-                .await?;
+            context.wait_for_pulls(&get_selector(), version.set_digest, &nodes).await?;
         }
     }
     Ok(())

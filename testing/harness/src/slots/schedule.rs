@@ -92,13 +92,15 @@ pub(crate) struct SlotScheduler<'a> {
     workload: &'a Workload,
     node_count: usize,
     slots: Vec<SlotState>,
+    /// Pushes since the preload or the last retraction, less those that rollbacks have undone.
+    reversible_count: u32,
 }
 
 impl<'a> SlotScheduler<'a> {
     /// Delta 0 of each slot is preloaded.
     pub fn new(workload: &'a Workload, node_count: usize) -> Self {
         let slots = vec![SlotState::default(); workload.slot_count as usize];
-        Self { workload, node_count, slots }
+        Self { workload, node_count, slots, reversible_count: 0 }
     }
 
     /// A mixed workload has busy slots, whose writes overlap. Otherwise a slot's writes are apart.
@@ -123,15 +125,23 @@ impl<'a> SlotScheduler<'a> {
         let index = state.last_index.saturating_sub(age);
         let (draw, kind) =
             (rng.random::<f64>(), if is_mixed { rng.random_range(0..100) } else { 0 });
+        // Only a mixed workload rolls back into the preload, or past a retraction.
+        let can_roll_back = is_mixed || self.reversible_count > MAX_ROLLBACK_DEPTH;
         let command = match kind {
-            _ if draw < workload.rollback_fraction => {
-                SlotCommand::Rollback { depth: rng.random_range(1..=MAX_ROLLBACK_DEPTH) }
+            _ if draw < workload.rollback_fraction && can_roll_back => {
+                let depth = rng.random_range(1..=MAX_ROLLBACK_DEPTH);
+                self.reversible_count = self.reversible_count.saturating_sub(depth);
+                SlotCommand::Rollback { depth }
             }
-            _ if draw < workload.rollback_fraction + workload.retraction_fraction => {
+            _ if (0.0..workload.retraction_fraction)
+                .contains(&(draw - workload.rollback_fraction)) =>
+            {
+                self.reversible_count = 0;
                 return Action::Retract(DeltaKey::Slot(slot, index));
             }
             0..65 => {
                 state.last_index += 1;
+                self.reversible_count += 1;
                 state.busy_until = offset + to_micros(workload.min_lifetime);
                 let uses_replaces =
                     is_implicit_slot(workload, slot) || is_mixed && rng.random_bool(0.3);
