@@ -14,7 +14,7 @@ use crate::{
         WriteView,
         error::{SlotError, WriteError},
         plan::{Plan, Planner},
-        request::WriteAck,
+        request::{WriteAck, WriteRequest},
         tuning::{
             MAX_DEFERRAL_TIME, POLL_INTERVAL, PROGRESS_TIMEOUT, QUORUM_TIMEOUT, REPLACEMENT_TIMEOUT,
         },
@@ -78,9 +78,10 @@ impl Write {
             // Records that arrived during phase one may refuse the write, or make it a duplicate.
             self.plan = match Planner::new(view.records, context.unix_ms).plan_write(&self.request)
             {
-                // A slot must not select a payload that no replica has leased.
+                // A slot or a channel must not name a blob that no replica has leased.
                 Ok(plan)
-                    if plan.slots.changed_count > 0
+                    if (plan.slots.changed_count > 0
+                        || matches!(self.request, WriteRequest::Promote(_)))
                         && !plan.is_duplicate
                         && !plan.recalled.is_subset(&self.plan.recalled) =>
                 {
