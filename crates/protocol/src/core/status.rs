@@ -145,7 +145,7 @@ impl Core {
     }
 
     /// Returns how many of the pool's other files are being fetched: its base, its config and
-    /// tokenizer files, and the models and manifests of its pins and channels.
+    /// tokenizer files, its inactive payloads, and the models and manifests of its pins and channels.
     pub fn count_missing_files(&self, pool_id: &Hash) -> usize {
         self.get_pools()
             .get_pool(pool_id)

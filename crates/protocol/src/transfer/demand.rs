@@ -1,6 +1,6 @@
 //! The blobs that every node fetches because a pool's records name them.
 
-use mergemesh_crdt::{BlobUse, Pool, Pools};
+use mergemesh_crdt::{BlobUse, Pool, Pools, Status};
 use mergemesh_types::PayloadId;
 
 use super::{TransferView, Transfers};
@@ -48,6 +48,10 @@ impl Transfers {
             base == Some(*payload_id)
                 || pool.iter_files().any(|(_, files)| files.bundle.get_payload_id() == *payload_id)
                 || pool.is_pinned(payload_id)
+                || matches!(
+                    pool.contributions.get_payload_status(payload_id),
+                    Some(Status::Inactive { .. })
+                )
         };
         self.iter_payload_ids().filter(is_pool_file).count()
     }
