@@ -128,7 +128,7 @@ impl Publishers {
                 || pool.iter_files().any(|(_, files)| files.bundle.get_payload_id() == *payload_id)
         };
         let payloads = view.transfers.iter_unavailable().filter(|payload_id| {
-            is_in_pool(payload_id) && !view.transfers.lacks_space_for_blob(payload_id)
+            is_in_pool(payload_id) && !view.transfers.is_disk_the_cause(payload_id)
         });
         let stop_cause = self.get_stop_cause(view, pool_id);
         stop_cause.into_iter().chain(payloads.map(PoolProblem::PayloadUnavailable)).collect()

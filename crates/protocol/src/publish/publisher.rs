@@ -44,7 +44,8 @@ pub(super) struct Publisher {
     requires_upgrade: bool,
     /// Since when the backlog has had a record that removes something from the pool.
     unstored_removal_time: Option<Duration>,
-    has_snapshot: bool,
+    /// Until this time, a snapshot from before the start may need payloads that have left the set.
+    old_snapshot_expiry: Option<Duration>,
     /// Whether the node is not ready until this pool is published.
     delays_readiness: bool,
 }
@@ -63,7 +64,7 @@ impl Publisher {
         let mut publisher = Self {
             pool_id,
             missing_base: (!blobs.is_held(&base_id)).then_some(base_id),
-            has_snapshot: !is_catch_up,
+            old_snapshot_expiry: is_catch_up.then(|| context.now + SNAPSHOT_LOAD_TIMEOUT),
             delays_readiness: is_catch_up,
             ..Self::default()
         };
@@ -154,7 +155,7 @@ impl Publisher {
                 || is_overdue
                     && set.get_live(payload_id).is_some()
                     && transfers.is_unavailable(blobs, payload_id)
-                    && !transfers.lacks_space_for_blob(payload_id)
+                    && !transfers.is_disk_the_cause(payload_id)
         };
         for id in self.transitions.advance_steps(is_settled) {
             self.update_entry(now, blobs, set, id);
@@ -214,13 +215,13 @@ impl Publisher {
 
     /// Returns whether the published version, the running job or the ready set has the payload.
     pub fn is_in_version(&self, set: &OrSet, payload_id: &PayloadId) -> bool {
-        set.get_saved(payload_id).map(|saved| saved.contribution.contribution_id).is_some_and(
-            |id| {
-                self.is_published(&id)
-                    || self.ready.get_merged().contains_id(&id)
-                    || self.ready.contains_id(&id)
-            },
-        )
+        // A pool that requires an upgrade has no version, now or later.
+        let saved = set.get_saved(payload_id).filter(|_| !self.requires_upgrade);
+        saved.map(|saved| saved.contribution.contribution_id).is_some_and(|id| {
+            self.is_published(&id)
+                || self.ready.get_merged().contains_id(&id)
+                || self.ready.contains_id(&id)
+        })
     }
 }
 
@@ -261,7 +262,7 @@ impl Publisher {
                 || self.jobs.get_persistent_failure().is_some());
         !is_blocked
             && (self.ready.may_subtract_payload(payload_id)
-                || !self.has_snapshot && now < SNAPSHOT_LOAD_TIMEOUT)
+                || self.old_snapshot_expiry.is_some_and(|expiry| now < expiry))
     }
 
     /// Cancels an obsolete job, or starts job `job_number` if one is due. Returns whether it did start.
@@ -362,7 +363,7 @@ impl Publisher {
     }
 
     pub fn handle_snapshot_updated(&mut self, job_number: u64) {
-        self.has_snapshot = true;
+        self.old_snapshot_expiry = None;
         self.ready.drop_retired_payloads(job_number);
     }
 
@@ -404,6 +405,11 @@ impl Publisher {
             || !self.awaited_blobs.is_empty()
     }
 
+    /// A published payload that peers supply leaves no version, however long the disk refuses it.
+    fn is_waiting_for_disk(&self, view: PublishView, payload_id: &PayloadId) -> bool {
+        self.published.is_some() && view.transfers.is_refused_by_disk(payload_id)
+    }
+
     /// Returns why the node cannot publish the pool, if waiting is unlikely to change that.
     pub fn get_stop_cause(&self, view: PublishView) -> Option<PoolProblem> {
         if self.requires_upgrade {
@@ -419,6 +425,18 @@ impl Publisher {
             };
             return view.transfers.is_unavailable(view.blobs, &payload_id).then_some(cause);
         }
+        let refused_id = self.awaited_blobs.keys().find(|payload_id| {
+            view.transfers.is_unavailable(view.blobs, payload_id)
+                && self.is_waiting_for_disk(view, payload_id)
+        });
+        if let Some(payload_id) = refused_id {
+            let lacks_space = view.transfers.lacks_space_for_blob(payload_id);
+            return Some(if lacks_space {
+                PoolProblem::DiskFull
+            } else {
+                PoolProblem::MergeFailing
+            });
+        }
         self.jobs.get_persistent_failure().map(|failure| match failure {
             MergeFailure::DiskFull => PoolProblem::DiskFull,
             _ => PoolProblem::MergeFailing,
@@ -428,13 +446,19 @@ impl Publisher {
     /// Ends the waits for payloads, and withdraws a version that a retraction cannot replace.
     pub fn check_timeouts(&mut self, context: &mut Context, view: PublishView) {
         let (now, PublishView { blobs, transfers, .. }) = (context.now, view);
-        let has_timed_out = |payload_id: &PayloadId, _: &mut Hash| {
-            transfers.is_unavailable(blobs, payload_id)
+        let has_timed_out = |payload_id: &&PayloadId| {
+            // A replaced payload that a slot still shows raises no alarm, but its wait ends too.
+            let is_unavailable = transfers.is_unavailable(blobs, payload_id)
+                || !view.pools.is_referenced(payload_id)
+                    && transfers.is_idle(blobs, now, payload_id, UNAVAILABLE_TIMEOUT);
+            is_unavailable && !self.is_waiting_for_disk(view, payload_id)
                 || self.retraction_time.is_some()
                     && transfers.is_idle(blobs, now, payload_id, RETRACTION_FETCH_TIMEOUT)
                     && !transfers.has_holder(payload_id)
         };
-        for (payload_id, _) in self.awaited_blobs.extract_if(.., has_timed_out) {
+        let omitted: Vec<_> = self.awaited_blobs.keys().filter(has_timed_out).copied().collect();
+        for payload_id in omitted {
+            self.awaited_blobs.remove(&payload_id);
             tracing::error!(pool_id = %self.pool_id, payload_hash = %payload_id, "publishing without a payload");
         }
         let is_stopped = self.get_stop_cause(view).is_some();

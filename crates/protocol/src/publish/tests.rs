@@ -8,7 +8,7 @@ use super::{
     tuning::{MAX_FAILURE_COUNT, RETRY_DELAY},
 };
 use crate::{
-    Effect, MergeFailure, MergeJob, MergeOutput, PoolProblem, UNAVAILABLE_TIMEOUT,
+    Effect, LinkId, MergeFailure, MergeJob, MergeOutput, PoolProblem, UNAVAILABLE_TIMEOUT,
     blobs::Blobs,
     context::Context,
     records::Records,
@@ -18,6 +18,7 @@ use crate::{
         take_effects,
     },
     transfer::{TransferView, Transfers},
+    wire::Availability,
 };
 
 const OUTPUT: MergeOutput = MergeOutput { set_digest: Hash([1; 32]), model_hash: Hash([2; 32]) };
@@ -206,6 +207,33 @@ fn a_lost_payload_pauses_merges_until_it_is_unavailable() {
         node.run_tick();
         assert_eq!(node.start_merge(), expected);
     }
+}
+
+#[test]
+fn a_published_payload_that_only_the_disk_refuses_stops_the_pool_and_stays_in_its_version() {
+    let (mut node, file, peers) = (Node::new(&[1, 2]), create_file(1, 1), create_peers(&[1]));
+    node.blobs.demote_file(file);
+    node.publishers.handle_blob_lost(node.records.get_pools(), file.get_payload_id());
+    for now in [UNAVAILABLE_TIMEOUT, 3 * UNAVAILABLE_TIMEOUT] {
+        let (context, transfers, blobs) = (&mut node.context, &mut node.transfers, &node.blobs);
+        let view =
+            TransferView { peers: &peers, links: peers.get_links(), blobs, is_caught_up: true };
+        transfers.fetch_blob(context, view, file.blob.get_payload());
+        context.now = now;
+        let entries = vec![(file.get_payload_id(), Availability::Complete)];
+        transfers.handle_have(context, view, LinkId(1), entries);
+        transfers.schedule_transfers(context, view, |_| false);
+        let Some(Effect::CreateFile(partial_file)) = take_effects(context).pop() else {
+            panic!("no file was created")
+        };
+        transfers.handle_no_space_for_file(context, partial_file);
+        transfers.report_unavailable_blobs(now, blobs, node.records.get_pools());
+    }
+    assert_eq!(node.run_tick(), Some(PoolProblem::DiskFull));
+    assert_eq!(node.start_merge(), None);
+    node.hold_payload(1);
+    node.push_payload(3);
+    assert_eq!((node.run_tick(), node.start_merge()), (None, Some(vec![1, 2, 3])));
 }
 
 #[test]

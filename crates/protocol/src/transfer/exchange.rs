@@ -284,6 +284,15 @@ impl Transfers {
         }
     }
 
+    /// Peers would otherwise ask each former holder in turn, while a retraction waits.
+    pub(super) fn announce_damaged_blobs(&mut self, context: &mut Context, view: TransferView) {
+        for payload_id in std::mem::take(&mut self.scheduler.damaged_blobs) {
+            let Some(transfer) = self.transfers.get(&payload_id) else { continue };
+            let entry = (payload_id, Availability::Partial(transfer.present.clone()));
+            view.links.broadcast_message(context, LinkId::LOCAL, &Message::Have(vec![entry]));
+        }
+    }
+
     pub(super) fn broadcast_new_wants(&mut self, context: &mut Context, view: TransferView) {
         let mut payload_ids = std::mem::take(&mut self.scheduler.new_wants);
         payload_ids.retain(|payload_id| self.transfers.contains_key(payload_id));

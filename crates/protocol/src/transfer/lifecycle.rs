@@ -1,4 +1,4 @@
-//! Starts, renames, retries and ends transfers.
+//! Starts, renames, restarts and ends transfers.
 
 use std::time::Duration;
 
@@ -9,16 +9,12 @@ use super::{
     TransferView, Transfers,
     route::Route,
     state::{Phase, Transfer},
-    tuning::{
-        LEASE_PRIORITY, MAX_REPLICA_DISTANCE, MAX_RETRY_DELAY, STALL_TIMEOUT, SUSPENSION,
-        UNAVAILABLE_TIMEOUT,
-    },
+    tuning::{LEASE_PRIORITY, MAX_REPLICA_DISTANCE, SUSPENSION, UNAVAILABLE_TIMEOUT},
 };
 use crate::{
     ChunkSet, Effect,
     blobs::Blobs,
     context::Context,
-    peers::MemberFilter,
     wire::{Availability, Offer, OfferState},
 };
 
@@ -173,15 +169,25 @@ impl Transfers {
             transfer.was_held = false;
             transfer.phase = Phase::Unallocated;
         }
-        transfer.present = valid_chunks.unwrap_or_default();
+        let previous = std::mem::replace(&mut transfer.present, valid_chunks.unwrap_or_default());
         self.scheduler.enqueue_transfer(transfer);
-        self.scheduler.new_wants.push(payload_id);
+        let has_lost_chunks = !previous.is_subset(&transfer.present);
+        if has_lost_chunks {
+            self.scheduler.damaged_blobs.push(payload_id);
+        }
+        if has_lost_chunks || !transfer.is_dormant(context.now) {
+            self.scheduler.new_wants.push(payload_id);
+        }
     }
 
+    /// Pauses a transfer that the disk has refused.
     pub(super) fn delay_transfer(&mut self, context: &Context, payload_id: PayloadId) {
         if let Some(transfer) = self.transfers.get_mut(&payload_id) {
             transfer.suspended_until = context.now + SUSPENSION;
             transfer.has_failed = true;
+            if transfer.are_missing_chunks_announced() {
+                transfer.refused_at = Some(context.now);
+            }
         }
     }
 
@@ -191,44 +197,18 @@ impl Transfers {
         Some(transfer)
     }
 
-    /// Asks again about blobs without a useful holder, and returns whom to dial if the neighbors
-    /// do not have one.
-    pub fn retry_idle_transfers(&mut self, context: &mut Context) -> Option<MemberFilter> {
-        let (now, scheduler) = (context.now, &mut self.scheduler);
-        let mut rescans = Vec::new();
-        let mut needs_new_peer = false;
-        for transfer in
-            self.transfers.values_mut().filter(|transfer| transfer.phase != Phase::Uploading)
-        {
-            if transfer.has_failed && now >= transfer.suspended_until {
-                scheduler.enqueue_transfer(transfer);
-            }
-            if now >= transfer.next_retry && (transfer.has_failed || !scheduler.is_queued(transfer))
-            {
-                transfer.retry_delay = (transfer.retry_delay * 2).min(MAX_RETRY_DELAY);
-                transfer.next_retry = now + transfer.retry_delay;
-                scheduler.new_wants.push(transfer.blob.get_payload_id());
-                needs_new_peer |=
-                    now > transfer.last_progress + STALL_TIMEOUT && transfer.holders.is_empty();
-                // The read error that ended its verification may have been transient.
-                if transfer.was_held {
-                    rescans.push(transfer.blob.get_payload_id());
-                }
-            }
-        }
-        rescans.into_iter().for_each(|payload_id| self.scan_transfer(context, &payload_id));
-        needs_new_peer.then_some(MemberFilter::Live)
-    }
-
     /// Must be called only after the catch-up.
     pub fn report_unavailable_blobs(&mut self, now: Duration, blobs: &Blobs, pools: &Pools) {
+        for transfer in self.transfers.values_mut() {
+            transfer.refused_at.take_if(|time| now > *time + UNAVAILABLE_TIMEOUT);
+        }
         let transfers = self.transfers.iter().filter(|(payload_id, transfer)| {
             !transfer.is_unavailable
                 && self.is_idle(blobs, now, payload_id, UNAVAILABLE_TIMEOUT)
                 && pools.is_referenced(payload_id)
         });
         for payload_id in transfers.map(|(payload_id, _)| *payload_id).collect::<Vec<_>>() {
-            if !self.lacks_space_for_blob(&payload_id) {
+            if !self.is_disk_the_cause(&payload_id) {
                 tracing::error!(payload_hash = %payload_id, "no reachable node supplies a payload");
             }
             self.transfers.entry(payload_id).and_modify(|transfer| transfer.is_unavailable = true);

@@ -7,6 +7,7 @@
 //! | `demand`, `offer` | Why a transfer starts: a record, or an upload elsewhere |
 //! | `state`, `lifecycle`, `files`, `space` | One transfer, and its file |
 //! | `exchange`, `seeding` | Announcing and serving chunks |
+//! | `search` | Asking again about blobs without a holder |
 //! | `route`, `selection`, `scheduler` | Which chunk to request from whom |
 
 mod demand;
@@ -16,6 +17,7 @@ mod lifecycle;
 mod offer;
 mod route;
 mod scheduler;
+mod search;
 mod seeding;
 mod selection;
 mod space;
@@ -36,6 +38,7 @@ pub use self::tuning::{MAX_SPACE_WAIT, UNAVAILABLE_TIMEOUT};
 use self::{
     offer::Offers,
     scheduler::Scheduler,
+    search::Search,
     seeding::Seeding,
     state::{Phase, Transfer},
 };
@@ -49,6 +52,7 @@ use crate::{
 pub(crate) struct Transfers {
     transfers: BTreeMap<PayloadId, Transfer>,
     scheduler: Scheduler,
+    search: Search,
     offers: Offers,
     seedings: BTreeMap<PayloadId, Seeding>,
     /// Transfers with chunks that peers in other regions have not been told of.
@@ -142,6 +146,16 @@ impl Transfers {
             // A record may name a blob above the size limit, which is never fetched.
             None => !blobs.is_held(payload_id),
         }
+    }
+
+    /// Returns whether the disk has refused the blob within [`UNAVAILABLE_TIMEOUT`], although peers had it.
+    pub fn is_refused_by_disk(&self, payload_id: &PayloadId) -> bool {
+        self.transfers.get(payload_id).is_some_and(|transfer| transfer.refused_at.is_some())
+    }
+
+    /// Returns whether the node's own disk explains that it lacks the blob.
+    pub fn is_disk_the_cause(&self, payload_id: &PayloadId) -> bool {
+        self.lacks_space_for_blob(payload_id) || self.is_refused_by_disk(payload_id)
     }
 
     pub fn iter_unavailable(&self) -> impl Iterator<Item = PayloadId> {

@@ -23,6 +23,8 @@ pub(super) struct Scheduler {
     pub sources: BTreeMap<LinkId, Source>,
     /// Blobs to ask the neighbors about.
     pub new_wants: Vec<PayloadId>,
+    /// Blobs that have lost chunks which peers may have been told of.
+    pub damaged_blobs: Vec<PayloadId>,
     pub is_dirty: bool,
     pub shortage: Shortage,
 }

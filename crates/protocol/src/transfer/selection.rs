@@ -53,6 +53,7 @@ impl Transfers {
         view: TransferView,
         is_leased: impl Fn(&PayloadId) -> bool,
     ) {
+        self.announce_damaged_blobs(context, view);
         self.broadcast_new_wants(context, view);
         if !std::mem::take(&mut self.scheduler.is_dirty) || !self.scheduler.is_busy() {
             return;

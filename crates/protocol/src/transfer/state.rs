@@ -6,7 +6,10 @@ use mergemesh_types::{BlobFile, PayloadId, StoredBlob, count_chunks};
 
 use super::{
     route::Route,
-    tuning::{LEASE_PRIORITY, MIN_RETRY_DELAY, NOMINAL_BYTES_PER_SECOND, STALL_TIMEOUT},
+    tuning::{
+        LEASE_PRIORITY, MIN_RETRY_DELAY, NOMINAL_BYTES_PER_SECOND, STALL_TIMEOUT,
+        UNAVAILABLE_TIMEOUT,
+    },
 };
 use crate::{ChunkSet, Effect, LinkId, wire::Availability};
 
@@ -40,6 +43,9 @@ pub(super) struct Transfer {
     pub suspended_until: Duration,
     /// Whether it has no file because the disk is full.
     pub lacks_space: bool,
+    /// When the disk last refused the blob although peers had announced all its missing chunks.
+    /// It is cleared after [`UNAVAILABLE_TIMEOUT`].
+    pub refused_at: Option<Duration>,
     /// Whether the alarm was raised since the last progress.
     pub is_unavailable: bool,
     pub retry_delay: Duration,
@@ -83,6 +89,7 @@ impl Transfer {
             has_failed: false,
             suspended_until: now,
             lacks_space: false,
+            refused_at: None,
             is_unavailable: false,
             retry_delay: MIN_RETRY_DELAY,
             next_retry: now + MIN_RETRY_DELAY,
@@ -97,6 +104,18 @@ impl Transfer {
         let mut chunks = ChunkSet::new();
         chunks.insert_range(0..count_chunks(self.blob.size));
         chunks
+    }
+
+    pub fn are_missing_chunks_announced(&self) -> bool {
+        let missing = self.get_all_chunks() - &self.present;
+        let remove_announced =
+            |missing: ChunkSet, holder: &Availability| &missing - holder.select_chunks(&missing);
+        self.holders.values().fold(missing, remove_announced).is_empty()
+    }
+
+    /// Returns whether the transfer has had no progress for so long that its searches are rationed.
+    pub fn is_dormant(&self, now: Duration) -> bool {
+        now > self.last_progress + UNAVAILABLE_TIMEOUT
     }
 
     pub fn is_being_checked(&self) -> bool {

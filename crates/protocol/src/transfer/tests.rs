@@ -1,12 +1,14 @@
+use std::collections::BTreeSet;
+
 use mergemesh_types::{BlobFile, BlobRef, Hash, StoredBlob, UploadKey};
 
 use super::{
     TransferView, Transfers,
     files::TransferOutput,
-    tuning::{MIN_REQUEST_TIMEOUT, UNAVAILABLE_TIMEOUT},
+    tuning::{MAX_RETRY_DELAY, MAX_SEARCHED_BLOBS, MIN_REQUEST_TIMEOUT, UNAVAILABLE_TIMEOUT},
 };
 use crate::{
-    Effect, LinkId, Message,
+    ChunkSet, Effect, LinkId, Message,
     blobs::Blobs,
     context::Context,
     peers::{MemberFilter, Peers},
@@ -201,6 +203,62 @@ fn a_blob_that_no_neighbor_has_is_sought_elsewhere_and_then_unavailable() {
         assert_eq!(transfers.is_unavailable(&blobs, &base.get_payload_id()), expected);
         advance_time(context, 1);
     }
+}
+
+#[test]
+fn the_time_before_the_catch_up_does_not_make_a_blob_unavailable() {
+    let (context, peers, mut blobs) = (&mut create_context(), create_peers(&[1]), create_blobs());
+    let (mut transfers, payload) = (Transfers::default(), create_payload(1));
+    transfers.fetch_blob(context, create_view(&peers, &blobs), payload);
+    blobs.start_recovery(2 * UNAVAILABLE_TIMEOUT, create_records(&[]).get_pools(), [].into_iter());
+    let is_idle = |factor| {
+        let now = factor * UNAVAILABLE_TIMEOUT;
+        transfers.is_idle(&blobs, now, &payload.get_payload_id(), UNAVAILABLE_TIMEOUT)
+    };
+    assert_eq!([3, 4].map(is_idle), [false, true]);
+}
+
+#[test]
+fn long_missing_blobs_take_turns_and_a_new_peer_is_asked_about_all() {
+    let (context, peers, blobs) = (&mut create_context(), create_peers(&[1]), create_blobs());
+    let (mut transfers, view) = (Transfers::default(), create_view(&peers, &blobs));
+    let list_requested_ids = |context: &mut Context| -> Vec<_> {
+        let messages = take_messages(context).into_iter();
+        messages
+            .flat_map(
+                |(_, message)| if let Message::Want(ids) = message { ids } else { Vec::new() },
+            )
+            .collect()
+    };
+    (0..160).for_each(|number| transfers.fetch_blob(context, view, create_payload(number)));
+    transfers.schedule_transfers(context, view, |_| false);
+    assert_eq!(list_requested_ids(context).len(), 160);
+    let mut searched = BTreeSet::new();
+    for round in 1..=160 / MAX_SEARCHED_BLOBS {
+        context.now = UNAVAILABLE_TIMEOUT + MAX_RETRY_DELAY * round as u32;
+        for expected_count in [MAX_SEARCHED_BLOBS, 0] {
+            transfers.retry_idle_transfers(context);
+            transfers.schedule_transfers(context, view, |_| false);
+            let requested_ids = list_requested_ids(context);
+            assert_eq!(requested_ids.len(), expected_count);
+            searched.extend(requested_ids);
+            advance_time(context, 1000);
+        }
+    }
+    assert_eq!(searched.len(), 160);
+    transfers.send_wants(context, view, LinkId(1));
+    assert_eq!(list_requested_ids(context).len(), 160);
+}
+
+#[test]
+fn peers_learn_at_once_which_chunks_a_damaged_file_has_lost() {
+    let (context, peers, blobs) = (&mut create_context(), create_peers(&[1]), create_blobs());
+    let (mut transfers, file) = (Transfers::default(), create_file(1, 1));
+    transfers.start_repair(context.now, file);
+    assert_eq!(transfers.handle_file_scanned(context, file, Some(ChunkSet::new())), None);
+    transfers.schedule_transfers(context, create_view(&peers, &blobs), |_| false);
+    let entry = (file.get_payload_id(), Availability::Partial(ChunkSet::new()));
+    assert!(take_messages(context).contains(&(1, Message::Have(vec![entry]))));
 }
 
 #[test]
