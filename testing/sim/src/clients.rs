@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use mergemesh_protocol::{
-    Event, MAX_QUERY_TIMEOUT, QueryRequest, QueryScope, RequestId, WriteAck, WriteError,
-    WriteRequest,
+    ChannelError, Event, MAX_QUERY_TIMEOUT, PromoteRequest, QueryRequest, QueryScope, RequestId,
+    SlotError, SlotPush, WriteAck, WriteError, WriteRequest,
 };
 use mergemesh_types::BlobRef;
 
@@ -25,6 +25,7 @@ impl Attempt {
         match self.request {
             WriteRequest::CreatePool { base: blob, .. }
             | WriteRequest::Push { payload: blob, .. } => Some(blob),
+            WriteRequest::SlotPush(ref push) => Some(push.payload),
             WriteRequest::SetFiles(ref files) => Some(files.bundle),
             _ => None,
         }
@@ -38,6 +39,7 @@ impl World {
         let Some(process) = self.get_process(node) else { return self.retry_attempt(attempt) };
         // A push is validated against the base, so a node that lacks it answers `catching_up`.
         let lacks_base = matches!(&attempt.request, WriteRequest::Push { pool_id, .. }
+            | WriteRequest::SlotPush(SlotPush { pool_id, .. })
             if (process.observation.ledger.get_base(pool_id))
                 .is_some_and(|base| process.core.get_file(&base.get_payload_id()).is_none()));
         if lacks_base {
@@ -48,6 +50,10 @@ impl World {
                 (Some(blob), _) => world.start_upload(attempt, blob),
                 (None, WriteRequest::Pin { pin, .. }) => {
                     let blobs = pin.get_blobs().to_vec();
+                    world.stage_pinned_blobs(attempt, blobs, Vec::new())
+                }
+                (None, WriteRequest::Promote(request)) if request.is_uploaded => {
+                    let blobs = request.version.get_blobs().to_vec();
                     world.stage_pinned_blobs(attempt, blobs, Vec::new())
                 }
                 (None, _) => world.start_write(attempt),
@@ -67,7 +73,9 @@ impl World {
             return self.retry_attempt(attempt);
         }
         // The label tells the oracle which attempt created a record.
-        if let WriteRequest::Push { label, .. } = &mut attempt.request {
+        if let WriteRequest::Push { label, .. } | WriteRequest::SlotPush(SlotPush { label, .. }) =
+            &mut attempt.request
+        {
             *label = Some(request_id.to_string());
         }
         let (mut request, upload_time) =
@@ -82,6 +90,8 @@ impl World {
             }
             _ => {}
         }
+        self.corrupt_slot_request(node, &mut request);
+        self.corrupt_promotion(&mut request);
         self.observe_write(request_id, attempt);
         self.deliver_event(node, Event::Write { request_id, request, upload_time });
     }
@@ -96,8 +106,14 @@ impl World {
             }
             Err(WriteError::PayloadsGone(gone)) => {
                 let mut attempt = attempt;
-                if let WriteRequest::RestorePool { skipped_blobs, .. } = &mut attempt.request {
-                    skipped_blobs.extend(gone.0.iter().map(|(payload_id, _)| payload_id.0));
+                let hashes = gone.0.iter().map(|(payload_id, _)| payload_id.0);
+                match &mut attempt.request {
+                    WriteRequest::RestorePool { skipped_blobs, .. } => skipped_blobs.extend(hashes),
+                    WriteRequest::Promote(request) => {
+                        let PromoteRequest { version, skipped_blobs, .. } = &mut **request;
+                        skipped_blobs.extend(hashes.filter(|hash| !version.has_blob(hash)))
+                    }
+                    _ => {}
                 }
                 self.retry_attempt(attempt);
             }
@@ -114,6 +130,10 @@ impl World {
                 | WriteError::WeightConflict { .. }
                 | WriteError::RecipeConflict { .. }
                 | WriteError::FilesConflict
+                | WriteError::Slot(SlotError::Replaced { .. } | SlotError::ReplacesItself { .. })
+                | WriteError::Channel(
+                    ChannelError::Forbidden { .. } | ChannelError::Retracted { .. },
+                )
                 | WriteError::Forbidden { .. }
                 | WriteError::ResubmissionForbidden { .. },
             ) => {}

@@ -41,6 +41,8 @@ pub struct Scenario {
     /// How long clients write and faults occur.
     pub duration: Duration,
     pub mean_write_gap: Duration,
+    /// The share of the requests that concern slots or channels.
+    pub slot_request_share: f64,
     pub max_payload_size: u64,
     /// The probability that an upload is slow, and again that it is aborted or out of order.
     pub odd_upload_probability: f64,
@@ -61,6 +63,8 @@ pub enum Defect {
     /// Hides a stored retraction from the state machine.
     DropTombstone,
     SkipDeletion,
+    /// Deletes another file along with each unneeded one.
+    DeleteWrongFile,
     /// Gives a cloned directory's node a different id on the wire.
     DisguiseClone,
     /// Stops publishing after a process's first few versions.
@@ -85,6 +89,44 @@ pub enum Defect {
     RebindDeletion,
     /// Lets every team act as an admin.
     GrantAdminRights,
+    /// Merges a served contribution beside its successor.
+    KeepReplaced,
+    /// Leaves a replaced contribution out before its successor is held.
+    DropReplacedEarly,
+    MergeStaged,
+    /// Merges a slot's previous contribution again after its successor was published.
+    RestorePredecessor,
+    /// Keeps a retracted contribution in the set while a slot selects it.
+    ReviveRetracted,
+    /// Leaves one slot of a rollback unchanged.
+    SplitRollback,
+    /// Publishes nothing while a rollback waits for a payload.
+    BlockOnRollback,
+    /// Sends a rollback as an activation, which a concurrent push does not beat.
+    RollBackByActivation,
+    /// Removes the head that the client has read from a push to a slot.
+    DropSlotHead,
+    /// Lets every team deactivate any contribution.
+    GrantSlotRights,
+    /// Deletes the payload of a push that has lost against a concurrent one.
+    EvictLoser,
+    /// Deletes a replaced payload as soon as its replacement is stored.
+    EvictReplacedInUse,
+    /// Deletes a replaced payload while its successor is missing.
+    EvictBeforeSuccessor,
+    /// Gives the state machine a retention period of 0 for replaced payloads.
+    EvictReplacedAtOnce,
+    NeverEvictReplaced,
+    /// Resolves a channel to its newest version before the node holds it.
+    ServeChannelEarly,
+    /// Resolves a channel to no version until the node holds the newest.
+    UnpinChannelFirst,
+    /// Removes the head that the client has read from a promotion.
+    DropChannelHead,
+    /// Leases no files for the promotion of a version that is pinned already.
+    SkipChannelFiles,
+    /// Hides a promoted version's contributions from the state machine.
+    PromoteRetracted,
 }
 
 impl Scenario {
@@ -106,6 +148,9 @@ impl Scenario {
         } else {
             Duration::from_millis(choose_option(rng, &[2, 30, 300, 1500]))
         };
+        let deleted_pool_period =
+            Duration::from_secs(choose_option(rng, &[5, 30, 604_800, 604_800]));
+        let replaced_period = Duration::from_secs(choose_option(rng, &[0, 3, 20, 86_400]));
         Self {
             seed,
             node_count,
@@ -123,16 +168,14 @@ impl Scenario {
             history_size: choose_option(rng, &[0, 0, 0, 0, 0, 0, 0, 100, 100, 3000]),
             duration: Duration::from_secs(choose_option(rng, &[20, 60, 60, 150])),
             mean_write_gap: Duration::from_millis(choose_option(rng, &[300, 1200, 1200, 4000])),
+            slot_request_share: choose_option(rng, &[0.0, 0.2, 0.5, 0.8]),
             max_payload_size: choose_option(rng, &[1_000, 600_000, 3_000_000, 20_000_000]),
             odd_upload_probability: choose_option(rng, &[0.0, 0.03, 0.2]),
             faults: Fault::list_all().filter(|_| rng.random_bool(fault_probability)).collect(),
             mean_fault_gap: Duration::from_millis(choose_option(rng, &[1000, 4000, 4000, 15_000])),
             retention: RetentionConfig {
-                replaced_period: Duration::MAX,
-                deleted_pool_period: Duration::from_secs(choose_option(
-                    rng,
-                    &[5, 30, 604_800, 604_800],
-                )),
+                deleted_pool_period,
+                replaced_period: replaced_period.min(deleted_pool_period),
                 max_size: choose_option(rng, &[2_000_000, u64::MAX, u64::MAX]),
             },
             is_scale_test: false,
@@ -159,6 +202,7 @@ impl Scenario {
             history_size: 0,
             duration: Duration::from_secs(120),
             mean_write_gap: Duration::from_millis(1200),
+            slot_request_share: 0.0,
             max_payload_size: 1_000_000,
             odd_upload_probability: 0.0,
             faults: Vec::new(),

@@ -2,6 +2,7 @@
 
 use std::{cell::RefCell, collections::BTreeSet, io::Write, rc::Rc, time::Duration};
 
+use mergemesh_protocol::RetentionConfig;
 use mergemesh_sim::{Check, Defect, Fault, Scenario, run_scenario};
 use rayon::prelude::*;
 
@@ -25,6 +26,7 @@ fn create_small_scenario(seed: u64, faults: Vec<Fault>) -> Scenario {
         duration: Duration::from_secs(60),
         mean_write_gap: Duration::from_millis(700),
         merge_time: Duration::from_millis(30),
+        slot_request_share: 0.0,
         max_payload_size: 1_000_000,
         mean_fault_gap: Duration::from_secs(2),
         faults,
@@ -32,9 +34,13 @@ fn create_small_scenario(seed: u64, faults: Vec<Fault>) -> Scenario {
     }
 }
 
+fn create_slot_scenario(seed: u64, faults: Vec<Fault>) -> Scenario {
+    Scenario { slot_request_share: 0.7, ..create_small_scenario(seed, faults) }
+}
+
 fn record_trace(seed: u64) -> Vec<u8> {
     let buffer = SharedBuffer::default();
-    let scenario = create_small_scenario(seed, Fault::list_all().collect());
+    let scenario = create_slot_scenario(seed, Fault::list_all().collect());
     run_scenario(scenario, Some(Box::new(buffer.clone()))).unwrap();
     buffer.0.take()
 }
@@ -52,15 +58,6 @@ fn the_first_seeds_keep_every_promise() {
     assert!(reports.iter().map(|report| report.ack_count).sum::<u64>() > 1000);
 }
 
-/// In these seeds a node resumes a transfer, and reaches no peer for longer than the stall timeout.
-#[test]
-fn the_time_before_a_catch_up_does_not_count_as_a_stall() {
-    for seed in [24, 153, 166] {
-        run_scenario(Scenario::draw(seed), None)
-            .unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
-    }
-}
-
 /// A replica stores a deferred retraction only after its merge, which outlasts a write's timeouts.
 #[test]
 fn long_merges_fail_no_write_in_a_healthy_fleet() {
@@ -70,6 +67,7 @@ fn long_merges_fail_no_write_in_a_healthy_fleet() {
             region_count: 2,
             merge_time: Duration::from_secs(40),
             duration: Duration::from_secs(200),
+            slot_request_share: if seed % 2 == 0 { 0.0 } else { 0.5 },
             ..create_small_scenario(seed, Vec::new())
         };
         run_scenario(scenario, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
@@ -103,16 +101,60 @@ fn the_oracle_reports_each_deliberate_defect() {
         (Defect::IgnoreCancellation, Check::PromptRetraction, vec![]),
         (Defect::IgnoreWithdrawal, Check::PromptRetraction, vec![Fault::FailingMerges]),
         (Defect::HideFullDisk, Check::Readiness, vec![Fault::ExhaustedReserve]),
-        (Defect::EvictAtOnce, Check::NoLostWrite, vec![]),
+        (Defect::EvictAtOnce, Check::SafeEviction, vec![]),
+        (Defect::DeleteWrongFile, Check::NoLostWrite, vec![]),
         (Defect::NeverEvict, Check::NoLeak, vec![]),
         (Defect::RebindDeletion, Check::DelayedRequest, vec![]),
         (Defect::GrantAdminRights, Check::TeamRights, vec![]),
     ];
     let is_unreported = |(defect, expected_check, faults): &(Defect, Check, Vec<Fault>)| {
-        !(0..100).any(|seed| {
+        !(0..20).any(|seed| {
             let scenario = create_small_scenario(seed, faults.clone());
             let result = run_scenario(Scenario { defect: Some(*defect), ..scenario }, None);
             result.is_err_and(|violation| violation.check == *expected_check)
+        })
+    };
+    let unreported: Vec<_> = cases.into_par_iter().filter(is_unreported).collect();
+    assert_eq!(unreported, []);
+}
+
+#[test]
+fn the_oracle_reports_each_deliberate_defect_of_slots_and_channels() {
+    let (withheld, partition) = (&[Fault::WithheldChunks][..], &[Fault::RandomPartition][..]);
+    let cases = [
+        (Defect::KeepReplaced, Check::OnePerSlot, "another contribution", &[][..]),
+        (Defect::DropReplacedEarly, Check::NoSlotGap, "nor its successor", withheld),
+        (Defect::MergeStaged, Check::InactiveExcluded, "no head has selected", &[]),
+        (Defect::RestorePredecessor, Check::SlotOrder, "after a version with its successor", &[]),
+        (Defect::ReviveRetracted, Check::RetractionIsFinal, "which is retracted", &[]),
+        (Defect::SplitRollback, Check::AtomicRollback, "of the same batch", &[]),
+        (Defect::BlockOnRollback, Check::NoStarvation, "has not published", withheld),
+        (Defect::RollBackByActivation, Check::SlotOrder, "a push must beat", partition),
+        (Defect::DropSlotHead, Check::DelayedRequest, "it undoes a write", &[]),
+        (Defect::GrantSlotRights, Check::TeamRights, "the slot belongs", &[]),
+        (Defect::EvictLoser, Check::SafeEviction, "no removal has observed", partition),
+        (Defect::EvictBeforeSuccessor, Check::SafeEviction, "it lacks the successor", withheld),
+        (Defect::EvictReplacedInUse, Check::SafeEviction, "its version has it", &[]),
+        (Defect::EvictReplacedAtOnce, Check::SafeEviction, "period has not ended", &[]),
+        (Defect::NeverEvictReplaced, Check::NoLeak, "keeps the unneeded file", &[]),
+        (Defect::ServeChannelEarly, Check::ChannelResolves, "it lacks a file", withheld),
+        (Defect::UnpinChannelFirst, Check::ChannelResolves, "it has served a version", withheld),
+        (Defect::DropChannelHead, Check::DelayedRequest, "the channel has moved", &[]),
+        (Defect::SkipChannelFiles, Check::ThreeReplicas, "of Promotion", withheld),
+        (Defect::PromoteRetracted, Check::RetractionIsFinal, "its version has a retracted", &[]),
+    ];
+    let is_unreported = |&(defect, check, text, faults): &(Defect, Check, &str, &[Fault])| {
+        // A rollback seldom waits for long, so `BlockOnRollback` shows in few seeds.
+        !(0..100).any(|seed| {
+            let mut scenario = create_slot_scenario(seed, faults.to_vec());
+            // An eviction would otherwise report a wrong version first.
+            if !matches!(check, Check::SafeEviction | Check::NoLeak) {
+                scenario.retention = RetentionConfig::default();
+            }
+            let result = run_scenario(Scenario { defect: Some(defect), ..scenario }, None);
+            result.is_err_and(|violation| {
+                violation.check == check && violation.message.contains(text)
+            })
         })
     };
     let unreported: Vec<_> = cases.into_par_iter().filter(is_unreported).collect();

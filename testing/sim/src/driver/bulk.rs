@@ -51,7 +51,13 @@ impl World {
         {
             return;
         }
+        let starved_node = self.faults.starved_node;
         let Some(end) = self.get_link(node, link) else { return };
+        if starved_node == Some(end.peer)
+            && content_hash.is_some_and(|hash| hash.get_prefix() % 2 == 0)
+        {
+            return;
+        }
         if end.bulk.outgoing.len() < CHUNK_QUEUE_SIZE {
             end.bulk.outgoing.push_back((file, index, requested_id));
         }

@@ -15,6 +15,10 @@ pub(crate) struct PoolState {
     candidate: Option<Version>,
     /// The set of the last successful merge, which an incremental merge starts from.
     cached_set: Option<Arc<[Contribution]>>,
+    /// The number of the last job whose set has become the snapshot.
+    pub snapshot_job: u64,
+    /// Whether that job failed, so that the snapshot is given up although it is still on the disk.
+    pub is_snapshot_abandoned: bool,
     /// Differs after a restore, so that no merge from before the deletion is reported.
     instance_id: u64,
     /// The number of the job that has neither finished nor been cancelled.
@@ -58,7 +62,8 @@ impl World {
         self.observe_pool_removal(node, pool_id);
     }
 
-    pub(super) fn start_merge(&mut self, node: usize, job: MergeJob) {
+    pub(super) fn start_merge(&mut self, node: usize, mut job: MergeJob) {
+        self.corrupt_job(node, &mut job);
         self.observe_merge(node, &job);
         let instance_id = self.allocate_id();
         let snapshot = self.hosts[node].disk.snapshots.get(&job.pool_id).cloned();
@@ -86,13 +91,14 @@ impl World {
                 pool.cached_set = Some(version.contributions.clone());
                 pool.candidate.insert(version).output
             });
+            let has_failed = result.is_err();
             let snapshot = pool.cached_set.clone().map(|set| (pool_id, set));
             world.deliver_event(node, Event::MergeFinished { pool_id, result });
             let delay: Duration = world.scenario.snapshot_delay.mul_f64(world.rng.random());
             world.schedule_work(node, delay, move |world| {
-                if world.get_instance(node, &pool_id, instance_id).is_none() {
-                    return;
-                }
+                let pool = world.get_instance(node, &pool_id, instance_id);
+                let Some(pool) = pool.filter(|pool| pool.snapshot_job < job_number) else { return };
+                (pool.snapshot_job, pool.is_snapshot_abandoned) = (job_number, has_failed);
                 world.hosts[node].disk.snapshots.extend(snapshot);
                 world.deliver_event(node, Event::SnapshotUpdated { pool_id, job_number });
             });
@@ -163,7 +169,8 @@ impl World {
 
     pub(super) fn publish_candidate(&mut self, node: usize, pool_id: Hash) {
         let is_defective = self.scenario.defect == Some(Defect::StopPublishing);
-        let Some(pool) = self.get_pool(node, &pool_id) else { return };
+        let is_blocked = self.is_blocked_by_rollback(node, pool_id);
+        let Some(pool) = self.get_pool(node, &pool_id).filter(|_| !is_blocked) else { return };
         let candidate = pool.candidate.take().filter(|_| !is_defective || pool.version_count < 3);
         let Some(version) = candidate else { return };
         let previous = pool.latest.replace(version.clone());

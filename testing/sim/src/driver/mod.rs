@@ -1,7 +1,9 @@
 //! A node's process: runs the state machine and executes its effects as `mergemesh-node` does.
 
 mod bulk;
+mod channels;
 mod merger;
+mod slot_defects;
 mod storage;
 mod transport;
 
@@ -12,7 +14,7 @@ use std::{
 
 use mergemesh_crdt::{Operation, Record};
 use mergemesh_protocol::{Config, Core, Effect, Event, LinkId, Now, RetentionConfig};
-use mergemesh_types::Hash;
+use mergemesh_types::{BlobFile, Hash, PayloadId};
 use rand::RngExt;
 
 pub(crate) use self::merger::Version;
@@ -56,6 +58,18 @@ pub(crate) struct CrashPoint {
     pub crash: Crash,
 }
 
+impl Process {
+    /// Returns the file of a blob that the state machine holds.
+    pub fn get_file(&self, hash: Hash) -> Option<BlobFile> {
+        self.core.get_file(&PayloadId(hash))
+    }
+
+    /// Returns the pool's last version, even if it is withdrawn.
+    pub fn get_latest(&self, pool_id: &Hash) -> Option<&Version> {
+        self.pools.get(pool_id)?.latest.as_ref()
+    }
+}
+
 impl CrashPoint {
     fn count_effect(&mut self, effect: &Effect) -> Option<Crash> {
         let is_message = matches!(effect, Effect::Send { .. } | Effect::Dial { .. });
@@ -76,6 +90,12 @@ impl World {
         match self.scenario.defect {
             Some(Defect::EvictAtOnce) => {
                 RetentionConfig { deleted_pool_period: Duration::ZERO, ..config }
+            }
+            Some(Defect::EvictReplacedAtOnce) => {
+                RetentionConfig { replaced_period: Duration::ZERO, ..config }
+            }
+            Some(Defect::NeverEvictReplaced) => {
+                RetentionConfig { replaced_period: Duration::MAX, ..config }
             }
             Some(Defect::NeverEvict) => RetentionConfig::default(),
             _ => config,
@@ -187,11 +207,16 @@ impl World {
         {
             return;
         }
+        let has_new_records = matches!(event, Event::RecordsStored(_));
         let now = self.read_clocks(node, start_time);
         if let Some(process) = self.get_process(node) {
             process.core.handle_event(now, event);
         }
         self.execute_effects(node);
+        if has_new_records {
+            self.evict_kept_payloads(node);
+            self.check_channels(node);
+        }
     }
 
     fn execute_effects(&mut self, node: usize) {
@@ -228,7 +253,7 @@ impl World {
             Effect::Merge(job) => self.start_merge(node, job),
             Effect::CancelMerge { pool_id } => self.cancel_merge(node, pool_id),
             Effect::Publish { pool_id } => self.publish_candidate(node, pool_id),
-            Effect::ServeChannel { .. } => {}
+            Effect::ServeChannel { .. } => self.check_channels(node),
             Effect::Withdraw { pool_id } => self.withdraw_pool(node, pool_id),
             Effect::RemovePool { pool_id } => self.remove_pool(node, pool_id),
             Effect::AnswerQuery { query_id, question } => {

@@ -290,10 +290,13 @@ impl World {
         if self.scenario.defect == Some(Defect::SkipDeletion) {
             return;
         }
-        self.observe_file_deletion(node, file.blob.hash);
+        self.observe_file_deletion(node, file);
         let delay = self.draw_access_time(node, 0);
         self.schedule_work(node, delay, move |world| {
             world.hosts[node].disk.delete_file(file.file_id);
+            if world.scenario.defect == Some(Defect::DeleteWrongFile) {
+                world.hosts[node].disk.files.pop_first();
+            }
             world.check_replica(node);
         });
     }

@@ -38,6 +38,8 @@ pub enum Fault {
     WithheldPayload,
     /// A node gets records only as a replica, so it has just what each write carries.
     WithheldRecords,
+    /// A node gets no chunk of half of the blobs, so its slots and channels wait.
+    WithheldChunks,
     ClockJump,
     Pause,
     Kill,
@@ -109,6 +111,7 @@ pub(crate) struct Faults {
     pub reordering_probability: f64,
     pub withheld_blob: Option<Hash>,
     pub uninformed_node: Option<usize>,
+    pub starved_node: Option<usize>,
     /// The one node that has computed wrong models, and whether it always will.
     pub wrong_node: Option<usize>,
     pub is_wrong_forever: bool,
@@ -209,6 +212,7 @@ impl World {
             | Fault::CorruptRecord => self.is_disk_expendable(node),
             // Two wrong nodes could outvote a correct one.
             Fault::CorruptMergeCache | Fault::MiscomputingNode => self.faults.wrong_node.is_none(),
+            Fault::WithheldChunks => self.faults.starved_node.is_none(),
             Fault::LongPartition => self.now < self.scenario.duration,
             _ => true,
         }

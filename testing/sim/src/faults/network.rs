@@ -58,6 +58,13 @@ impl World {
                 self.faults.uninformed_node = Some(node);
                 self.schedule_step(duration * 2, |world| world.faults.uninformed_node = None);
             }
+            Fault::WithheldChunks => {
+                // A push, its replacement and a rollback must fit into it.
+                self.faults.starved_node = Some(node);
+                self.schedule_step(Duration::from_secs(10) + duration, |world| {
+                    world.faults.starved_node = None
+                });
+            }
             _ => {}
         }
     }

@@ -1,4 +1,4 @@
-//! Deleted pools: what a node may evict, what it must evict, and what a restore brings back.
+//! Retention: what a node may evict, what it must evict, and what a restore brings back.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -6,10 +6,10 @@ use std::{
 };
 
 use mergemesh_protocol::{WriteAck, WriteRequest};
-use mergemesh_types::{Hash, PayloadId};
+use mergemesh_types::{BlobFile, Hash, PayloadId};
 
 use super::{Ledger, durability::Subject};
-use crate::{Check, world::World};
+use crate::{Check, driver::Process, world::World};
 
 /// Retention periods up to this one end before the cleanup's timeout.
 const MAX_AWAITED_PERIOD: Duration = Duration::from_secs(60);
@@ -34,12 +34,12 @@ pub(super) struct StartState {
     content: Vec<Subject>,
 }
 
-/// The blobs of deleted pools that a node may still have in the end.
+/// The blobs of deleted pools and replaced contributions that a node may still have in the end.
 #[derive(Default)]
 pub(super) struct RetainedBlobs {
-    /// Of pools with a write that no deletion has observed.
+    /// Of pools with a write that no deletion has observed, or replaced by a payload that is lost.
     pub kept: BTreeSet<Hash>,
-    /// Of other pools, whose period has not ended. The size limit applies to them.
+    /// The others, whose period has not ended. The size limit applies to them.
     pub evictable: BTreeSet<Hash>,
 }
 
@@ -61,60 +61,107 @@ impl World {
         self.oracle.deletions.get(&(pool_id, revision))
     }
 
-    /// Returns whether deletions have observed every write that needs the blob, and the node either
-    /// has retained it for the whole period, exceeds its limit, or needs space.
-    fn may_evict(&self, node: usize, hash: Hash) -> bool {
-        let host = &self.hosts[node];
-        let Some(process) = &host.process else { return false };
-        let (observation, config) = (&process.observation, self.scenario.retention);
-        let ledger = &observation.ledger;
-        let (mut deletion_time, mut retained_blobs) = (None, BTreeSet::new());
+    /// Returns the bytes of the node's files of deleted pools and replaced contributions.
+    fn compute_retained_size(&self, node: usize, ledger: &Ledger) -> u64 {
+        let mut hashes = BTreeSet::new();
         for pool_id in ledger.iter_unpurged_pools() {
-            let deletion = self.get_deletion(ledger, pool_id);
-            if deletion.is_some() {
-                retained_blobs.extend(ledger.iter_blobs(pool_id));
-            }
-            for subject in Subject::list_content(ledger, pool_id) {
-                if subject.needs_blob(ledger, hash) {
-                    let Some(deletion) = deletion.filter(|it| it.observed.contains(&subject))
-                    else {
-                        return false;
-                    };
-                    deletion_time = deletion_time.max(Some(deletion.time));
-                }
+            hashes.extend(ledger.iter_replaced(pool_id).map(|tag| tag.payload_hash));
+            if self.get_deletion(ledger, pool_id).is_some() {
+                hashes.extend(ledger.iter_blobs(pool_id));
             }
         }
-        let files = retained_blobs.iter().flat_map(|hash| host.disk.iter_copies(*hash).take(1));
-        let retained_size: u64 = files.map(|file| file.size).sum();
-        // At a catch-up, only the wall clocks tell how long ago the deletion was.
-        let has_wrong_clock = self.hosts.iter().any(|host| host.clock_offset_ms != 0);
-        deletion_time.is_some_and(|time| {
-            self.now >= time + config.deleted_pool_period
-                || has_wrong_clock && observation.catch_up_time.is_none_or(|end| end > time)
-                || retained_size > config.max_size
-                || observation.space_request_time == Some(self.now)
-        })
+        let disk = &self.hosts[node].disk;
+        hashes.iter().flat_map(|hash| disk.iter_copies(*hash).take(1)).map(|file| file.size).sum()
     }
 
-    /// A replica may delete a saved blob of a deleted pool only by an eviction that the rules allow.
-    pub fn observe_file_deletion(&mut self, node: usize, hash: Hash) {
-        let core = self.hosts[node].process.as_ref().map(|process| &process.core);
-        if core.is_some_and(|core| !core.has_any_file(&PayloadId(hash)))
-            && self.may_evict(node, hash)
+    /// Fails unless a deletion or a replacement has observed every write that needs the blob, and
+    /// the node either has retained it for the whole period, exceeds its limit, or needs space.
+    /// Returns whether any write needs it.
+    fn check_eviction(
+        &self,
+        node: usize,
+        process: &Process,
+        hash: Hash,
+    ) -> Result<bool, &'static str> {
+        let (observation, config) = (&process.observation, self.scenario.retention);
+        let ledger = &observation.ledger;
+        // The time and the retention period of each removal.
+        let mut removals = Vec::new();
+        for pool_id in ledger.iter_unpurged_pools().filter(|id| ledger.get_definition(id).is_some())
         {
-            self.report.eviction_count += 1;
-            self.excuse_eviction(node, hash);
+            let deletion = self.get_deletion(ledger, pool_id);
+            for subject in Subject::list_content(ledger, pool_id) {
+                if subject.needs_blob(ledger, hash) {
+                    let deletion = deletion.filter(|it| it.observed.contains(&subject));
+                    let deletion = deletion.ok_or("no removal has observed its write")?;
+                    removals.push((deletion.time, config.deleted_pool_period));
+                }
+            }
+            if let Some(tag) = ledger.find_saved(pool_id, hash)
+                && let Some(time) = self.get_replacement_time(ledger, tag)
+            {
+                self.check_replaced_eviction(node, process, tag)?;
+                removals.push((time, config.replaced_period));
+            }
+        }
+        // At a catch-up, only the wall clocks tell how long ago the removal was.
+        let has_wrong_clock = self.hosts.iter().any(|host| host.clock_offset_ms != 0);
+        let has_expired = |&(time, period): &(Duration, Duration)| {
+            self.now >= time.saturating_add(period)
+                || has_wrong_clock && observation.catch_up_time.is_none_or(|end| end > time)
+        };
+        let is_due = removals.iter().all(has_expired)
+            || observation.space_request_time == Some(self.now)
+            || self.compute_retained_size(node, ledger) > config.max_size;
+        is_due.then_some(!removals.is_empty()).ok_or("its retention period has not ended")
+    }
+
+    /// A node may delete its saved copy of a blob that a write needs only by an eviction that the
+    /// rules allow, whether or not it is a replica.
+    pub fn observe_file_deletion(&mut self, node: usize, file: BlobFile) {
+        let (host, hash) = (&self.hosts[node], file.blob.hash);
+        let Some(process) = &host.process else { return };
+        if process.core.has_any_file(&PayloadId(hash)) && process.get_file(hash) != Some(file) {
+            return;
+        }
+        let is_saved = host.disk.files.get(&file.file_id).is_some_and(|it| it.is_durable() && it.is_intact())
+                && process.core.get_transfer_idle_time(&PayloadId(hash)).is_none()
+            // After a failed read or fsync, the node may not know that the file is saved.
+            && !process.observation.unreadable_blobs.contains(&hash);
+        match self.check_eviction(node, process, hash) {
+            Ok(true) => {
+                self.report.eviction_count += 1;
+                self.excuse_eviction(node, hash);
+            }
+            Err(reason) if is_saved => {
+                let message = format!("node{node} deletes blob {hash:?}, although {reason}");
+                self.report_violation(Check::SafeEviction, message);
+            }
+            _ => {}
         }
     }
 
     pub(super) fn list_retained_blobs(&self, ledger: &Ledger) -> RetainedBlobs {
-        let mut blobs = RetainedBlobs::default();
-        let is_expired = self.scenario.retention.deleted_pool_period <= MAX_AWAITED_PERIOD;
-        for pool_id in ledger.iter_unpurged_pools().filter(|id| ledger.is_pool_deleted(id)) {
+        let (mut blobs, config) = (RetainedBlobs::default(), self.scenario.retention);
+        let is_lost = |hash| !self.hosts.iter().any(|host| host.disk.has_intact_copy(hash));
+        for pool_id in ledger.iter_unpurged_pools() {
+            for tag in ledger.iter_replaced(pool_id) {
+                let mut successors = self.iter_successors(ledger, tag);
+                if ledger.get_lifecycle(&pool_id).has_unknown_record
+                    || successors.any(|it| !ledger.has_add(&it) || is_lost(it.payload_hash))
+                {
+                    blobs.kept.insert(tag.payload_hash);
+                } else if config.replaced_period > MAX_AWAITED_PERIOD {
+                    blobs.evictable.insert(tag.payload_hash);
+                }
+            }
+            if !ledger.is_pool_deleted(&pool_id) {
+                continue;
+            }
             let count = self.get_deletion(ledger, pool_id).map(|it| it.content_record_count);
             if count != Some(ledger.count_content_records(&pool_id)) {
                 blobs.kept.extend(ledger.iter_blobs(pool_id));
-            } else if !is_expired {
+            } else if config.deleted_pool_period > MAX_AWAITED_PERIOD {
                 blobs.evictable.extend(ledger.iter_blobs(pool_id));
             }
         }

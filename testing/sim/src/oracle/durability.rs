@@ -19,12 +19,32 @@ const VERIFICATION_TIME: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Subject {
     Pool(Hash),
-    Deletion { pool_id: Hash, revision: u32 },
-    Restore { pool_id: Hash, revision: u32 },
+    Deletion {
+        pool_id: Hash,
+        revision: u32,
+    },
+    Restore {
+        pool_id: Hash,
+        revision: u32,
+    },
     Purge(Hash),
     Push(Tag),
     Retraction(Tag),
-    Files { pool_id: Hash, bundle_hash: Hash },
+    Batch {
+        pool_id: Hash,
+        write_id: Hash,
+    },
+    /// The record of promotion `id`, and the files of its version `index`, from the current one.
+    Promotion {
+        pool_id: Hash,
+        name_hash: Hash,
+        id: Hash,
+        index: Option<usize>,
+    },
+    Files {
+        pool_id: Hash,
+        bundle_hash: Hash,
+    },
     Pin(PinTag),
     Unpin(PinTag),
     Revocation(Hash),
@@ -59,11 +79,20 @@ impl Subject {
     /// Lists the writes that make up the pool now, whether or not it is deleted.
     pub fn list_content(ledger: &Ledger, pool_id: Hash) -> Vec<Self> {
         let bundles = ledger.iter_bundles(&pool_id);
+        let promotions = ledger.iter_channels(&pool_id).flat_map(|(name_hash, channel)| {
+            (channel.iter_pinned()).map(move |(id, index, _)| Self::Promotion {
+                pool_id,
+                name_hash,
+                id,
+                index: Some(index),
+            })
+        });
         [Self::Pool(pool_id)]
             .into_iter()
             .chain(bundles.map(|bundle_hash| Self::Files { pool_id, bundle_hash }))
             .chain(ledger.pins.iter_live(pool_id).map(|(tag, _)| Self::Pin(tag)))
-            .chain(ledger.iter_live(pool_id).map(|(tag, _)| Self::Push(tag)))
+            .chain(promotions)
+            .chain(ledger.iter_required(pool_id).map(Self::Push))
             .collect()
     }
 
@@ -75,6 +104,8 @@ impl Subject {
             | Self::Restore { pool_id, .. }
             | Self::Purge(pool_id)
             | Self::Files { pool_id, .. }
+            | Self::Batch { pool_id, .. }
+            | Self::Promotion { pool_id, .. }
             | Self::Push(Tag { pool_id, .. })
             | Self::Retraction(Tag { pool_id, .. })
             | Self::Pin(PinTag { pool_id, .. })
@@ -111,12 +142,24 @@ impl Subject {
             }
             Self::Pool(_) => [None; 2],
             Self::Push(tag) if ledger.is_removed(&tag) => [None; 2],
-            Self::Push(tag) if ledger.is_live(&tag) => [Some(tag.payload_hash), None],
+            Self::Push(tag) if ledger.is_saved(&tag) => [Some(tag.payload_hash), None],
             Self::Retraction(tag) if ledger.is_retracted(&tag) => [None; 2],
             Self::Files { bundle_hash, .. }
                 if ledger.iter_bundles(&pool_id).any(|hash| hash == bundle_hash) =>
             {
                 [Some(bundle_hash), None]
+            }
+            Self::Batch { write_id, .. } => {
+                let slots = ledger.get_slots(&pool_id);
+                slots.and_then(|it| it.iter_request_writes(write_id).next()).ok_or("the record")?;
+                [None; 2]
+            }
+            Self::Promotion { name_hash, id, index, .. } => {
+                let channel = ledger.get_channel(&pool_id, &name_hash);
+                let channel =
+                    channel.filter(|it| it.find_promotion(id).is_some()).ok_or("the record")?;
+                let version = index.and_then(|index| channel.get_pinned(id, index));
+                version.map_or([None; 2], |version| version.get_blobs().map(|blob| Some(blob.hash)))
             }
             Self::Pin(tag) | Self::Unpin(tag) if ledger.pins.is_removed(tag) => [None; 2],
             Self::Pin(tag) => ledger.pins.get_blobs(tag).ok_or("the record")?.map(Some),

@@ -3,15 +3,19 @@
 //! The oracle follows `docs/promises.md`. It interprets records with its own [`Ledger`], and reads
 //! the state machine's state only to find leaks and to learn that a node has caught up.
 
+mod channels;
 mod deletions;
 mod durability;
 mod ledger;
 mod omissions;
 mod readiness;
+mod replacements;
 mod restarts;
 mod retractions;
 mod rights;
 mod settlement;
+mod slot_versions;
+mod slot_writes;
 mod state;
 mod versions;
 mod writes;
@@ -21,17 +25,19 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_crdt::{Operation, Record};
+use mergemesh_crdt::{ChannelVersion, Operation, Record};
 use mergemesh_protocol::{Event, MAX_QUERY_TIMEOUT, Message, QueryResult, RequestId};
 use mergemesh_types::{Hash, derive_contribution_id};
 
-pub(crate) use self::ledger::Ledger;
+pub(crate) use self::ledger::{Ledger, Status};
 use self::{
     deletions::Deletions,
     durability::Durability,
     ledger::Tag,
     omissions::Loss,
     rights::Rights,
+    slot_versions::SlotIndexes,
+    slot_writes::SlotWrites,
     versions::{Contact, Versions},
     writes::Writes,
 };
@@ -56,6 +62,13 @@ pub enum Check {
     RetractionIsFinal,
     RemovalNeedsRetraction,
     PromptRetraction,
+    OnePerSlot,
+    NoSlotGap,
+    InactiveExcluded,
+    SlotOrder,
+    AtomicRollback,
+    SafeEviction,
+    ChannelResolves,
     KillLosesNothing,
     PendingCount,
     Readiness,
@@ -93,6 +106,7 @@ pub(crate) struct Oracle {
     durability: Durability,
     deletions: Deletions,
     rights: Rights,
+    slot_writes: SlotWrites,
     writes: Writes,
     pub versions: Versions,
     /// While fuzzing, every message sent. Forged messages void every check but `NoStall`.
@@ -121,6 +135,13 @@ pub(crate) struct Observation {
     unreadable_blobs: BTreeSet<Hash>,
     /// By pool id, the payloads that its last merge was allowed to omit.
     omitted_payloads: BTreeMap<Hash, Vec<Hash>>,
+    /// By write id, when each write to a slot of an existing pool was stored, after the catch-up.
+    slot_arrivals: BTreeMap<Hash, Loss>,
+    /// By pool id, what its last job and its last version show of its slots.
+    merged_indexes: BTreeMap<Hash, SlotIndexes>,
+    published_indexes: BTreeMap<Hash, SlotIndexes>,
+    /// By pool id and name hash, the last version to which each channel has resolved.
+    served_channels: BTreeMap<(Hash, Hash), ChannelVersion>,
     /// By id, the records that the process has received and failed to store.
     unstored_records: BTreeMap<Hash, Record>,
     /// When the driver last reported a lack of disk space.
@@ -173,15 +194,12 @@ impl World {
 
     pub fn observe_event(&mut self, node: usize, event: &Event) {
         self.observe_loss(node, event);
+        if let Event::RecordsStored(records) = event {
+            records.iter().for_each(|record| self.observe_stored_record(node, record));
+        }
         let now = self.now;
         let Some(Process { observation, .. }) = self.get_process(node) else { return };
         match event {
-            Event::RecordsStored(records) => {
-                for record in records {
-                    observation.ledger.apply_record(record);
-                    observation.unstored_records.remove(record.get_id());
-                }
-            }
             Event::RecordsNotStored(records) | Event::NoSpaceForRecords(records) => {
                 observation.record_storage_failure(records)
             }
@@ -190,10 +208,28 @@ impl World {
         }
     }
 
+    fn observe_stored_record(&mut self, node: usize, record: &Record) {
+        let Some(Process { observation, .. }) = self.get_process(node) else { return };
+        observation.unstored_records.remove(record.get_id());
+        if observation.ledger.apply_record(record)
+            && observation.catch_up_time.is_some()
+            && let Some(Operation::WriteSlots(part)) = record.decode_operation()
+            && observation.ledger.get_base(&part.pool_id).is_some()
+        {
+            self.record_slot_arrivals(node, &part);
+        }
+    }
+
     /// A restored pool starts like a new one.
     pub fn observe_pool_removal(&mut self, node: usize, pool_id: Hash) {
         if let Some(Process { observation, .. }) = self.get_process(node) {
             observation.initial_tags.retain(|tag| tag.pool_id != pool_id);
+            observation.published_indexes.remove(&pool_id);
+            observation.served_channels.retain(|(other_id, _), _| *other_id != pool_id);
+            let slots = observation.ledger.get_slots(&pool_id);
+            for write in slots.into_iter().flat_map(|slots| slots.iter_heads()) {
+                observation.slot_arrivals.remove(&write.id);
+            }
         }
     }
 
@@ -209,7 +245,7 @@ impl World {
     pub fn observe_records(&mut self, node: usize, records: &[Record]) {
         for record in records {
             if self.oracle.ledger.apply_record(record) {
-                if let Some(Operation::Add(add)) = record.decode_operation() {
+                if let Some(add) = record.decode_operation().and_then(Operation::into_add) {
                     let contribution_id = derive_contribution_id(&add.payload.hash, add.revision);
                     self.oracle.revisions.insert(contribution_id, (add.payload.hash, add.revision));
                 }
@@ -252,7 +288,8 @@ impl World {
     fn observe_outage(&mut self) {
         let is_any_paused =
             self.iter_processes().any(|(_, process)| process.paused_tasks.is_some());
-        if is_any_paused || !self.is_network_healthy() || self.faults.withheld_blob.is_some() {
+        let is_withheld = self.faults.withheld_blob.is_some() || self.faults.starved_node.is_some();
+        if is_any_paused || !self.is_network_healthy() || is_withheld {
             self.oracle.last_outage = self.now;
         }
     }
@@ -266,6 +303,7 @@ impl World {
             self.check_retraction_delay(node);
             self.check_useless_merges(node);
             self.check_pending_count(node);
+            self.check_channels(node);
             self.check_ready_node(node);
             self.check_link_count(node);
         }

@@ -2,10 +2,15 @@
 
 use std::time::Duration;
 
+use mergemesh_crdt::SlotBatchPart;
 use mergemesh_protocol::{ChunkSet, Event, MergeFailure, MergeJob};
 use mergemesh_types::{Hash, PayloadId, count_chunks};
 
-use super::versions::RECOVERY_TIME;
+use super::{
+    Observation,
+    ledger::{Status, Tag},
+    versions::{RECOVERY_TIME, contains_id},
+};
 use crate::{Check, driver::Process, world::World};
 
 /// The documented wait for a payload that no node supplies.
@@ -18,6 +23,26 @@ pub(super) struct Loss {
     time: Duration,
     /// The nodes that could supply it at that time.
     suppliers: Vec<usize>,
+}
+
+impl Loss {
+    pub fn has_timed_out(&self, now: Duration) -> bool {
+        now >= self.time + PAYLOAD_WAIT
+    }
+}
+
+impl Observation {
+    /// Returns whether the tag is live, other than by a batch that may wait for another payload.
+    fn is_selected_alone(&self, tag: &Tag) -> bool {
+        let (id, slots) = (tag.get_contribution_id(), self.ledger.get_slots(&tag.pool_id));
+        slots.filter(|_| self.ledger.is_saved(tag)).is_some_and(|slots| {
+            slots.get_plain_weight(id).is_some()
+                || slots.iter_selecting_heads(id).any(|head| {
+                    slots.iter_batch(&head.batch_id).count() == 1
+                        || !self.slot_arrivals.contains_key(&head.id)
+                })
+        })
+    }
 }
 
 impl World {
@@ -37,11 +62,27 @@ impl World {
             && process.is_some_and(|process| process.observation.last_impairment <= time)
     }
 
-    pub(super) fn record_loss(&mut self, node: usize, hash: Hash) {
+    fn create_loss(&self, node: usize, hash: Hash) -> Loss {
         let others = self.list_nodes().filter(|other| *other != node);
         let suppliers = others.filter(|other| self.can_supply(*other, hash)).collect();
-        let loss = Loss { time: self.now, suppliers };
+        Loss { time: self.now, suppliers }
+    }
+
+    pub(super) fn record_loss(&mut self, node: usize, hash: Hash) {
+        let loss = self.create_loss(node, hash);
         self.get_process(node).map(|process| process.observation.losses.insert(hash, loss));
+    }
+
+    /// The wait for a slot's new payload starts with the first record of its write.
+    pub(super) fn record_slot_arrivals(&mut self, node: usize, part: &SlotBatchPart) {
+        for write in &part.writes {
+            let tag = self.oracle.get_tag(part.pool_id, &write.contribution_id);
+            let Some(loss) = tag.map(|tag| self.create_loss(node, tag.payload_hash)) else {
+                continue;
+            };
+            let Some(Process { observation, .. }) = self.get_process(node) else { return };
+            observation.slot_arrivals.entry(write.compute_order(&part.write_id).id).or_insert(loss);
+        }
     }
 
     /// Notes an event that tells a process that a blob which it holds is unusable.
@@ -102,7 +143,7 @@ impl World {
             };
         tags.retain(|tag| {
             tag.pool_id == pool_id
-                && observation.ledger.is_live(tag)
+                && observation.is_selected_alone(tag)
                 && !job.contributions.iter().any(|entry| entry.payload_hash == tag.payload_hash)
         });
         for tag in &tags {
@@ -112,7 +153,7 @@ impl World {
         Ok(tags.iter().map(|tag| tag.payload_hash).collect())
     }
 
-    fn check_omission(
+    pub(super) fn check_omission(
         &self,
         node: usize,
         process: &Process,
@@ -123,7 +164,19 @@ impl World {
         let loss = loss
             .filter(|_| process.core.get_file(&PayloadId(hash)).is_none())
             .ok_or("it holds it")?;
-        let has_waited = self.now >= loss.time + PAYLOAD_WAIT;
+        self.check_wait(node, process, pool_id, hash, loss)
+    }
+
+    /// Fails unless the node may give up on a payload that it has lacked since `loss`.
+    pub(super) fn check_wait(
+        &self,
+        node: usize,
+        process: &Process,
+        pool_id: Hash,
+        hash: Hash,
+        loss: &Loss,
+    ) -> Result<(), String> {
+        let has_waited = loss.has_timed_out(self.now);
         if !has_waited && !self.has_pending_retraction(process, pool_id) {
             return Err(format!("it has waited only since {:?}", loss.time));
         }
@@ -154,7 +207,13 @@ impl World {
         let is_missing = |hash: &Hash| process.core.get_file(&PayloadId(*hash)).is_none();
         let ledger = &process.observation.ledger;
         let base_hash = ledger.get_base(&pool_id).map(|base| base.hash);
-        let payloads = ledger.iter_live(pool_id).map(|(tag, _)| tag.payload_hash);
+        // A replaced contribution is served until its successor is held.
+        let latest = process.get_latest(&pool_id).map_or(&[][..], |latest| &latest.contributions);
+        let payloads = (ledger.iter_saved(pool_id))
+            .filter(|(_, entry, status)| {
+                *status == Status::Live || contains_id(latest, &entry.contribution_id)
+            })
+            .map(|(tag, ..)| tag.payload_hash);
         let was_lost_recently = |process: &Process, hash: &Hash| {
             let loss = process.observation.losses.get(hash);
             loss.is_some_and(|loss| self.now < loss.time + NEIGHBOR_WAIT)

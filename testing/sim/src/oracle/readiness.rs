@@ -34,8 +34,9 @@ impl Observation {
                 id == pool_id
             }
             Some(Operation::SoftDeletePool(deletion)) => deletion.pool_id == pool_id,
-            Some(Operation::Add(add)) => add.pool_id == pool_id && add.revision > 0,
-            Some(_) => false,
+            Some(other) => {
+                other.into_add().is_some_and(|add| add.pool_id == pool_id && add.revision > 0)
+            }
             None => true,
         })
     }

@@ -15,7 +15,7 @@ fn list_restored_blobs(mut disk: Disk) -> Vec<Hash> {
 }
 
 impl World {
-    /// Lists the payloads of the served versions that are still live, and that no fault has touched.
+    /// Lists the payloads of the served versions that are not retracted, and that no fault has touched.
     pub fn list_published_payloads(&self, node: usize) -> Vec<Hash> {
         let host = &self.hosts[node];
         let Some(process) = &host.process else { return Vec::new() };
@@ -24,8 +24,8 @@ impl World {
             let entries = pool.latest.iter().flat_map(|latest| latest.contributions.iter());
             let tags =
                 entries.filter_map(|entry| self.oracle.get_tag(*pool_id, &entry.contribution_id));
-            let live = tags.filter(|tag| process.observation.ledger.is_live(tag));
-            hashes.extend(live.map(|tag| tag.payload_hash));
+            let saved = tags.filter(|tag| process.observation.ledger.is_saved(tag));
+            hashes.extend(saved.map(|tag| tag.payload_hash));
         }
         hashes.retain(|hash| !process.observation.unreadable_blobs.contains(hash));
         hashes.retain(|hash| host.disk.iter_copies(*hash).all(|file| !file.was_damaged));

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use mergemesh_crdt::Operation;
-use mergemesh_protocol::WriteRequest;
+use mergemesh_crdt::{Operation, Stage};
+use mergemesh_protocol::{SlotPush, SlotTarget, WriteRequest};
 
 use super::{Ledger, ledger::Tag};
 use crate::Check;
@@ -15,6 +15,10 @@ pub(super) struct Rights {
 }
 
 impl Rights {
+    pub fn is_owner(&self, tag: Tag, team: &str) -> bool {
+        self.owners.get(&tag).is_some_and(|teams| teams.contains(team))
+    }
+
     /// Checks a new record of `request`. `ledger` has the records of its entry node.
     pub fn check_operation(
         &mut self,
@@ -22,24 +26,28 @@ impl Rights {
         request: &WriteRequest,
         operation: &Operation,
     ) -> Result<(), (Check, &'static str)> {
-        let is_owner = |owners: &BTreeMap<_, BTreeSet<_>>, tag: Tag, team: &String| {
-            owners.get(&tag).is_some_and(|teams| teams.contains(team))
-        };
         match (request, operation) {
-            (WriteRequest::Push { requester, .. }, Operation::Add(add)) => {
+            (WriteRequest::Push { requester, .. }, Operation::Add(add))
+            | (
+                WriteRequest::SlotPush(SlotPush { requester, .. }),
+                Operation::Stage(Stage { add, .. }),
+            ) => {
                 let (pool_id, payload_hash) = (add.pool_id, add.payload.hash);
                 let tag = Tag { pool_id, payload_hash, revision: add.revision };
-                if ledger.is_live(&tag) {
+                if ledger.is_saved(&tag) {
                     return Ok(());
                 }
                 self.owners.entry(tag).or_default().insert(add.team.clone());
                 let previous = add.revision.checked_sub(1).map(|revision| Tag { revision, ..tag });
                 let Some(previous) = previous else { return Ok(()) };
+                // A push that names a slot belongs to the team of that slot.
+                let has_slot = matches!(request, WriteRequest::SlotPush(push) if push.target != SlotTarget::Implicit);
                 if !requester.is_admin && ledger.is_retracted_by_admin(&previous) {
                     return Err((Check::TeamRights, "an admin has retracted these bytes"));
                 } else if requester.is_admin
+                    && !has_slot
                     && ledger.has_add(&previous)
-                    && !is_owner(&self.owners, previous, &add.team)
+                    && !self.is_owner(previous, &add.team)
                 {
                     return Err((Check::TeamRights, "it takes the entry from its team"));
                 }
@@ -49,7 +57,7 @@ impl Rights {
                 &Operation::Retract { pool_id, payload_hash, revision, .. },
             ) => {
                 let tag = Tag { pool_id, payload_hash, revision };
-                if !requester.is_admin && !is_owner(&self.owners, tag, &requester.team) {
+                if !requester.is_admin && !self.is_owner(tag, &requester.team) {
                     return Err((Check::TeamRights, "another team pushed these bytes first"));
                 }
             }

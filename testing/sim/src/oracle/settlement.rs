@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use mergemesh_protocol::PoolProblem;
 use mergemesh_types::{Contribution, Hash, PayloadId};
 
-use super::{Ledger, deletions::RetainedBlobs, state::check_reported_state};
+use super::{
+    Ledger, Observation, deletions::RetainedBlobs, state::check_reported_state,
+    versions::contains_id,
+};
 use crate::{Check, disk::Name, driver::Process, world::World};
 
 const MAX_LINKS_PER_NODE: usize = 128;
@@ -48,6 +51,18 @@ fn check_alarms(process: &Process, state: &FinalState) -> Result<(), String> {
         }
     }
     Ok(())
+}
+
+/// A stopped pool keeps the replaced payloads of its last version, and a channel whose new files are
+/// lost keeps those of its old version.
+fn list_served_blobs(process: &Process) -> BTreeSet<Hash> {
+    let Observation { ledger, served_channels, .. } = &process.observation;
+    let files = served_channels.values().flat_map(|served| served.version.get_blobs());
+    let payloads = ledger.iter_pools().flat_map(|(pool_id, _)| {
+        let latest = process.get_latest(&pool_id).map_or(&[][..], |latest| &latest.contributions);
+        ledger.iter_replaced(pool_id).filter(|tag| contains_id(latest, &tag.get_contribution_id()))
+    });
+    files.map(|blob| blob.hash).chain(payloads.map(|tag| tag.payload_hash)).collect()
 }
 
 impl World {
@@ -207,7 +222,7 @@ impl World {
         self.check_readiness()?;
         let mut total_link_count = 0;
         for (node, process) in self.iter_processes() {
-            self.check_files(node, &state)
+            self.check_files(node, process, &state)
                 .and_then(|()| self.check_resources(process, &state))
                 .and_then(|()| check_alarms(process, &state))
                 .map_err(|reason| format!("node{node} {reason}"))?;
@@ -219,8 +234,13 @@ impl World {
         Ok(())
     }
 
-    fn check_files(&self, node: usize, state: &FinalState) -> Result<(), String> {
-        let disk = &self.hosts[node].disk;
+    fn check_files(
+        &self,
+        node: usize,
+        process: &Process,
+        state: &FinalState,
+    ) -> Result<(), String> {
+        let (disk, served_blobs) = (&self.hosts[node].disk, list_served_blobs(process));
         // Corruption that nothing reads stays until the next scrub.
         let is_scrubbed = self.scenario.scrub_interval.as_secs() <= 60;
         let mut evictable_size = 0;
@@ -231,6 +251,7 @@ impl World {
             let hash = file.content_hash.unwrap_or(hash);
             let is_needed = state.blobs.contains(&hash);
             let is_kept = is_needed
+                || served_blobs.contains(&hash)
                 || state.lost_blobs.contains(&hash)
                 || state.retained.kept.contains(&hash);
             evictable_size += if is_kept { 0 } else { file.size };
@@ -262,7 +283,8 @@ impl World {
                 .as_ref()
                 .is_some_and(|process| process.links.contains_key(link))
         };
-        let retained = state.retained.kept.union(&state.retained.evictable);
+        let served_blobs = list_served_blobs(process);
+        let retained = state.retained.kept.union(&state.retained.evictable).chain(&served_blobs);
         let damaged = retained.filter(|hash| {
             core.get_transfer_idle_time(&PayloadId(**hash)).is_some()
                 && !self.hosts.iter().any(|host| host.disk.has_intact_copy(**hash))

@@ -8,8 +8,12 @@ use std::{
 use mergemesh_protocol::{MergeJob, REPLICA_COUNT};
 use mergemesh_types::{Contribution, Hash, PayloadId};
 
-use super::Ledger;
-use crate::{Check, driver::Version, world::World};
+use super::{Ledger, Status, ledger::Write};
+use crate::{
+    Check,
+    driver::{Process, Version},
+    world::World,
+};
 
 /// After this long without a fault, every running node is expected to have every saved record.
 const SPREAD_TIME: Duration = Duration::from_secs(20);
@@ -128,12 +132,12 @@ impl World {
 
     pub fn observe_merge(&mut self, node: usize, job: &MergeJob) {
         self.observe_catch_up(node);
-        match self.check_job(node, job).and_then(|()| self.check_omissions(node, job)) {
-            Ok(hashes) => {
-                let process = self.get_process(node);
-                process.map(|process| {
-                    process.observation.omitted_payloads.insert(job.pool_id, hashes)
-                });
+        let result = self.check_job(node, job).and_then(|()| self.check_slots(node, job));
+        match result.and_then(|indexes| Ok((self.check_omissions(node, job)?, indexes))) {
+            Ok((hashes, indexes)) => {
+                let Some(Process { observation, .. }) = self.get_process(node) else { return };
+                observation.omitted_payloads.insert(job.pool_id, hashes);
+                observation.merged_indexes.insert(job.pool_id, indexes);
             }
             Err((check, message)) => {
                 let message = format!("node{node} merges pool {:?} {message}", job.pool_id);
@@ -171,6 +175,10 @@ impl World {
                 check,
                 format!("node{node} publishes pool {pool_id:?} {message}"),
             );
+        }
+        if let Some(Process { observation, .. }) = self.get_process(node) {
+            let indexes = observation.merged_indexes.remove(&pool_id).unwrap_or_default();
+            observation.published_indexes.entry(pool_id).or_default().extend(indexes);
         }
         let (versions, now) = (&mut self.oracle.versions, self.now);
         versions
@@ -214,10 +222,10 @@ impl World {
             ));
         }
         for entry in set {
-            if !get_tag(entry).is_some_and(|tag| ledger.is_live(&tag)) {
+            if !get_tag(entry).is_some_and(|tag| ledger.is_saved(&tag)) {
                 return Err((
                     Check::RetractionIsFinal,
-                    format!("with {entry:?}, which is not live"),
+                    format!("with {entry:?}, which is retracted or unknown"),
                 ));
             } else if !self.is_blob_present(node, entry.payload_hash) {
                 return Err((
@@ -233,14 +241,20 @@ impl World {
         let is_unavailable = |entry: &Contribution| {
             omitted.is_some_and(|hashes| hashes.contains(&entry.payload_hash))
         };
-        match removed.find(|entry| !is_retracted(entry) && !is_unavailable(entry)) {
+        // The job's checks have covered the contributions that a write to a slot names.
+        let is_in_slot = |entry: &Contribution| {
+            let slots = ledger.get_slots(&pool_id);
+            slots.is_some_and(|slots| slots.iter_writes(&entry.contribution_id).next().is_some())
+        };
+        match removed.find(|it| !is_retracted(it) && !is_unavailable(it) && !is_in_slot(it)) {
             Some(entry) => Err((Check::RemovalNeedsRetraction, format!("without {entry:?}"))),
             None => Ok(()),
         }
     }
 
     /// Lists (pool id, contribution id) wherever the served set differs from the set that the node's
-    /// records and files allow. A pool that lacks a blob of its served version cannot advance.
+    /// records and files allow. A pool that lacks a blob of its served version cannot advance, and
+    /// a slot waits only for the payloads of its head's batch.
     fn list_differences(&self, node: usize) -> Vec<(Hash, Hash)> {
         let (host, mut differences) = (&self.hosts[node], Vec::new());
         let Some(process) = &host.process else { return differences };
@@ -248,19 +262,34 @@ impl World {
         for (pool_id, base) in ledger.iter_pools() {
             let served = process.pools.get(&pool_id).and_then(|pool| pool.get_served());
             let Some(served) = served.map(|version| &version.contributions) else { continue };
+            let Some(slots) = ledger.get_slots(&pool_id) else { continue };
             let (mut ready, mut is_blocked) = (Vec::new(), !host.disk.has_intact_copy(base.hash));
-            for (_, entry) in ledger.iter_live(pool_id) {
-                if host.disk.has_intact_copy(entry.payload_hash) {
+            let mut waiting_ids = BTreeSet::new();
+            let is_waiting = |head: &Write| self.is_batch_waiting(node, pool_id, head);
+            for (_, entry, status) in ledger.iter_saved(pool_id) {
+                let (id, hash) = (entry.contribution_id, entry.payload_hash);
+                let own_slots = slots.list_slots(&id);
+                if !host.disk.has_intact_copy(hash) {
+                    is_blocked |= contains_id(served, &id)
+                        || !own_slots.is_empty()
+                            && process.observation.unreadable_blobs.contains(&hash);
+                } else if status == Status::Live {
                     ready.push(entry);
-                } else {
-                    is_blocked |= contains_id(served, &entry.contribution_id);
+                }
+                if own_slots.iter().filter_map(|slot| slots.get_head(slot)).any(is_waiting) {
+                    waiting_ids.insert(id);
                 }
             }
             ready.sort_unstable_by_key(|entry| entry.contribution_id);
-            let changes = subtract_sets(&ready, served).chain(subtract_sets(served, &ready));
-            differences.extend(
-                changes.filter(|_| !is_blocked).map(|entry| (pool_id, entry.contribution_id)),
-            );
+            let is_unserved = |entry: &&Contribution| {
+                let index =
+                    served.binary_search_by_key(&entry.contribution_id, |it| it.contribution_id);
+                !index.is_ok_and(|index| served[index] == **entry)
+            };
+            let changes = ready.iter().filter(is_unserved).chain(subtract_sets(served, &ready));
+            let ids = changes.map(|entry| entry.contribution_id);
+            let due_ids = ids.filter(|id| !is_blocked && !waiting_ids.contains(id));
+            differences.extend(due_ids.map(|id| (pool_id, id)));
         }
         differences
     }

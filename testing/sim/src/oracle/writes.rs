@@ -1,19 +1,19 @@
 //! Answers to writes: each is prompt and true, and a refused write leaves no record.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
-use mergemesh_crdt::{Operation, Record};
-use mergemesh_protocol::{REPLICA_COUNT, RequestId, WriteAck, WriteError, WriteRequest};
+use mergemesh_crdt::{Operation, Record, Stage};
+use mergemesh_protocol::{REPLICA_COUNT, RequestId, SlotPush, WriteAck, WriteError, WriteRequest};
 use mergemesh_types::{Hash, derive_contribution_id};
 
 use super::{
-    Oracle,
     deletions::StartState,
     durability::Subject,
     ledger::{PinTag, Tag, hash_tokens},
+    slot_writes::is_batch_origin,
 };
 use crate::{Check, clients::Attempt, world::World};
 
@@ -105,6 +105,18 @@ fn is_origin(request: &WriteRequest, operation: &Operation) -> bool {
         (&WriteRequest::RestorePool { pool_id, revision, .. }, Operation::RestorePool { .. }) => {
             *operation == Operation::RestorePool { pool_id, revision }
         }
+        (WriteRequest::SlotPush(push), Operation::Stage(Stage { add, .. })) => {
+            (push.pool_id, push.payload, &push.label) == (add.pool_id, add.payload, &add.label)
+                && push.revision.is_none_or(|revision| revision == add.revision)
+        }
+        (_, Operation::WriteSlots(part)) => is_batch_origin(request, part),
+        (&WriteRequest::Deactivate { pool_id, contribution_id, .. }, Operation::Keep(keep)) => {
+            (pool_id, contribution_id) == (keep.pool_id, keep.contribution_id)
+        }
+        (WriteRequest::Promote(request), Operation::Promote(promotion)) => {
+            (request.pool_id, &request.name, request.version, &request.requester.team)
+                == (promotion.pool_id, &promotion.name, promotion.current.version, &promotion.team)
+        }
         (WriteRequest::SetFiles(files), Operation::SetFiles(stored)) => files == stored,
         (WriteRequest::Revoke(revocation), Operation::Revoke(stored)) => revocation == stored,
         (WriteRequest::Pin { pin, .. }, Operation::Pin(stored)) => pin == stored,
@@ -164,11 +176,23 @@ impl World {
         if let Operation::SoftDeletePool(deletion) = operation {
             self.observe_deletion(node, deletion.pool_id, deletion.revision);
         }
+        if let Operation::WriteSlots(part) = operation {
+            for write in &part.writes {
+                let times = &mut self.oracle.slot_writes.successor_times;
+                times.entry((part.pool_id, write.observed_head)).or_insert(self.now);
+            }
+        }
         let Some(process) = &self.hosts[node].process else { return };
-        let Oracle { writes, rights, .. } = &mut self.oracle;
+        let (oracle, ledger) = (&mut self.oracle, &process.observation.ledger);
         let results = origins.iter().map(|request_id| {
-            let request = &writes.pending[request_id].attempt.request;
-            rights.check_operation(&process.observation.ledger, request, operation)
+            let request = &oracle.writes.pending[request_id].attempt.request;
+            match (request, operation) {
+                (_, Operation::WriteSlots(part)) => oracle.check_batch(ledger, request, part),
+                (WriteRequest::Promote(request), Operation::Promote(promotion)) => {
+                    oracle.check_promotion(ledger, request, promotion)
+                }
+                _ => oracle.rights.check_operation(ledger, request, operation),
+            }
         });
         if let Some(Err((check, reason))) = results.reduce(Result::or) {
             self.report_violation(
@@ -232,12 +256,22 @@ impl World {
 
     fn check_success(&mut self, write: &PendingWrite, ack: &WriteAck) {
         self.report.ack_count += 1;
+        let mut has_uploads = write.attempt.get_upload().is_some()
+            || matches!(write.attempt.request, WriteRequest::Pin { .. });
+        let mut other_subjects =
+            VecDeque::from(self.list_slot_subjects(&write.attempt.request, ack));
         let subject = match write.attempt.request {
-            WriteRequest::SlotPush(_)
-            | WriteRequest::Promote(_)
-            | WriteRequest::Activate { .. }
-            | WriteRequest::Deactivate { .. }
-            | WriteRequest::Rollback { .. } => unreachable!("the workload writes to no slot"),
+            WriteRequest::Activate { pool_id, .. }
+            | WriteRequest::Deactivate { pool_id, .. }
+            | WriteRequest::Rollback { pool_id, .. } => Some(Subject::Pool(pool_id)),
+            WriteRequest::Promote(ref request) => {
+                let subjects = self.list_promoted_subjects(request, ack);
+                has_uploads = request.is_uploaded && !ack.is_duplicate;
+                other_subjects = subjects.unwrap_or_default().into();
+                other_subjects.pop_front().inspect(|subject| {
+                    has_uploads &= matches!(subject, Subject::Promotion { index: Some(0), .. })
+                })
+            }
             WriteRequest::CreatePool { base, .. } => {
                 let ledger = &self.oracle.ledger;
                 let is_known =
@@ -257,7 +291,8 @@ impl World {
             WriteRequest::Revoke(ref revocation) => {
                 Some(Subject::Revocation(hash_tokens(&revocation.tokens)))
             }
-            WriteRequest::Push { pool_id, payload, revision, .. } => {
+            WriteRequest::Push { pool_id, payload, revision, .. }
+            | WriteRequest::SlotPush(SlotPush { pool_id, payload, revision, .. }) => {
                 let revision = revision.unwrap_or(ack.revision);
                 let is_expected = ack.subject_id == derive_contribution_id(&payload.hash, revision);
                 is_expected.then_some(Subject::Push(Tag {
@@ -280,9 +315,10 @@ impl World {
             return self.report_violation(Check::CorrectResponse, message);
         };
         let Attempt { node, ref request, first_byte_time, .. } = write.attempt;
-        self.check_ack(subject, ack, first_byte_time, true);
-        for restored in self.list_restored_content(node, request, &write.start_state) {
-            self.check_ack(restored, ack, first_byte_time, false);
+        self.check_ack(subject, ack, first_byte_time, has_uploads);
+        other_subjects.extend(self.list_restored_content(node, request, &write.start_state));
+        for other in other_subjects {
+            self.check_ack(other, ack, first_byte_time, false);
         }
         if let Some(pool_id) = subject.get_pool_id()
             && !matches!(subject, Subject::Deletion { .. } | Subject::Purge(_))
@@ -330,7 +366,14 @@ impl World {
                     self.report_violation(Check::CorrectResponse, message);
                 }
             }
-            (WriteError::Retracted { contribution_id, .. }, WriteRequest::Push { pool_id, .. }) => {
+            (
+                WriteError::Retracted { contribution_id, .. },
+                WriteRequest::Push { pool_id, .. }
+                | WriteRequest::SlotPush(SlotPush { pool_id, .. })
+                | WriteRequest::Activate { pool_id, .. }
+                | WriteRequest::Deactivate { pool_id, .. }
+                | WriteRequest::Rollback { pool_id, .. },
+            ) => {
                 let tag = self.oracle.get_tag(*pool_id, contribution_id);
                 if !tag.is_some_and(|tag| self.oracle.ledger.is_removed(&tag)) {
                     self.report_violation(Check::CorrectResponse, message);

@@ -1,12 +1,12 @@
 //! Requests for pins, pool files and token revocations.
 
-use mergemesh_crdt::{Pin, PoolFiles, Revocation, RevokedTokens};
+use mergemesh_crdt::{Pin, PinnedVersion, PoolFiles, Revocation, RevokedTokens};
 use mergemesh_protocol::WriteRequest;
 use mergemesh_types::{BlobRef, Hash};
 use rand::{RngExt, seq::IndexedRandom};
 
 use super::SMALL_PAYLOAD_SIZE;
-use crate::world::World;
+use crate::{driver::Version, world::World};
 
 /// Few names and tokens, so that concurrent requests collide.
 const NAME_COUNT: u32 = 3;
@@ -36,27 +36,40 @@ impl World {
         request.into_iter().for_each(|request| self.send_with_duplicates(request));
     }
 
-    /// Pins the version that a random node serves.
-    fn draw_pin(&mut self, pool_id: Hash) -> Option<WriteRequest> {
-        let node = self.draw_node();
-        let process = self.hosts[node].process.as_ref()?;
-        let version = process.pools.get(&pool_id)?.get_served()?;
+    /// Returns the files of `version`, which `node` must be able to derive.
+    pub(super) fn describe_version(
+        &self,
+        node: usize,
+        pool_id: Hash,
+        version: &Version,
+    ) -> Option<PinnedVersion> {
         let (output, count) = (version.output, version.contributions.len() as u64);
+        let base = self.hosts[node].process.as_ref()?.observation.ledger.get_base(&pool_id)?;
         let model = match (count, output.model_hash.get_prefix() % 2) {
             _ if version.is_faulty => return None,
             // The model of the empty set is the base, so one blob has two uses.
-            (0, _) => process.observation.ledger.get_base(&pool_id)?,
+            (0, _) => base,
             (_, 0) => BlobRef { hash: output.model_hash, size: SMALL_PAYLOAD_SIZE },
             _ => BlobRef { hash: output.model_hash, size: LARGE_MODEL_SIZE },
         };
-        let manifest_hash = Hash::hash_bytes(&output.set_digest.0);
+        let hash = Hash::hash_bytes(&output.set_digest.0);
+        let manifest = BlobRef { hash, size: 1 + count * MANIFEST_ENTRY_SIZE };
+        Some(PinnedVersion { set_digest: output.set_digest, model, manifest })
+    }
+
+    /// Pins the version that a random node serves.
+    fn draw_pin(&mut self, pool_id: Hash) -> Option<WriteRequest> {
+        let node = self.draw_node();
+        let version = self.hosts[node].process.as_ref()?.pools.get(&pool_id)?.get_served()?;
+        let PinnedVersion { set_digest, model, manifest } =
+            self.describe_version(node, pool_id, version)?;
         let pin = Pin {
             pool_id,
             name: format!("pin{}", self.rng.random_range(0..NAME_COUNT)),
-            set_digest: output.set_digest,
+            set_digest,
             revision: 0,
             model,
-            manifest: BlobRef { hash: manifest_hash, size: 1 + count * MANIFEST_ENTRY_SIZE },
+            manifest,
             team: "team0".to_owned(),
         };
         Some(WriteRequest::Pin { pin, is_digest_explicit: self.draw_bool(0.8) })

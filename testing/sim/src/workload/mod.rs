@@ -1,7 +1,9 @@
 //! What the clients ask for.
 
 mod admin;
+mod channels;
 mod pools;
+mod slots;
 
 use std::time::Duration;
 
@@ -11,7 +13,7 @@ use mergemesh_types::{BlobRef, Hash, Weight, derive_contribution_id};
 use rand::{RngExt, seq::IndexedRandom};
 
 pub(crate) use self::pools::is_recipe_supported;
-use crate::{clients::Attempt, world::World};
+use crate::{clients::Attempt, driver::Version, world::World};
 
 const RETRY_COUNT: u32 = 3;
 const TEAM_COUNT: u32 = 3;
@@ -31,6 +33,8 @@ pub(crate) struct Workload {
     bundles: Vec<BlobRef>,
     pushes: Vec<Push>,
     pins: Vec<Pin>,
+    /// Versions that some node has served, each with its pool id.
+    versions: Vec<(Hash, Version)>,
     total_size: u64,
 }
 
@@ -60,8 +64,12 @@ impl Push {
         WriteRequest::Push { pool_id, payload, revision, weight, label: None, requester }
     }
 
+    fn get_contribution_id(&self) -> Hash {
+        derive_contribution_id(&self.payload.hash, self.revision)
+    }
+
     pub fn create_retraction(&self) -> WriteRequest {
-        let contribution_id = derive_contribution_id(&self.payload.hash, self.revision);
+        let contribution_id = self.get_contribution_id();
         let requester = create_requester(self.team);
         WriteRequest::Retract { pool_id: self.pool_id, contribution_id, requester }
     }
@@ -150,6 +158,11 @@ impl World {
         let Some(&pool_id) = self.workload.pool_ids.choose(&mut self.rng) else {
             return self.create_pools();
         };
+        if self.draw_bool(self.scenario.slot_request_share) {
+            // Most writes go to one pool, so that they collide.
+            let pool_id = if self.draw_bool(0.7) { self.workload.pool_ids[0] } else { pool_id };
+            return self.draw_slot_request(pool_id);
+        }
         // Recent pushes are still spreading, which is when races occur.
         let pushes = &self.workload.pushes;
         let start = if self.rng.random() { 0 } else { pushes.len().saturating_sub(3) };

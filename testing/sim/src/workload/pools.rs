@@ -65,6 +65,15 @@ impl World {
                     WriteRequest::CreatePool { name, recipe, base }
                 }
                 _ => {
+                    // A duplicate of the deletion often arrives after the restore.
+                    if self.draw_bool(0.3) {
+                        let duplicate_delay = delay + self.draw_duration(0.1..10.0);
+                        self.send_later(
+                            duplicate_delay,
+                            WriteRequest::SoftDeletePool { pool_id, revision },
+                            0,
+                        );
+                    }
                     WriteRequest::RestorePool { pool_id, revision, skipped_blobs: BTreeSet::new() }
                 }
             };

@@ -1,17 +1,26 @@
 //! What a set of records means, implemented independently of `mergemesh-crdt`'s fold.
 
+mod channels;
 mod lifecycle;
 mod pins;
+mod slots;
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
     sync::Arc,
 };
 
-use mergemesh_crdt::{Add, Operation, Pin, PoolDefinition, PoolFiles, Record, RevokedTokens};
+use mergemesh_crdt::{
+    Add, Keep, Operation, Pin, PoolDefinition, PoolFiles, Promotion, Record, RevokedTokens,
+    SlotBatchPart, SlotName, Stage,
+};
 use mergemesh_types::{BlobRef, Contribution, Hash, Weight, derive_contribution_id};
 
-pub(crate) use self::pins::PinTag;
+pub(crate) use self::{
+    channels::{ChannelLedger, PINNED_COUNT, iter_versions},
+    pins::PinTag,
+    slots::{SlotLedger, SlotValue, Write},
+};
 use self::{lifecycle::Lifecycle, pins::PinLedger};
 use crate::workload::is_recipe_supported;
 
@@ -28,9 +37,12 @@ pub(crate) struct Ledger {
 struct PoolEntry {
     definition: Option<Arc<PoolDefinition>>,
     lifecycle: Lifecycle,
-    /// How many pushes, pins, files and removals of those the pool has.
+    /// How many records of contributions, slots, pins, channels and files the pool has.
     content_record_count: usize,
     elements: BTreeMap<Hash, Element>,
+    slots: Arc<SlotLedger>,
+    /// By the results of [`hash_name`].
+    channels: BTreeMap<Hash, ChannelLedger>,
     /// The hashes of the bundles of config files, by their records' sort keys.
     bundles: BTreeMap<(u64, Hash), Hash>,
 }
@@ -60,6 +72,24 @@ pub(crate) struct Tag {
     pub revision: u32,
 }
 
+/// The state of a contribution that is not retracted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Status {
+    Live,
+    Inactive,
+    Replaced,
+}
+
+impl Tag {
+    pub fn get_contribution_id(&self) -> Hash {
+        derive_contribution_id(&self.payload_hash, self.revision)
+    }
+}
+
+pub(super) fn hash_name(name: &str) -> Hash {
+    Hash::hash_bytes(name.as_bytes())
+}
+
 pub(super) fn hash_tokens(tokens: &RevokedTokens) -> Hash {
     Hash::hash_bytes(format!("{tokens:?}").as_bytes())
 }
@@ -73,6 +103,10 @@ impl Ledger {
         let operation = record.decode_operation();
         if let Some(
             Operation::Add(Add { pool_id, .. })
+            | Operation::Stage(Stage { add: Add { pool_id, .. }, .. })
+            | Operation::WriteSlots(SlotBatchPart { pool_id, .. })
+            | Operation::Keep(Keep { pool_id, .. })
+            | Operation::Promote(Promotion { pool_id, .. })
             | Operation::Retract { pool_id, .. }
             | Operation::SetFiles(PoolFiles { pool_id, .. })
             | Operation::Pin(Pin { pool_id, .. })
@@ -82,13 +116,12 @@ impl Ledger {
             self.pools.entry(*pool_id).or_default().content_record_count += 1;
         }
         match operation {
-            Some(
-                Operation::Stage(_)
-                | Operation::WriteSlots(_)
-                | Operation::Keep(_)
-                | Operation::Promote(_),
-            ) => {
-                // Only the fuzzer sends these kinds, and it voids the checks that use the ledger.
+            Some(Operation::Stage(Stage { add, slot })) => self.apply_add(record, &add, Some(slot)),
+            Some(Operation::WriteSlots(part)) => self.get_slots_mut(part.pool_id).apply_part(part),
+            Some(Operation::Keep(keep)) => self.get_slots_mut(keep.pool_id).apply_keep(keep),
+            Some(Operation::Promote(promotion)) => {
+                let channels = &mut self.pools.entry(promotion.pool_id).or_default().channels;
+                channels.entry(hash_name(&promotion.name)).or_default().apply_promotion(promotion);
             }
             Some(Operation::CreatePool(definition)) => self.apply_creation(definition),
             Some(Operation::PurgePool { pool_id }) => {
@@ -103,19 +136,7 @@ impl Ledger {
                 let lifecycle = self.get_lifecycle_mut(pool_id);
                 lifecycle.restored_revision = lifecycle.restored_revision.max(Some(revision));
             }
-            Some(Operation::Add(add)) => {
-                let (revision, sort_key) = (add.revision, record.get_sort_key());
-                let element = self.get_element_mut(add.pool_id, add.payload.hash);
-                let prevails = element.add.is_none_or(|known| {
-                    revision > known.revision
-                        || revision == known.revision && sort_key < known.sort_key
-                });
-                if prevails {
-                    let contribution_id = derive_contribution_id(&add.payload.hash, revision);
-                    element.add =
-                        Some(AddEntry { revision, sort_key, contribution_id, weight: add.weight });
-                }
-            }
+            Some(Operation::Add(add)) => self.apply_add(record, &add, None),
             Some(Operation::RestrictResubmission { pool_id, payload_hash, revision }) => {
                 let element = self.get_element_mut(pool_id, payload_hash);
                 element.restricted_revision = element.restricted_revision.max(Some(revision));
@@ -145,6 +166,41 @@ impl Ledger {
             }
         }
         true
+    }
+
+    fn apply_add(&mut self, record: &Record, add: &Add, staged_slot: Option<SlotName>) {
+        let (revision, sort_key) = (add.revision, record.get_sort_key());
+        let contribution_id = derive_contribution_id(&add.payload.hash, revision);
+        self.get_slots_mut(add.pool_id).apply_push(contribution_id, sort_key, add, staged_slot);
+        let element = self.get_element_mut(add.pool_id, add.payload.hash);
+        let prevails = element.add.is_none_or(|known| {
+            revision > known.revision || revision == known.revision && sort_key < known.sort_key
+        });
+        if prevails {
+            element.add =
+                Some(AddEntry { revision, sort_key, contribution_id, weight: add.weight });
+        }
+    }
+
+    pub(super) fn get_slots_mut(&mut self, pool_id: Hash) -> &mut SlotLedger {
+        Arc::make_mut(&mut self.pools.entry(pool_id).or_default().slots)
+    }
+
+    pub fn get_slots(&self, pool_id: &Hash) -> Option<&SlotLedger> {
+        Some(&self.pools.get(pool_id)?.slots)
+    }
+
+    pub fn get_channel(&self, pool_id: &Hash, name_hash: &Hash) -> Option<&ChannelLedger> {
+        self.pools.get(pool_id)?.channels.get(name_hash)
+    }
+
+    /// Iterates over the hash of each channel's name, and the channel.
+    pub fn iter_channels(
+        &self,
+        pool_id: &Hash,
+    ) -> impl Iterator<Item = (Hash, &ChannelLedger)> + use<'_> {
+        let channels = self.pools.get(pool_id).into_iter().flat_map(|pool| &pool.channels);
+        channels.map(|(name_hash, channel)| (*name_hash, channel))
     }
 
     fn apply_creation(&mut self, definition: PoolDefinition) {
@@ -230,12 +286,14 @@ impl Ledger {
         self.pools.get(pool_id).into_iter().flat_map(|pool| pool.bundles.values().copied())
     }
 
-    /// Iterates over the hashes of the pool's base, bundles, live pins and live payloads.
+    /// Iterates over the hashes of the pool's base, bundles, pinned files, and live and inactive payloads.
     pub fn iter_blobs(&self, pool_id: Hash) -> impl Iterator<Item = Hash> {
         let base = self.get_definition(&pool_id).map(|definition| definition.base.hash);
+        let versions = self.iter_channels(&pool_id).flat_map(|(_, channel)| channel.iter_pinned());
         (base.into_iter().chain(self.iter_bundles(&pool_id)))
+            .chain(versions.flat_map(|(.., version)| version.get_blobs()).map(|blob| blob.hash))
             .chain(self.pins.iter_live(pool_id).flat_map(|(_, blobs)| blobs))
-            .chain(self.iter_live(pool_id).map(|(tag, _)| tag.payload_hash))
+            .chain(self.iter_required(pool_id).map(|tag| tag.payload_hash))
     }
 
     pub fn is_retracted(&self, tag: &Tag) -> bool {
@@ -258,7 +316,8 @@ impl Ledger {
         self.is_retracted(tag) || self.get_added_revision(tag) > Some(tag.revision)
     }
 
-    pub fn is_live(&self, tag: &Tag) -> bool {
+    /// Returns whether the tag is live, inactive or replaced.
+    pub fn is_saved(&self, tag: &Tag) -> bool {
         self.has_add(tag) && !self.is_retracted(tag)
     }
 
@@ -266,14 +325,49 @@ impl Ledger {
         Some(self.get_element(tag)?.add?.revision)
     }
 
-    /// Iterates over the pool's live contributions, in payload hash order.
+    /// Iterates over the pool's contributions that are not retracted, in payload hash order.
+    pub fn iter_saved(&self, pool_id: Hash) -> impl Iterator<Item = (Tag, Contribution, Status)> {
+        self.pools.get(&pool_id).into_iter().flat_map(
+            move |PoolEntry { elements, slots, .. }| {
+                elements.iter().filter_map(move |(&payload_hash, element)| {
+                    let add = element
+                        .add
+                        .filter(|add| element.retracted_revision < Some(add.revision))?;
+                    let AddEntry { revision, contribution_id, .. } = add;
+                    let (weight, status) = match slots.get_weight(contribution_id) {
+                        Some(weight) => (weight, Status::Live),
+                        None if slots.list_replacements(contribution_id).is_empty() => {
+                            (add.weight, Status::Inactive)
+                        }
+                        None => (add.weight, Status::Replaced),
+                    };
+                    let contribution = Contribution { contribution_id, payload_hash, weight };
+                    Some((Tag { pool_id, payload_hash, revision }, contribution, status))
+                })
+            },
+        )
+    }
+
     pub fn iter_live(&self, pool_id: Hash) -> impl Iterator<Item = (Tag, Contribution)> {
-        let elements = self.pools.get(&pool_id).into_iter().flat_map(|pool| &pool.elements);
-        elements.filter_map(move |(&payload_hash, element)| {
-            let add = element.add.filter(|add| element.retracted_revision < Some(add.revision))?;
-            let AddEntry { revision, contribution_id, weight, .. } = add;
-            let contribution = Contribution { contribution_id, payload_hash, weight };
-            Some((Tag { pool_id, payload_hash, revision }, contribution))
-        })
+        let saved = self.iter_saved(pool_id);
+        saved.filter_map(|(tag, entry, status)| (status == Status::Live).then_some((tag, entry)))
+    }
+
+    /// Iterates over the live and the inactive contributions, which every node holds.
+    pub fn iter_required(&self, pool_id: Hash) -> impl Iterator<Item = Tag> {
+        let saved = self.iter_saved(pool_id);
+        saved.filter_map(|(tag, _, status)| (status != Status::Replaced).then_some(tag))
+    }
+
+    pub fn iter_replaced(&self, pool_id: Hash) -> impl Iterator<Item = Tag> {
+        let saved = self.iter_saved(pool_id);
+        saved.filter_map(|(tag, _, status)| (status == Status::Replaced).then_some(tag))
+    }
+
+    /// Returns the payload's contribution in the pool, unless it is retracted.
+    pub fn find_saved(&self, pool_id: Hash, payload_hash: Hash) -> Option<Tag> {
+        let tag = Tag { pool_id, payload_hash, revision: 0 };
+        Some(Tag { revision: self.get_added_revision(&tag)?, ..tag })
+            .filter(|tag| self.is_saved(tag))
     }
 }

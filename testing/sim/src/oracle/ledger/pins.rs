@@ -8,6 +8,8 @@ use std::{
 use mergemesh_crdt::Pin;
 use mergemesh_types::Hash;
 
+use super::hash_name;
+
 /// One revision of a pin's name and version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct PinTag {
@@ -26,7 +28,7 @@ pub(crate) struct PinLedger {
 
 impl PinTag {
     pub fn new(pool_id: Hash, name: &str, set_digest: Hash, revision: u32) -> Self {
-        Self { pool_id, name_hash: Hash::hash_bytes(name.as_bytes()), set_digest, revision }
+        Self { pool_id, name_hash: hash_name(name), set_digest, revision }
     }
 
     pub fn from_pin(pin: &Pin) -> Self {

@@ -1,0 +1,131 @@
+//! A channel moves in one step, and resolves to one version whose files the node holds.
+
+use mergemesh_crdt::{ChannelSet, ChannelVersion, Promotion};
+use mergemesh_protocol::{PromoteRequest, WriteAck};
+use mergemesh_types::Hash;
+
+use super::{
+    Ledger, Oracle,
+    durability::Subject,
+    ledger::{ChannelLedger, PINNED_COUNT, hash_name, iter_versions},
+};
+use crate::{Check, driver::Process, world::World};
+
+impl Oracle {
+    /// Checks a new promotion of `request`. `ledger` has the records of its entry node.
+    pub(super) fn check_promotion(
+        &self,
+        ledger: &Ledger,
+        request: &PromoteRequest,
+        promotion: &Promotion,
+    ) -> Result<(), (Check, &'static str)> {
+        let PromoteRequest { pool_id, requester, guard, version, .. } = request;
+        let channel = ledger.get_channel(pool_id, &hash_name(&request.name));
+        let (head_id, head) = channel.map(ChannelLedger::get_head).unzip();
+        let head_id = head_id.unwrap_or(ChannelSet::INITIAL_HEAD);
+        let get_order = |promotion: &Promotion| (promotion.current.sequence, promotion.minor);
+        let owner = head.map_or(&requester.team, |head| &head.owner);
+        let previous = head.into_iter().flat_map(iter_versions).filter(|other| other != version);
+        let current_digest = head.map(|head| head.current.version.set_digest);
+        let is_guarded = guard.head.or(guard.request_id).or(request.expected_digest).is_some();
+        let is_repeated = (channel.into_iter().flat_map(ChannelLedger::iter_promotions))
+            .any(|(_, earlier)| !is_guarded && earlier.current.version == *version);
+        let mut ids = request.contributions.iter().map(|entry| &entry.contribution_id);
+        if is_repeated
+            || guard.head.is_some_and(|id| id != head_id)
+            || request.expected_digest.is_some_and(|digest| Some(digest) != current_digest)
+        {
+            Err((Check::DelayedRequest, "the channel has moved since the client's read"))
+        } else if promotion.observed_head != head_id
+            || Some(get_order(promotion)) <= head.map(get_order)
+        {
+            Err((Check::SlotOrder, "it does not follow its entry node's head"))
+        } else if promotion.owner != *owner || !requester.is_admin && requester.team != *owner {
+            Err((Check::TeamRights, "the channel belongs to another team"))
+        } else if ids.any(|id| self.is_removed(ledger, *pool_id, id)) {
+            Err((Check::RetractionIsFinal, "its version has a retracted contribution"))
+        } else if !iter_versions(promotion).skip(1).eq(previous.take(PINNED_COUNT - 1)) {
+            Err((Check::CorrectResponse, "it does not pin the two previous versions"))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl World {
+    /// Lists the record and the versions that an acknowledged promotion has saved. Returns `None`
+    /// unless `ack` names a promotion of the requested version.
+    pub(super) fn list_promoted_subjects(
+        &self,
+        request: &PromoteRequest,
+        ack: &WriteAck,
+    ) -> Option<Vec<Subject>> {
+        let (pool_id, name_hash, id) = (request.pool_id, hash_name(&request.name), ack.subject_id);
+        let channel = self.oracle.ledger.get_channel(&pool_id, &name_hash)?;
+        let promotion =
+            channel.find_promotion(id).filter(|it| it.current.version == request.version)?;
+        // A retry of a promotion that a later one has followed confirms the files of that one.
+        let has_files = !ack.is_duplicate || channel.get_head().0 == id;
+        let versions = iter_versions(promotion).enumerate().filter(|(_, version)| {
+            has_files && !request.skipped_blobs.iter().any(|hash| version.has_blob(hash))
+        });
+        let indexes = versions.map(|(index, _)| Some(index)).chain([None]);
+        Some(indexes.map(|index| Subject::Promotion { pool_id, name_hash, id, index }).collect())
+    }
+
+    fn check_channel(
+        &self,
+        node: usize,
+        process: &Process,
+        (head, resolved): (&Promotion, Option<ChannelVersion>),
+        previous: Option<&ChannelVersion>,
+    ) -> Result<(), &'static str> {
+        let list_hashes = |entry: &ChannelVersion| entry.version.get_blobs().map(|blob| blob.hash);
+        let is_held = |hash: &Hash| process.get_file(*hash).is_some();
+        let was_lost = |hash: &Hash| process.observation.unreadable_blobs.contains(hash);
+        match resolved {
+            _ if list_hashes(&head.current).iter().all(is_held)
+                && resolved != Some(head.current) =>
+            {
+                Err("it holds the current version")
+            }
+            None if previous.is_some_and(|it| !list_hashes(it).iter().any(was_lost)) => {
+                Err("it has served a version")
+            }
+            Some(entry) if previous.is_some_and(|it| it.sequence > entry.sequence) => {
+                Err("it has served a later version")
+            }
+            Some(entry)
+                if !list_hashes(&entry).iter().all(|it| self.is_blob_present(node, *it)) =>
+            {
+                Err("it lacks a file of that version")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Resolves each channel through the node, as a reader does.
+    pub fn check_channels(&mut self, node: usize) {
+        let process = self.hosts[node].process.as_deref();
+        let Some(process) = process.filter(|process| process.core.is_caught_up()) else { return };
+        let (ledger, mut served) = (&process.observation.ledger, Vec::new());
+        for (pool_id, _) in ledger.iter_pools().collect::<Vec<_>>() {
+            for (name_hash, channel) in ledger.iter_channels(&pool_id).collect::<Vec<_>>() {
+                let (key, (_, head)) = ((pool_id, name_hash), channel.get_head());
+                let resolved = self.resolve_channel(node, head);
+                let previous = process.observation.served_channels.get(&key);
+                if let Err(reason) = self.check_channel(node, process, (head, resolved), previous) {
+                    let message = format!(
+                        "node{node} resolves {} of pool {pool_id:?} to {resolved:?}, although {reason}",
+                        head.name
+                    );
+                    return self.report_violation(Check::ChannelResolves, message);
+                }
+                served.extend(resolved.map(|version| (key, version)));
+            }
+        }
+        if let Some(process) = self.get_process(node) {
+            process.observation.served_channels.extend(served);
+        }
+    }
+}

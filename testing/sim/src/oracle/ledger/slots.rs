@@ -1,0 +1,235 @@
+//! The slots of one pool in the ledger: registers whose highest-ordered write selects a contribution.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use mergemesh_crdt::{Add, Keep, SlotAction, SlotBatchPart, SlotKey, SlotName, SlotWrite};
+use mergemesh_types::{Hash, Weight};
+
+/// A request's write id, and the hash of the writes of one of its attempts.
+pub(crate) type BatchId = (Hash, Hash);
+
+#[derive(Clone, Default)]
+pub(crate) struct SlotLedger {
+    parts: BTreeMap<BatchId, BTreeMap<u32, Vec<SlotWrite>>>,
+    complete_batches: BTreeMap<BatchId, Vec<Arc<Write>>>,
+    /// The successive heads of each slot, in the order of their arrival.
+    heads: BTreeMap<SlotKey, Vec<Arc<Write>>>,
+    /// By contribution id, the writes that name it as their own or as the previous one.
+    writes: BTreeMap<Hash, Vec<Arc<Write>>>,
+    /// By contribution id, in ascending sort key order.
+    pushes: BTreeMap<Hash, Vec<Arc<Push>>>,
+    /// The contribution id and the former head of each deactivation after a replacement.
+    kept_heads: BTreeSet<(Hash, Hash)>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Write {
+    pub id: Hash,
+    pub batch_id: BatchId,
+    pub content: SlotWrite,
+}
+
+struct Push {
+    sort_key: (u64, Hash),
+    slot: SlotKey,
+    weight: Weight,
+    is_staged: bool,
+}
+
+/// A value that a slot has had on one node.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SlotValue<'a> {
+    /// Ascends with the order of the values, and stays the same when more records arrive.
+    pub index: usize,
+    pub selected_id: Option<Hash>,
+    /// `None` for the initial value, and for a value that only the next write names.
+    pub write: Option<&'a Write>,
+}
+
+impl Write {
+    pub fn get_order(&self) -> (u64, u64, Hash) {
+        (self.content.major, self.content.minor, self.id)
+    }
+
+    pub fn get_selected_id(&self) -> Option<Hash> {
+        (self.content.action == SlotAction::Select).then_some(self.content.contribution_id)
+    }
+}
+
+impl SlotLedger {
+    /// `staged_slot` is `None` for a push without a slot.
+    pub(super) fn apply_push(
+        &mut self,
+        id: Hash,
+        sort_key: (u64, Hash),
+        add: &Add,
+        staged_slot: Option<SlotName>,
+    ) {
+        let is_staged = staged_slot.is_some();
+        let name = staged_slot.unwrap_or(SlotName::Implicit(id));
+        let slot = SlotKey { team: add.team.clone(), name };
+        let pushes = self.pushes.entry(id).or_default();
+        pushes.push(Push { sort_key, slot, weight: add.weight, is_staged }.into());
+        pushes.sort_by_key(|push| push.sort_key);
+    }
+
+    pub(super) fn apply_keep(&mut self, keep: Keep) {
+        self.kept_heads.extend(keep.heads.into_iter().map(|head| (keep.contribution_id, head)));
+    }
+
+    pub fn apply_part(&mut self, part: SlotBatchPart) {
+        let batch_id = (part.write_id, part.batch_id);
+        let parts = self.parts.entry(batch_id).or_default();
+        parts.insert(part.part_index, part.writes);
+        if parts.len() != part.part_count as usize || self.complete_batches.contains_key(&batch_id)
+        {
+            return;
+        }
+        let create_write = |content: SlotWrite| {
+            Arc::new(Write { id: content.compute_order(&part.write_id).id, batch_id, content })
+        };
+        let parts = self.parts.remove(&batch_id).unwrap_or_default();
+        let writes: Vec<_> = parts.into_values().flatten().map(create_write).collect();
+        for write in &writes {
+            let SlotWrite { slot, contribution_id, previous_id, .. } = &write.content;
+            for id in previous_id.iter().chain([contribution_id]) {
+                self.writes.entry(*id).or_default().push(write.clone());
+            }
+            let heads = self.heads.entry(slot.clone()).or_default();
+            if heads.last().is_none_or(|head| head.get_order() < write.get_order()) {
+                heads.push(write.clone());
+            }
+        }
+        self.complete_batches.insert(batch_id, writes);
+    }
+
+    pub fn get_head(&self, slot: &SlotKey) -> Option<&Write> {
+        self.heads.get(slot)?.last().map(Arc::as_ref)
+    }
+
+    pub fn get_head_id(&self, slot: &SlotKey) -> Hash {
+        self.get_head(slot).map_or_else(|| slot.compute_initial_head(), |head| head.id)
+    }
+
+    pub fn iter_heads(&self) -> impl Iterator<Item = &Write> {
+        self.heads.values().filter_map(|heads| heads.last().map(Arc::as_ref))
+    }
+
+    pub fn is_head(&self, write: &Write) -> bool {
+        self.get_head(&write.content.slot).is_some_and(|head| head.id == write.id)
+    }
+
+    pub fn iter_batch(&self, batch_id: &BatchId) -> impl Iterator<Item = &Write> + use<'_> {
+        self.complete_batches.get(batch_id).into_iter().flatten().map(Arc::as_ref)
+    }
+
+    /// Iterates over the writes of every complete attempt of a request.
+    pub fn iter_request_writes(&self, write_id: Hash) -> impl Iterator<Item = &Write> {
+        let range = (write_id, Hash([0; 32]))..=(write_id, Hash([255; 32]));
+        self.complete_batches.range(range).flat_map(|(_, writes)| writes).map(Arc::as_ref)
+    }
+
+    /// Iterates over the writes that name the contribution as their own or as the previous one.
+    pub fn iter_writes(&self, id: &Hash) -> impl Iterator<Item = &Write> + Clone + use<'_> {
+        self.writes.get(id).into_iter().flatten().map(Arc::as_ref)
+    }
+
+    /// Lists the slots with a write that names the contribution.
+    pub fn list_slots(&self, id: &Hash) -> BTreeSet<&SlotKey> {
+        self.iter_writes(id).map(|write| &write.content.slot).collect()
+    }
+
+    /// Iterates over the contribution's pushes, except those to an implicit slot that another slot
+    /// of the team has absorbed.
+    fn iter_pushes(&self, id: Hash) -> impl Iterator<Item = &Push> {
+        let implicit_name = SlotName::Implicit(id);
+        let pushes = self.pushes.get(&id).into_iter().flatten().map(Arc::as_ref);
+        pushes.filter(move |push| {
+            let mut slots = self.iter_writes(&id).map(|write| &write.content.slot);
+            push.slot.name != implicit_name
+                || !slots.any(|slot| slot.team == push.slot.team && slot.name != implicit_name)
+        })
+    }
+
+    /// Returns the weight of the first push that selects the contribution in a slot without writes.
+    pub fn get_plain_weight(&self, id: Hash) -> Option<Weight> {
+        let mut pushes = self.iter_pushes(id);
+        let push = pushes.find(|push| !push.is_staged && !self.heads.contains_key(&push.slot));
+        push.map(|push| push.weight)
+    }
+
+    pub fn iter_selecting_heads(&self, id: Hash) -> impl Iterator<Item = &Write> {
+        let writes = self.iter_writes(&id);
+        writes.filter(move |write| write.get_selected_id() == Some(id) && self.is_head(write))
+    }
+
+    /// Returns the weight of the highest-ordered write that selects the contribution, if one does.
+    pub fn get_weight(&self, id: Hash) -> Option<Weight> {
+        let head = self.iter_selecting_heads(id).max_by_key(|head| head.get_order());
+        head.map(|head| head.content.weight).or_else(|| self.get_plain_weight(id))
+    }
+
+    /// Lists one write for each of the contribution's slots, which had observed its selection and
+    /// replaced it. The list is empty if it is live, staged, deactivated or a loser in any slot.
+    pub fn list_replacements(&self, id: Hash) -> Vec<&Write> {
+        let writes = self.iter_writes(&id);
+        if writes.clone().next().is_none() {
+            return Vec::new();
+        }
+        let mut own_writes: Vec<_> =
+            writes.clone().filter(|write| write.content.contribution_id == id).collect();
+        own_writes.sort_by_key(|write| write.get_order());
+        // By slot, the head that has last selected the contribution, or `None` if it is inactive.
+        let mut selections = BTreeMap::new();
+        for push in self.iter_pushes(id) {
+            let selection = selections.entry(&push.slot).or_insert(None);
+            *selection = selection.or((!push.is_staged).then(|| push.slot.compute_initial_head()));
+        }
+        for write in own_writes {
+            match write.content.action {
+                SlotAction::Select => selections.insert(&write.content.slot, Some(write.id)),
+                SlotAction::Deselect => selections.insert(&write.content.slot, None),
+                SlotAction::Vacate => selections.remove(&write.content.slot),
+            };
+        }
+        let find_replacement = |selection: Option<Hash>| {
+            let head = selection.filter(|head| !self.kept_heads.contains(&(id, *head)))?;
+            writes.clone().find(|write| {
+                (write.content.observed_head, write.content.previous_id) == (head, Some(id))
+            })
+        };
+        selections.into_values().map(find_replacement).collect::<Option<_>>().unwrap_or_default()
+    }
+
+    /// Lists the values that the slot has had, in ascending order.
+    pub fn list_values(&self, slot: &SlotKey) -> Vec<SlotValue<'_>> {
+        let initial_id = match slot.name {
+            SlotName::Implicit(id) => {
+                self.iter_pushes(id).any(|push| !push.is_staged && push.slot == *slot).then_some(id)
+            }
+            SlotName::Named(_) => None,
+        };
+        let mut values = vec![SlotValue { index: 0, selected_id: initial_id, write: None }];
+        for (number, write) in self.heads.get(slot).into_iter().flatten().enumerate() {
+            // The write that moved a plain push to this slot may arrive after its replacement.
+            let moved_id = write.content.previous_id.filter(|id| {
+                let mut pushes = self.pushes.get(id).into_iter().flatten();
+                values.last().is_some_and(|last| last.selected_id.is_none())
+                    && pushes.any(|push| !push.is_staged && push.slot.team == slot.team)
+            });
+            if moved_id.is_some() {
+                values.push(SlotValue {
+                    index: 2 * number + 1,
+                    selected_id: moved_id,
+                    write: None,
+                });
+            }
+            let selected_id = write.get_selected_id();
+            values.push(SlotValue { index: 2 * number + 2, selected_id, write: Some(write) });
+        }
+        values
+    }
+}

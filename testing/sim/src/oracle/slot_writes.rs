@@ -1,0 +1,167 @@
+//! What a request may write to slots, by what its client had read and its entry node had stored.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    time::Duration,
+};
+
+use mergemesh_crdt::{SlotAction, SlotBatchPart, SlotWrite};
+use mergemesh_protocol::{SlotGuard, WriteAck, WriteRequest};
+use mergemesh_types::{ContributionSet, Hash, derive_contribution_id};
+
+use super::{Ledger, Oracle, durability::Subject, ledger::Write};
+use crate::{Check, world::World};
+
+type Failure = (Check, &'static str);
+
+#[derive(Default)]
+pub(super) struct SlotWrites {
+    /// By request id, the records of the node from which the client has read its heads.
+    client_views: BTreeMap<Hash, Ledger>,
+    /// By pool id and head, when the first write after it was created.
+    pub successor_times: HashMap<(Hash, Hash), Duration>,
+}
+
+pub(super) fn is_batch_origin(request: &WriteRequest, part: &SlotBatchPart) -> bool {
+    let Some(first) = part.writes.first() else { return false };
+    let subject = (part.pool_id, first.contribution_id, first.action);
+    match request {
+        WriteRequest::SlotPush(push) => push.revision.is_some_and(|revision| {
+            let id = derive_contribution_id(&push.payload.hash, revision);
+            !push.is_staged && subject == (push.pool_id, id, SlotAction::Select)
+        }),
+        &WriteRequest::Activate { pool_id, contribution_id, .. } => {
+            subject == (pool_id, contribution_id, SlotAction::Select)
+        }
+        &WriteRequest::Deactivate { pool_id, contribution_id, .. } => {
+            subject == (pool_id, contribution_id, SlotAction::Deselect)
+        }
+        WriteRequest::Rollback { pool_id, heads, .. } => {
+            *pool_id == part.pool_id && heads.contains(&first.observed_head)
+        }
+        _ => false,
+    }
+}
+
+/// A write follows the head that it observed. A push raises `major`, so it beats a rollback.
+fn check_order(write: &SlotWrite, head: Option<&Write>, is_push: bool) -> Result<(), Failure> {
+    let (major, minor, _) = head.map(Write::get_order).unwrap_or_default();
+    if (write.major, write.minor) <= (major, minor) {
+        Err((Check::SlotOrder, "it does not follow the head that it observed"))
+    } else if (write.major > major) != is_push {
+        Err((Check::SlotOrder, "a push must beat a concurrent rollback or deactivation"))
+    } else {
+        Ok(())
+    }
+}
+
+/// Without concurrent writes, a rollback makes `target` the live set.
+fn check_rollback(
+    ledger: &Ledger,
+    client_view: Option<&Ledger>,
+    target: &ContributionSet,
+    part: &SlotBatchPart,
+) -> Result<(), Failure> {
+    if !client_view.is_some_and(|view| view.has_same_records(ledger)) {
+        return Ok(());
+    }
+    let mut result = ledger.clone();
+    result.get_slots_mut(part.pool_id).apply_part(part.clone());
+    let live: ContributionSet = result.iter_live(part.pool_id).map(|(_, entry)| entry).collect();
+    (live == *target).then_some(()).ok_or((Check::CorrectResponse, "it gives another live set"))
+}
+
+impl Oracle {
+    /// Checks a new batch of `request`. `ledger` has the records of its entry node.
+    pub(super) fn check_batch(
+        &self,
+        ledger: &Ledger,
+        request: &WriteRequest,
+        part: &SlotBatchPart,
+    ) -> Result<(), Failure> {
+        let (pool_id, views) = (part.pool_id, &self.slot_writes.client_views);
+        let (requester, request_id) = match request {
+            WriteRequest::SlotPush(push) => (Some(&push.requester), push.guard.request_id),
+            WriteRequest::Activate { requester, guard, .. }
+            | WriteRequest::Deactivate { requester, guard, .. } => {
+                (Some(requester), guard.request_id)
+            }
+            WriteRequest::Rollback { request_id, contributions, .. } => {
+                let mut ids = contributions.iter().map(|entry| &entry.contribution_id);
+                if ids.any(|id| self.is_removed(ledger, pool_id, id)) {
+                    return Err((Check::RetractionIsFinal, "its version has a retracted entry"));
+                }
+                check_rollback(ledger, views.get(request_id), contributions, part)?;
+                (None, Some(*request_id))
+            }
+            _ => return Ok(()),
+        };
+        let is_push = matches!(request, WriteRequest::SlotPush(_) | WriteRequest::Activate { .. });
+        let is_headless_push = matches!(request, WriteRequest::SlotPush(push)
+            if push.guard == SlotGuard::default());
+        let Some(slots) = ledger.get_slots(&pool_id) else { return Ok(()) };
+        let client_slots = request_id.and_then(|id| views.get(&id)?.get_slots(&pool_id));
+        for write in &part.writes {
+            let SlotWrite { slot, contribution_id, observed_head, action, .. } = write;
+            let is_stale = client_slots.is_some_and(|it| it.get_head_id(slot) != *observed_head);
+            let is_repeated = is_headless_push && slots.list_slots(contribution_id).contains(slot);
+            let is_permitted = requester.is_none_or(|requester| {
+                let tag = self.get_tag(pool_id, contribution_id);
+                requester.is_admin
+                    || requester.team == slot.team
+                    || tag.is_some_and(|tag| self.rights.is_owner(tag, &requester.team))
+            });
+            if *observed_head != slots.get_head_id(slot) {
+                return Err((Check::SlotOrder, "its entry node has another head"));
+            } else if (is_stale || is_repeated) && *action != SlotAction::Vacate {
+                return Err((Check::DelayedRequest, "it undoes a write after the client's read"));
+            } else if self.is_removed(ledger, pool_id, contribution_id) {
+                return Err((Check::RetractionIsFinal, "its contribution is retracted"));
+            } else if !is_permitted {
+                return Err((Check::TeamRights, "the slot belongs to another team"));
+            }
+            check_order(write, slots.get_head(slot), is_push && *action == SlotAction::Select)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_removed(&self, ledger: &Ledger, pool_id: Hash, id: &Hash) -> bool {
+        self.get_tag(pool_id, id).is_some_and(|tag| ledger.is_removed(&tag))
+    }
+}
+
+impl World {
+    /// Notes that the client of `request_id` reads its heads from `node`.
+    pub fn observe_head_read(&mut self, node: usize, request_id: Hash) {
+        if let Some(process) = &self.hosts[node].process {
+            let ledger = process.observation.ledger.clone();
+            self.oracle.slot_writes.client_views.insert(request_id, ledger);
+        }
+    }
+
+    /// Lists what an acknowledged write to slots has saved, apart from its upload: its batch, and
+    /// the payloads that it has brought back.
+    pub(super) fn list_slot_subjects(
+        &self,
+        request: &WriteRequest,
+        ack: &WriteAck,
+    ) -> Vec<Subject> {
+        let (pool_id, is_recall) = match *request {
+            WriteRequest::SlotPush(ref push) => (push.pool_id, false),
+            WriteRequest::Deactivate { pool_id, .. } => (pool_id, false),
+            WriteRequest::Activate { pool_id, .. } | WriteRequest::Rollback { pool_id, .. } => {
+                (pool_id, !ack.is_duplicate)
+            }
+            _ => return Vec::new(),
+        };
+        let Some(write_id) = ack.slots.write_id else { return Vec::new() };
+        let slots = self.oracle.ledger.get_slots(&pool_id).filter(|_| is_recall);
+        let writes: Vec<_> =
+            slots.into_iter().flat_map(|slots| slots.iter_request_writes(write_id)).collect();
+        // The acknowledgement does not say which of several different attempts it confirms.
+        let is_unique = writes.iter().all(|write| write.batch_id == writes[0].batch_id);
+        let ids = writes.iter().filter(|_| is_unique).filter_map(|write| write.get_selected_id());
+        let pushes = ids.filter_map(|id| self.oracle.get_tag(pool_id, &id)).map(Subject::Push);
+        pushes.chain([Subject::Batch { pool_id, write_id }]).collect()
+    }
+}
