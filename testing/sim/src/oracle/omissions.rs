@@ -183,7 +183,10 @@ impl World {
         // Before a retraction, there is time to ask only the neighbors, over links that have settled.
         // The node's own faults are no excuse then, since it can withdraw its version instead.
         let is_undisturbed = if has_waited {
-            self.oracle.last_outage <= loss.time && self.is_healthy_since(node, loss.time)
+            // Only a first version may omit a payload that the node's own disk refuses.
+            self.oracle.last_outage <= loss.time
+                && (process.get_latest(&pool_id).is_some()
+                    || self.is_healthy_since(node, loss.time))
         } else {
             self.oracle.last_outage + RECOVERY_TIME <= loss.time
         };
