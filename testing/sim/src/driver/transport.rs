@@ -218,7 +218,7 @@ impl World {
                 return world.schedule_retransmission(node, link, timeout * 2);
             }
             // Until now the link was still partitioned, as far as its nodes can tell.
-            world.observe_disturbance();
+            world.observe_retransmission(peer, node);
             while let Some(end) = world.get_link(node, link)
                 && let Some(frame) = end.stalled_frames.pop_front()
             {

@@ -416,6 +416,17 @@ impl World {
         write.was_overdue_without_record |= write.is_refusal_overdue && !write.has_record;
     }
 
+    /// Notes that a partition has ended for the messages from `peer`, which may have stopped since.
+    pub fn observe_retransmission(&mut self, peer: usize, node: usize) {
+        let writes = self.oracle.writes.pending.values_mut();
+        let losses =
+            writes.filter(|it| it.attempt.node == node).filter_map(|it| it.quorum_loss.as_mut());
+        for loss in losses.filter(|loss| loss.polled_nodes.contains(&peer)) {
+            loss.reached_ids.insert(self.hosts[peer].disk.node_id);
+        }
+        self.observe_disturbance();
+    }
+
     /// Must be called at each step of a fault, so that a brief quorum restarts the timeout.
     pub(super) fn observe_quorums(&mut self) {
         for request_id in self.oracle.writes.pending.keys().copied().collect::<Vec<_>>() {
