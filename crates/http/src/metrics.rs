@@ -154,6 +154,11 @@ impl Metrics {
             ("retained_bytes", "Removed payloads that can be evicted", internals.retained_size),
             ("accumulator_bytes", "Accumulators in memory", internals.accumulator_size as u64),
             (
+                "accumulator_limit_bytes",
+                "The value of --merge-memory",
+                internals.accumulator_limit as u64,
+            ),
+            (
                 "withdrawn_pools",
                 "Pools not served because peers contradict the model",
                 internals.withdrawn_pool_count as u64,

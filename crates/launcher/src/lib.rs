@@ -4,14 +4,15 @@
 //! flags and no other crate of the product, so the harness stays a black-box test.
 
 mod addresses;
+mod memory;
 
 use std::{ffi::OsString, fs::File, io, path::PathBuf};
 
 use anyhow::Result;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-pub use crate::addresses::NodeAddresses;
 use crate::addresses::{AddressLock, allocate_addresses};
+pub use crate::{addresses::NodeAddresses, memory::compute_merge_memory};
 
 /// A node catches up with 2 others, so each seed needs 2 other seeds.
 const MIN_SEED_COUNT: usize = 3;
@@ -21,6 +22,8 @@ pub struct ClusterLayout {
     directory: PathBuf,
     region_count: usize,
     addresses: Vec<NodeAddresses>,
+    /// In MiB, for each node.
+    merge_memory: u32,
     _address_locks: Vec<AddressLock>,
 }
 
@@ -35,7 +38,8 @@ impl ClusterLayout {
         // Each address lock is a file descriptor.
         raise_open_file_limit();
         let (addresses, _address_locks) = allocate_addresses(node_count, previous_addresses)?;
-        Ok(Self { directory, region_count, addresses, _address_locks })
+        let merge_memory = compute_merge_memory(node_count);
+        Ok(Self { directory, region_count, addresses, merge_memory, _address_locks })
     }
 
     pub fn get_addresses(&self) -> &[NodeAddresses] {
@@ -68,6 +72,11 @@ impl ClusterLayout {
 
     pub fn open_log(&self, index: usize) -> io::Result<File> {
         File::options().create(true).append(true).open(self.get_log_path(index))
+    }
+
+    /// Returns the variable that gives a node its share of the machine's memory. A flag overrides it.
+    pub fn get_memory_variable(&self) -> (&'static str, String) {
+        ("MERGEMESH_MERGE_MEMORY", self.merge_memory.to_string())
     }
 
     /// Returns the arguments of `mergemesh` that run the node.

@@ -8,7 +8,6 @@ pub const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
 pub const DEFAULT_DELETED_POOL_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
 pub const DEFAULT_REPLACED_RETENTION: Duration = Duration::from_secs(24 * 3600);
 pub const DEFAULT_RETENTION_PERCENT: u8 = 20;
-pub const DEFAULT_MERGE_MEMORY: usize = 512 << 20;
 pub const DEFAULT_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(45);
 
 pub struct NodeConfig {

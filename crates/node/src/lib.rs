@@ -25,8 +25,8 @@ mod versions;
 pub use archive::{DEFAULT_VERSION_CACHE_SIZE, ResolvedVersion, VersionDescription};
 pub use blob::{BlobPart, OpenBlob, SegmentRef};
 pub use config::{
-    DEFAULT_DELETED_POOL_RETENTION, DEFAULT_MERGE_MEMORY, DEFAULT_REPLACED_RETENTION,
-    DEFAULT_RETENTION_PERCENT, DEFAULT_SCRUB_INTERVAL, DEFAULT_SNAPSHOT_INTERVAL, NodeConfig,
+    DEFAULT_DELETED_POOL_RETENTION, DEFAULT_REPLACED_RETENTION, DEFAULT_RETENTION_PERCENT,
+    DEFAULT_SCRUB_INTERVAL, DEFAULT_SNAPSHOT_INTERVAL, NodeConfig,
 };
 pub use memory::limit_allocator_arenas;
 pub use mergemesh_checkpoint::ModuleFile;

@@ -149,7 +149,9 @@ impl LocalCluster {
     /// Returns the command that [`Self::start_node`] runs.
     pub fn build_node_command(&self, node: usize) -> Command {
         let mut command = product::build_command(&self.binary);
-        command.args(self.layout.list_node_arguments(node));
+        command
+            .args(self.layout.list_node_arguments(node))
+            .envs([self.layout.get_memory_variable()]);
         command.args(&self.options.node_arguments).envs(self.options.node_environment.clone());
         command
     }

@@ -183,6 +183,7 @@ impl NodeSpawner<'_> {
                 command.env_remove(variable);
             }
         }
+        command.envs([layout.get_memory_variable()]);
         // A node prints nothing to standard output. Passing the lock there keeps the directory
         // locked until the last node has exited.
         command.stdin(self.child_pipe.try_clone()?).stdout(self.lock.try_clone()?);

@@ -16,10 +16,11 @@ use clap::Args;
 use mergemesh_api::{quote_text, validate_region_name};
 use mergemesh_auth::{ClusterKey, TokenAuthority};
 use mergemesh_http::{HttpConfig, Limits, load_tls_config, serve_http};
+use mergemesh_launcher::compute_merge_memory;
 use mergemesh_node::{
-    DEFAULT_DELETED_POOL_RETENTION, DEFAULT_MERGE_MEMORY, DEFAULT_REPLACED_RETENTION,
-    DEFAULT_RETENTION_PERCENT, DEFAULT_SCRUB_INTERVAL, DEFAULT_SNAPSHOT_INTERVAL,
-    DEFAULT_VERSION_CACHE_SIZE, Node, NodeConfig, bind_listener, limit_allocator_arenas,
+    DEFAULT_DELETED_POOL_RETENTION, DEFAULT_REPLACED_RETENTION, DEFAULT_RETENTION_PERCENT,
+    DEFAULT_SCRUB_INTERVAL, DEFAULT_SNAPSHOT_INTERVAL, DEFAULT_VERSION_CACHE_SIZE, Node,
+    NodeConfig, bind_listener, limit_allocator_arenas,
 };
 use settings::{LogFormat, NodeSettings};
 use tokio::net::unix::pipe;
@@ -140,6 +141,7 @@ fn create_node_config(settings: &NodeSettings, is_whole_fleet_start: bool) -> Re
         retention_percent <= 100,
         "--retention-percent must be at most 100, got {retention_percent}"
     );
+    let merge_memory = settings.merge_memory.unwrap_or_else(|| compute_merge_memory(1));
     Ok(NodeConfig {
         retention_percent,
         replaced_retention: settings
@@ -160,9 +162,7 @@ fn create_node_config(settings: &NodeSettings, is_whole_fleet_start: bool) -> Re
         version_cache_size: settings
             .version_cache_mib
             .map_or(DEFAULT_VERSION_CACHE_SIZE, |size| u64::from(size) << 20),
-        merge_memory: settings
-            .merge_memory
-            .map_or(DEFAULT_MERGE_MEMORY, |mebibytes| (mebibytes as usize) << 20),
+        merge_memory: (merge_memory as usize) << 20,
         snapshot_interval: settings
             .checkpoint_interval
             .map_or(DEFAULT_SNAPSHOT_INTERVAL, |seconds| Duration::from_secs(seconds.get().into())),

@@ -47,7 +47,8 @@ pub struct NodeSettings {
     /// Threads that compute merges [default: the core count]
     #[arg(long, env = "MERGEMESH_MERGE_THREADS", value_name = "N")]
     pub merge_threads: Option<NonZeroUsize>,
-    /// The limit on the merge's accumulators in memory, over all pools [default: 512]
+    /// The limit on the merge's accumulators in memory, over all pools [default: a third of the
+    /// memory that the node may use]
     #[arg(long, env = "MERGEMESH_MERGE_MEMORY", value_name = "MIB")]
     pub merge_memory: Option<u32>,
     /// The longest delay from a merge to the snapshot of its sums [default: 45]

@@ -1,11 +1,14 @@
 //! `demo` and `cluster up`.
 
-use std::{collections::HashSet, fs, net::TcpStream};
+use std::{collections::HashSet, fs, net::TcpStream, process::Command};
 
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::support::*;
+use crate::{
+    node::{NODE_COMMAND, start_node},
+    support::*,
+};
 
 #[test]
 fn demo_reports_one_version_and_removes_its_files() {
@@ -56,4 +59,28 @@ fn rejects_a_cluster_that_could_not_acknowledge_a_write() {
     let directory = tempfile::tempdir().unwrap();
     let mut command = build_command(directory.path(), "cluster up --nodes 2 --data-dir data");
     assert_command_fails(&mut command, "a write needs 3 nodes");
+}
+
+#[test]
+fn a_node_takes_a_third_of_its_memory_and_local_nodes_divide_that() {
+    let cluster = TestCluster::start();
+    let read_limit = |url: &str| -> u64 {
+        let request = create_http_client().get(format!("{url}/metrics"));
+        let text = request.bearer_auth(cluster.get_admin_token()).send().unwrap().text().unwrap();
+        let prefix = "mergemesh_accumulator_limit_bytes ";
+        text.lines().find_map(|line| line.strip_prefix(prefix)).unwrap().parse().unwrap()
+    };
+    let arguments = format!("{NODE_COMMAND} --cluster-key-file data/cluster.key");
+    let directory = cluster.directory.path();
+    let (process, url) = start_node(directory, &mut build_command(directory, &arguments));
+    let shared_limit = read_limit(cluster.get_url(0));
+    assert_eq!(shared_limit >> 20, (read_limit(&url) >> 20) / NODE_COUNT as u64);
+    assert!(shared_limit > 0);
+    drop(process);
+
+    let mut command = Command::new("sh");
+    let script = format!("ulimit -d {} && exec \"$0\" {arguments} \"$@\"", 900 << 10);
+    command.current_dir(directory).args(["-c", &script, env!("CARGO_BIN_EXE_mergemesh")]);
+    let (_process, url) = start_node(directory, &mut command);
+    assert_eq!(read_limit(&url), 300 << 20);
 }

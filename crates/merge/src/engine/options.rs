@@ -93,7 +93,7 @@ impl MemoryBudget {
         self.used_size.load(Ordering::Relaxed)
     }
 
-    pub(super) fn get_limit(&self) -> usize {
+    pub fn get_limit(&self) -> usize {
         self.limit
     }
 

@@ -125,6 +125,10 @@ impl Merger {
         self.memory_budget.get_used_size()
     }
 
+    pub fn get_accumulator_limit(&self) -> usize {
+        self.memory_budget.get_limit()
+    }
+
     fn lock_pools(&self) -> MutexGuard<'_, HashMap<Hash, Arc<PoolMerger>>> {
         self.pools.lock().unwrap_or_else(PoisonError::into_inner)
     }
