@@ -54,6 +54,10 @@ fn take_snapshots(cluster: &TestCluster) -> [NodeSnapshot; NODE_COUNT] {
 /// Runs `send_bad_uploads`, and requires that every node returns to its earlier state.
 fn assert_nothing_remains(send_bad_uploads: impl FnOnce(&TestCluster)) {
     let cluster = TestCluster::start_with_pool();
+    // A node writes its history after it has published.
+    let has_history =
+        |index| !list_files(&cluster.get_path(&format!("data/node-{index}/history"))).is_empty();
+    wait_until_equal(|| (0..NODE_COUNT).all(has_history), true);
     let snapshots = take_snapshots(&cluster);
     send_bad_uploads(&cluster);
     wait_until_equal(|| take_snapshots(&cluster), snapshots);
