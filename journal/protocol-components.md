@@ -29,3 +29,15 @@ changed or measured again.
 For seeds 0 to 299, `mergemesh-sim replay SEED --trace | sha256sum` is the same on 8c541fd (before) and 6e47baf (after). The
 300 hashes are distinct. A trace has every event and effect with its time; that of seed 3 has about 100,000 lines.
 The crate then had 71 unit tests, each of one component except two of the catch-up.
+
+Speed, on an idle 32-core machine, in three alternating runs of b88db84 (before the split of the node and of `Core`) and 6e47baf:
+
+| | Before | After |
+|---|---|---|
+| Push to 32 local nodes, 10 MB, p50 (s) | 0.240, 0.190, 0.147 | 0.226, 0.152, 0.137 |
+| The same, slowest of about 20 (s) | 0.767, 0.358, 0.403 | 0.526, 0.398, 0.292 |
+| Retraction, p50 (s) | 0.068, 0.070, 0.060 | 0.067, 0.067, 0.065 |
+| The same, slowest (s) | 0.409, 0.139, 0.111 | 0.120, 0.162, 0.177 |
+| Small writes a second | 4,542, 4,624, 5,355 | 4,558, 4,598, 5,104 |
+
+Every median is inside the range of the runs before. CPU time per small write was 2 to 4% higher in each pair.
