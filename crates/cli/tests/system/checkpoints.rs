@@ -33,6 +33,14 @@ fn start_with_model_directory() -> TestCluster {
     cluster
 }
 
+fn list_cache(cluster: &TestCluster) -> Vec<String> {
+    let entries = fs::read_dir(cluster.get_path("cache")).unwrap();
+    let mut names: Vec<_> =
+        entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect();
+    names.sort();
+    names
+}
+
 fn create_archive(name: &str, content: &str) -> Vec<u8> {
     let (mut builder, mut header) = (tar::Builder::new(Vec::new()), tar::Header::new_gnu());
     header.set_size(content.len() as u64);
@@ -56,7 +64,7 @@ fn pushes_a_checkpoint_only_with_the_right_flag() {
     let pushed = cluster.run_json(&format!("push chat tuned --checkpoint --token {token}"));
     let repeated = cluster.run_json("push chat delta");
     assert_eq!(pushed["contribution_id"], repeated["contribution_id"]);
-    assert_eq!(fs::read_dir(cluster.get_path("cache")).unwrap().count(), 1, "a temporary file");
+    assert_eq!(list_cache(&cluster), ["bases", "files"], "a temporary file");
 
     cluster.wait_for_contribution_count(1);
     let merge = "merge --base base --strategy average --output offline.safetensors tuned";
