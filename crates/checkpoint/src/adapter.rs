@@ -1,7 +1,8 @@
 //! The low-rank update of one LoRA layer.
 
-use std::{io, ops::Range};
+use std::io;
 
+use mergemesh_codec::Factors;
 use mergemesh_tensor::{Layout, Tensor};
 
 use crate::{CheckpointError, adapter_config::AdapterConfig, error::Result, tensors::FloatTensor};
@@ -30,9 +31,9 @@ pub(crate) fn parse_factor_name(name: &str) -> Option<(&str, Factor)> {
 
 /// `scale * B A`, or its transpose.
 #[derive(Clone, Copy)]
-pub(crate) struct LowRankUpdate<'a> {
-    a: FloatTensor<'a>,
-    b: FloatTensor<'a>,
+pub(crate) struct LowRankUpdate<T> {
+    a: T,
+    b: T,
     scale: f64,
     is_transposed: bool,
 }
@@ -56,7 +57,14 @@ fn infer_transposition(base: &Layout, target: &Tensor) -> Option<bool> {
     findings.all(|finding| finding == first).then_some(first)
 }
 
-impl<'a> LowRankUpdate<'a> {
+impl<T> LowRankUpdate<T> {
+    pub fn map_factors<'a, U>(&'a self, convert: impl Fn(&'a T) -> U) -> LowRankUpdate<U> {
+        let Self { scale, is_transposed, .. } = *self;
+        LowRankUpdate { a: convert(&self.a), b: convert(&self.b), scale, is_transposed }
+    }
+}
+
+impl<'a> LowRankUpdate<FloatTensor<'a>> {
     pub fn new(
         config: &AdapterConfig,
         module: &str,
@@ -95,51 +103,23 @@ impl<'a> LowRankUpdate<'a> {
         Ok(Self { a, b, scale: config.compute_scale(module, *rank)?, is_transposed })
     }
 
+    pub fn get_rank(&self) -> usize {
+        self.a.tensor.shape[0] as usize
+    }
+
+    /// Returns matrices whose product has the target's orientation.
     pub fn load_factors(&self) -> io::Result<Factors> {
         let read_all = |factor: FloatTensor| factor.read_values(0..factor.tensor.count_elements());
-        let (a, b, rank) = (read_all(self.a)?, read_all(self.b)?, self.a.tensor.shape[0] as usize);
+        let (a, b, rank) = (read_all(self.a)?, read_all(self.b)?, self.get_rank());
         let (left, right) = match self.is_transposed {
             true => (transpose_matrix(&a, a.len() / rank), transpose_matrix(&b, rank)),
             false => (b, a),
         };
-        Ok(Factors { left, right, rank, scale: self.scale })
+        Ok(Factors::new(left, &right, rank, self.scale))
     }
 }
 
 fn transpose_matrix(values: &[f32], column_count: usize) -> Vec<f32> {
     let iter_column = |column| values.iter().skip(column).step_by(column_count).copied();
     (0..column_count).flat_map(iter_column).collect()
-}
-
-/// Row-major matrices whose product has the target's orientation.
-#[derive(PartialEq)]
-pub(crate) struct Factors {
-    left: Vec<f32>,
-    right: Vec<f32>,
-    rank: usize,
-    scale: f64,
-}
-
-impl Factors {
-    /// Returns the scaled product's elements in `range`. Each is a sum, in rank order, of products
-    /// that are exact in f64, so vectorizing across a row cannot change a bit.
-    pub fn multiply_range(&self, range: Range<u64>) -> Vec<f64> {
-        let column_count = self.right.len() / self.rank;
-        let mut sums = vec![0.0; (range.end - range.start) as usize];
-        let (mut remaining, mut index) = (&mut sums[..], range.start as usize);
-        while !remaining.is_empty() {
-            let (row, column) = (index / column_count, index % column_count);
-            let length = remaining.len().min(column_count - column);
-            let (row_sums, rest) = remaining.split_at_mut(length);
-            let left_row = &self.left[row * self.rank..][..self.rank];
-            for (&left, right_row) in left_row.iter().zip(self.right.chunks(column_count)) {
-                for (sum, &right) in row_sums.iter_mut().zip(&right_row[column..]) {
-                    *sum += f64::from(left) * f64::from(right);
-                }
-            }
-            (remaining, index) = (rest, index + length);
-        }
-        sums.iter_mut().for_each(|sum| *sum *= self.scale);
-        sums
-    }
 }

@@ -7,7 +7,7 @@ use mergemesh_tensor::{
 };
 use mergemesh_types::{Weight, count_chunks};
 
-use crate::{Source, error::Result, names::is_buffer, tensors::iter_byte_blocks};
+use crate::{error::Result, names::is_buffer, tensors::iter_byte_blocks};
 
 /// Fails if the checkpoint's tensor at `index`, or the base's at `base_index`, has quantized
 /// weights, unless the two are identical.
@@ -37,14 +37,14 @@ pub(crate) fn check_quantization(
 
 /// Refuses the deltas of zeros and of quantized weights that a node refuses. Unless the base is
 /// quantized, it reads only up to the first value that is not zero.
-pub fn check_delta_content(delta: &Source, base: &Layout) -> Result<()> {
+pub fn check_delta_content(delta: &dyn ChunkSource, base: &Layout) -> Result<()> {
     let limits = IngestLimits { max_payload_size: u64::MAX };
     let mut ingest = Ingest::for_delta(Arc::new(base.clone()), Weight::MIN, limits);
     let is_quantized = base.get_tensors().iter().any(Tensor::is_quantized);
-    let (reader, mut buffer) = (delta.get_reader(), Vec::new());
+    let mut buffer = Vec::new();
     let check_chunks = move || {
-        for index in 0..count_chunks(reader.get_size()) {
-            ingest.feed(reader.read_chunk(index, &mut buffer)?, &mut |_, _| Ok(()))?;
+        for index in 0..count_chunks(delta.get_size()) {
+            ingest.feed(delta.read_chunk(index, &mut buffer)?, &mut |_, _| Ok(()))?;
             if ingest.has_change() && !is_quantized {
                 return Ok(());
             }

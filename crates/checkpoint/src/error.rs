@@ -36,7 +36,13 @@ pub enum CheckpointError {
     #[error(transparent)]
     Payload(#[from] PayloadError),
     #[error(transparent)]
-    Io(#[from] io::Error),
+    Io(io::Error),
+}
+
+impl From<io::Error> for CheckpointError {
+    fn from(error: io::Error) -> Self {
+        error.downcast().map_or_else(Self::Io, Self::Payload)
+    }
 }
 
 impl CheckpointError {

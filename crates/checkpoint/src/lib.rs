@@ -1,14 +1,15 @@
 //! Converts what teams bring (model directories, shards, fine-tuned checkpoints and LoRA adapters)
 //! into payloads. `docs/checkpoints.md` states the rules and the arithmetic.
 //!
-//! [`Source`] finds an input's files. [`Conversion`] maps its tensors to the base's and writes the
-//! delta, whose bytes depend only on the tensors of the input and of the base.
+//! [`Source`] finds an input's files. [`Conversion`] maps its tensors to the base's and gives the
+//! [`Delta`], whose bytes depend only on the tensors of the input and of the base.
 
 mod adapter;
 mod adapter_config;
 mod config;
 mod content;
 mod conversion;
+mod delta;
 mod directory;
 mod error;
 mod module_file;
@@ -16,11 +17,11 @@ mod names;
 mod sample;
 mod source;
 mod tensors;
-mod writer;
 
 pub use config::{FileDifference, ModelFiles};
 pub use content::check_delta_content;
 pub use conversion::{Conversion, ConversionReport};
+pub use delta::Delta;
 pub use directory::FilePaths;
 pub use error::CheckpointError;
 pub use module_file::{ModuleFile, list_module_files};

@@ -5,6 +5,7 @@ use std::{
     fs::File,
     io::{self, Read, Write},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use mergemesh_tensor::{CheckpointReader, ChunkSource};
@@ -29,7 +30,7 @@ const MAX_JSON_SIZE: u64 = 256 << 20;
 /// An opened safetensors file, shard index, model directory or adapter directory.
 #[derive(Debug)]
 pub struct Source {
-    pub(crate) reader: CheckpointReader,
+    pub(crate) reader: Arc<CheckpointReader>,
     /// Each file, with the prefix that its tensors' names get.
     shards: Vec<(PathBuf, String)>,
     pub(crate) adapter_config_path: Option<PathBuf>,
@@ -185,7 +186,7 @@ impl Source {
             || reader.get_layout().get_tensors().iter().any(|t| is_adapter_tensor(&t.name));
         let has_config = is_whole_directory || is_adapter || path.ends_with(WEIGHTS_NAME);
         Ok(Self {
-            reader,
+            reader: Arc::new(reader),
             shards,
             adapter_config_path: is_adapter.then(|| root.join(ADAPTER_CONFIG_NAME)),
             directory: has_config.then_some(root),
@@ -216,7 +217,7 @@ impl Source {
         self.shards.iter().any(|(_, prefix)| !prefix.is_empty())
     }
 
-    pub fn get_reader(&self) -> &CheckpointReader {
+    pub fn get_reader(&self) -> &Arc<CheckpointReader> {
         &self.reader
     }
 

@@ -1,6 +1,6 @@
 //! Reads ranges of elements, so that memory does not grow with a tensor's size.
 
-use std::{io, ops::Range};
+use std::{io, ops::Range, sync::Arc};
 
 use mergemesh_tensor::{CheckpointReader, FloatDtype, Tensor};
 
@@ -28,24 +28,44 @@ fn iter_blocks(tensor: &Tensor) -> impl Iterator<Item = Range<u64>> + use<> {
 /// A float tensor of a checkpoint.
 #[derive(Clone, Copy)]
 pub(crate) struct FloatTensor<'a> {
-    reader: &'a CheckpointReader,
+    reader: &'a Arc<CheckpointReader>,
     index: usize,
     pub tensor: &'a Tensor,
     pub dtype: FloatDtype,
 }
 
+/// A [`FloatTensor`] that keeps its files open.
+pub(crate) struct SharedTensor {
+    reader: Arc<CheckpointReader>,
+    index: usize,
+}
+
+impl SharedTensor {
+    pub fn get_tensor(&self) -> FloatTensor<'_> {
+        FloatTensor::new(&self.reader, self.index).expect("it was made from a float tensor")
+    }
+}
+
 impl<'a> FloatTensor<'a> {
     /// Returns `None` for an integer or boolean tensor.
-    pub fn new(reader: &'a CheckpointReader, index: usize) -> Option<Self> {
+    pub fn new(reader: &'a Arc<CheckpointReader>, index: usize) -> Option<Self> {
         let tensor = &reader.get_layout().get_tensors()[index];
         Some(Self { reader, index, tensor, dtype: tensor.dtype.to_float()? })
     }
 
+    pub fn share_tensor(&self) -> SharedTensor {
+        SharedTensor { reader: self.reader.clone(), index: self.index }
+    }
+
+    pub fn read_bytes(&self, range: &Range<u64>) -> io::Result<Vec<u8>> {
+        let size = self.dtype.get_size() as u64;
+        let mut bytes = vec![0; ((range.end - range.start) * size) as usize];
+        self.reader.read_tensor_bytes(self.index, range.start * size, &mut bytes).map(|()| bytes)
+    }
+
     pub fn read_values(&self, range: Range<u64>) -> io::Result<Vec<f32>> {
-        let (count, size) = ((range.end - range.start) as usize, self.dtype.get_size());
-        let (mut bytes, mut values) = (vec![0; count * size], Vec::with_capacity(count));
-        self.reader.read_tensor_bytes(self.index, range.start * size as u64, &mut bytes)?;
-        self.dtype.decode_elements(&bytes, &mut values);
+        let mut values = Vec::with_capacity((range.end - range.start) as usize);
+        self.dtype.decode_elements(&self.read_bytes(&range)?, &mut values);
         Ok(values)
     }
 
@@ -65,6 +85,12 @@ impl<'a> FloatTensor<'a> {
             self.dtype.decode_element(&bytes)
         };
         for block in self.iter_blocks() {
+            // Comparing bytes vectorizes, and a frozen tensor is compared to its end.
+            if self.dtype == original.dtype
+                && self.read_bytes(&block)? == original.read_bytes(&block)?
+            {
+                continue;
+            }
             let values = self.read_values(block.clone())?;
             let mut pairs = values.into_iter().zip(original.read_values(block)?);
             if !pairs.all(|(value, original)| {

@@ -55,7 +55,8 @@ fn convert_directory(base: Tensors, input: &TempDir) -> Result<(Delta, Conversio
         let conversion = Conversion::new(base.get_reader(), &base.read_model_files()?, &source)?;
         conversion.check_compatibility()?;
         conversion.check_plausibility()?;
-        conversion.write_delta(&File::create(&path).unwrap())
+        let (delta, report) = conversion.create_delta()?;
+        delta.write_file(&File::create(&path).unwrap()).map(|()| report)
     };
     let report = write_delta().map_err(|error| error.to_string())?;
     let bytes = fs::read(path).unwrap();
@@ -192,7 +193,7 @@ fn tells_a_checkpoint_from_a_delta() {
     let open_values =
         |values: &[f32]| Source::open(create_f32_model(&[("w", &[256], values)]).path()).unwrap();
     let base = open_values(&values);
-    let sample = sample_base(base.get_reader(), base.get_reader().get_layout()).unwrap();
+    let sample = sample_base(&**base.get_reader(), base.get_reader().get_layout()).unwrap();
     assert!(check_delta(&open_values(&delta), &sample).is_ok());
     assert_refusal(check_delta(&open_values(&tuned), &sample), "Pass --checkpoint");
 }

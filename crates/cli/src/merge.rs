@@ -174,7 +174,7 @@ fn prepare_inputs<'a>(
     has_lockfile: bool,
     output_path: &Path,
 ) -> Result<Vec<MergeInput<'a>>> {
-    let sample = sample_base(base.get_reader(), base.get_reader().get_layout())?;
+    let sample = sample_base(&**base.get_reader(), base.get_reader().get_layout())?;
     let base_files = base.read_model_files()?;
     let prepare_input = |path: &'a PathBuf| -> Result<_> {
         let source = Source::open(path)?;
@@ -194,7 +194,9 @@ fn prepare_inputs<'a>(
             }
         } else if !arguments.force && !has_lockfile {
             check_delta(&source, &sample)
-                .and_then(|()| check_delta_content(&source, base.get_reader().get_layout()))
+                .and_then(|()| {
+                    check_delta_content(&**source.get_reader(), base.get_reader().get_layout())
+                })
                 .with_context(|| format!("{path:?}"))?;
         }
         let (delta_paths, generated_file) = list_merge_paths(&source, output_path)?;

@@ -4,19 +4,16 @@ use std::{
     env,
     fs::{self, File},
     os::fd::AsRawFd,
-    path::{Path, PathBuf},
+    path::PathBuf,
+    sync::Arc,
 };
 
 use anyhow::{Context, Result};
 use clap::Args;
-use mergemesh_api::PoolAddress;
 use mergemesh_checkpoint::{
-    Conversion, ConversionReport, ModelFiles, Source, check_delta, check_delta_content,
+    CheckpointError, Conversion, ConversionReport, Delta, ModelFiles, Source, check_delta_content,
 };
-use mergemesh_client::Client;
 use mergemesh_tensor::CheckpointReader;
-
-use crate::output::format_fields;
 
 #[derive(Args, Clone, Copy)]
 pub struct InputArguments {
@@ -37,12 +34,16 @@ pub struct PayloadFile {
 }
 
 /// The directory is on disk, whereas the system's temporary directory may be in memory.
-fn create_cache_directory() -> Result<PathBuf> {
+pub fn find_cache_directory() -> Option<PathBuf> {
     let get_path = |name| env::var_os(name).filter(|value| !value.is_empty()).map(PathBuf::from);
-    let directory = get_path("MERGEMESH_CACHE_DIR")
+    get_path("MERGEMESH_CACHE_DIR")
         .or_else(|| Some(get_path("XDG_CACHE_HOME")?.join("mergemesh")))
         .or_else(|| Some(env::home_dir()?.join(".cache/mergemesh")))
-        .context("there is no home directory; set MERGEMESH_CACHE_DIR")?;
+}
+
+pub fn create_cache_directory() -> Result<PathBuf> {
+    let directory =
+        find_cache_directory().context("there is no home directory; set MERGEMESH_CACHE_DIR")?;
     fs::create_dir_all(&directory)
         .with_context(|| format!("cannot create {directory:?}; set MERGEMESH_CACHE_DIR"))?;
     Ok(directory)
@@ -70,28 +71,6 @@ impl PayloadFile {
             Ok(None)
         })
     }
-
-    pub fn format_report(&self) -> Vec<Vec<String>> {
-        let Some(report) = &self.report else { return Vec::new() };
-        let counts =
-            format!("{} changed, {} unchanged", report.changed_count, report.unchanged_count);
-        let mut rows = format_fields!("tensors" => counts);
-        let describe_names = |names: &[String]| match names {
-            [] => None,
-            [name] => Some(name.clone()),
-            [name, others @ ..] => Some(format!("{name} and {} more", others.len())),
-        };
-        if let Some(names) = describe_names(&report.missing_tensors) {
-            rows.extend(format_fields!("missing (zero delta)" => names));
-        }
-        if let Some(names) = describe_names(&report.ignored_tensors) {
-            rows.extend(format_fields!("ignored" => names));
-        }
-        for difference in &report.file_differences {
-            rows.extend(format_fields!("not adopted" => difference));
-        }
-        rows
-    }
 }
 
 impl InputArguments {
@@ -99,15 +78,15 @@ impl InputArguments {
         self.checkpoint || source.is_adapter()
     }
 
-    /// Writes the delta between `base` and the checkpoint or adapter `source`. If `is_locked`, a
+    /// Returns the delta between `base` and the checkpoint or adapter `source`. If `is_locked`, a
     /// lockfile's hashes decide whether it is the expected one.
-    pub fn convert_source(
+    pub fn create_delta(
         self,
         source: &Source,
-        base: &CheckpointReader,
+        base: &Arc<CheckpointReader>,
         base_files: &ModelFiles,
         is_locked: bool,
-    ) -> Result<PayloadFile> {
+    ) -> Result<(Delta, ConversionReport), CheckpointError> {
         let conversion = Conversion::new(base, base_files, source)?;
         if !self.force {
             conversion.check_plausibility()?;
@@ -115,34 +94,22 @@ impl InputArguments {
         if !self.force && !is_locked {
             conversion.check_compatibility()?;
         }
-        let payload = PayloadFile::generate(|file| Ok(Some(conversion.write_delta(file)?)))?;
+        let (delta, report) = conversion.create_delta()?;
         if !is_locked {
-            check_delta_content(&Source::open(&payload.path)?, base.get_layout())?;
+            check_delta_content(&delta, base.get_layout())?;
         }
-        Ok(payload)
+        Ok((delta, report))
     }
 
-    /// Returns the delta that pushing `path` to `pool` uploads.
-    pub async fn prepare_push(
+    /// Like [`Self::create_delta`], and writes the delta to a file.
+    pub fn convert_source(
         self,
-        client: &Client,
-        pool: &PoolAddress,
-        path: &Path,
+        source: &Source,
+        base: &Arc<CheckpointReader>,
+        base_files: &ModelFiles,
+        is_locked: bool,
     ) -> Result<PayloadFile> {
-        let source = Source::open(path)?;
-        if self.needs_conversion(&source) {
-            let cache_directory = create_cache_directory()?;
-            let base_path = client.fetch_base(pool, &cache_directory.join("bases")).await?;
-            let base_files = {
-                let (directory, paths) = (tempfile::tempdir()?, source.list_model_files()?);
-                ModelFiles::read(&client.fetch_files(pool, &paths, directory.path()).await?)?
-            };
-            let base = CheckpointReader::open(&[base_path])?;
-            return self.convert_source(&source, &base, &base_files, false);
-        }
-        if !self.force {
-            check_delta(&source, &client.get_base_sample(pool).await?)?;
-        }
-        PayloadFile::join_shards(&source)
+        let (delta, report) = self.create_delta(source, base, base_files, is_locked)?;
+        PayloadFile::generate(|file| Ok(delta.write_file(file).map(|()| Some(report))?))
     }
 }

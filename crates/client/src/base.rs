@@ -4,19 +4,46 @@ use std::{
     collections::BTreeMap,
     fs::File,
     path::{Path, PathBuf},
+    pin::pin,
 };
 
+use futures::TryStreamExt;
 use mergemesh_api::{
     BaseSample, FileEntry, FileList, FilesStored, PoolAddress, validate_file_name,
 };
+use mergemesh_tensor::{Layout, MAX_HEADER_SIZE};
 use mergemesh_types::Hash;
-use reqwest::Method;
+use reqwest::{Method, header::RANGE};
 use tempfile::NamedTempFile;
 
 use crate::{
     Client, ClientError, failover::Operation, output::hash_file, requests::NO_QUERY,
     transfer::Transfer,
 };
+
+/// The header of a model with 1,000 tensors fits, and needs no second request.
+const USUAL_HEADER_SIZE: u64 = 128 << 10;
+
+/// Identifies the base of a pool.
+#[derive(Clone, Debug)]
+pub struct BaseReference {
+    pool: PoolAddress,
+    pub hash: Hash,
+    /// Of the canonical form.
+    pub size: u64,
+}
+
+impl BaseReference {
+    fn get_cache_path(&self, cache_directory: &Path) -> PathBuf {
+        cache_directory.join(format!("{}.safetensors", self.hash))
+    }
+
+    /// Returns the path of a verified copy in `cache_directory`, if there is one.
+    pub async fn find_cached_copy(&self, cache_directory: &Path) -> Option<PathBuf> {
+        let path = self.get_cache_path(cache_directory);
+        has_hash(&path, self.hash).await.then_some(path)
+    }
+}
 
 fn create_archive(paths: &BTreeMap<String, PathBuf>) -> Result<NamedTempFile, ClientError> {
     let create_write_error = |error| ClientError::WriteFile(std::env::temp_dir(), error);
@@ -56,20 +83,56 @@ impl Client {
         .await
     }
 
-    /// Returns the path of a verified copy of the pool's base in `cache_directory`.
-    pub async fn fetch_base(
+    pub async fn get_base_reference(
         &self,
         pool: &PoolAddress,
-        cache_directory: &Path,
-    ) -> Result<PathBuf, ClientError> {
+    ) -> Result<BaseReference, ClientError> {
         let summary = self.get_pool(pool).await?;
         let hash: Hash = serde_json::from_value(summary.recipe["base_payload_hash"].clone())
             .map_err(|error| {
                 ClientError::Configuration(format!("unknown recipe format: {error}"))
             })?;
-        let path = cache_directory.join(format!("{hash}.safetensors"));
-        self.update_file(&["pools", &pool.to_string(), "base"], hash, &path).await?;
+        Ok(BaseReference { pool: summary.get_address(), hash, size: summary.base_size })
+    }
+
+    /// Returns the path of a verified copy of `base` in `cache_directory`.
+    pub async fn fetch_base(
+        &self,
+        base: &BaseReference,
+        cache_directory: &Path,
+    ) -> Result<PathBuf, ClientError> {
+        let path = base.get_cache_path(cache_directory);
+        self.update_file(&["pools", &base.pool.to_string(), "base"], base.hash, &path).await?;
         Ok(path)
+    }
+
+    /// Downloads only the header of `base`, which names its tensors and their shapes.
+    pub async fn fetch_base_layout(&self, base: &BaseReference) -> Result<Layout, ClientError> {
+        let segments = ["pools", &base.pool.to_string(), "base"];
+        self.run_with_failover(Operation::Read, |endpoint| async move {
+            let read_prefix = async |size: u64| {
+                let request = endpoint.build_request(Method::GET, &segments);
+                let request = request.header(RANGE, format!("bytes=0-{}", size - 1));
+                let mut body = pin!(endpoint.stream_body(endpoint.send_request(request).await?));
+                let mut bytes = Vec::new();
+                while let Some(piece) =
+                    body.try_next().await?.filter(|_| (bytes.len() as u64) < size)
+                {
+                    bytes.extend(piece);
+                }
+                Ok::<_, ClientError>(bytes)
+            };
+            let mut header = read_prefix(USUAL_HEADER_SIZE).await?;
+            let json_size = header.first_chunk().copied().map_or(0, u64::from_le_bytes);
+            let size = size_of::<u64>() as u64 + json_size.min(MAX_HEADER_SIZE);
+            if size > header.len() as u64 {
+                header = read_prefix(size).await?;
+            }
+            header.truncate(size as usize);
+            Layout::parse(&header, base.size)
+                .map_err(|error| endpoint.create_transport_error(error))
+        })
+        .await
     }
 
     pub async fn get_base_sample(&self, pool: &PoolAddress) -> Result<BaseSample, ClientError> {
@@ -105,18 +168,21 @@ impl Client {
     }
 
     /// Returns the path of a verified copy of each of the pool's files: the one in `local_paths` if
-    /// it is identical, and otherwise a download in `directory`.
+    /// it is identical, and otherwise one in `cache_directory`, which is downloaded once.
     pub async fn fetch_files(
         &self,
         pool: &PoolAddress,
         local_paths: &BTreeMap<String, PathBuf>,
-        directory: &Path,
+        cache_directory: &Path,
     ) -> Result<BTreeMap<String, PathBuf>, ClientError> {
         let mut paths = BTreeMap::new();
         for file in self.list_files(pool).await? {
             let path = match local_paths.get(&file.name) {
                 Some(path) if has_hash(path, file.hash).await => path.clone(),
-                _ => self.download_file(pool, &file, directory).await?,
+                _ => {
+                    self.download_file(pool, &file, &cache_directory.join(file.hash.to_string()))
+                        .await?
+                }
             };
             paths.insert(file.name, path);
         }

@@ -27,7 +27,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_millis(750);
 const MAX_ALTERNATIVES: usize = 3;
-const UPLOAD_BUFFER_SIZE: usize = 512 * 1024;
+pub(crate) const UPLOAD_BUFFER_SIZE: usize = 512 * 1024;
 
 /// After the last byte of an upload, a node may still be replicating it. The timeout for the
 /// response grows with the upload's size at this rate, in bytes per second.
@@ -35,6 +35,14 @@ const MIN_REPLICATION_RATE: u64 = 5_000_000;
 
 /// Below the server's timeout for idle connections, so that a request never races with its close.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The next bytes of a request's body.
+pub(crate) struct BodyPiece {
+    pub bytes: Bytes,
+    /// The size of the body up to the end of `bytes`.
+    pub position: u64,
+    pub estimated_size: u64,
+}
 
 #[derive(Clone)]
 pub(crate) struct Endpoint {
@@ -221,23 +229,52 @@ impl Endpoint {
     ) -> Result<Response, ClientError> {
         let (file, size) =
             open_file(path).await.map_err(|error| ClientError::ReadFile(path.into(), error))?;
+        let mut position = 0;
+        let body =
+            ReaderStream::with_capacity(file.take(size), UPLOAD_BUFFER_SIZE).map_ok(move |bytes| {
+                position += bytes.len() as u64;
+                BodyPiece { bytes, position, estimated_size: size }
+            });
+        let request =
+            request.header(CONTENT_TYPE, "application/octet-stream").header(CONTENT_LENGTH, size);
+        self.send_stream(request, body, size).await
+    }
 
+    /// Like `send_request`, with a `body` that is a payload of `payload_size` bytes.
+    pub async fn send_stream(
+        &self,
+        request: RequestBuilder,
+        body: impl Stream<Item = std::io::Result<BodyPiece>> + Send + 'static,
+        payload_size: u64,
+    ) -> Result<Response, ClientError> {
         // reqwest's read timeout would cover the whole upload, so progress is tracked here.
         let progress = Arc::new(Notify::new());
-        let body = ReaderStream::with_capacity(file.take(size), UPLOAD_BUFFER_SIZE).inspect_ok({
-            let (endpoint, progress, mut position) = (self.clone(), progress.clone(), 0);
-            move |chunk| {
-                position += chunk.len() as u64;
-                endpoint.report_progress(position, size);
+        let body = body.map_ok({
+            let (endpoint, progress) = (self.clone(), progress.clone());
+            move |BodyPiece { bytes, position, estimated_size }| {
+                endpoint.report_progress(position, estimated_size);
                 progress.notify_one();
+                bytes
             }
         });
-        let stall_timeout = self.idle_timeout + Duration::from_secs(size / MIN_REPLICATION_RATE);
-        let request = request
-            .header(CONTENT_TYPE, "application/octet-stream")
-            .header(CONTENT_LENGTH, size)
-            .body(Body::wrap_stream(body));
-        self.wait_for_response(request, stall_timeout, &progress).await
+        let stall_timeout = self.compute_write_timeout(payload_size);
+        self.wait_for_response(request.body(Body::wrap_stream(body)), stall_timeout, &progress)
+            .await
+    }
+
+    /// Like `send_request`, for a write that may replicate a stored payload of `payload_size` bytes.
+    pub async fn send_duplicate(
+        &self,
+        request: RequestBuilder,
+        payload_size: u64,
+    ) -> Result<Response, ClientError> {
+        let stall_timeout = self.compute_write_timeout(payload_size);
+        self.wait_for_response(request.header(CONTENT_LENGTH, 0), stall_timeout, &Notify::new())
+            .await
+    }
+
+    fn compute_write_timeout(&self, payload_size: u64) -> Duration {
+        self.idle_timeout + Duration::from_secs(payload_size / MIN_REPLICATION_RATE)
     }
 
     async fn check_status(

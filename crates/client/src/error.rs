@@ -20,6 +20,8 @@ pub enum ClientError {
     HashMismatch { url: String, expected: Hash, actual: Hash },
     #[error("cannot read {0:?}: {1}")]
     ReadFile(PathBuf, io::Error),
+    #[error("cannot read the payload: {0}")]
+    ReadPayload(io::Error),
     #[error("cannot write {0:?}: {1}")]
     WriteFile(PathBuf, io::Error),
 }

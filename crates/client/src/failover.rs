@@ -37,9 +37,10 @@ fn is_transient(error: &ClientError) -> bool {
         ClientError::Connect { .. }
         | ClientError::Transport { .. }
         | ClientError::HashMismatch { .. } => true,
-        ClientError::Configuration(_) | ClientError::ReadFile(..) | ClientError::WriteFile(..) => {
-            false
-        }
+        ClientError::Configuration(_)
+        | ClientError::ReadFile(..)
+        | ClientError::ReadPayload(_)
+        | ClientError::WriteFile(..) => false,
     }
 }
 

@@ -15,6 +15,7 @@ mod partial;
 mod requests;
 mod slots;
 mod transfer;
+mod upload;
 mod versions;
 
 use std::{
@@ -22,12 +23,15 @@ use std::{
     time::Duration,
 };
 
+pub use base::BaseReference;
 pub use download::DownloadedModel;
 use endpoint::Endpoint;
 pub use error::ClientError;
 pub use output::replace_file;
+pub use upload::Upload;
 
-/// Receives the transferred and the total bytes of an upload or a download.
+/// Receives the transferred and the total bytes of an upload or a download. The total of an
+/// encoded upload is an estimate.
 pub type ProgressCallback = Arc<dyn Fn(u64, u64) + Send + Sync>;
 
 #[derive(Clone)]

@@ -3,20 +3,41 @@
 use std::{
     fs::{self, File, Permissions},
     io::{self, ErrorKind, Write},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{FileExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
-use mergemesh_types::{BlobRef, Hash};
+use mergemesh_codec::compute_payload_hash;
+use mergemesh_tensor::{ChunkSource, chunk::fill_chunk};
+use mergemesh_types::{BlobRef, MAX_BLOB_SIZE};
 
-/// Returns `None` unless `path` is a readable regular file.
+/// A file that several threads read.
+struct FileSource {
+    file: File,
+    size: u64,
+}
+
+impl ChunkSource for FileSource {
+    fn get_size(&self) -> u64 {
+        self.size
+    }
+
+    fn read_chunk<'a>(&'a self, index: u32, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
+        fill_chunk(self, index, buffer)
+    }
+
+    fn read_unverified(&self, offset: u64, target: &mut [u8]) -> io::Result<()> {
+        self.file.read_exact_at(target, offset)
+    }
+}
+
+/// Hashes on all cores. Returns `None` unless `path` is a readable regular file.
 pub(crate) async fn hash_file(path: &Path) -> Option<BlobRef> {
     let path = path.to_owned();
     let compute_hash = move || {
         let file = File::open(Some(path).filter(|path| path.is_file())?).ok()?;
-        let mut hasher = blake3::Hasher::new();
-        let hash = Hash::from(hasher.update_reader(file).ok()?.finalize());
-        Some(BlobRef { hash, size: hasher.count() })
+        let size = file.metadata().ok().filter(|metadata| metadata.len() <= MAX_BLOB_SIZE)?.len();
+        Some(BlobRef { hash: compute_payload_hash(&FileSource { file, size }, 0).ok()?, size })
     };
     tokio::task::spawn_blocking(compute_hash).await.ok()?
 }

@@ -19,6 +19,13 @@ use crate::{Client, ClientError, failover::Operation};
 
 pub(crate) const NO_QUERY: &[(&str, &str)] = &[];
 
+pub(crate) fn select_push_operation(parameters: &PushParameters) -> Operation {
+    match parameters.revision {
+        Some(Revision::Next) => Operation::NonIdempotentWrite,
+        _ => Operation::IdempotentWrite,
+    }
+}
+
 impl Client {
     pub(crate) async fn call_json<T: DeserializeOwned>(
         &self,
@@ -106,10 +113,7 @@ impl Client {
         parameters: &PushParameters,
         delta_path: &Path,
     ) -> Result<PushResponse, ClientError> {
-        let operation = match parameters.revision {
-            Some(Revision::Next) => Operation::NonIdempotentWrite,
-            _ => Operation::IdempotentWrite,
-        };
+        let operation = select_push_operation(parameters);
         parameters.validate()?;
         let parameters = self.guard_push(pool, parameters).await?;
         let segments = ["pools", &pool.to_string(), "contributions"];

@@ -33,6 +33,7 @@ pub use decoder::{CanonicalSource, Decoder};
 pub use difference::subtract_elements;
 pub use encoder::{
     Codec, EncodeOptions, PayloadSource, StreamEncoder, compute_payload_hash, encode_payload,
+    encode_with_progress,
 };
 pub use error::is_base_error;
 pub use factor_cache::FactorCache;

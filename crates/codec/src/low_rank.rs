@@ -79,7 +79,11 @@ impl Factors {
     }
 
     /// Fills `output` with little-endian F32 elements from index `start` on.
-    pub fn expand_range(&self, level: Level, start: u64, output: &mut [u8]) {
+    pub fn expand_elements(&self, start: u64, output: &mut [u8]) {
+        self.expand_range(Level::new(), start, output);
+    }
+
+    pub(crate) fn expand_range(&self, level: Level, start: u64, output: &mut [u8]) {
         let (mut index, mut output) = (start as usize, output.as_chunks_mut::<4>().0);
         let mut widened = vec![0.0; 4 * self.rank];
         while !output.is_empty() {

@@ -8,10 +8,9 @@ use std::{
     sync::Arc,
 };
 
-use mergemesh_types::get_chunk_range;
-
 use crate::{
     ChunkSource, IngestError, Layout,
+    chunk::fill_chunk,
     header::{FileHeader, HeaderBuffer, parse_header},
 };
 
@@ -65,6 +64,17 @@ impl CheckpointReader {
         Ok(Self { shards, layout: Arc::new(CheckpointLayout { canonical: layout, locations }) })
     }
 
+    /// Returns a reader without files. Reading a tensor fails with [`io::ErrorKind::Unsupported`].
+    pub fn for_layout(canonical: Layout) -> Self {
+        let locations = vec![(0, 0); canonical.get_tensors().len()];
+        Self { shards: Vec::new(), layout: Arc::new(CheckpointLayout { canonical, locations }) }
+    }
+
+    fn get_shard(&self, index: usize) -> io::Result<&File> {
+        let message = "only the layout of this checkpoint is loaded";
+        self.shards.get(index).ok_or_else(|| io::Error::new(io::ErrorKind::Unsupported, message))
+    }
+
     /// Closes the files, and returns what [`Self::reopen`] needs.
     pub fn close(self) -> Arc<CheckpointLayout> {
         self.layout
@@ -90,7 +100,7 @@ impl CheckpointReader {
         target: &mut [u8],
     ) -> io::Result<()> {
         let (shard_index, file_offset) = self.layout.locations[tensor_index];
-        self.shards[shard_index].read_exact_at(target, file_offset + offset)
+        self.get_shard(shard_index)?.read_exact_at(target, file_offset + offset)
     }
 }
 
@@ -121,10 +131,7 @@ impl ChunkSource for CheckpointReader {
     }
 
     fn read_chunk<'a>(&'a self, index: u32, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
-        let range = get_chunk_range(self.get_size(), index);
-        buffer.resize((range.end - range.start) as usize, 0);
-        self.read_unverified(range.start, buffer)?;
-        Ok(buffer)
+        fill_chunk(self, index, buffer)
     }
 
     fn read_unverified(&self, offset: u64, target: &mut [u8]) -> io::Result<()> {
@@ -146,7 +153,7 @@ impl ChunkSource for CheckpointReader {
         for run in runs {
             let (shard_index, file_offset, first_range) = &run[0];
             let range = first_range.start..run[run.len() - 1].2.end;
-            self.shards[*shard_index].read_exact_at(&mut target[range], *file_offset)?;
+            self.get_shard(*shard_index)?.read_exact_at(&mut target[range], *file_offset)?;
         }
         Ok(())
     }

@@ -42,6 +42,18 @@ impl ChunkSource for Vec<u8> {
     }
 }
 
+/// Implements [`ChunkSource::read_chunk`] for a source that has its own `read_unverified`.
+pub fn fill_chunk<'a>(
+    source: &impl ChunkSource,
+    index: u32,
+    buffer: &'a mut Vec<u8>,
+) -> io::Result<&'a [u8]> {
+    let range = get_chunk_range(source.get_size(), index);
+    buffer.resize((range.end - range.start) as usize, 0);
+    source.read_unverified(range.start, buffer)?;
+    Ok(buffer)
+}
+
 /// Reads chunk `index` of `source`, and reports a wrong length as [`io::ErrorKind::InvalidData`].
 pub fn read_whole_chunk<'a>(
     source: &'a (impl ChunkSource + ?Sized),

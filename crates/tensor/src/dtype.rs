@@ -183,7 +183,7 @@ impl FloatDtype {
     }
 
     /// Returns the index of the first element of `bytes` whose magnitude bits exceed `max_bits`.
-    pub(crate) fn find_element_above(self, bytes: &[u8], max_bits: u32) -> Option<usize> {
+    pub fn find_element_above(self, bytes: &[u8], max_bits: u32) -> Option<usize> {
         // The difference is negative for a refused element. The branch-free fold vectorizes.
         fn find_negative<const N: usize, T: Copy + Default + Ord + std::ops::BitOr<Output = T>>(
             bytes: &[u8],

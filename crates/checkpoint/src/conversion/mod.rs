@@ -4,7 +4,7 @@ mod ties;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::File,
+    sync::Arc,
 };
 
 use mergemesh_tensor::{CheckpointReader, PayloadError, Tensor};
@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use self::ties::UNTYING_HINT;
 use crate::{
-    CheckpointError, FileDifference, ModelFiles, Source,
+    CheckpointError, Delta, FileDifference, ModelFiles, Source,
     adapter::{LowRankUpdate, parse_factor_name},
     adapter_config::AdapterConfig,
     config::check_architecture,
@@ -21,7 +21,6 @@ use crate::{
     names::{is_buffer, is_head, is_tieable, match_names, normalize_names},
     sample::check_checkpoint,
     tensors::FloatTensor,
-    writer::write_delta,
 };
 
 /// What the input holds for one tensor of the base.
@@ -30,7 +29,7 @@ pub(crate) struct Update<'a> {
     pub base: FloatTensor<'a>,
     /// The fine-tuned values.
     pub replacement: Option<FloatTensor<'a>>,
-    pub low_rank: Option<LowRankUpdate<'a>>,
+    pub low_rank: Option<LowRankUpdate<FloatTensor<'a>>>,
 }
 
 impl<'a> Update<'a> {
@@ -54,7 +53,7 @@ pub struct ConversionReport {
 
 /// A checkpoint or an adapter whose tensors have been mapped to a base's.
 pub struct Conversion<'a> {
-    base: &'a CheckpointReader,
+    base: &'a Arc<CheckpointReader>,
     source: &'a Source,
     adapter_config: Option<AdapterConfig>,
     /// Whether the base's config says that its embeddings and its head are separate.
@@ -104,7 +103,7 @@ fn describe_collision(first: &str, second: &str) -> CheckpointError {
 
 impl<'a> Conversion<'a> {
     pub fn new(
-        base: &'a CheckpointReader,
+        base: &'a Arc<CheckpointReader>,
         base_files: &ModelFiles,
         source: &'a Source,
     ) -> Result<Self> {
@@ -254,8 +253,8 @@ impl<'a> Conversion<'a> {
         check_checkpoint(self.updates.values().filter_map(|u| Some((u.base, u.replacement?))))
     }
 
-    /// Writes the delta to the empty file `output`, in canonical form.
-    pub fn write_delta(&self, output: &File) -> Result<ConversionReport> {
+    /// Finds the tensors that differ from the base's. No element of the delta is computed yet.
+    pub fn create_delta(&self) -> Result<(Delta, ConversionReport)> {
         let mut changes = Vec::new();
         for mut update in self.updates.values().copied() {
             if let Some(replacement) = update.replacement
@@ -271,7 +270,6 @@ impl<'a> Conversion<'a> {
             let message = "no tensor of the input differs from the base's, so the delta is empty";
             return Err(CheckpointError::Mismatch(message.to_owned()));
         }
-        write_delta(&changes, output)?;
         let is_missing = |(index, tensor): &(usize, &Tensor)| {
             !self.source.is_adapter()
                 && !self.updates.contains_key(index)
@@ -279,12 +277,13 @@ impl<'a> Conversion<'a> {
                 && !is_buffer(&tensor.name)
         };
         let missing = self.base.get_layout().get_tensors().iter().enumerate().filter(is_missing);
-        Ok(ConversionReport {
+        let report = ConversionReport {
             changed_count: changes.len(),
             unchanged_count: self.updates.len() - changes.len(),
             missing_tensors: missing.map(|(_, tensor)| tensor.name.clone()).collect(),
             ignored_tensors: self.ignored_tensors.clone(),
             file_differences: self.file_differences.clone(),
-        })
+        };
+        Ok((Delta::new(changes)?, report))
     }
 }

@@ -1,20 +1,20 @@
 //! `push`, `retract` and `list`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::Args;
 use mergemesh_api::{
     ContributionEntry, ContributionPage, PushParameters, Revision, WaitParameters,
 };
 use mergemesh_client::Client;
-use mergemesh_tensor::{CheckpointReader, ChunkSource};
-use mergemesh_types::{Hash, Weight, count_chunks};
+use mergemesh_types::Weight;
 use serde_json::json;
 
 use super::{
     prefix::{resolve_contribution, resolve_generation, resolve_pool},
     slots::{format_outcome, select_condition},
+    upload::{format_report, prepare_upload},
     versions::{create_table, format_time},
     wait::WaitArguments,
 };
@@ -30,6 +30,9 @@ pub struct PushArguments {
     path: PathBuf,
     #[command(flatten)]
     input: InputArguments,
+    /// A local copy of the pool's base, which saves downloading it. Its hash is verified
+    #[arg(long, value_name = "PATH")]
+    base: Option<PathBuf>,
     /// From 2^-10 to 2^20 [default: the slot's weight, or 1]
     #[arg(long, value_name = "W", allow_negative_numbers = true)]
     weight: Option<Weight>,
@@ -53,8 +56,19 @@ pub struct PushArguments {
 }
 
 pub async fn push_delta(client: &Client, arguments: PushArguments, output: Output) -> Result<()> {
-    let PushArguments { pool, path, input, weight, label, resubmit, slot, replaces, stage, wait } =
-        arguments;
+    let PushArguments {
+        pool,
+        path,
+        input,
+        weight,
+        label,
+        resubmit,
+        slot,
+        replaces,
+        stage,
+        wait,
+        base,
+    } = arguments;
     let pool = resolve_generation(client, &pool).await?;
     let mut parameters = PushParameters { weight, label, slot, stage, ..Default::default() };
     parameters.validate()?;
@@ -63,16 +77,13 @@ pub async fn push_delta(client: &Client, arguments: PushArguments, output: Outpu
         let id = resolve_contribution(client, &pool, &id).await?;
         parameters.replaces = Some(client.get_contribution(&pool, &id).await?.contribution_id);
     }
-    let payload = input.prepare_push(client, &pool, &path).await?;
-    let path = &payload.path;
+    let (upload, report) = prepare_upload(client, &pool, &path, input, base.as_deref()).await?;
     if resubmit {
         // The number is fixed before the first attempt, so a retry cannot undo a later retraction.
-        let payload_hash =
-            compute_payload_hash(path).with_context(|| format!("cannot read {path:?}"))?;
-        let revision = client.find_next_revision(&pool, &payload_hash).await?;
+        let revision = client.find_next_revision(&pool, &upload.payload_hash).await?;
         parameters.revision = Some(Revision::Number(revision));
     }
-    let pushed = client.push_contribution(&pool, &parameters, path).await?;
+    let (pushed, uploaded_size) = client.push_upload(&pool, &parameters, &upload).await?;
     let mut rows = format_fields!(
         "contribution id" => pushed.contribution_id,
         "payload hash" => pushed.payload_hash,
@@ -81,11 +92,13 @@ pub async fn push_delta(client: &Client, arguments: PushArguments, output: Outpu
     rows.extend(format_outcome(&pushed.outcome));
     rows.extend(format_fields!(
         "duplicate" => pushed.duplicate,
+        "uploaded bytes" => uploaded_size,
         "replicas" => join_values(&pushed.replicas, " "),
     ));
-    rows.extend(payload.format_report());
+    rows.extend(report.iter().flat_map(format_report));
     let mut value = json!(pushed);
-    value["conversion"] = json!(payload.report);
+    value["conversion"] = json!(report);
+    value["uploaded_size"] = json!(uploaded_size);
     let id = Some(pushed.contribution_id);
     let write = if stage {
         WaitParameters { holds: id, ..Default::default() }
@@ -93,15 +106,6 @@ pub async fn push_delta(client: &Client, arguments: PushArguments, output: Outpu
         select_condition(&pushed.outcome, WaitParameters { includes: id, ..Default::default() })
     };
     wait.finish_write(client, &pool, write, (value, rows), output).await
-}
-
-fn compute_payload_hash(path: &Path) -> Result<Hash> {
-    let reader = CheckpointReader::open(&[path])?;
-    let (mut hasher, mut buffer) = (blake3::Hasher::new(), Vec::new());
-    for index in 0..count_chunks(reader.get_size()) {
-        hasher.update(reader.read_chunk(index, &mut buffer)?);
-    }
-    Ok(hasher.finalize().into())
 }
 
 pub async fn retract_contribution(

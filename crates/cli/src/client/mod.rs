@@ -9,6 +9,7 @@ mod prefix;
 mod progress;
 mod pull;
 mod slots;
+mod upload;
 mod versions;
 mod wait;
 mod watch;

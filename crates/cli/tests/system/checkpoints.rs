@@ -75,6 +75,42 @@ fn pushes_a_checkpoint_only_with_the_right_flag() {
 }
 
 #[test]
+fn downloads_the_base_only_for_its_values() {
+    let cluster = TestCluster::start();
+    let write_file = |name: &str, tensors: &[(&str, &[usize], &[f32])]| {
+        fs::create_dir_all(cluster.get_path(name).parent().unwrap()).unwrap();
+        fs::write(cluster.get_path(name), serialize_tensors(tensors)).unwrap();
+    };
+    let [bias, weight] = ["layer.bias", "layer.weight"];
+    // These names make the base's header longer than the client's first request for it.
+    let names: Vec<_> = (0..200).map(|index| format!("{index:0900}")).collect();
+    let mut base = vec![(bias, &[1][..], &[1.0][..]), (weight, &[32, 64], &[1.0; 2048])];
+    base.extend(names.iter().map(|name| (&**name, &[1][..], &[1.0][..])));
+    write_file("base/model.safetensors", &base);
+    cluster.run_json("pool create chat --base base --strategy average");
+
+    let mut adapter = vec![
+        ("base_model.model.layer.lora_A.weight", &[2, 64][..], &[0.5; 128][..]),
+        ("base_model.model.layer.lora_B.weight", &[32, 2], &[0.25; 64]),
+    ];
+    write_file("adapter/adapter_model.safetensors", &adapter);
+    let config = r#"{"peft_type": "LORA", "r": 2, "lora_alpha": 4}"#;
+    fs::write(cluster.get_path("adapter/adapter_config.json"), config).unwrap();
+    write_file("delta/model.safetensors", &[(weight, &[32, 64], &[0.5; 2048])]);
+    let pushed = cluster.run_json("push chat adapter");
+    assert_eq!(pushed["contribution_id"], cluster.run_json("push chat delta")["contribution_id"]);
+
+    adapter.push(("base_model.model.layer.bias", &[1], &[3.0]));
+    write_file("adapter/adapter_model.safetensors", &adapter);
+    let mut command = cluster.build_command("push chat adapter --base delta");
+    assert_command_fails(&mut command, "that of the pool's base is");
+    let pushed = cluster.run_json("push chat adapter --base base");
+    assert_eq!((&pushed["duplicate"], list_cache(&cluster).len()), (&json!(false), 0));
+    assert_eq!(pushed["contribution_id"], cluster.run_json("push chat adapter")["contribution_id"]);
+    assert_eq!(list_cache(&cluster), ["bases"]);
+}
+
+#[test]
 fn reproduces_a_lockfile_from_a_checkpoint_and_a_delta() {
     let cluster = start_with_model_directory();
     write_model(&cluster, "tuned", 1.0, 0.5);

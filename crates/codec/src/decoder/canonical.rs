@@ -9,7 +9,8 @@ use std::{
 };
 
 use mergemesh_tensor::{
-    ChunkSource, ElementValidator, IngestError, Layout, PayloadError, chunk::combine_chunk_hashes,
+    ChunkSource, ElementValidator, IngestError, Layout, PayloadError,
+    chunk::{combine_chunk_hashes, fill_chunk},
 };
 use mergemesh_types::{Weight, get_chunk_range};
 
@@ -25,10 +26,7 @@ impl<D: std::ops::Deref<Target = Decoder> + Send + Sync> ChunkSource for Canonic
     }
 
     fn read_chunk<'a>(&'a self, index: u32, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
-        let range = get_chunk_range(self.get_size(), index);
-        buffer.resize((range.end - range.start) as usize, 0);
-        self.read_unverified(range.start, buffer)?;
-        Ok(buffer)
+        fill_chunk(self, index, buffer)
     }
 
     /// The frames' checksums verify these bytes too.

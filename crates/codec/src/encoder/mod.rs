@@ -167,6 +167,21 @@ enum Job {
     Factors { tensor_index: usize, rank: usize },
 }
 
+impl Job {
+    /// Returns the canonical offset after the job's elements.
+    fn find_end(&self, planner: &Planner) -> u64 {
+        match *self {
+            Self::Factors { tensor_index, .. } => planner.get_tensor(tensor_index).range.end,
+            Self::Elements { tensor_index, ref frame_indexes } => {
+                let Tensor { range, dtype, .. } = planner.get_tensor(tensor_index);
+                let elements =
+                    planner.create_grid(tensor_index).get_elements(frame_indexes.end - 1);
+                range.start + elements.end * dtype.get_size() as u64
+            }
+        }
+    }
+}
+
 fn list_jobs(source: &dyn PayloadSource, planner: &Planner) -> Vec<Job> {
     let mut jobs = Vec::new();
     for (tensor_index, tensor) in source.get_layout().get_tensors().iter().enumerate() {
@@ -228,6 +243,18 @@ pub fn encode_payload(
     options: &EncodeOptions,
     output: impl Write,
 ) -> io::Result<()> {
+    encode_with_progress(source, payload_hash, options, output, drop)
+}
+
+/// Like [`encode_payload`]. Before each write, `report_position` gets the canonical offset that the
+/// write reaches.
+pub fn encode_with_progress(
+    source: &dyn PayloadSource,
+    payload_hash: Hash,
+    options: &EncodeOptions,
+    output: impl Write,
+    report_position: impl Fn(u64),
+) -> io::Result<()> {
     let planner = Planner::new(Arc::new(source.get_layout().clone()), options.base.clone());
     let mut writer = ContainerWriter::new(&planner.header, output)?;
     let jobs = list_jobs(source, &planner);
@@ -236,7 +263,9 @@ pub fn encode_payload(
             encoder.get_or_insert_with(|| FrameEncoder::new(options.simd_level, options.codec));
         run_job(&jobs[index], source, &planner, encoder, buffer)
     };
+    let mut written_jobs = jobs.iter();
     map_in_order(options.thread_count, jobs.len(), encode_batch, |batch| {
+        written_jobs.next().into_iter().for_each(|job| report_position(job.find_end(&planner)));
         batch.write_to(&mut writer)
     })?;
     writer.finish(payload_hash)?.flush()
