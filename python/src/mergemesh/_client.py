@@ -120,6 +120,7 @@ class Client:
         tensors: Tensors | PeftModel,
         *,
         checkpoint: bool = False,
+        base: str | os.PathLike[str] | None = None,
         weight: float | None = None,
         label: str | None = None,
         slot: str | None = None,
@@ -135,6 +136,7 @@ class Client:
         It returns once the contribution is durable on 3 nodes and, with `wait`, once the node or
         the whole fleet serves it. It becomes the only live contribution of the team's `slot`, or of
         the slot of the contribution id `replaces`. With `stage`, it is inactive until `activate`.
+        `base` is the path of a local copy of the pool's base, which saves downloading it.
         """
         with provide_path(tensors) as path:
             result = self._run_command(
@@ -142,6 +144,7 @@ class Client:
                 pool,
                 path,
                 checkpoint=checkpoint,
+                base=None if base is None else os.fspath(base),
                 weight=weight,
                 label=label,
                 slot=slot,
