@@ -266,7 +266,7 @@ It also compared the names of all tests, and the text of all one-line assertions
 | The median of an even count is the lower middle value | **Looser**: three upper bounds of the simulation's control plane compared a smaller value. They use the upper middle value again, and pass |
 | The greeting's unit tests | Stricter: they keep the partial greeting, the trailing bytes and the error's text, and add ranges and version 1 |
 | The defects' anchor test | As strict for injection points, but a defect no longer needed a scenario. A test now requires one |
-| The simulation treats `DiskFull` like `Refused` | Right for the time limit and for invisibility. **Looser** than needed: any fault excused it, not only a full disk. Open |
+| The simulation treats `DiskFull` like `Refused` | Right for the time limit and for invisibility. **Looser** than needed: any fault excused it, not only a full disk. Some disk must now have been full during the write. Seeds 0 to 399 pass |
 | The simulation accepts `RestrictResubmission` from a retraction | As strict: it must match the pool and the contribution, and the check of rights rejects it from anyone but an admin |
 | The store's test forgets an unfinished upload | Right, since a finished one now has its hash in its trailer. That case had lost its test, and has one again: it is partial, never durable |
 | `replace-without-gap` adds `--wait fleet`, and its system test moved | Stricter: exactly one version, with one delta. The old test's five assertions have counterparts |

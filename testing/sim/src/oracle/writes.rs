@@ -48,6 +48,8 @@ pub(super) struct PendingWrite {
     /// Whether the write has reached phase two. A duplicate creates no record, so it stays false.
     has_record: bool,
     was_overdue_without_record: bool,
+    /// Whether some disk's space has been limited while the write was pending.
+    has_met_full_disk: bool,
 }
 
 impl Writes {
@@ -137,6 +139,7 @@ impl World {
             is_refusal_overdue: false,
             has_record: false,
             was_overdue_without_record: false,
+            has_met_full_disk: false,
         };
         self.oracle.writes.pending.insert(request_id, write);
         self.observe_quorum(request_id);
@@ -350,6 +353,9 @@ impl World {
             ) if self.is_fault_free_since(write.start_time) => {
                 self.report_violation(Check::Availability, message);
             }
+            (WriteError::DiskFull { .. }, _) if !write.has_met_full_disk => {
+                self.report_violation(Check::CorrectResponse, message);
+            }
             (WriteError::Refused { .. } | WriteError::DiskFull { .. }, _)
                 if write.is_refusal_overdue =>
             {
@@ -409,7 +415,14 @@ impl World {
         let loss = losses
             .map(|loss| self.extend_quorum_loss(node, loss))
             .find(|loss| self.is_node_healthy(node) && loss.reached_ids.len() < REPLICA_COUNT);
+        let is_any_disk_full = self.list_nodes().any(|node| {
+            let condition = self.faults.get_condition(node);
+            self.hosts[node].disk.capacity < u64::MAX
+                || condition.lacks_record_space
+                || condition.lacks_model_space
+        });
         let Some(write) = self.oracle.writes.pending.get_mut(&request_id) else { return };
+        write.has_met_full_disk |= is_any_disk_full;
         write.is_refusal_overdue |=
             loss.as_ref().is_some_and(|loss| now > loss.start_time + REFUSAL_TIMEOUT);
         write.quorum_loss = loss;
