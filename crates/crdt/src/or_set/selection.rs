@@ -43,7 +43,7 @@ impl Membership {
     }
 
     /// Orders a contribution's slots by how well they describe it.
-    pub fn get_precedence(&self) -> impl Ord + use<> {
+    fn get_precedence(&self) -> impl Ord + use<> {
         (self.status, self.slot.get_name().is_some(), self.order)
     }
 
@@ -152,8 +152,27 @@ impl OrSet {
     pub fn get_deciding_membership(&self, contribution_id: &Hash) -> Option<Membership> {
         let memberships = self.list_memberships(contribution_id);
         let weight = find_live_weight(&memberships);
-        let deciding = memberships.into_iter().rev().max_by_key(Membership::get_precedence)?;
-        Some(Membership { weight: weight.unwrap_or(deciding.weight), ..deciding })
+        let status = memberships.iter().map(|membership| membership.status).max()?;
+        let deciding = self.select_membership(contribution_id, memberships)?;
+        Some(Membership { status, weight: weight.unwrap_or(deciding.weight), ..deciding })
+    }
+
+    /// Returns the one of `memberships` that an activation uses: a live one, or else that of a
+    /// team's last staging unless its slot has had the contribution since.
+    pub fn select_membership(
+        &self,
+        contribution_id: &Hash,
+        memberships: Vec<Membership>,
+    ) -> Option<Membership> {
+        let is_awaiting_activation = |membership: &Membership| {
+            membership.order.is_none()
+                && (self.list_added_memberships(contribution_id).iter())
+                    .rfind(|added| added.slot.team == membership.slot.team)
+                    .is_some_and(|added| added.slot == membership.slot)
+        };
+        memberships.into_iter().rev().max_by_key(|membership| {
+            (membership.is_live(), is_awaiting_activation(membership), membership.get_precedence())
+        })
     }
 
     /// Returns whether `slot` has a write to the contribution, or one that has replaced it.

@@ -165,6 +165,10 @@ pub enum SlotError {
     #[error("the delta is contribution {contribution_id} itself, so nothing was replaced")]
     ReplacesItself { contribution_id: Hash },
     #[error(
+        "the resubmission belongs to team {owner:?}, but `slot` names a slot of the token's team; to resubmit into the slot that it had, set `replaces` to {previous_id} instead"
+    )]
+    ForeignResubmission { previous_id: Hash, owner: String },
+    #[error(
         "other writes arrived during this one, which now needs more payloads; nothing was changed"
     )]
     PayloadsChanged,

@@ -35,7 +35,7 @@ impl SlotPlanner<'_> {
         guard.check_head(head)?;
         self.recall_payloads(&[saved])?;
 
-        let own = own_memberships.into_iter().max_by_key(Membership::get_precedence);
+        let own = self.set.select_membership(&id, own_memberships);
         let own = own.ok_or(WriteError::NotObserved { contribution_id: id })?;
         let live_weight = self.set.select_weight(id, |_| None);
         let weight = requested_weight.or(live_weight).unwrap_or(own.weight);

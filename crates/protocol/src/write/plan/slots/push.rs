@@ -54,6 +54,7 @@ impl SlotPlanner<'_> {
             guard.check_head(current_head)?;
         }
         self.check_shared_weight(id, weight, requester)?;
+        slots.extend(self.list_reweighted_slots(id, weight, &slots));
         let is_selected = |slot| {
             let selection = self.set.get_head_write(slot).and_then(|head| head.get_selection());
             selection
@@ -70,6 +71,18 @@ impl SlotPlanner<'_> {
         Ok(self.select_contribution(write_id, id, weight, slots))
     }
 
+    /// Lists the other slots that select the contribution, if `weight` is new. Their orders are
+    /// unrelated to those of `slots`, so any of them could keep the old weight in the model.
+    fn list_reweighted_slots(&self, id: Hash, weight: Weight, slots: &[SlotKey]) -> Vec<SlotKey> {
+        let is_changed = self.set.select_weight(id, |_| None) != Some(weight);
+        let is_absorbed = |slot: &SlotKey| slot.get_name().is_none() && slot.team == slots[0].team;
+        (self.set.list_memberships(&id).into_iter())
+            .filter(|membership| is_changed && membership.is_live())
+            .map(|membership| membership.slot)
+            .filter(|slot| !slots.contains(slot) && !is_absorbed(slot))
+            .collect()
+    }
+
     /// Returns at least one slot. All belong to one team.
     fn list_target_slots(
         &self,
@@ -79,6 +92,15 @@ impl SlotPlanner<'_> {
     ) -> Result<Vec<SlotKey>, WriteError> {
         Ok(match &push.target {
             SlotTarget::Implicit => vec![SlotKey::for_implicit(owner.to_owned(), contribution_id)],
+            // An admin's resubmission would pass to the admin's team, whose slot the name selects.
+            SlotTarget::Named(_)
+                if owner != push.requester.team && self.get_owner(&contribution_id).is_none() =>
+            {
+                let revision = self.plan.revision.saturating_sub(1);
+                let previous_id = derive_contribution_id(&push.payload.hash, revision);
+                let owner = owner.to_owned();
+                return Err(SlotError::ForeignResubmission { previous_id, owner }.into());
+            }
             SlotTarget::Named(name) => {
                 let (team, name) = (push.requester.team.clone(), SlotName::Named(name.clone()));
                 vec![SlotKey { team, name }]

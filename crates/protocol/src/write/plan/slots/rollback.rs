@@ -59,7 +59,11 @@ impl SlotPlanner<'_> {
             return Ok(self.plan);
         };
         let writes: Vec<_> = set.iter_batch_writes(confirmed).collect();
-        self.plan.slots.write_id = Some(confirmed.write_id);
+        // A wait for another request's write would fail if its contribution has been retracted.
+        let is_awaitable = batch.is_some()
+            || (writes.iter().filter_map(|applied| applied.get_selection()))
+                .all(|selected| set.get_saved_by_id(&selected.contribution_id).is_some());
+        self.plan.slots.write_id = is_awaitable.then_some(confirmed.write_id);
         self.plan.slots.changed_count = batch.map_or(0, |_| writes.len());
         let heads = (writes
             .iter()

@@ -64,6 +64,13 @@ impl Node {
         records.iter().for_each(|record| _ = self.0.apply(record));
     }
 
+    fn store_retraction(&mut self, payload: u8) {
+        let pool_id = create_definition().compute_pool_id();
+        let (payload_hash, team) = (create_blob(payload).hash, "a".into());
+        let retraction = Operation::Retract { pool_id, payload_hash, revision: 0, team };
+        self.store_records(&[Record::new(0, &retraction)]);
+    }
+
     fn get_set(&self) -> &OrSet {
         &self.0.get_pool(&create_definition().compute_pool_id()).unwrap().contributions
     }
@@ -282,13 +289,68 @@ fn nothing_brings_back_a_retracted_contribution() {
     node.push(create_run_push(1)).unwrap();
     let version = node.get_live_set();
     node.push(create_run_push(2)).unwrap();
-    let (pool_id, payload_hash) = (create_definition().compute_pool_id(), create_blob(1).hash);
-    let retraction = Operation::Retract { pool_id, payload_hash, revision: 0, team: "a".into() };
-    node.store_records(&[Record::new(0, &retraction)]);
+    node.store_retraction(1);
     let results = [
         node.write(|planner| planner.plan_rollback(&version, &BTreeSet::new(), Hash::default())),
         node.activate(1, "admin", None),
         node.push(node.guard_push(create_run_push(1), 1)),
     ];
     assert!(results.iter().all(|result| matches!(result, Err(WriteError::Retracted { .. }))));
+}
+
+#[test]
+fn a_push_sets_the_weight_of_a_contribution_that_a_higher_ordered_slot_selects() {
+    let mut node = Node::new();
+    [1, 2].into_iter().for_each(|payload| _ = node.push(create_run_push(payload)).unwrap());
+    let push = create_push(2, "a", SlotTarget::Named("other".into()));
+    node.push(SlotPush { weight: create_weight(3.0), ..push }).unwrap();
+    assert_eq!(node.get_weight(2), create_weight(3.0));
+}
+
+#[test]
+fn an_activation_and_a_variant_use_the_slot_of_the_last_staging() {
+    let create_staging = |target| SlotPush { is_staged: true, ..create_push(2, "a", target) };
+    for was_live in [false, true] {
+        let mut node = Node::new();
+        node.push_plain(1, "a");
+        if was_live {
+            node.push_plain(2, "a");
+            node.deactivate(2, "a").unwrap();
+        } else {
+            node.push(create_staging(SlotTarget::Implicit)).unwrap();
+        }
+        node.push(create_staging(SlotTarget::Replaces(get_id(1)))).unwrap();
+        let slot = node.get_set().get_deciding_membership(&get_id(2)).unwrap().slot;
+        assert_eq!(slot.name, SlotName::Implicit(get_id(1)));
+        node.activate(2, "a", None).unwrap();
+        assert_eq!(node.list_statuses([1, 2]), [REPLACED, Status::Live]);
+    }
+}
+
+#[test]
+fn an_admins_resubmission_stays_with_the_team_and_its_slot() {
+    let mut node = Node::new();
+    node.push(SlotPush { weight: create_weight(2.0), ..create_run_push(1) }).unwrap();
+    node.store_retraction(1);
+    let create_resubmission =
+        |target| SlotPush { revision: Some(1), ..create_push(1, "admin", target) };
+    let result = node.push(create_resubmission(SlotTarget::Named("run".into())));
+    let error = SlotError::ForeignResubmission { previous_id: get_id(1), owner: "a".into() };
+    assert_eq!(result.err(), Some(error.into()));
+
+    node.push(create_resubmission(SlotTarget::Replaces(get_id(1)))).unwrap();
+    assert_eq!(node.get_weight(1), create_weight(2.0));
+    node.push(create_run_push(2)).unwrap();
+    assert_eq!(node.get_weight(1), None);
+}
+
+#[test]
+fn a_rollback_without_changes_awaits_no_retracted_contribution() {
+    let mut node = Node::new();
+    let version = node.get_live_set();
+    node.push(create_run_push(1)).unwrap();
+    node.store_retraction(1);
+    let plan =
+        node.write(|planner| planner.plan_rollback(&version, &BTreeSet::new(), Hash::default()));
+    assert_eq!(plan.unwrap().slots.write_id, None);
 }
