@@ -1,6 +1,6 @@
 //! Compares an input's config and tokenizer files with the base's, which every merge keeps.
 
-use std::{collections::BTreeMap, fmt, fs};
+use std::{collections::BTreeMap, fmt, fs, sync::LazyLock};
 
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -60,6 +60,31 @@ const SETTING_FRAGMENTS: [&str; 29] = [
     "token_id",
     "version",
 ];
+
+/// The values of keys that some releases of `transformers` and `tokenizers` save, and others omit.
+static DEFAULT_VALUES: LazyLock<Value> = LazyLock::new(|| {
+    json!({
+        "add_cross_attention": false,
+        "add_prefix_space": false,
+        "attention_bias": false,
+        "backend": "tokenizers",
+        "bos_token": "<|endoftext|>",
+        "byte_fallback": false,
+        "eos_token": "<|endoftext|>",
+        "errors": "replace",
+        "ignore_merges": false,
+        "is_decoder": false,
+        "mlp_bias": false,
+        "reorder_and_upcast_attn": false,
+        "scale_attn_by_inverse_layer_idx": false,
+        "scale_attn_weights": true,
+        "tie_word_embeddings": true,
+        "tokenizer_class": "GPT2Tokenizer",
+        "type": "BPE",
+        "unk_token": "<|endoftext|>",
+        "use_regex": true,
+    })
+});
 
 /// The contents of a model's config and tokenizer files, by name.
 #[derive(Default)]
@@ -123,6 +148,31 @@ fn flatten_value(key: String, value: &Value, depth: u8, values: &mut BTreeMap<St
     }
 }
 
+/// Gives one form to the components of a `tokenizer.json`, whichever release has saved it.
+fn normalize_tokenizer(tokenizer: &mut Value) {
+    let components = tokenizer.as_object_mut().into_iter().flat_map(|entries| entries.values_mut());
+    for component in components.filter_map(Value::as_object_mut) {
+        component.retain(|key, value| !value.is_null() && DEFAULT_VALUES[key] != *value);
+        for merge in component.get_mut("merges").and_then(Value::as_array_mut).into_iter().flatten()
+        {
+            if let Some((left, right)) = merge[0].as_str().zip(merge[1].as_str()) {
+                *merge = json!(format!("{left} {right}"));
+            }
+        }
+    }
+}
+
+/// Returns the value that `transformers` assumes if `values` lacks `key`.
+fn find_default(values: &BTreeMap<String, Value>, key: &str) -> Option<Value> {
+    let get_number = |key| values.get(key)?.as_u64();
+    match key {
+        "head_dim" => {
+            Some(json!(get_number("hidden_size")?.checked_div(get_number("num_attention_heads")?)?))
+        }
+        _ => DEFAULT_VALUES.get(key).cloned(),
+    }
+}
+
 fn is_config(name: &str) -> bool {
     name.rsplit('/').next() == Some(CONFIG_NAME)
 }
@@ -133,6 +183,8 @@ fn list_values(name: &str, content: &[u8]) -> Option<BTreeMap<String, Value>> {
         // The classes have moved between packages.
         let get_class = |module: &Value| Some(json!(module["type"].as_str()?.rsplit('.').next()));
         value = json!({"modules": value.as_array()?.iter().map(get_class).collect::<Vec<_>>()});
+    } else if name.ends_with("tokenizer.json") {
+        normalize_tokenizer(&mut value);
     }
     // In other files, nested keys are mostly the tokens of a vocabulary.
     let (depth, mut values) = (if is_config(name) { u8::MAX } else { 1 }, BTreeMap::new());
@@ -156,7 +208,9 @@ fn compare_file(name: &str, base_content: &[u8], content: &[u8]) -> Option<(Stri
     let mut changes = Vec::new();
     for key in input.keys().chain(base.keys().filter(|key| !input.contains_key(*key))) {
         let values = [base.get(key), input.get(key)];
-        if values[0] != values[1] {
+        let resolve_value =
+            |file: &BTreeMap<_, Value>| file.get(key).cloned().or_else(|| find_default(file, key));
+        if resolve_value(&base) != resolve_value(&input) {
             // Releases differ in the defaults that they save, but none scales positions by default.
             let is_set_in_both = !values.contains(&None);
             let is_architecture = (is_config(name) || name == MODULES_NAME)
@@ -230,7 +284,9 @@ mod tests {
             (resaved.replace("default", "yarn"), Some(true)),
             (base.replace('}', r#", "rope_scaling": {"type": "linear"}}"#), Some(true)),
             (base.replace(": 2", ": [2, 9]"), Some(false)),
-            (base.replace('}', r#", "mlp_bias": false}"#), Some(false)),
+            (base.replace('}', r#", "mlp_bias": false}"#), None),
+            (base.replace('}', r#", "mlp_bias": true}"#), Some(false)),
+            (base.replace('}', r#", "sliding_window": 64}"#), Some(false)),
         ] {
             let difference = compare_file(CONFIG_NAME, base.as_bytes(), config.as_bytes());
             assert_eq!(
@@ -239,5 +295,17 @@ mod tests {
                 "{config}"
             );
         }
+    }
+
+    #[test]
+    fn reports_no_default_that_a_newer_release_adds_to_a_tokenizer() {
+        let base = r#"{"decoder": {"type": "ByteLevel"}, "model": {"merges": ["a b"]}}"#;
+        let resaved = r#"{"decoder": {"type": "ByteLevel", "use_regex": true},
+            "model": {"type": "BPE", "byte_fallback": false, "merges": [["a", "b"]]}}"#;
+        let differs =
+            |text: &str| compare_file("tokenizer.json", base.as_bytes(), text.as_bytes()).is_some();
+        assert!(!differs(resaved));
+        assert!(differs(&resaved.replace("true", "false")));
+        assert!(differs(&resaved.replace(r#""b""#, r#""c""#)));
     }
 }
