@@ -4,7 +4,7 @@ use std::{fmt, sync::atomic::AtomicU64, time::Duration};
 
 use axum::http::{Method, StatusCode};
 use mergemesh_api::ErrorCode;
-use mergemesh_node::{LATENCY_BOUNDS, LatencyHistogram, Node, PoolProblem};
+use mergemesh_node::{LATENCY_BOUNDS, LatencyHistogram, Node};
 use mergemesh_types::Hash;
 use prometheus_client::{
     encoding::{EncodeLabelSet, EncodeMetric, MetricEncoder, NoLabelSet, text::encode},
@@ -75,10 +75,8 @@ fn register_pool_metrics(registry: &mut Registry, node: &Node) {
         let labels = [("pool", pool.address.clone())];
         let mut is_stopped = false;
         for problem in pool.problems.iter().take(MAX_PROBLEM_SERIES_COUNT) {
-            is_stopped |= !matches!(problem, PoolProblem::PayloadUnavailable(_));
-            if let PoolProblem::PayloadUnavailable(hash) | PoolProblem::BaseUnavailable(hash) =
-                problem
-            {
+            is_stopped |= problem.stops_publication();
+            if let Some(hash) = problem.get_unavailable_id() {
                 let labels = [("pool", pool.address.clone()), ("payload_hash", hash.to_string())];
                 unavailable.get_or_create(&labels).set(1);
             }

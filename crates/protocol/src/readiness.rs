@@ -45,4 +45,29 @@ pub enum PoolProblem {
         "no reachable node supplies payload {0}, so versions omit it; push it again or retract it"
     )]
     PayloadUnavailable(PayloadId),
+    #[error(
+        "no reachable node supplies file {0} of a pin or a channel; repeat `pin` with the version's digest or unpin it, or promote another version"
+    )]
+    PinnedFileUnavailable(PayloadId),
+    #[error(
+        "no reachable node supplies the config and tokenizer files {0}; repeat `pool create` to upload them again"
+    )]
+    BundleUnavailable(PayloadId),
+}
+
+impl PoolProblem {
+    /// Returns the blob that no node supplies, if that is the problem.
+    pub fn get_unavailable_id(self) -> Option<PayloadId> {
+        match self {
+            Self::BaseUnavailable(id)
+            | Self::PayloadUnavailable(id)
+            | Self::PinnedFileUnavailable(id)
+            | Self::BundleUnavailable(id) => Some(id),
+            _ => None,
+        }
+    }
+
+    pub fn stops_publication(self) -> bool {
+        matches!(self, Self::BaseUnavailable(_)) || self.get_unavailable_id().is_none()
+    }
 }

@@ -63,6 +63,18 @@ pub(crate) enum PublishOutput {
     BlobUnreadable(PayloadId),
 }
 
+/// Returns `None` for the base, which stops the pool, and for a blob that the pool does not need.
+fn classify_unavailable_blob(pool: &Pool, payload_id: PayloadId) -> Option<PoolProblem> {
+    if pool.contributions.is_required(&payload_id) {
+        Some(PoolProblem::PayloadUnavailable(payload_id))
+    } else if pool.is_pinned(&payload_id) {
+        Some(PoolProblem::PinnedFileUnavailable(payload_id))
+    } else {
+        let mut bundles = pool.iter_files().map(|(_, files)| files.bundle.get_payload_id());
+        bundles.find(|bundle_id| *bundle_id == payload_id).map(PoolProblem::BundleUnavailable)
+    }
+}
+
 /// What other components may read.
 impl Publishers {
     /// Returns whether each pool that existed at the catch-up is published or stopped.
@@ -119,19 +131,13 @@ impl Publishers {
         causes.any(|cause| cause == Some(PoolProblem::DiskFull))
     }
 
-    /// Lists what stops the pool's publication, and then the payloads that its versions omit.
+    /// Lists what stops the pool's publication, and then its other blobs that no node supplies.
     pub fn list_pool_problems(&self, view: PublishView, pool_id: &Hash) -> Vec<PoolProblem> {
         let Some(pool) = view.pools.get_pool(pool_id) else { return Vec::new() };
-        let is_in_pool = |payload_id: &PayloadId| {
-            pool.contributions.is_required(payload_id)
-                || pool.is_pinned(payload_id)
-                || pool.iter_files().any(|(_, files)| files.bundle.get_payload_id() == *payload_id)
-        };
-        let payloads = view.transfers.iter_unavailable().filter(|payload_id| {
-            is_in_pool(payload_id) && !view.transfers.is_disk_the_cause(payload_id)
-        });
-        let stop_cause = self.get_stop_cause(view, pool_id);
-        stop_cause.into_iter().chain(payloads.map(PoolProblem::PayloadUnavailable)).collect()
+        let blob_problems = (view.transfers.iter_unavailable())
+            .filter(|payload_id| !view.transfers.is_disk_the_cause(payload_id))
+            .filter_map(|payload_id| classify_unavailable_blob(pool, payload_id));
+        self.get_stop_cause(view, pool_id).into_iter().chain(blob_problems).collect()
     }
 
     /// Returns the pools that this node does not serve because its peers contradict its model.

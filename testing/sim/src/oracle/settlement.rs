@@ -38,10 +38,7 @@ fn check_alarms(process: &Process, state: &FinalState) -> Result<(), String> {
                 "reports {problems:?} for pool {pool_id:?}, which requires an upgrade"
             ));
         }
-        let named = problems.iter().map(|problem| match problem {
-            PoolProblem::PayloadUnavailable(id) | PoolProblem::BaseUnavailable(id) => Some(id.0),
-            _ => None,
-        });
+        let named = problems.iter().map(|problem| problem.get_unavailable_id().map(|id| id.0));
         let expected: BTreeSet<_> =
             ledger.iter_blobs(pool_id).filter(is_missing).map(Some).collect();
         if named.collect::<BTreeSet<_>>() != expected {
