@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use clap::Args;
-use mergemesh_api::ChannelEntry;
+use mergemesh_api::{ChannelEntry, ErrorCode};
 use mergemesh_client::Client;
 use mergemesh_types::Hash;
 use serde_json::json;
@@ -44,9 +44,18 @@ pub async fn promote_version(
     if expect.is_some() {
         expected_digest = Some(resolve_digest(client, &pool, expect).await?);
     }
-    let promoted = client
-        .promote_version(&pool, &name, observed.as_ref(), set_digest, expected_digest)
-        .await?;
+    let result =
+        client.promote_version(&pool, &name, observed.as_ref(), set_digest, expected_digest).await;
+    let previous_digest = observed.as_ref().and_then(|channel| channel.previous.first());
+    let promoted = match (result, previous_digest.filter(|_| previous)) {
+        (Err(error), Some(digest)) if error.get_code() == Some(ErrorCode::OutcomeUnknown) => {
+            let advice = format!(
+                "repeat the command with --version {digest}, since a second --previous may undo the first"
+            );
+            return Err(anyhow::Error::from(error).context(advice));
+        }
+        (result, _) => result?,
+    };
     let replaced = observed.map(|channel| channel.set_digest);
     let mut rows = format_fields!(
         "channel" => promoted.name,

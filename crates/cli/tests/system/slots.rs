@@ -284,3 +284,17 @@ fn a_restore_brings_back_the_slots_and_the_inactive_contributions() {
     cluster.run_json(&format!("activate chat {old_id} --wait fleet"));
     assert_eq!(read_model_value(&cluster, "latest"), 3.0);
 }
+
+#[test]
+fn a_node_without_a_quorum_supplies_no_heads() {
+    let cluster = TestCluster::start_with_pool();
+    push_delta(&cluster, 1.0, "--slot run");
+    cluster.run_json("promote chat production");
+    [1, 2].into_iter().for_each(|node_index| cluster.kill_node(node_index));
+    for suffix in ["head?slot=run", "rollback?version=latest", "channels/production"] {
+        let request = cluster.build_request(0, &format!("GET {POOL_PATH}/{suffix}"));
+        assert_error(request, 503, "refused", "");
+    }
+    let channels = cluster.get_json(0, &format!("{POOL_PATH}/channels"));
+    assert_eq!(channels["channels"][0]["state"], "live");
+}

@@ -160,7 +160,7 @@ impl Node {
     ) -> Result<ChannelEntry, ApiError> {
         validate_channel_name(name)?;
         let pool_id = self.resolve_pool(address).await?;
-        self.0.driver.refresh_records().await;
+        self.refresh_heads().await?;
         let entry = {
             let core = &self.read_state().core;
             create_entry(core, pool_id, name, find_channel(core, pool_id, name)?)

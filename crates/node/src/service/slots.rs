@@ -8,7 +8,7 @@ use mergemesh_api::{
     RollbackPlan, RollbackResponse, SlotOutcome, validate_slot_name,
 };
 use mergemesh_crdt::{OrSet, SlotKey, SlotName, Status};
-use mergemesh_protocol::{SlotAck, SlotGuard, WriteAck, WriteError, WriteRequest};
+use mergemesh_protocol::{REPLICA_COUNT, SlotAck, SlotGuard, WriteAck, WriteError, WriteRequest};
 use mergemesh_tensor::{ChunkSource, Ingest, IngestError, IngestLimits};
 use mergemesh_types::{Hash, Weight, count_chunks};
 
@@ -17,6 +17,9 @@ use super::{
     writes::{create_requester, wait_for_result},
 };
 use crate::{Node, OpenBlob, VersionDescription, threads::run_and_wait};
+
+/// Slow peers get as long as for a write, and the refusal still comes within 5 s.
+const HEAD_REFRESH_ATTEMPTS: usize = 2;
 
 pub(super) fn create_guard(head: Option<Hash>, request_id: Option<&str>) -> SlotGuard {
     SlotGuard { head, request_id: request_id.map(|text| Hash::hash_bytes(text.as_bytes())) }
@@ -82,6 +85,21 @@ impl Node {
         pool.map(|pool| read(&pool.contributions)).ok_or_else(|| describe_missing_pool(address))
     }
 
+    /// Refreshes the records before a client reads heads. An isolated node refuses, since its heads
+    /// may be stale, and the client's write would then fail or skip slots at every other node.
+    pub(super) async fn refresh_heads(&self) -> Result<(), ApiError> {
+        let probe_number = self.read_state().core.get_last_probe_number();
+        let mut available_count = 1;
+        for _ in 0..HEAD_REFRESH_ATTEMPTS {
+            self.0.driver.refresh_records().await;
+            available_count = 1 + self.read_state().core.count_refresh_answers(probe_number);
+            if available_count >= REPLICA_COUNT {
+                return Ok(());
+            }
+        }
+        Err(convert_write_error(WriteError::Refused { available_count }))
+    }
+
     /// Asks the peers first, since the client may have just written through another node.
     pub async fn get_head(
         &self,
@@ -95,7 +113,7 @@ impl Node {
         }
         parameters.slot.as_deref().map(validate_slot_name).transpose()?;
         let pool_id = self.resolve_pool(address).await?;
-        self.0.driver.refresh_records().await;
+        self.refresh_heads().await?;
         let head = self.read_set(address, &pool_id, |set| match parameters.contribution {
             Some(contribution_id) if set.get_tag(&contribution_id).is_none() => {
                 Err(convert_write_error(WriteError::NotObserved { contribution_id }))
@@ -196,7 +214,7 @@ impl Node {
         address: &PoolAddress,
         version: &VersionDescription,
     ) -> Result<Vec<Hash>, ApiError> {
-        self.0.driver.refresh_records().await;
+        self.refresh_heads().await?;
         let writes = self
             .read_set(address, &version.pool_id, |set| set.plan_rollback(&version.contributions))?;
         Ok(writes.iter().map(|write| write.observed_head).collect())

@@ -124,6 +124,16 @@ impl Core {
         self.advance_refreshes();
     }
 
+    /// Returns the number that the probes of every later refresh exceed.
+    pub fn get_last_probe_number(&self) -> u64 {
+        self.peers.get_links().get_last_probe_number()
+    }
+
+    /// Counts the peers that have answered a refresh which started after `previous_probe_number`.
+    pub fn count_refresh_answers(&self, previous_probe_number: u64) -> usize {
+        self.anti_entropy.count_answers(self.peers.get_links(), previous_probe_number)
+    }
+
     fn advance_refreshes(&mut self) {
         for refresh in self.refreshes.take_finished(
             self.context.now,

@@ -36,6 +36,14 @@ pub(crate) struct FinishedRefresh {
     pub answer_count: usize,
 }
 
+impl AntiEntropy {
+    /// Counts the peers whose records, as of a probe after `previous_probe_number`, are stored.
+    pub fn count_answers(&self, links: &Links, previous_probe_number: u64) -> usize {
+        let coverages = links.iter().map(|(link, _)| self.get_coverage(*link));
+        coverages.filter(|coverage| coverage.probe_number > previous_probe_number).count()
+    }
+}
+
 impl Refreshes {
     pub fn is_busy(&self) -> bool {
         !self.pending.is_empty()
@@ -63,10 +71,7 @@ impl Refreshes {
         let mut finished = Vec::new();
         self.pending.retain(
             |&Refresh { request_id, purpose, previous_probe_number, start_time }| {
-                let coverages = links.iter().map(|(link, _)| anti_entropy.get_coverage(*link));
-                let answer_count = coverages
-                    .filter(|coverage| coverage.probe_number > previous_probe_number)
-                    .count();
+                let answer_count = anti_entropy.count_answers(links, previous_probe_number);
                 // A write with too few answers would be refused, although the peers may only be slow.
                 let lacks_quorum =
                     purpose == RefreshPurpose::Write && answer_count + 1 < REPLICA_COUNT;
