@@ -21,8 +21,8 @@ mod tie_groups;
 
 pub use buffer::AlignedBuffer;
 pub use engine::{
-    CancellationFlag, Engine, EngineOptions, MemoryBudget, MergedModel, TEMPORARY_SNAPSHOT_SUFFIX,
-    Tuning, list_simd_levels,
+    CancellationFlag, Engine, EngineOptions, MemoryBudget, MergedModel, ReuseChunk,
+    TEMPORARY_SNAPSHOT_SUFFIX, Tuning, list_simd_levels,
 };
 pub use error::MergeError;
 pub use manifest::{Manifest, compute_set_digest, hash_set};

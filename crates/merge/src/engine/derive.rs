@@ -16,12 +16,11 @@ use mergemesh_tensor::{ChunkSink, chunk::combine_chunk_hashes};
 use mergemesh_types::{BlobRef, ContributionSet, Hash, count_chunks};
 
 use super::{
-    Engine, MergedModel, OpenPayload,
+    CancellationFlag, Engine, MergedModel, OpenPayload,
     pass::Pass,
     snapshot::Snapshot,
     summed_set::SummedSet,
     sums::TileSums,
-    tile::Tile,
     update::{Changes, PassError, Updater},
     workers::{Scratch, ScratchGuard},
 };
@@ -33,12 +32,20 @@ const MAX_THREAD_COUNT: usize = 4;
 struct Derivation<'a> {
     engine: &'a Engine,
     plan: &'a SetPlan,
-    target: &'a Arc<SummedSet>,
+    contributions: &'a ContributionSet,
     open_payload: &'a OpenPayload<'a>,
     lost_payloads: &'a BTreeSet<Hash>,
     snapshot: Option<Arc<Snapshot>>,
     is_restored: AtomicBool,
 }
+
+/// Where a tile's sums come from.
+enum Source<'a> {
+    Memory,
+    Snapshot(&'a Snapshot),
+    Empty,
+}
+
 /// How long each chunk waits for a running merge. Back-to-back merges cannot starve a derivation.
 const MAX_WAIT_STEP_COUNT: usize = 10;
 const WAIT_STEP: Duration = Duration::from_millis(2);
@@ -46,7 +53,8 @@ const WAIT_STEP: Duration = Duration::from_millis(2);
 impl Engine {
     /// On a busy machine, a thread that is preempted while it copies a tile would delay the merge.
     fn wait_for_merge(&self) {
-        let steps = (0..MAX_WAIT_STEP_COUNT).take_while(|_| self.merge_lock.is_locked());
+        let steps =
+            (0..MAX_WAIT_STEP_COUNT).take_while(|_| self.accumulators.merge_lock.is_locked());
         steps.for_each(|_| std::thread::sleep(WAIT_STEP));
     }
 
@@ -60,7 +68,6 @@ impl Engine {
         sink: &dyn ChunkSink,
     ) -> Result<MergedModel, MergeError> {
         let plan = SetPlan::new(&self.recipe, contributions)?;
-        let target = Arc::new(SummedSet { contributions: contributions.clone() });
         let base_hash = self.recipe.get_base_payload_hash();
         let base =
             open_payload(&base_hash).map_err(|error| MergeError::for_payload(base_hash, error))?;
@@ -69,7 +76,7 @@ impl Engine {
             let derivation = Derivation {
                 engine: self,
                 plan: &plan,
-                target: &target,
+                contributions,
                 open_payload,
                 lost_payloads: &lost_payloads,
                 snapshot: self.get_snapshot().filter(|_| is_snapshot_usable),
@@ -91,8 +98,9 @@ impl Engine {
 }
 
 impl<'a> Derivation<'a> {
-    fn create_pass(&self) -> Pass<'a> {
-        let updater = Updater::new(self.engine, self.target, self.open_payload, self.lost_payloads);
+    fn create_pass(&self, target: &Arc<SummedSet>) -> Pass<'a> {
+        let updater =
+            Updater::new(self.engine, target.clone(), self.open_payload, self.lost_payloads);
         Pass::without_origins(self.engine, self.plan, updater)
     }
 
@@ -104,10 +112,18 @@ impl<'a> Derivation<'a> {
         let (engine, workers) = (self.engine, &self.engine.indexer.workers);
         let (size, set_digest) = (engine.get_model_size(), self.plan.set_digest);
         // This scans the deltas once and keeps their indexes cached, so that no thread scans again.
-        let mut first_pass = self.create_pass();
-        let last_index = engine.tiles.len() - 1;
-        let tile = engine.create_tile(last_index);
-        self.load_tile(&mut first_pass, last_index, &tile, &mut workers.take_scratch().0, true)?;
+        let updater = Updater::for_contributions(
+            engine,
+            self.contributions,
+            self.open_payload,
+            self.lost_payloads,
+            CancellationFlag::get_unset(),
+        )?;
+        let mut first_pass = Pass::without_origins(engine, self.plan, updater);
+        for tile_index in 0..engine.accumulators.tiles.len() {
+            let resident_set = engine.accumulators.get_summed_set(tile_index);
+            self.choose_source(&mut first_pass, tile_index, resident_set, true)?;
+        }
 
         let header = engine.create_header(&set_digest);
         let delta_count = AtomicUsize::new(first_pass.updater.count_deltas());
@@ -125,7 +141,7 @@ impl<'a> Derivation<'a> {
         let chunk_hashes = workers.map_with_state(
             workers.count_threads(traffic_size).min(MAX_THREAD_COUNT),
             count_chunks(size) as usize,
-            || (self.create_pass(), workers.take_scratch()),
+            || (self.create_pass(&first_pass.updater.target), workers.take_scratch()),
             derive_chunk,
         )?;
         Ok(MergedModel {
@@ -133,48 +149,34 @@ impl<'a> Derivation<'a> {
             model: BlobRef { hash: combine_chunk_hashes(&chunk_hashes), size },
             delta_count: delta_count.into_inner(),
             is_restored: self.is_restored.load(Ordering::Relaxed),
+            reused_chunk_count: 0,
             is_repeated: true,
             has_lost_payload: !self.lost_payloads.is_empty(),
         })
     }
 
-    /// Returns a copy of the tile's accumulators and the changes that they need. If there is none
-    /// of use, it prepares `pass` for a direct merge.
-    fn load_tile(
+    /// Returns the best source of the tile's sums, and prepares the changes that they need.
+    fn choose_source(
         &self,
         pass: &mut Pass<'a>,
         tile_index: usize,
-        tile: &Tile<'_>,
-        scratch: &mut Scratch,
+        resident_set: Option<Arc<SummedSet>>,
         is_parallel: bool,
-    ) -> Result<Option<(TileSums, Changes)>, PassError> {
-        if !pass.is_redrawn {
-            let shape = self.engine.get_shape(tile);
-            // The pages are touched before the lock is taken.
-            let mut sums = scratch.take_sums(shape);
-            let summed_set = self.engine.tiles[tile_index].lock().as_ref().map(|resident| {
-                sums.copy_from(&resident.sums);
-                resident.summed_set.clone()
-            });
-            if let Some(summed_set) = summed_set
-                && let Some(changes) = pass.updater.prepare_changes(&summed_set, is_parallel)?
+    ) -> Result<(Source<'_>, Changes), PassError> {
+        let tensors = self.engine.find_tensors(tile_index);
+        let resident = resident_set.as_ref().map(|summed_set| (Source::Memory, summed_set));
+        let stored = (self.snapshot.as_deref()).and_then(|snapshot| {
+            Some((Source::Snapshot(snapshot), snapshot.get_summed_set(tile_index)?))
+        });
+        for (source, summed_set) in resident.into_iter().chain(stored).filter(|_| !pass.is_redrawn)
+        {
+            if let Some(changes) =
+                pass.updater.prepare_changes(summed_set, &tensors, is_parallel)?
             {
-                return Ok(Some((sums, changes)));
+                return Ok((source, changes));
             }
-            if let Some(snapshot) = &self.snapshot
-                && let Some(changes) = pass
-                    .updater
-                    .prepare_changes(snapshot.get_summed_set(tile_index), is_parallel)?
-            {
-                let mut sums = TileSums::new(shape, sums.into_buffers());
-                snapshot.read_tile(tile_index, &mut sums).map_err(PassError::Snapshot)?;
-                self.is_restored.store(true, Ordering::Relaxed);
-                return Ok(Some((sums, changes)));
-            }
-            scratch.release_sums(sums);
         }
-        pass.additions = pass.updater.prepare_additions(is_parallel)?;
-        Ok(None)
+        Ok((Source::Empty, pass.updater.prepare_additions(&tensors, is_parallel)?))
     }
 
     fn derive_tile(
@@ -186,18 +188,30 @@ impl<'a> Derivation<'a> {
     ) -> Result<(), PassError> {
         let tile = self.engine.create_tile(tile_index);
         let mask = pass.derive_mask(&tile);
-        let mut copy = self.load_tile(pass, tile_index, &tile, scratch, false)?;
-        if let Some((sums, changes)) = &mut copy {
-            pass.updater.apply_changes(changes, &tile, mask.as_ref(), sums, scratch)?;
+        let shape = self.engine.get_shape(&tile);
+        // The pages are touched before the lock is taken.
+        let mut sums = scratch.take_sums(shape);
+        let slot = &self.engine.accumulators.tiles[tile_index];
+        let resident_set = slot.lock().as_ref().filter(|_| !pass.is_redrawn).map(|resident| {
+            sums.copy_from(&resident.sums);
+            resident.summed_set.clone()
+        });
+        let (source, changes) = self.choose_source(pass, tile_index, resident_set, false)?;
+        match source {
+            Source::Memory => {}
+            Source::Snapshot(snapshot) => {
+                sums = TileSums::new(shape, sums.into_buffers());
+                snapshot.read_tile(tile_index, &mut sums).map_err(PassError::Snapshot)?;
+                self.is_restored.store(true, Ordering::Relaxed);
+            }
+            Source::Empty => {
+                scratch.release_sums(sums);
+                return pass.finalize_tile(&tile, mask.as_ref(), None, &changes, bytes, scratch);
+            }
         }
-        pass.finalize_tile(
-            &tile,
-            mask.as_ref(),
-            copy.as_ref().map(|(sums, _)| sums),
-            bytes,
-            scratch,
-        )?;
-        copy.into_iter().for_each(|(sums, _)| scratch.release_sums(sums));
+        pass.updater.apply_changes(&changes, &tile, mask.as_ref(), &mut sums, scratch)?;
+        pass.finalize_tile(&tile, mask.as_ref(), Some(&sums), &[], bytes, scratch)?;
+        scratch.release_sums(sums);
         Ok(())
     }
 }

@@ -5,6 +5,7 @@
 //! the best of these and applies the difference, so an incremental update, a restart, a rebuild and
 //! a direct merge are one code path.
 
+mod accumulators;
 mod cache;
 mod cancellation;
 mod derive;
@@ -15,6 +16,7 @@ mod parallel;
 mod pass;
 mod persist;
 mod planes;
+mod reuse;
 mod scan;
 mod shared;
 mod snapshot;
@@ -29,33 +31,36 @@ mod workers;
 use std::{
     collections::BTreeSet,
     io,
+    ops::Range,
     path::PathBuf,
     sync::{Arc, atomic::Ordering},
 };
 
-use mergemesh_tensor::{ChunkSink, Layout};
+use mergemesh_tensor::{ChunkSink, Layout, chunk::combine_chunk_hashes};
 use mergemesh_types::{BlobRef, CHUNK_SIZE, Contribution, ContributionSet, Hash};
 use parking_lot::Mutex;
 
+use self::{
+    accumulators::Accumulators,
+    pass::Pass,
+    planes::{Planes, WeightRange},
+    reuse::FinishedModel,
+    shared::EngineCache,
+    snapshot::{Snapshot, identify_format},
+    summed_set::SummedSet,
+    sums::Shape,
+    tile::{Tile, TileMask},
+    update::{PassError, Updater},
+};
 pub use self::{
     cancellation::CancellationFlag,
     options::{EngineOptions, MemoryBudget, Tuning, list_simd_levels},
+    reuse::ReuseChunk,
     snapshot::TEMPORARY_SNAPSHOT_SUFFIX,
 };
 pub(crate) use self::{
     index::PayloadIndex,
     scan::{Indexer, ScanOptions},
-};
-use self::{
-    options::Reservation,
-    pass::Pass,
-    planes::{Planes, WeightRange},
-    shared::EngineCache,
-    snapshot::{Snapshot, identify_format},
-    summed_set::SummedSet,
-    sums::{Shape, TileSums},
-    tile::{Tile, TileMask},
-    update::{PassError, Updater},
 };
 use crate::{
     MaskMode, MergeError, OpenPayload, PayloadScan, PayloadTensor, Recipe,
@@ -76,6 +81,8 @@ pub struct MergedModel {
     pub model: BlobRef,
     /// The count of deltas that were read.
     pub delta_count: usize,
+    /// The count of the previous model's chunks that the sink kept.
+    pub reused_chunk_count: usize,
     /// Whether accumulators were read from the snapshot.
     pub is_restored: bool,
     /// Whether the next merge will read those deltas again.
@@ -84,16 +91,9 @@ pub struct MergedModel {
     pub has_lost_payload: bool,
 }
 
-struct ResidentTile {
-    summed_set: Arc<SummedSet>,
-    sums: TileSums,
-    reservation: Reservation,
-}
-
 #[derive(Default)]
 struct State {
-    /// The set of the last successful merge.
-    latest: Option<Arc<SummedSet>>,
+    latest: Option<Arc<FinishedModel>>,
     is_accumulating: bool,
     snapshot: Option<Arc<Snapshot>>,
     snapshot_path: Option<PathBuf>,
@@ -117,11 +117,9 @@ pub struct Engine {
     tile_size: u64,
     format: Hash,
     memory_budget: Arc<MemoryBudget>,
-    /// Boxed, since the budget does not count the slots of absent tiles.
-    tiles: Vec<Mutex<Option<Box<ResidentTile>>>>,
+    accumulators: Arc<Accumulators>,
     cache: Arc<EngineCache>,
     state: Mutex<State>,
-    merge_lock: Mutex<()>,
     snapshot_file_lock: Mutex<()>,
 }
 
@@ -207,14 +205,14 @@ impl Engine {
             accumulator_masks,
             tile_size,
             format,
+            accumulators: Accumulators::new(
+                model_layout.get_size().div_ceil(tile_size) as usize,
+                &options.memory_budget,
+            ),
             memory_budget: options.memory_budget,
-            tiles: (0..model_layout.get_size().div_ceil(tile_size))
-                .map(|_| Mutex::new(None))
-                .collect(),
             model_layout,
             cache: Arc::default(),
             state: Mutex::new(state),
-            merge_lock: Mutex::default(),
             snapshot_file_lock: Mutex::default(),
         };
         damage.inspect(|error| engine.discard_damaged_snapshot(error));
@@ -246,6 +244,7 @@ impl Engine {
             &create_set(contributions)?,
             open_payload,
             sink,
+            &|_, _| false,
             CancellationFlag::get_unset(),
         )
     }
@@ -263,12 +262,13 @@ impl Engine {
         contributions: &ContributionSet,
         open_payload: &OpenPayload<'_>,
         sink: &dyn ChunkSink,
+        reuse_chunk: &ReuseChunk<'_>,
         cancellation: &CancellationFlag,
     ) -> Result<MergedModel, MergeError> {
-        let _merge_guard = self.merge_lock.lock();
+        let _merge_guard = self.accumulators.merge_lock.lock();
         let plan = SetPlan::new(&self.recipe, contributions)?;
         let is_accumulating = self.choose_accumulators(contributions.len());
-        let target = Arc::new(SummedSet { contributions: contributions.clone() });
+        self.accumulators.record_merge(contributions.len());
         let base_hash = self.recipe.get_base_payload_hash();
         let base =
             open_payload(&base_hash).map_err(|error| MergeError::for_payload(base_hash, error))?;
@@ -276,26 +276,35 @@ impl Engine {
         let mut lost_payloads = BTreeSet::new();
         loop {
             let run_pass = || {
-                let updater = Updater::new(self, &target, open_payload, &lost_payloads)
-                    .with_cancellation(cancellation);
-                let pass = Pass::prepare(self, &plan, updater, is_accumulating)?;
-                let model = pass.write_model(&*base, sink)?;
+                let updater = Updater::for_contributions(
+                    self,
+                    contributions,
+                    open_payload,
+                    &lost_payloads,
+                    cancellation,
+                )?;
+                let pass = Pass::prepare(self, &plan, updater, is_accumulating, reuse_chunk)?;
+                let chunk_hashes = pass.write_model(&*base, sink)?;
                 let merged = MergedModel {
                     set_digest: plan.set_digest,
-                    model,
+                    model: BlobRef {
+                        hash: combine_chunk_hashes(&chunk_hashes),
+                        size: self.get_model_size(),
+                    },
+                    reused_chunk_count: pass.count_reused_chunks(),
                     delta_count: pass.updater.count_deltas(),
                     is_restored: pass.is_restored(),
                     is_repeated: pass.is_repeated(),
                     has_lost_payload: !lost_payloads.is_empty(),
                 };
+                let summed_set = pass.updater.target.clone();
+                self.state.lock().latest =
+                    Some(Arc::new(FinishedModel { summed_set, chunk_hashes }));
                 self.release_caches(pass, merged.is_repeated);
                 Ok(merged)
             };
             match run_pass() {
-                Ok(merged) => {
-                    self.state.lock().latest = Some(target);
-                    return Ok(merged);
-                }
+                Ok(merged) => return Ok(merged),
                 // A cancelled scan fails like an unreadable payload.
                 Err(_) if cancellation.is_cancelled() => return Err(MergeError::Cancelled),
                 Err(PassError::Merge(error)) => return Err(error),
@@ -320,6 +329,34 @@ impl Engine {
         state.is_accumulating
     }
 
+    /// Returns whether a tile that `member_count` deltas touch keeps sums, in a set that does.
+    fn needs_sums(&self, member_count: usize, has_sums: bool) -> bool {
+        let limit = match has_sums {
+            _ if self.indexer.tuning.must_accumulate => 0,
+            true => self.count_equivalent_deltas() / 2,
+            false => self.count_equivalent_deltas(),
+        };
+        member_count > limit
+    }
+
+    /// Reading and writing a plane costs about as much as adding two deltas.
+    fn count_equivalent_deltas(&self) -> usize {
+        2 * self.count_planes()
+    }
+
+    /// Returns a recent set, whose members' tensors need not be read again.
+    fn get_known_set(&self) -> Arc<SummedSet> {
+        let state = self.state.lock();
+        let stored_set = || state.snapshot.as_ref()?.get_summed_sets().last();
+        state
+            .latest
+            .as_ref()
+            .map(|latest| &latest.summed_set)
+            .or_else(stored_set)
+            .cloned()
+            .unwrap_or_default()
+    }
+
     /// Returns the size of the largest set that needs no accumulators, unless none does.
     fn get_direct_limit(&self) -> Option<usize> {
         match (&self.accumulator_masks, self.recipe.get_mask()) {
@@ -327,8 +364,7 @@ impl Engine {
             (Some(masks), MaskMode::Auto) => {
                 Some(REDRAWN_SET_SIZE_PER_ROTATION * masks.get_rotation_count())
             }
-            // Reading and writing a plane costs about as much as adding two deltas.
-            _ => Some(2 * self.count_planes()),
+            _ => Some(self.count_equivalent_deltas()),
         }
     }
 
@@ -343,7 +379,7 @@ impl Engine {
         }
         let sums_size = 2 * self.tile_size as usize * self.count_planes();
         (self.indexer.tuning.min_build_size / sums_size)
-            .max(self.tiles.len().div_ceil(BUILD_STEP_COUNT))
+            .max(self.accumulators.tiles.len().div_ceil(BUILD_STEP_COUNT))
     }
 
     /// Bounds the memory that stays allocated, except for what the next pass would need again.
@@ -374,9 +410,20 @@ impl Engine {
         header
     }
 
-    fn create_tile(&self, tile_index: usize) -> Tile<'_> {
+    fn get_tile_range(&self, tile_index: usize) -> Range<u64> {
         let start = tile_index as u64 * self.tile_size;
-        let range = start..self.get_model_size().min(start + self.tile_size);
+        start..self.get_model_size().min(start + self.tile_size)
+    }
+
+    /// Returns the indexes of the tensors that the tile overlaps.
+    fn find_tensors(&self, tile_index: usize) -> Range<usize> {
+        let (tensors, range) = (self.model_layout.get_tensors(), self.get_tile_range(tile_index));
+        let start = tensors.partition_point(|tensor| tensor.range.end <= range.start);
+        start..tensors.partition_point(|tensor| tensor.range.start < range.end).max(start)
+    }
+
+    fn create_tile(&self, tile_index: usize) -> Tile<'_> {
+        let range = self.get_tile_range(tile_index);
         Tile::new(self.indexer.tuning.simd_level, &self.model_layout, &self.tensor_rules, range)
     }
 

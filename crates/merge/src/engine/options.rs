@@ -4,14 +4,15 @@ use std::{
     fmt,
     path::PathBuf,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicUsize, Ordering},
     },
 };
 
 use fearless_simd::Level;
+use parking_lot::Mutex;
 
-use super::shared::SharedResources;
+use super::{accumulators::Accumulators, shared::SharedResources};
 
 #[derive(Clone, Debug, Default)]
 pub struct EngineOptions {
@@ -37,6 +38,8 @@ pub struct Tuning {
     pub max_buffered_tensor_size: u64,
     /// Keeps accumulators and snapshots even where a direct merge is cheaper.
     pub must_accumulate: bool,
+    /// A larger snapshot is limited by the disk, so it must replace more deltas.
+    pub max_small_snapshot_size: u64,
     /// A build that is spread over several merges makes at least this many bytes of sums in each.
     pub min_build_size: usize,
 }
@@ -49,6 +52,7 @@ impl Default for Tuning {
             bytes_per_thread: 8 << 20,
             max_buffered_tensor_size: 4 << 20,
             must_accumulate: false,
+            max_small_snapshot_size: 1 << 30,
             min_build_size: 8 << 20,
         }
     }
@@ -75,6 +79,7 @@ pub fn list_simd_levels() -> Vec<Level> {
 pub struct MemoryBudget {
     limit: usize,
     used_size: AtomicUsize,
+    pub(super) owners: Mutex<Vec<Weak<Accumulators>>>,
     pub(super) resources: SharedResources,
 }
 

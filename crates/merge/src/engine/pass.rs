@@ -2,16 +2,15 @@
 
 use std::{ops::Range, sync::Arc};
 
-use mergemesh_tensor::{
-    ChunkSink,
-    chunk::{combine_chunk_hashes, hash_chunk},
-};
-use mergemesh_types::{BlobRef, Hash, count_chunks, get_chunk_range};
+use mergemesh_tensor::{ChunkSink, chunk::hash_chunk};
+use mergemesh_types::{CHUNK_SIZE, Hash, count_chunks, get_chunk_range};
 
 use super::{
-    Engine, ResidentTile,
+    Engine, ReuseChunk,
+    accumulators::ResidentTile,
     options::Reservation,
     snapshot::Snapshot,
+    summed_set::Change,
     sums::{Shape, TileSums},
     tile::{Tile, TileMask},
     update::{Changes, PassError, Updater},
@@ -24,8 +23,15 @@ enum Origin {
     Memory(Changes),
     Snapshot(Changes),
     Empty,
-    /// A later merge builds them, and this one merges the tile directly.
-    Deferred,
+}
+
+/// What a pass does with one tile. The default is for a tile of a reused chunk.
+#[derive(Default)]
+struct TilePlan {
+    /// `None` if the tile is merged directly.
+    origin: Option<Origin>,
+    /// The deltas that have one of its tensors, unless the pass does not need them.
+    additions: Option<Changes>,
 }
 
 pub(super) struct Pass<'a> {
@@ -33,10 +39,9 @@ pub(super) struct Pass<'a> {
     plan: &'a SetPlan,
     pub updater: Updater<'a>,
     snapshot: Option<Arc<Snapshot>>,
-    /// One for each tile, or empty if the set is merged directly.
-    origins: Vec<Origin>,
-    /// The whole set, or empty if no tile needs it.
-    pub additions: Changes,
+    tile_plans: Vec<TilePlan>,
+    /// The hash of each chunk that the sink already holds.
+    reused_hashes: Vec<Option<Hash>>,
     /// Whether the model needs masks that the accumulators don't have.
     pub is_redrawn: bool,
 }
@@ -45,8 +50,8 @@ impl<'a> Pass<'a> {
     /// Returns a pass that reads no accumulators itself.
     pub fn without_origins(engine: &'a Engine, plan: &'a SetPlan, updater: Updater<'a>) -> Self {
         let is_redrawn = plan.masks.as_ref().is_some_and(|masks| !masks.is_rotating());
-        let (snapshot, origins, additions) = Default::default();
-        Self { engine, plan, updater, snapshot, origins, additions, is_redrawn }
+        let (snapshot, tile_plans, reused_hashes) = Default::default();
+        Self { engine, plan, updater, snapshot, tile_plans, reused_hashes, is_redrawn }
     }
 
     pub fn prepare(
@@ -54,52 +59,99 @@ impl<'a> Pass<'a> {
         plan: &'a SetPlan,
         mut updater: Updater<'a>,
         is_accumulating: bool,
+        reuse_chunk: &ReuseChunk<'_>,
     ) -> Result<Self, PassError> {
-        let snapshot = engine.get_snapshot();
-        let mut origins = Vec::new();
+        let reused_hashes = engine.reuse_chunks(plan, &mut updater, reuse_chunk)?;
         let mut build_quota = 0..engine.count_built_tiles(updater.target.contributions.len());
-        for (tile_index, slot) in engine.tiles.iter().enumerate() {
-            let resident_summed_set = slot.lock().as_ref().map(|tile| tile.summed_set.clone());
-            let mut origin = None;
-            if let Some(summed_set) = resident_summed_set.filter(|_| is_accumulating) {
-                origin = updater.prepare_changes(&summed_set, true)?.map(Origin::Memory);
+        let snapshot = engine.get_snapshot();
+        let mut pass =
+            Self { snapshot, reused_hashes, ..Self::without_origins(engine, plan, updater) };
+        let mut missing_size = 0;
+        for tile_index in 0..engine.accumulators.tiles.len() {
+            let tile_plan = pass.plan_tile(tile_index, is_accumulating, &mut build_quota)?;
+            if let Some(Origin::Snapshot(_) | Origin::Empty) = tile_plan.origin {
+                missing_size += engine.get_shape(&engine.create_tile(tile_index)).count_sums()
+                    * size_of::<i64>();
             }
-            if origin.is_none() {
-                *slot.lock() = None;
-            }
-            if let Some(snapshot) =
-                snapshot.as_ref().filter(|_| is_accumulating && origin.is_none())
-            {
-                let summed_set = snapshot.get_summed_set(tile_index);
-                origin = updater.prepare_changes(summed_set, true)?.map(Origin::Snapshot);
-            }
-            let choose_build = || build_quota.next().map_or(Origin::Deferred, |_| Origin::Empty);
-            origins.extend(is_accumulating.then(|| origin.unwrap_or_else(choose_build)));
+            pass.tile_plans.push(tile_plan);
         }
-        let mut pass = Self::without_origins(engine, plan, updater);
-        let needs_set = pass.is_redrawn
-            || !is_accumulating
-            || origins.iter().any(|origin| matches!(origin, Origin::Empty | Origin::Deferred));
-        if needs_set {
-            pass.additions = pass.updater.prepare_additions(true)?;
+        engine.accumulators.evict_other_tiles(&engine.memory_budget, missing_size);
+        Ok(pass)
+    }
+
+    /// Opens the deltas that the tile needs, and drops its sums in memory if they are of no use.
+    fn plan_tile(
+        &mut self,
+        tile_index: usize,
+        is_accumulating: bool,
+        build_quota: &mut Range<usize>,
+    ) -> Result<TilePlan, PassError> {
+        let (engine, tensors) = (self.engine, self.engine.find_tensors(tile_index));
+        let slot = &engine.accumulators.tiles[tile_index];
+        let resident_set = engine.accumulators.get_summed_set(tile_index);
+        let stored_set =
+            self.snapshot.as_ref().and_then(|snapshot| snapshot.get_summed_set(tile_index));
+        let has_sums = resident_set.is_some() || stored_set.is_some();
+        let needs_sums =
+            is_accumulating && engine.needs_sums(self.updater.count_members(&tensors), has_sums);
+        if self.get_reused_hash(tile_index * engine.tile_size as usize / CHUNK_SIZE).is_some() {
+            let mut slot = slot.lock();
+            slot.take_if(|_| !needs_sums);
+            slot.iter_mut().for_each(|tile| tile.summed_set = self.updater.target.clone());
+            return Ok(TilePlan::default());
         }
-        Ok(Self { snapshot, origins, ..pass })
+        let mut origin = None;
+        if let Some(summed_set) = resident_set.filter(|_| needs_sums) {
+            origin = self.updater.prepare_changes(&summed_set, &tensors, true)?.map(Origin::Memory);
+        }
+        if origin.is_none() {
+            *slot.lock() = None;
+        }
+        if let Some(summed_set) = stored_set.filter(|_| needs_sums && origin.is_none()) {
+            origin =
+                self.updater.prepare_changes(summed_set, &tensors, true)?.map(Origin::Snapshot);
+        }
+        let needs_additions = self.is_redrawn || origin.is_none();
+        let additions =
+            needs_additions.then(|| self.updater.prepare_additions(&tensors, true)).transpose()?;
+        // Past the quota, a later merge builds the sums.
+        if origin.is_none() && needs_sums && build_quota.next().is_some() {
+            origin = Some(Origin::Empty);
+        }
+        Ok(TilePlan { origin, additions })
+    }
+
+    fn get_reused_hash(&self, chunk_index: usize) -> Option<Hash> {
+        self.reused_hashes.get(chunk_index).copied().flatten()
+    }
+
+    pub fn count_reused_chunks(&self) -> usize {
+        self.reused_hashes.iter().flatten().count()
     }
 
     /// Estimates the bytes of memory traffic of a pass that reads `delta_count` deltas.
     pub fn estimate_traffic(&self, delta_count: usize) -> u64 {
-        let plane_count = if self.origins.is_empty() { 0 } else { self.engine.count_planes() };
-        self.engine.get_model_size().saturating_mul((3 + 2 * plane_count + delta_count) as u64)
+        let has_sums = self.tile_plans.iter().any(|tile_plan| tile_plan.origin.is_some());
+        let plane_count = if has_sums { self.engine.count_planes() } else { 0 };
+        let size = self
+            .engine
+            .get_model_size()
+            .saturating_sub((self.count_reused_chunks() * CHUNK_SIZE) as u64);
+        size.saturating_mul((3 + 2 * plane_count + delta_count) as u64)
     }
 
+    /// Returns the hash of each chunk.
     pub fn write_model(
         &self,
         base: &dyn PayloadReader,
         sink: &dyn ChunkSink,
-    ) -> Result<BlobRef, PassError> {
+    ) -> Result<Vec<Hash>, PassError> {
         let size = self.engine.get_model_size();
         let header = self.engine.create_header(&self.plan.set_digest);
         let merge_chunk = |scratch: &mut Scratch, index: usize| {
+            if let Some(hash) = self.get_reused_hash(index) {
+                return Ok(hash);
+            }
             self.write_chunk(base, &header, index, sink, scratch, |tile_index, bytes, scratch| {
                 self.merge_tile(tile_index, bytes, scratch)
             })
@@ -107,9 +159,7 @@ impl<'a> Pass<'a> {
         let workers = &self.engine.indexer.workers;
         let thread_count =
             workers.count_threads(self.estimate_traffic(self.updater.count_deltas()));
-        let chunk_hashes =
-            workers.map_items(thread_count, count_chunks(size) as usize, merge_chunk)?;
-        Ok(BlobRef { hash: combine_chunk_hashes(&chunk_hashes), size })
+        workers.map_items(thread_count, count_chunks(size) as usize, merge_chunk)
     }
 
     /// Reads chunk `index` of the base, lets `merge_tile` change each tile, and returns its hash.
@@ -178,14 +228,19 @@ impl<'a> Pass<'a> {
         scratch: &mut Scratch,
     ) -> Result<(), PassError> {
         self.updater.cancellation.ensure_not_cancelled()?;
+        let TilePlan { origin, additions } = &self.tile_plans[tile_index];
+        let additions = additions.as_deref().unwrap_or_default();
+        if origin.is_none() && additions.is_empty() {
+            return Ok(());
+        }
         let tile = self.engine.create_tile(tile_index);
         let mask = self.derive_mask(&tile);
         // The lock makes a snapshot wait, so it sees the tile before or after its update.
-        let mut slot = self.engine.tiles[tile_index].lock();
+        let mut slot = self.engine.accumulators.tiles[tile_index].lock();
         let transient =
             self.update_accumulators(tile_index, &tile, mask.as_ref(), &mut slot, scratch)?;
         let accumulators = slot.as_ref().map(|resident| &resident.sums).or(transient.as_ref());
-        self.finalize_tile(&tile, mask.as_ref(), accumulators, bytes, scratch)?;
+        self.finalize_tile(&tile, mask.as_ref(), accumulators, additions, bytes, scratch)?;
         transient.into_iter().for_each(|sums| scratch.release_sums(sums));
         Ok(())
     }
@@ -194,12 +249,13 @@ impl<'a> Pass<'a> {
         self.plan.masks.as_ref().map(|masks| tile.derive_mask(masks, masks.is_rotating()))
     }
 
-    /// Turns the base's `bytes` into the model's, from the target set's `accumulators` or directly.
+    /// Turns the base's `bytes` into the model's, from the target set's `accumulators` or `additions`.
     pub fn finalize_tile(
         &self,
         tile: &Tile<'_>,
         mask: Option<&TileMask>,
         accumulators: Option<&TileSums>,
+        additions: &[Change],
         bytes: &mut [u8],
         scratch: &mut Scratch,
     ) -> Result<(), PassError> {
@@ -214,13 +270,7 @@ impl<'a> Pass<'a> {
                 match accumulators.zip(mask) {
                     Some((groups, mask)) => groups.gather_groups(&mask.rotations, &mut sums),
                     None => {
-                        self.updater.apply_changes(
-                            &self.additions,
-                            tile,
-                            mask,
-                            &mut sums,
-                            scratch,
-                        )?;
+                        self.updater.apply_changes(additions, tile, mask, &mut sums, scratch)?;
                     }
                 }
                 tile.finalize_bytes(&sums, plan, bytes, &mut scratch.batch);
@@ -241,9 +291,8 @@ impl<'a> Pass<'a> {
         scratch: &mut Scratch,
     ) -> Result<Option<TileSums>, PassError> {
         let (engine, shape) = (self.engine, self.engine.get_shape(tile));
-        let origin = match self.origins.get(tile_index) {
-            None | Some(Origin::Deferred) => return Ok(None),
-            Some(origin) => origin,
+        let TilePlan { origin: Some(origin), additions } = &self.tile_plans[tile_index] else {
+            return Ok(None);
         };
         // Emptying the slot first means that an error or a panic leaves no half-updated sums.
         let (mut sums, reservation) = match slot.take().map(|resident| *resident) {
@@ -258,13 +307,13 @@ impl<'a> Pass<'a> {
                 (scratch.take_sums(shape), reservation)
             }
         };
-        let changes = match (origin, &self.snapshot) {
+        let changes: &[Change] = match (origin, &self.snapshot) {
             (Origin::Memory(changes), _) => changes,
             (Origin::Snapshot(changes), Some(snapshot)) => {
                 snapshot.read_tile(tile_index, &mut sums).map_err(PassError::Snapshot)?;
                 changes
             }
-            _ => &self.additions,
+            _ => additions.as_deref().unwrap_or_default(),
         };
         let rotating_mask = self.is_redrawn.then(|| engine.derive_accumulator_mask(tile)).flatten();
         self.updater.apply_changes(
@@ -291,11 +340,18 @@ impl<'a> Pass<'a> {
     }
 
     pub fn is_restored(&self) -> bool {
-        self.origins.iter().any(|origin| matches!(origin, Origin::Snapshot(_)))
+        self.tile_plans
+            .iter()
+            .any(|tile_plan| matches!(tile_plan.origin, Some(Origin::Snapshot(_))))
     }
 
     /// Returns whether the next pass will read the same deltas again. Call it after this one.
     pub fn is_repeated(&self) -> bool {
-        self.is_redrawn || self.engine.tiles.iter().any(|slot| slot.lock().is_none())
+        let has_deltas = |TilePlan { origin, additions }: &TilePlan| {
+            origin.is_some() || additions.as_ref().is_some_and(|additions| !additions.is_empty())
+        };
+        let mut tiles = self.tile_plans.iter().zip(&self.engine.accumulators.tiles);
+        self.is_redrawn
+            || tiles.any(|(tile_plan, slot)| has_deltas(tile_plan) && slot.lock().is_none())
     }
 }

@@ -9,9 +9,12 @@ use super::{
     update::{PassError, Updater},
 };
 
-/// A snapshot is kept only if the set's payloads are this many times its size. Otherwise a
-/// rebuild is hardly slower than reading it.
+/// A snapshot has only the tiles whose deltas are this many times the size of their sums. Otherwise a
+/// rebuild is hardly slower than reading them.
 const MIN_SET_TO_SNAPSHOT_RATIO: u64 = 4;
+/// For sums in memory, a large snapshot only shortens a restart. A disk reads it at about 300 MB/s,
+/// while 8 cores merge about 5 GB/s of deltas.
+const MIN_SET_TO_LARGE_SNAPSHOT_RATIO: u64 = 16;
 
 impl Engine {
     pub(super) fn get_snapshot(&self) -> Option<Arc<Snapshot>> {
@@ -31,6 +34,36 @@ impl Engine {
         element_count * (self.count_planes() * size_of::<i64>()) as u64
     }
 
+    /// Returns each tile's size in a snapshot of `target`, which is 0 if it is left out.
+    fn list_stored_sizes(&self, target: &SummedSet) -> Vec<u64> {
+        let sizes = self.list_sizes_at_ratio(target, MIN_SET_TO_SNAPSHOT_RATIO);
+        if sizes.iter().sum::<u64>() <= self.indexer.tuning.max_small_snapshot_size {
+            return sizes;
+        }
+        self.list_sizes_at_ratio(target, MIN_SET_TO_LARGE_SNAPSHOT_RATIO)
+    }
+
+    fn list_sizes_at_ratio(&self, target: &SummedSet, resident_ratio: u64) -> Vec<u64> {
+        let is_accumulating = self.state.lock().is_accumulating;
+        let (must_accumulate, mut last_count) = (self.indexer.tuning.must_accumulate, (0..0, 0));
+        let compute_size = |tile_index| {
+            let (tensors, range) = (self.find_tensors(tile_index), self.get_tile_range(tile_index));
+            if last_count.0 != tensors {
+                last_count = (tensors.clone(), target.count_members(&tensors));
+            }
+            let element_count = self.create_tile(tile_index).count_elements();
+            let size = (element_count * self.count_planes() * size_of::<i64>()) as u64;
+            let set_size = (range.end - range.start) * last_count.1 as u64;
+            let is_resident = self.accumulators.get_summed_set(tile_index).is_some();
+            let ratio = if is_resident { resident_ratio } else { MIN_SET_TO_SNAPSHOT_RATIO };
+            let is_stored = is_accumulating
+                && self.needs_sums(last_count.1, true)
+                && (must_accumulate || set_size >= ratio * size);
+            if is_stored { size } else { 0 }
+        };
+        (0..self.accumulators.tiles.len()).map(compute_size).collect()
+    }
+
     /// Makes the snapshot independent of every payload that left the set before the last merge:
     /// writes a new one, keeps the old one if it lacks only a few additions, or deletes it if the
     /// set is too small to need one. Returns whether it wrote one. After an error there is none.
@@ -44,34 +77,41 @@ impl Engine {
         admit_size: impl FnOnce(u64) -> io::Result<()>,
         before_commit: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<bool> {
-        let (path, target, is_accumulating) = {
+        let (path, latest) = {
             let state = self.state.lock();
-            (state.snapshot_path.clone(), state.latest.clone(), state.is_accumulating)
+            (state.snapshot_path.clone(), state.latest.clone())
         };
-        let (Some(path), Some(target)) = (path, target) else { return Ok(false) };
-        let size = self.estimate_accumulator_size();
-        let set_size = self.get_model_size().saturating_mul(target.contributions.len() as u64);
-        let must_accumulate = self.indexer.tuning.must_accumulate;
-        if !is_accumulating || !must_accumulate && set_size < MIN_SET_TO_SNAPSHOT_RATIO * size {
+        let (Some(path), Some(latest)) = (path, latest) else { return Ok(false) };
+        let sizes = self.list_stored_sizes(&latest.summed_set);
+        let size = sizes.iter().sum();
+        if size == 0 {
             self.delete_snapshot();
             return Ok(false);
         }
-        let max_addition_count = if must_accumulate { 0 } else { 2 * self.count_planes() };
-        let is_recent = |summed_set: &Arc<SummedSet>| {
-            let changes = summed_set.list_changes(&target);
-            changes.len() <= max_addition_count && !changes.iter().any(|change| change.is_removal)
+        let lost_payloads = BTreeSet::new();
+        let mut updater =
+            Updater::new(self, latest.summed_set.clone(), open_payload, &lost_payloads);
+        let max_addition_count =
+            if self.indexer.tuning.must_accumulate { 0 } else { self.count_equivalent_deltas() };
+        let is_recent = |old: Arc<Snapshot>| {
+            sizes.iter().enumerate().all(|(tile_index, &size)| {
+                let Some(summed_set) = old.get_summed_set(tile_index) else { return size == 0 };
+                let changes = updater.list_changes(summed_set, &self.find_tensors(tile_index));
+                changes.len() <= max_addition_count
+                    && !changes.iter().any(|change| change.is_removal)
+            })
         };
-        if self.get_snapshot().is_some_and(|old| old.get_summed_sets().iter().all(is_recent)) {
+        if self.get_snapshot().is_some_and(is_recent) {
             return Ok(false);
         }
         let result = admit_size(size).and_then(|()| {
-            self.write_snapshot(&path, &target, open_payload, before_commit).map_err(|error| {
-                match error {
+            self.write_snapshot(&path, &sizes, updater, before_commit).map_err(
+                |error| match error {
                     PassError::Snapshot(error) => error,
                     PassError::LostPayload(_, error) => io::Error::other(error),
                     PassError::Merge(error) => io::Error::other(error),
-                }
-            })
+                },
+            )
         });
         result.inspect_err(|_| self.delete_snapshot()).map(|()| true)
     }
@@ -79,19 +119,22 @@ impl Engine {
     fn write_snapshot(
         &self,
         path: &Path,
-        target: &Arc<SummedSet>,
-        open_payload: &OpenPayload<'_>,
+        sizes: &[u64],
+        mut updater: Updater<'_>,
         before_commit: impl FnOnce() -> io::Result<()>,
     ) -> Result<(), PassError> {
         let describe = PassError::Snapshot;
         let mut writer = SnapshotWriter::create(path, self.format).map_err(describe)?;
-        let (previous, lost_payloads) = (self.get_snapshot(), BTreeSet::new());
-        let mut updater = Updater::new(self, target, open_payload, &lost_payloads);
+        let previous = self.get_snapshot();
         let mut guard = self.indexer.workers.take_scratch();
         let scratch = &mut guard.0;
-        for (tile_index, slot) in self.tiles.iter().enumerate() {
+        for (tile_index, slot) in self.accumulators.tiles.iter().enumerate() {
             if self.state.lock().snapshot_path.is_none() {
                 return Err(describe(io::ErrorKind::Interrupted.into()));
+            }
+            if sizes[tile_index] == 0 {
+                writer.skip_tile();
+                continue;
             }
             let is_resident = slot
                 .lock()
@@ -101,18 +144,20 @@ impl Engine {
             if !is_resident {
                 let tile = self.create_tile(tile_index);
                 let mut sums = scratch.take_sums(self.get_shape(&tile));
-                let mut changes = None;
-                if let Some(previous) = &previous {
-                    changes =
-                        updater.prepare_changes(previous.get_summed_set(tile_index), false)?;
+                let (tensors, mut changes) = (self.find_tensors(tile_index), None);
+                if let Some(previous) = &previous
+                    && let Some(summed_set) = previous.get_summed_set(tile_index)
+                {
+                    changes = updater.prepare_changes(summed_set, &tensors, false)?;
                     if changes.is_some() {
                         previous.read_tile(tile_index, &mut sums).map_err(describe)?;
                     }
                 }
-                let changes = changes.map_or_else(|| updater.prepare_additions(false), Ok)?;
+                let changes =
+                    changes.map_or_else(|| updater.prepare_additions(&tensors, false), Ok)?;
                 let mask = self.derive_accumulator_mask(&tile);
                 updater.apply_changes(&changes, &tile, mask.as_ref(), &mut sums, scratch)?;
-                writer.add_tile(target, &sums);
+                writer.add_tile(&updater.target, &sums);
                 scratch.release_sums(sums);
             }
             writer.write_pending(!is_resident).map_err(describe)?;

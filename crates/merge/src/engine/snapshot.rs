@@ -21,7 +21,7 @@ use super::{
 use crate::{AlignedBuffer, payload::compute_checksum};
 
 /// Changes whenever the meaning of a tile's bytes does.
-const LAYOUT_VERSION: u32 = 4;
+const LAYOUT_VERSION: u32 = 5;
 const TRAILER_SIZE: u64 = 8 + 32;
 /// Writes are synced in pieces, so that a write's fsync never waits behind more than this.
 const SYNC_INTERVAL: u64 = 4 << 20;
@@ -54,7 +54,8 @@ struct SnapshotManifest {
     format: Hash,
     /// Merges continue while a snapshot is written, so its tiles may describe different sets.
     summed_sets: Vec<Arc<SummedSet>>,
-    tiles: Vec<TileEntry>,
+    /// `None` for a tile that is cheaper to rebuild.
+    tiles: Vec<Option<TileEntry>>,
 }
 
 /// Identifies everything that determines the position and meaning of a sum.
@@ -103,7 +104,7 @@ impl Snapshot {
     pub fn verify_file(&self) -> io::Result<()> {
         Self::read_manifest(&self.file)?;
         let mut buffer = AlignedBuffer::default();
-        self.manifest.tiles.iter().try_for_each(|entry| {
+        self.manifest.tiles.iter().flatten().try_for_each(|entry| {
             self.read_part(
                 buffer.ensure_length(entry.get_narrow_size()),
                 entry.offset,
@@ -122,13 +123,14 @@ impl Snapshot {
         &self.manifest.summed_sets
     }
 
-    pub fn get_summed_set(&self, tile_index: usize) -> &Arc<SummedSet> {
-        &self.manifest.summed_sets[self.manifest.tiles[tile_index].summed_set_index]
+    /// Returns `None` if the file lacks the tile.
+    pub fn get_summed_set(&self, tile_index: usize) -> Option<&Arc<SummedSet>> {
+        Some(&self.manifest.summed_sets[self.manifest.tiles[tile_index].as_ref()?.summed_set_index])
     }
 
     /// Overwrites `sums`, which has no i128 parts. After an error its content is undefined.
     pub fn read_tile(&self, tile_index: usize, sums: &mut TileSums) -> io::Result<()> {
-        let entry = &self.manifest.tiles[tile_index];
+        let entry = self.manifest.tiles[tile_index].as_ref().ok_or(io::ErrorKind::NotFound)?;
         (sums.shape, sums.range) = (entry.shape, entry.range);
         let narrow = bytemuck::cast_slice_mut(sums.get_narrow_mut());
         self.read_part(narrow, entry.offset, entry.narrow_checksum)?;
@@ -179,14 +181,18 @@ impl SnapshotWriter {
         let wide_checksum =
             (!sums.get_wide().is_empty()).then(|| add_part(bytemuck::cast_slice(sums.get_wide())));
         let summed_set_index = intern_summed_set(&mut self.manifest.summed_sets, summed_set);
-        self.manifest.tiles.push(TileEntry {
+        self.manifest.tiles.push(Some(TileEntry {
             offset,
             shape: sums.shape,
             range: sums.range,
             summed_set_index,
             narrow_checksum,
             wide_checksum,
-        });
+        }));
+    }
+
+    pub fn skip_tile(&mut self) {
+        self.manifest.tiles.push(None);
     }
 
     /// Unless `is_cached`, evicts what it syncs from the page cache, where payloads are more useful.

@@ -119,6 +119,10 @@ impl<'a> Tile<'a> {
         Self { level, model, spans, plane_length }
     }
 
+    pub fn count_elements(&self) -> usize {
+        self.spans.iter().map(Span::count_elements).sum()
+    }
+
     fn get_key_name(&self, span: &Span) -> &str {
         &self.model.get_tensors()[span.rule.key_index].name
     }

@@ -3,11 +3,12 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
+    ops::Range,
     sync::Arc,
 };
 
 use mergemesh_tensor::IngestError;
-use mergemesh_types::Hash;
+use mergemesh_types::{ContributionSet, Hash, Weight};
 
 use super::{
     Engine, OpenPayload,
@@ -15,7 +16,7 @@ use super::{
     index::PayloadIndex,
     planes::WeightRange,
     scan::ScanOptions,
-    summed_set::{Change, SummedSet},
+    summed_set::{Change, ChangeGroups, SummedSet, TensorIndexes},
     sums::{Addend, TileSums},
     tile::{DeltaInput, Tile, TileMask},
     workers::Scratch,
@@ -57,86 +58,182 @@ pub(super) type Changes = Arc<[Change]>;
 struct OpenDelta {
     index: Arc<PayloadIndex>,
     retained_reader: Option<Arc<dyn PayloadReader>>,
+    /// The delta is valid up to this weight.
+    weight: Weight,
+}
+
+/// The changes from one set to the target. Tiles that the same deltas touch share one list.
+struct Difference {
+    source: Arc<SummedSet>,
+    groups: ChangeGroups,
+    /// By the indexes of their groups.
+    lists: BTreeMap<Vec<usize>, ChangeList>,
+    /// The tensors of the last tile that was asked about, and their groups.
+    last_lookup: (Range<usize>, Vec<usize>),
+}
+
+struct ChangeList {
+    changes: Changes,
+    has_lost_payload: bool,
+    is_open: bool,
 }
 
 pub(super) struct Updater<'a> {
     engine: &'a Engine,
-    pub target: &'a Arc<SummedSet>,
+    pub target: Arc<SummedSet>,
     weights: WeightRange,
     open_payload: &'a OpenPayload<'a>,
     pub cancellation: &'a CancellationFlag,
     /// Payloads that cannot be subtracted.
     lost_payloads: &'a BTreeSet<Hash>,
-    /// The changes from each set that was asked about, or `None` if it is of no use.
-    differences: Vec<(Arc<SummedSet>, Option<Changes>)>,
-    additions: Option<Changes>,
+    differences: Vec<Difference>,
+    empty_set: Arc<SummedSet>,
+    /// The tensors of the last tile that was asked about, and the count of their members.
+    last_count: (Range<usize>, usize),
     deltas: BTreeMap<Hash, OpenDelta>,
 }
 
 impl<'a> Updater<'a> {
     pub fn new(
         engine: &'a Engine,
-        target: &'a Arc<SummedSet>,
+        target: Arc<SummedSet>,
         open_payload: &'a OpenPayload<'a>,
         lost_payloads: &'a BTreeSet<Hash>,
     ) -> Self {
-        let (differences, additions, deltas) = Default::default();
+        let (differences, empty_set, last_count, deltas) = Default::default();
         Self {
             engine,
-            target,
             weights: WeightRange::for_set(&target.contributions),
+            target,
             open_payload,
             cancellation: CancellationFlag::get_unset(),
             lost_payloads,
             differences,
-            additions,
+            empty_set,
+            last_count,
             deltas,
         }
     }
 
-    pub fn with_cancellation(self, cancellation: &'a CancellationFlag) -> Self {
-        Self { cancellation, ..self }
+    /// Returns an updater whose target is `contributions`. It opens those whose tensors the engine
+    /// does not know from its last merge or its snapshot.
+    pub fn for_contributions(
+        engine: &'a Engine,
+        contributions: &ContributionSet,
+        open_payload: &'a OpenPayload<'a>,
+        lost_payloads: &'a BTreeSet<Hash>,
+        cancellation: &'a CancellationFlag,
+    ) -> Result<Self, PassError> {
+        let mut updater =
+            Self { cancellation, ..Self::new(engine, Arc::default(), open_payload, lost_payloads) };
+        let known_set = engine.get_known_set();
+        let difference = known_set.contributions.compute_difference(contributions);
+        let additions: Vec<_> = (difference.added.iter())
+            .map(|&contribution| Change { contribution, is_removal: false })
+            .collect();
+        updater.open_deltas(&additions, true)?;
+        let target = known_set.derive_set(contributions, difference, |entry| {
+            let table = &updater.deltas[&entry.payload_hash].index.table;
+            let base_indexes =
+                table.indexes_by_base.iter().map(|&index| table.tensors[index].base_index);
+            TensorIndexes(base_indexes.collect())
+        });
+        Ok(Self {
+            target: Arc::new(target),
+            weights: WeightRange::for_set(contributions),
+            ..updater
+        })
     }
 
     pub fn count_deltas(&self) -> usize {
         self.deltas.len()
     }
 
-    /// Prepares the changes from the empty set.
-    pub fn prepare_additions(&mut self, is_parallel: bool) -> Result<Changes, PassError> {
-        if let Some(additions) = &self.additions {
-            return Ok(additions.clone());
+    /// Returns how many of the target's deltas have one of `tensors`.
+    pub fn count_members(&mut self, tensors: &Range<usize>) -> usize {
+        if self.last_count.0 != *tensors {
+            self.last_count = (tensors.clone(), self.target.count_members(tensors));
         }
-        let additions: Changes = self.target.list_additions().into();
-        self.open_deltas(&additions, is_parallel)?;
-        Ok(self.additions.insert(additions).clone())
+        self.last_count.1
     }
 
-    /// Prepares the changes from `summed_set`, unless they are impossible or cost more than a rebuild.
+    fn find_list(&mut self, source: &Arc<SummedSet>, tensors: &Range<usize>) -> &mut ChangeList {
+        let is_same = |difference: &Difference| Arc::ptr_eq(&difference.source, source);
+        let index = self.differences.iter().position(is_same).unwrap_or_else(|| {
+            let (groups, (lists, last_lookup)) =
+                (source.group_changes(&self.target), Default::default());
+            self.differences.push(Difference {
+                source: source.clone(),
+                groups,
+                lists,
+                last_lookup,
+            });
+            self.differences.len() - 1
+        });
+        let Difference { groups, lists, last_lookup, .. } = &mut self.differences[index];
+        if last_lookup.0 != *tensors {
+            *last_lookup = (tensors.clone(), groups.find_groups(tensors));
+        }
+        lists.entry(last_lookup.1.clone()).or_insert_with_key(|group_indexes| {
+            let changes = groups.list_changes(group_indexes);
+            let has_lost_payload = changes.iter().any(|change| {
+                change.is_removal && self.lost_payloads.contains(&change.contribution.payload_hash)
+            });
+            ChangeList { changes: changes.into(), has_lost_payload, is_open: false }
+        })
+    }
+
+    /// Returns the changes from `source` that touch `tensors`, without opening their deltas.
+    pub fn list_changes(&mut self, source: &Arc<SummedSet>, tensors: &Range<usize>) -> Changes {
+        self.find_list(source, tensors).changes.clone()
+    }
+
+    fn open_changes(
+        &mut self,
+        source: &Arc<SummedSet>,
+        tensors: &Range<usize>,
+        is_parallel: bool,
+    ) -> Result<Changes, PassError> {
+        let changes = self.list_changes(source, tensors);
+        if !self.find_list(source, tensors).is_open {
+            self.open_deltas(&changes, is_parallel)?;
+            self.find_list(source, tensors).is_open = true;
+        }
+        Ok(changes)
+    }
+
+    /// Prepares the changes of `tensors` from the empty set.
+    pub fn prepare_additions(
+        &mut self,
+        tensors: &Range<usize>,
+        is_parallel: bool,
+    ) -> Result<Changes, PassError> {
+        self.open_changes(&self.empty_set.clone(), tensors, is_parallel)
+    }
+
+    /// Prepares the changes of `tensors` from `source`, unless they are impossible or cost more than
+    /// a rebuild.
     pub fn prepare_changes(
         &mut self,
-        summed_set: &Arc<SummedSet>,
+        source: &Arc<SummedSet>,
+        tensors: &Range<usize>,
         is_parallel: bool,
     ) -> Result<Option<Changes>, PassError> {
-        let known = self.differences.iter().find(|(other, _)| Arc::ptr_eq(other, summed_set));
-        if let Some((_, changes)) = known {
-            return Ok(changes.clone());
-        }
-        let changes = summed_set.list_changes(self.target);
-        let is_lost = |change: &Change| {
-            change.is_removal && self.lost_payloads.contains(&change.contribution.payload_hash)
-        };
-        let is_useful = (changes.len() < self.target.contributions.len()
-            || self.engine.indexer.tuning.must_accumulate)
-            && !changes.iter().any(is_lost);
-        let changes = is_useful.then(|| Changes::from(changes));
-        self.open_deltas(changes.as_deref().unwrap_or_default(), is_parallel)?;
-        self.differences.push((summed_set.clone(), changes.clone()));
-        Ok(changes)
+        let (member_count, must_accumulate) =
+            (self.count_members(tensors), self.engine.indexer.tuning.must_accumulate);
+        let ChangeList { changes, has_lost_payload, .. } = self.find_list(source, tensors);
+        let is_useful = (changes.len() < member_count || must_accumulate) && !*has_lost_payload;
+        is_useful.then(|| self.open_changes(source, tensors, is_parallel)).transpose()
     }
 
     /// Scans the deltas that have no index yet, and validates all, before any sum is changed.
     fn open_deltas(&mut self, changes: &[Change], is_parallel: bool) -> Result<(), PassError> {
+        let is_open = |Change { contribution, .. }: &Change| {
+            let delta = self.deltas.get(&contribution.payload_hash);
+            delta.is_some_and(|delta| delta.weight.to_f32() >= contribution.weight.to_f32())
+        };
+        let changes: Vec<Change> =
+            changes.iter().copied().filter(|change| !is_open(change)).collect();
         let (indexer, index_cache) = (&self.engine.indexer, &self.engine.cache.indexes);
         let cached: Vec<_> = {
             let mut cache = index_cache.lock();
@@ -171,7 +268,11 @@ impl<'a> Updater<'a> {
                 }
             };
             let is_retained = self.deltas.len() + position < MAX_RETAINED_READER_COUNT;
-            Ok(OpenDelta { index, retained_reader: is_retained.then_some(reader) })
+            Ok(OpenDelta {
+                index,
+                retained_reader: is_retained.then_some(reader),
+                weight: contribution.weight,
+            })
         };
         let deltas = indexer.workers.map_with_state(
             outer_count,
@@ -207,7 +308,7 @@ impl<'a> Updater<'a> {
         sums.start_changes(level, self.weights, || max_terms.sum());
         for change in changes.iter().filter(|_| tile.plane_length > 0) {
             let contribution = &change.contribution;
-            let OpenDelta { index, retained_reader } = &self.deltas[&contribution.payload_hash];
+            let OpenDelta { index, retained_reader, .. } = &self.deltas[&contribution.payload_hash];
             let mut add_delta = |reader: &dyn PayloadReader| {
                 let addend = create_addend(change, index);
                 let contribution_id = &contribution.contribution_id;

@@ -136,7 +136,8 @@ impl Subject {
             Ok(Arc::new(ObservedSource { source, on_read: move || on_read(&hash) }))
         };
         let (set, sink) = (self.set.contributions.iter().copied().collect(), MemorySink::default());
-        let merged = self.engine.advance_to_set(&set, &open_payload, &sink, cancellation)?;
+        let merged =
+            self.engine.advance_to_set(&set, &open_payload, &sink, &|_, _| false, cancellation)?;
         assert!(sink.into_bytes() == self.set.run_reference().unwrap(), "{:?}", self.options);
         Ok(merged)
     }
@@ -274,6 +275,7 @@ proptest! {
             bytes_per_thread: 1,
             max_buffered_tensor_size,
             must_accumulate,
+            max_small_snapshot_size: if seed % 3 == 0 { 0 } else { u64::MAX },
             min_build_size: if seed % 2 == 0 { 0 } else { usize::MAX },
         };
         let mut subject = Subject::new(set, thread_count, memory_limit, tuning);
@@ -507,6 +509,19 @@ fn a_set_that_grows_past_the_direct_limit_builds_its_accumulators_in_steps() {
         }
         subject.add_contribution();
         assert_eq!(subject.merge_checked().delta_count, 1, "{options}");
+    }
+}
+
+#[test]
+fn a_large_snapshot_has_sums_that_are_in_memory_only_for_a_large_set() {
+    for (live_count, memory_limit, is_written) in
+        [(20, usize::MAX, false), (20, 0, true), (40, usize::MAX, true)]
+    {
+        let mut subject = Subject::with_vectors("average", live_count, memory_limit);
+        subject.options.tuning.max_small_snapshot_size = 100_000;
+        subject.restart_engine();
+        subject.merge_checked();
+        assert_eq!(subject.update_snapshot().unwrap(), is_written, "{live_count}, {memory_limit}");
     }
 }
 

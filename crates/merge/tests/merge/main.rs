@@ -5,6 +5,7 @@ mod incremental;
 mod masks;
 mod offline;
 mod oracle;
+mod partial;
 mod recipe;
 mod spec;
 mod spec_2;

@@ -314,6 +314,7 @@ impl Merger {
                 &job.contributions,
                 &|hash| self.open_payload(hash),
                 &writer,
+                &|_, _| false,
                 &cancellation,
             )
             .map_err(convert_error)?;

@@ -130,7 +130,12 @@ impl Merger {
     /// Call it before a merge. Sums that don't fit in memory would otherwise be rebuilt by every
     /// merge until the timer writes a snapshot.
     pub(super) fn replace_unusable_snapshot(self: &Arc<Self>, pool: &PoolMerger) {
-        if std::mem::take(&mut pool.lock_progress().is_snapshot_unusable) {
+        let is_needed = {
+            let mut progress = pool.lock_progress();
+            std::mem::take(&mut progress.is_snapshot_unusable)
+                && progress.repeated_delta_count != Some(0)
+        };
+        if is_needed {
             self.write_snapshot(pool);
         }
     }

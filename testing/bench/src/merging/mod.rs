@@ -5,6 +5,7 @@ mod large;
 mod nodes;
 mod preload;
 mod rates;
+mod replace;
 mod storm;
 mod update;
 mod write_floor;
@@ -35,6 +36,8 @@ pub enum MergingCommand {
     Large(large::LargeArguments),
     /// The engine's time for one addition or retraction, against the live count
     Update(update::UpdateArguments),
+    /// The engine's time to replace an encoded adapter or checkpoint of a 1 GB model
+    Replace(replace::ReplaceArguments),
 }
 
 pub fn run_command(command: MergingCommand) -> Result<()> {
@@ -45,6 +48,7 @@ pub fn run_command(command: MergingCommand) -> Result<()> {
         MergingCommand::Storm(arguments) => runtime.block_on(storm::run_benchmark(&arguments)),
         MergingCommand::Large(arguments) => runtime.block_on(large::run_benchmark(&arguments)),
         MergingCommand::Update(arguments) => update::run_benchmark(&arguments),
+        MergingCommand::Replace(arguments) => replace::run_benchmark(&arguments),
     }
 }
 

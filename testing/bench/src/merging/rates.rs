@@ -76,14 +76,21 @@ impl MergeRates {
         let rotation_count =
             if percent < 100.0 { (100.0 / percent.min(100.0 - percent)).ceil() } else { 1.0 };
         let plane_count = match &*options.strategy {
-            "ties" => 3.0,
+            "ties" => 2.0,
             "dare_linear" => rotation_count,
             "dare_ties" => 2.0 * rotation_count,
             _ => 1.0,
         };
-        let seconds_per_byte = 2.0 / self.page_cache_read
-            + 2.0 * plane_count / self.update
-            + if is_addition { 2.0 } else { 1.0 } / self.hash
+        let seconds_per_byte = 1.0 / self.page_cache_read + f64::from(is_addition) / self.hash;
+        size as f64 * seconds_per_byte + self.compute_model_time(size, 2.0 * plane_count)
+    }
+
+    /// Returns the seconds to read the base of `size` bytes, update accumulators of `sums_ratio`
+    /// times that, and hash and write the model.
+    pub fn compute_model_time(&self, size: usize, sums_ratio: f64) -> f64 {
+        let seconds_per_byte = 1.0 / self.page_cache_read
+            + sums_ratio / self.update
+            + 1.0 / self.hash
             + 1.0 / self.page_cache_overwrite;
         size as f64 * seconds_per_byte
     }
