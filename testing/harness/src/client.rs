@@ -2,6 +2,7 @@
 
 use std::{
     collections::{HashMap, HashSet},
+    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicI64, Ordering},
@@ -24,7 +25,9 @@ use crate::{
     config::{Workload, parse_defaults},
     deltas::{DeltaGenerator, DeltaKey, create_rng},
     fleet::{Fleet, Manifest, attach_body, send_request},
+    llama::LlamaModel,
     oracle,
+    push_command::InputStore,
     record::{
         PayloadProbe, ProbeReason, Record, Response, SequenceProbe, ShortHash, Write, WriteKind,
     },
@@ -39,7 +42,7 @@ pub struct ClientOptions {
     /// Requests that a client sends for one write, each to another node of its region.
     #[arg(long, default_value_t = 4)]
     pub max_attempts: u32,
-    /// Timeout of a request. One second is added for each 5 MB of --delta-size.
+    /// Timeout of a request. One second is added for each 5 MB of the model.
     #[arg(long, default_value = "20s", value_parser = humantime::parse_duration)]
     pub request_timeout: Duration,
     /// Abandon a write when its node leaves a health check unanswered for this long, as the
@@ -47,6 +50,9 @@ pub struct ClientOptions {
     /// timeout, which the fault scenarios need.
     #[arg(long, value_parser = humantime::parse_duration)]
     pub health_timeout: Option<Duration>,
+    /// The product, whose `push` command sends checkpoints and adapters.
+    #[arg(skip)]
+    pub binary: PathBuf,
 }
 
 impl Default for ClientOptions {
@@ -121,6 +127,8 @@ pub struct Client {
     pub workload: Workload,
     options: ClientOptions,
     generator: Arc<DeltaGenerator>,
+    /// Present if the workload has a model shape.
+    pub(crate) inputs: Option<Arc<InputStore>>,
     node_by_id: Mutex<HashMap<ShortHash, usize>>,
     states: Mutex<HashMap<Hash, WriteState>>,
     /// The slot of each contribution that this client has prepared.
@@ -137,6 +145,8 @@ impl Client {
         options: ClientOptions,
     ) -> Result<Self> {
         let generator = Arc::new(DeltaGenerator::new(&workload)?);
+        let model = LlamaModel::generate(&workload)?;
+        let inputs = model.map(|model| InputStore::create(model, &options.binary)).transpose()?;
         let (node_by_id, states, slot_by_id, last_write_ids) = Default::default();
         Ok(Self {
             fleet,
@@ -144,6 +154,7 @@ impl Client {
             workload,
             options,
             generator,
+            inputs,
             node_by_id,
             states,
             slot_by_id,
@@ -170,12 +181,16 @@ impl Client {
     }
 
     pub(crate) fn get_timeout(&self) -> Duration {
-        self.options.request_timeout + Duration::from_secs(self.workload.delta_size / 5_000_000)
+        let size = self.workload.compute_model_size();
+        self.options.request_timeout + Duration::from_secs(size / 5_000_000)
     }
 
     pub async fn create_pool(&self, node: usize) -> Result<()> {
         let generator = self.generator.clone();
-        let base = tokio::task::spawn_blocking(move || generator.generate_base()).await?;
+        let base = match &self.inputs {
+            Some(inputs) => Bytes::copy_from_slice(&inputs.model.base),
+            None => tokio::task::spawn_blocking(move || generator.generate_base()).await?,
+        };
         let path = self.fleet.format_pool_path("");
         let request = self.fleet.build_request(Method::PUT, node, &path, None);
         let request = request.query(&self.workload.recipe.build_query()).body(base);
@@ -187,11 +202,25 @@ impl Client {
 
     /// Generates and hashes a delta on a blocking thread.
     pub async fn prepare_push(&self, delta: DeltaKey) -> Result<PreparedWrite> {
-        let generator = self.generator.clone();
+        self.prepare_write(WriteKind::Push, delta).await
+    }
+
+    pub(crate) async fn prepare_write(
+        &self,
+        kind: WriteKind,
+        delta: DeltaKey,
+    ) -> Result<PreparedWrite> {
+        let (generator, inputs) = (self.generator.clone(), self.inputs.clone());
+        let is_push = kind == WriteKind::Push;
         let prepare = move || {
-            let body = generator.generate_delta(delta);
-            let payload_hash = oracle::hash_payload(&body)?;
-            Ok(PreparedWrite { kind: WriteKind::Push, delta, payload_hash, revision: 0, body })
+            let (payload_hash, body) = match inputs {
+                Some(inputs) => (inputs.prepare_input(delta, is_push)?.payload_hash, Bytes::new()),
+                None => {
+                    let body = generator.generate_delta(delta);
+                    (oracle::hash_payload(&body)?, if is_push { body } else { Bytes::new() })
+                }
+            };
+            Ok(PreparedWrite { kind, delta, payload_hash, revision: 0, body })
         };
         tokio::task::spawn_blocking(prepare).await?
     }
@@ -212,6 +241,9 @@ impl Client {
         let operation = rand::random();
         let send = |delivery| self.send_attempt(write, operation, delivery);
         let response = self.repeat_attempts(delivery, send).await;
+        if let Some(inputs) = self.inputs.as_ref().filter(|_| write.kind == WriteKind::Push) {
+            inputs.remove_files(write.delta);
+        }
         if delivery.should_probe {
             let ids = (write.get_contribution_id(), write.payload_hash);
             self.probe_replicas(write.kind, ids, &response).await;
@@ -281,6 +313,7 @@ impl Client {
         if write.kind == WriteKind::Push {
             request = attach_body(request, write.body.clone(), send_time.clone());
         }
+        let inputs = self.inputs.as_deref().filter(|_| write.kind == WriteKind::Push);
         let canceled = Write {
             kind: write.kind,
             operation,
@@ -288,7 +321,7 @@ impl Client {
             delta: write.delta,
             payload_hash: write.payload_hash,
             revision: write.revision,
-            body_size: write.body.len() as u64,
+            body_size: inputs.map_or(write.body.len() as u64, |i| i.get_floor_size(write.delta)),
             lag: start - delivery.scheduled_time,
             send_duration: 0,
             duration: 0,
@@ -297,8 +330,16 @@ impl Client {
         let request_id = self.recorder.start_request(start, Record::Write(canceled.clone()));
         // The guard also runs if this future is dropped.
         let mut record = scopeguard::guard(canceled, |record| self.update_state(&record));
+        let read_response = async {
+            match inputs {
+                Some(inputs) => {
+                    self.run_push_command(inputs, write, delivery.node, &send_time).await
+                }
+                None => read_write_response(request, write).await.unwrap_or_else(convert_error),
+            }
+        };
         let response = tokio::select! {
-            result = read_write_response(request, write) => result.unwrap_or_else(convert_error),
+            response = read_response => response,
             () = self.wait_until_unresponsive(delivery.node) => Response::create_canceled(),
         };
         record.send_duration = send_time.load(Ordering::Relaxed) - start;
@@ -417,7 +458,7 @@ pub(crate) fn parse_error(status: u16, body: &[u8]) -> Option<Response> {
     })
 }
 
-fn parse_write_response(status: u16, body: &[u8], write: &PreparedWrite) -> Response {
+pub(crate) fn parse_write_response(status: u16, body: &[u8], write: &PreparedWrite) -> Response {
     let parsed = if status >= 400 {
         parse_error(status, body)
     } else {

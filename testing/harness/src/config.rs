@@ -6,6 +6,8 @@ use anyhow::{Result, ensure};
 use clap::{Args, FromArgMatches, ValueEnum};
 use serde::{Deserialize, Serialize};
 
+use crate::{deltas::DeltaKey, llama::ModelShape};
+
 /// Returns the command-line defaults of `T`, so that they are defined once.
 pub(crate) fn parse_defaults<T: Args + FromArgMatches>() -> T {
     let matches = T::augment_args(clap::Command::new("defaults")).get_matches_from(["defaults"]);
@@ -53,12 +55,37 @@ impl RecipeOptions {
     }
 }
 
+/// Returns the default of an argument in the benchmarks `lab-small`, `lab` and `lab-4gb`.
+fn list_benchmark_defaults(
+    values: [&'static str; 3],
+) -> impl Iterator<Item = (&'static str, &'static str, &'static str)> {
+    let pairs = BENCHMARK_NAMES.into_iter().zip(values);
+    pairs.map(|(name, value)| ("benchmark", name, value))
+}
+
+const BENCHMARK_NAMES: [&str; 3] = ["lab-small", "lab", "lab-4gb"];
+
 /// Determines every byte that a run sends and the time at which it is sent.
 #[derive(Args, Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Workload {
     /// Seed of the tensors and the schedule [default: random]. The pool is named `harness-SEED`.
     #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
     pub seed: u64,
+    /// Sets the defaults of the other arguments to those of a benchmark.
+    #[arg(long, value_parser = BENCHMARK_NAMES)]
+    pub benchmark: Option<String>,
+    /// Push LoRA adapters and checkpoints of a Llama-shaped BF16 model with `mergemesh push`,
+    /// instead of deltas. HIDDENxLAYERS: 1280x22 has 1 GB.
+    #[arg(long, default_value_ifs = list_benchmark_defaults(["1280x22", "1280x22", "2048x36"]))]
+    pub model_shape: Option<ModelShape>,
+    /// With --model-shape, the share of pushes, or of slots, that are checkpoints.
+    #[arg(long, default_value_t = 0.4)]
+    #[arg(default_value_ifs = list_benchmark_defaults(["0.5", "0.4", "0.4"]))]
+    pub checkpoint_fraction: f64,
+    /// Instead of a timed load, send this many writes, each once the fleet serves the previous one.
+    #[arg(long, default_value_t = 0)]
+    #[arg(default_value_ifs = list_benchmark_defaults(["6", "0", "12"]))]
+    pub serial_write_count: u32,
     #[command(flatten)]
     pub recipe: RecipeOptions,
     /// Size of the tensor data in the base and in each delta, such as 10MB or 256KiB.
@@ -75,15 +102,19 @@ pub struct Workload {
     pub duration: Duration,
     /// New pushes and retractions. Repeated requests are sent in addition.
     #[arg(long, default_value_t = 50.0)]
+    #[arg(default_value_ifs = list_benchmark_defaults(["0", "4", "0"]))]
     pub writes_per_minute: f64,
     /// Model downloads, each hashed by the harness.
     #[arg(long, default_value_t = 30.0)]
+    #[arg(default_value_ifs = list_benchmark_defaults(["0"; 3]))]
     pub reads_per_minute: f64,
     /// Share of pushes that are sent again through another node; a fifth of it for retractions.
     #[arg(long, default_value_t = 0.3)]
+    #[arg(default_value_ifs = list_benchmark_defaults(["0"; 3]))]
     pub repeat_fraction: f64,
     /// Contributions pushed before the timed load, and the count that the load stays near.
     #[arg(long, default_value_t = 80)]
+    #[arg(default_value_ifs = list_benchmark_defaults(["0"; 3]))]
     pub live_count: u32,
     /// Records written before the timed load, as small pushes and their retractions.
     #[arg(long, default_value_t = 0)]
@@ -93,12 +124,15 @@ pub struct Workload {
     pub min_lifetime: Duration,
     /// Slots that are preloaded instead of --live-count, and whose contributions the writes replace.
     #[arg(long, default_value_t = 0)]
+    #[arg(default_value_ifs = list_benchmark_defaults(["0", "40", "8"]))]
     pub slot_count: u32,
     /// With slots, the share of writes that are rollbacks.
     #[arg(long, default_value_t = 0.05)]
+    #[arg(default_value_ifs = list_benchmark_defaults(["0", "0.1", "0.1"]))]
     pub rollback_fraction: f64,
     /// With slots, the share of writes that are retractions.
     #[arg(long, default_value_t = 0.05)]
+    #[arg(default_value_ifs = list_benchmark_defaults(["0", "0.1", "0.1"]))]
     pub retraction_fraction: f64,
     /// With slots, also stage, activate, deactivate, promote and pull earlier versions. Writes to a
     /// slot then overlap, and some are delayed or name no head.
@@ -120,6 +154,18 @@ impl Workload {
         format_pool_name(self.seed)
     }
 
+    /// Returns the size of the base's tensor data in bytes.
+    pub fn compute_model_size(&self) -> u64 {
+        self.model_shape.map_or(self.delta_size, ModelShape::compute_size)
+    }
+
+    /// Spreads `checkpoint_fraction` evenly over the pushes, or over the slots.
+    pub fn is_checkpoint(&self, key: DeltaKey) -> bool {
+        let (DeltaKey::Full(index) | DeltaKey::Small(index) | DeltaKey::Slot(index, _)) = key;
+        let count_checkpoints = |end: u32| (f64::from(end) * self.checkpoint_fraction) as u32;
+        count_checkpoints(index + 1) > count_checkpoints(index)
+    }
+
     pub fn validate(&self) -> Result<()> {
         ensure!(self.team_count > 0, "--team-count must be at least 1");
         ensure!(self.tensor_count > 0, "--tensor-count must be at least 1");
@@ -130,6 +176,7 @@ impl Workload {
             );
         }
         for (name, fraction) in [
+            ("checkpoint", self.checkpoint_fraction),
             ("repeat", self.repeat_fraction),
             ("rollback", self.rollback_fraction),
             ("retraction", self.retraction_fraction),
@@ -140,6 +187,13 @@ impl Workload {
             );
         }
         ensure!(self.slot_count > 0 || !self.has_mixed_writes, "--mixed-writes needs --slot-count");
+        ensure!(
+            self.model_shape.is_none()
+                || self.repeat_fraction == 0.0
+                    && self.history_records == 0
+                    && !self.has_mixed_writes,
+            "--model-shape needs --repeat-fraction 0, and excludes --history-records and --mixed-writes"
+        );
         Ok(())
     }
 }

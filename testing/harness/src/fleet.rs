@@ -13,6 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use mergemesh_types::{Contribution, Hash};
 use reqwest::{Method, RequestBuilder, StatusCode, header::CONTENT_LENGTH};
 use serde::{Deserialize, de::DeserializeOwned};
@@ -136,8 +137,30 @@ impl Fleet {
         path: &str,
         team: Option<usize>,
     ) -> RequestBuilder {
-        let token = team.and_then(|team| self.tokens.teams.get(team)).unwrap_or(&self.tokens.admin);
-        self.client.request(method, format!("{}{path}", self.nodes[node].url)).bearer_auth(token)
+        let url = format!("{}{path}", self.nodes[node].url);
+        self.client.request(method, url).bearer_auth(self.get_token(team))
+    }
+
+    pub(crate) fn get_token(&self, team: Option<usize>) -> &str {
+        team.and_then(|team| self.tokens.teams.get(team)).unwrap_or(&self.tokens.admin)
+    }
+
+    /// Returns the set digest that every node serves, if each knows all members and lacks no payload.
+    pub async fn find_complete_version(&self) -> Result<Hash> {
+        let expected = self.get_version(0).await?.set_digest;
+        let check_node = |node| async move {
+            let (status, version) =
+                tokio::try_join!(self.get_status(node), self.get_version(node))?;
+            let is_complete = version.set_digest == expected && version.pending_count == 0;
+            ensure!(
+                is_complete && status.member_count >= self.nodes.len(),
+                "node {node} knows {} members and serves {version:?}; node 0 serves {expected:?}",
+                status.member_count
+            );
+            Ok(())
+        };
+        stream::iter(0..self.nodes.len()).map(Ok).try_for_each_concurrent(64, check_node).await?;
+        Ok(expected)
     }
 
     pub fn format_pool_path(&self, suffix: &str) -> String {

@@ -15,13 +15,18 @@ use crate::{
     config::parse_defaults,
     deltas::DeltaKey,
     probe::count_cores,
-    record::{Record, Response},
+    record::{Record, Response, WriteKind},
+    run::SETUP_TIMEOUT,
     schedule::{Action, Operation},
     slots::{SlotDelta, schedule::SlotStep},
 };
 
 /// Deltas up to this total size are generated before the load starts, and held in memory.
 const PREPARED_BYTE_LIMIT: u64 = 1 << 30;
+/// The same limit for checkpoints and adapters, which are files. Each counts as a whole model.
+const PREPARED_FILE_LIMIT: u64 = 40 << 30;
+/// Commands that preload at once, so that one's generation and another's upload overlap.
+const PRELOAD_COMMAND_COUNT: usize = 4;
 /// Later deltas are generated this long before they are sent.
 const PREPARATION_LEAD: Micros = 10 * SECOND;
 const PRELOAD_ATTEMPT_LIMIT: u32 = 60;
@@ -55,11 +60,17 @@ pub async fn preload_pool(client: &Arc<Client>, options: &PreloadOptions) -> Res
     let node_limit = options.get_node_limit(client.fleet.nodes.len())?;
     client.discover_node_ids(node_limit).await;
     client.create_pool(0).await?;
+    if client.workload.live_count + client.workload.slot_count > 0 {
+        client.cache_base(0).await?;
+    }
     let workload = &client.workload;
     let history = (0..workload.history_records / 2).map(DeltaKey::Small);
     preload_deltas(client, history, node_limit, options.preload_clients.max(1)).await?;
     let live = (0..workload.live_count).map(DeltaKey::Full);
-    let client_count = (40_000_000 / workload.delta_size) as usize;
+    let client_count = match workload.model_shape {
+        Some(_) => PRELOAD_COMMAND_COUNT,
+        None => (40_000_000 / workload.delta_size) as usize,
+    };
     let client_count = client_count.min(options.preload_clients).max(1);
     if workload.slot_count == 0 {
         return preload_deltas(client, live, node_limit, client_count).await;
@@ -122,14 +133,16 @@ impl PreparedLoad {
     }
 
     pub async fn prepare(client: &Client, operations: Vec<Operation>) -> Result<Self> {
-        let mut byte_count = 0;
+        let (mut byte_count, model_size) = (0, client.workload.compute_model_size());
+        let byte_limit =
+            if client.inputs.is_some() { PREPARED_FILE_LIMIT } else { PREPARED_BYTE_LIMIT };
         let steps = stream::iter(operations).map(|operation| {
             if matches!(operation.action, Action::Push(_) | Action::Slot(_))
                 && !operation.action.is_read()
             {
-                byte_count += client.workload.delta_size;
+                byte_count += model_size;
             }
-            let is_early = byte_count <= PREPARED_BYTE_LIMIT || operation.offset < PREPARATION_LEAD;
+            let is_early = byte_count <= byte_limit || operation.offset < PREPARATION_LEAD;
             async move {
                 let write =
                     if is_early { Some(prepare_operation(client, operation).await?) } else { None };
@@ -153,6 +166,9 @@ impl PreparedLoad {
         stop: &CancellationToken,
     ) -> Result<()> {
         client.recorder.append_at(start, Record::LoadStart);
+        if client.workload.serial_write_count > 0 {
+            return self.send_serially(client, start, stop).await;
+        }
         let mut tasks = JoinSet::new();
         for (operation, write) in self.0 {
             let (client, scheduled_time) = (client.clone(), start + operation.offset);
@@ -173,27 +189,60 @@ impl PreparedLoad {
                     return Ok(());
                 }
                 let delivery = Delivery { scheduled_time, ..client.build_delivery(operation.node) };
-                match write {
-                    Prepared::Write(write) => drop(client.send_write(&write, delivery).await),
-                    Prepared::Step(step, delta) => {
-                        client.send_step(step, delta, delivery, &stop).await?
-                    }
-                    Prepared::Download => client.download_model(operation.node).await,
-                }
-                anyhow::Ok(())
+                send_prepared(&client, write, delivery, &stop).await
             });
         }
         tasks.join_all().await.into_iter().collect::<Result<()>>()?;
         stop.run_until_cancelled(sleep_until(start + to_micros(client.workload.duration))).await;
         Ok(())
     }
+
+    async fn send_serially(
+        self,
+        client: &Client,
+        start: Micros,
+        stop: &CancellationToken,
+    ) -> Result<()> {
+        sleep_until(start).await;
+        for (operation, write) in self.0.into_iter().take_while(|_| !stop.is_cancelled()) {
+            let write = match write {
+                Some(write) => write,
+                None => prepare_operation(client, operation).await?,
+            };
+            send_prepared(client, write, client.build_delivery(operation.node), stop).await?;
+            let is_served = wait_until(SETUP_TIMEOUT, || async {
+                client.check_writes_are_served(0, &client.list_last_write_ids()).await?;
+                let manifest = client.fleet.get_manifest(0).await?;
+                ensure!(client.is_reflected_by(&manifest, get_time()), "node 0 lacks a write");
+                let digest = client.fleet.find_complete_version().await?;
+                ensure!(digest == manifest.set_digest, "the served version is changing");
+                Ok(())
+            });
+            is_served.await?;
+        }
+        Ok(())
+    }
+}
+
+async fn send_prepared(
+    client: &Client,
+    write: Prepared,
+    delivery: Delivery,
+    stop: &CancellationToken,
+) -> Result<()> {
+    match write {
+        Prepared::Write(write) => drop(client.send_write(&write, delivery).await),
+        Prepared::Step(step, delta) => client.send_step(step, delta, delivery, stop).await?,
+        Prepared::Download => client.download_model(delivery.node).await,
+    }
+    Ok(())
 }
 
 async fn prepare_operation(client: &Client, operation: Operation) -> Result<Prepared> {
     Ok(match operation.action {
         Action::Push(delta) => Prepared::Write(client.prepare_push(delta).await?),
         Action::Retract(delta) => {
-            Prepared::Write(client.prepare_push(delta).await?.to_retraction())
+            Prepared::Write(client.prepare_write(WriteKind::Retraction, delta).await?)
         }
         Action::Slot(step) => Prepared::Step(step, client.prepare_step(step).await?),
         Action::Download => Prepared::Download,

@@ -1,6 +1,6 @@
 //! Records one node's published versions, counters and resource usage.
 
-use std::{sync::Arc, time::Duration};
+use std::{os::unix::fs::MetadataExt, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -15,6 +15,7 @@ use tokio::{
     sync::{Notify, mpsc},
     time::{sleep, timeout},
 };
+use walkdir::WalkDir;
 
 use crate::{
     clock::get_time,
@@ -167,8 +168,17 @@ impl Observer {
     }
 
     pub async fn record_sample(&self) -> Result<()> {
+        self.record_sample_with(None).await
+    }
+
+    async fn record_sample_with(&self, stored_size: Option<u64>) -> Result<()> {
         let status = self.fleet.get_status(self.node).await?;
+        // A node that serves no version yet answers with an error.
+        let version = self.fleet.get_version(self.node).await;
         let sample = Sample {
+            record_count: status.record_count,
+            pending_count: version.map_or(0, |version| version.pending_count),
+            stored_size,
             node_id: status.node_id.into(),
             control_bytes_sent: status.bytes_sent.control,
             payload_bytes_sent: status.bytes_sent.payload,
@@ -181,11 +191,20 @@ impl Observer {
 
     /// Downloads and hashes the served model. The checker requires this of every surviving node.
     pub async fn record_final_download(&self) -> Result<()> {
+        self.record_sample_with((self.get_pid)().and_then(measure_stored_size)).await?;
         let start = get_time();
         let download = self.fleet.download_model(self.node, FINAL_DOWNLOAD_TIMEOUT).await?;
         self.recorder.append_at(start, Record::Download(download));
         Ok(())
     }
+}
+
+/// Returns the allocated bytes under the directory that the process has as `--data-dir`.
+fn measure_stored_size(pid: u32) -> Option<u64> {
+    let arguments = procfs::process::Process::new(pid as i32).ok()?.cmdline().ok()?;
+    let directory = arguments.into_iter().skip_while(|argument| argument != "--data-dir").nth(1)?;
+    let files = WalkDir::new(directory).into_iter().filter_map(|entry| entry.ok()?.metadata().ok());
+    Some(files.map(|metadata| 512 * metadata.blocks()).sum())
 }
 
 fn read_process_usage(pid: u32) -> Option<ProcessUsage> {

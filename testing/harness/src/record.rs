@@ -92,6 +92,7 @@ pub struct Write {
     /// Computed by the harness, so that it is known for a refused write too.
     pub payload_hash: Hash,
     pub revision: u32,
+    /// For a checkpoint or an adapter, the size at which the floor counts it.
     pub body_size: u64,
     /// How long after its scheduled time the request started.
     pub lag: Micros,
@@ -232,6 +233,10 @@ pub struct Sample {
     pub control_bytes_sent: u64,
     pub payload_bytes_sent: u64,
     pub payload_bytes_received: u64,
+    pub record_count: u64,
+    pub pending_count: u64,
+    /// The size of the data directory, in the last sample of a node on the observer's machine.
+    pub stored_size: Option<u64>,
     pub usage: Option<ProcessUsage>,
 }
 

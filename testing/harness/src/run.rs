@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 use crate::{
     check::CONVERGENCE_LIMIT,
     client::{Client, ClientOptions},
-    clock::get_time,
+    clock::{Micros, get_time, sleep_until},
     cluster::{ClusterOptions, LocalCluster, raise_open_file_limit},
     config::Workload,
     fleet::{Fleet, NodeAddress, Tokens, count_nodes_per_machine},
@@ -26,7 +26,7 @@ use crate::{
     oracle, probe, product,
     record::{Record, RunInfo},
     recorder::{Recorder, get_hostname},
-    schedule::build_schedule,
+    schedule::{Operation, build_schedule, find_largest_burst, rank_entry_nodes},
 };
 
 /// For nodes to join, and for the preload to reach all of them. No promise covers either.
@@ -42,6 +42,19 @@ pub struct RunOptions {
     pub client: ClientOptions,
     #[command(flatten)]
     pub observer: ObserverOptions,
+    #[command(flatten)]
+    pub failures: FailureOptions,
+}
+
+/// Faults of a local cluster.
+#[derive(Args, Clone, Debug, Default)]
+pub struct FailureOptions {
+    /// Kill this many nodes at the last write of the largest burst, its entry nodes first.
+    #[arg(long, default_value_t = 0, conflicts_with = "node_list")]
+    pub kill_at_burst: usize,
+    /// After the load, restart one node with an empty disk, to time how it rejoins.
+    #[arg(long, conflicts_with = "node_list")]
+    pub wipe_node: bool,
 }
 
 /// The steps are: `create_local` or `attach`, [`Run::set_up`], [`Run::play_load`] or calls of
@@ -60,10 +73,11 @@ impl Run {
     pub fn create_local(
         binary: &Path,
         mut cluster_options: ClusterOptions,
-        options: RunOptions,
+        mut options: RunOptions,
         output_directory: &Path,
     ) -> Result<Self> {
         let recorder = Recorder::create(output_directory, "run", &get_hostname())?;
+        options.client.binary = binary.to_owned();
         if options.workload.slot_count > 0 {
             let seconds = options.workload.replaced_retention.as_secs().to_string();
             cluster_options.node_arguments.extend(["--replaced-retention".into(), seconds]);
@@ -186,9 +200,37 @@ impl Run {
     /// Plays the workload's whole schedule.
     pub async fn play_load(&self) -> Result<()> {
         let schedule = build_schedule(&self.client.workload, self.client.fleet.nodes.len());
+        let burst = find_largest_burst(&schedule).to_vec();
+        self.client.cache_base(0).await?;
         let load = PreparedLoad::prepare(&self.client, schedule).await?;
         self.record_samples().await;
-        load.send_operations(&self.client, get_time()).await
+        let start = get_time();
+        let load = load.send_operations(&self.client, start);
+        tokio::try_join!(load, self.kill_at_burst(&burst, start)).map(drop)
+    }
+
+    /// Kills the entry nodes of `burst` first, and then the busiest nodes.
+    async fn kill_at_burst(&self, burst: &[Operation], start: Micros) -> Result<()> {
+        let kill_count = self.options.failures.kill_at_burst;
+        let Some(last) = burst.last().filter(|_| kill_count > 0) else { return Ok(()) };
+        sleep_until(start + last.offset).await;
+        let busiest = rank_entry_nodes(&self.client.workload, self.observers.len());
+        let nodes = burst.iter().map(|operation| operation.node).chain(busiest);
+        let cluster = self.get_cluster();
+        let mut nodes = nodes.filter(|&node| cluster.is_up(node)).take(kill_count);
+        nodes.try_for_each(|node| cluster.kill_node(node))
+    }
+
+    /// With `--wipe-node`, restarts a running node with an empty disk, and waits until it rejoins.
+    pub async fn wipe_node(&self) -> Result<()> {
+        let last_node = self.list_up_observers().last().map(|(node, _)| node);
+        let Some(node) = last_node.filter(|_| self.options.failures.wipe_node) else {
+            return Ok(());
+        };
+        self.wait_until_converged(SETUP_TIMEOUT).await?;
+        self.get_cluster().change_disk(node, |path| Ok(std::fs::remove_dir_all(path)?))?;
+        self.get_cluster().start_node(node)?;
+        wait_until(SETUP_TIMEOUT, || self.client.fleet.get_version(node)).await.map(drop)
     }
 
     /// Records the status of each node that is up, which tells the checker its id.

@@ -15,6 +15,9 @@ use crate::{
 };
 
 const BURST_PROBABILITY: f64 = 0.1;
+/// Serial writes without slots fill the pool up to this count, and then halve it. So each half of
+/// the pushes and of the retractions has one adapter and one checkpoint.
+const SERIAL_LIVE_LIMIT: u32 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
@@ -66,6 +69,26 @@ pub fn build_schedule(workload: &Workload, node_count: usize) -> Vec<Operation> 
     let mut operations = Vec::new();
     let mut slot_scheduler = SlotScheduler::new(workload, node_count);
 
+    if workload.serial_write_count > 0 {
+        let (mut oldest_index, mut is_filling) = (0, true);
+        // The offsets only order the writes.
+        let operations = (0..Micros::from(workload.serial_write_count)).map(|offset| {
+            let live_count = next_index - oldest_index;
+            is_filling =
+                live_count <= SERIAL_LIVE_LIMIT / 2 || is_filling && live_count < SERIAL_LIVE_LIMIT;
+            let action = if workload.slot_count > 0 {
+                slot_scheduler.draw_write(&mut rng, offset)
+            } else if is_filling {
+                next_index += 1;
+                Action::Push(DeltaKey::Full(next_index - 1))
+            } else {
+                oldest_index += 1;
+                Action::Retract(DeltaKey::Full(oldest_index - 1))
+            };
+            Operation { offset, node: ranked_nodes[zipf.sample(&mut rng)], action }
+        });
+        return operations.collect();
+    }
     let write_count = (workload.writes_per_minute * minutes).round() as usize;
     for offset in draw_arrivals(&mut rng, write_count, duration) {
         if workload.slot_count > 0 {
@@ -105,6 +128,15 @@ pub fn build_schedule(workload: &Workload, node_count: usize) -> Vec<Operation> 
     }
     operations.sort_by_key(|operation| operation.offset);
     operations
+}
+
+/// Returns the first of the longest runs of `operations` that start within one second.
+pub fn find_largest_burst(operations: &[Operation]) -> &[Operation] {
+    let bursts = (0..operations.len()).rev().map(|index| {
+        let later = &operations[index..];
+        &later[..later.partition_point(|other| other.offset <= later[0].offset + SECOND)]
+    });
+    bursts.max_by_key(|burst| burst.len()).unwrap_or_default()
 }
 
 /// Returns `count` sorted offsets: Poisson arrivals, of which a tenth are bursts of 3 to 8 writes

@@ -25,6 +25,39 @@ use mergemesh_harness::{
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::sleep;
 
+/// The harness computes payload hashes and the model without the product's conversion.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_push_command_gives_the_expected_ids_and_model_for_adapters_and_checkpoints()
+-> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let workload = Workload {
+        seed: 1,
+        model_shape: Some("64x2".parse()?),
+        checkpoint_fraction: 0.5,
+        serial_write_count: 6,
+        live_count: 0,
+        repeat_fraction: 0.0,
+        ..Workload::default()
+    };
+    let mut options = RunOptions { workload, ..RunOptions::default() };
+    options.failures.wipe_node = true;
+    let cluster_options = ClusterOptions { node_count: 4, region_count: 2, ..Default::default() };
+    let mut run =
+        Run::create_local(&find_or_build_binary()?, cluster_options, options, directory.path())?;
+    run.set_up().await?;
+    run.play_load().await?;
+    run.wipe_node().await?;
+    let history = run.finish().await?;
+
+    let report = build_report(&history, check_history(&history)?);
+    assert_eq!(report.checks.count_violations(), 0, "\n{report}");
+    assert_eq!(report.checks.count_cases(Check::ReferenceFold), 1);
+    let kinds = [&report.adapters, &report.checkpoints, &report.retractions];
+    assert_eq!(kinds.map(|kind| kind.time_to_fleet.count), [2, 2, 2], "\n{report}");
+    assert_eq!(report.rejoin.count, 1);
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn promises_hold_under_load_with_a_restart_and_a_pause() -> Result<()> {
     let directory = tempfile::tempdir()?;

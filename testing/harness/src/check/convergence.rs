@@ -8,7 +8,7 @@ use super::{CONVERGENCE_LIMIT, Check, Checker, format_time};
 use crate::{clock::FOREVER, faults::FaultKind};
 
 impl Checker<'_> {
-    pub(super) fn check_final_state(&self) -> Result<()> {
+    pub(super) fn check_final_state(&self, should_fold: bool) -> Result<()> {
         let history = self.history;
         let quiet_start = history.get_quiet_start();
         for (node, node_history) in history.nodes.iter().enumerate() {
@@ -62,7 +62,7 @@ impl Checker<'_> {
             .map(|id| self.contributions.get(id).map(|entry| (entry.contribution, entry.delta)));
         // A set with an unknown member has already failed `refused-write-invisible`.
         let Some(members) = members.collect::<Option<Vec<_>>>() else { return Ok(()) };
-        if version.set_digest == download.set_digest.into() {
+        if should_fold && version.set_digest == download.set_digest.into() {
             let expected = self.oracle.compute_model_hash(members)?;
             self.require(Check::ReferenceFold, download.computed_hash == expected, || {
                 format!(

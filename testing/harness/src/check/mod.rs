@@ -160,6 +160,11 @@ struct Checker<'a> {
 
 /// Runs every check. An error means that the checks could not run, not that one failed.
 pub fn check_history(history: &History) -> Result<Verdict> {
+    run_checks(history, true)
+}
+
+/// Like [`check_history`], but [`Check::ReferenceFold`] has no case unless `should_fold`.
+pub fn run_checks(history: &History, should_fold: bool) -> Result<Verdict> {
     let mut nodes_by_id: HashMap<_, BTreeSet<_>> = HashMap::new();
     for (index, node) in history.nodes.iter().enumerate() {
         for sample in &node.samples {
@@ -190,7 +195,7 @@ pub fn check_history(history: &History) -> Result<Verdict> {
     checker.check_versions();
     checker.check_retractions();
     checker.check_pins();
-    checker.check_final_state()?;
+    checker.check_final_state(should_fold)?;
     let results =
         checker.tallies.into_iter().zip(Check::value_variants()).map(|(tally, &check)| {
             let (violation_count, examples) = tally.violations.into_inner();

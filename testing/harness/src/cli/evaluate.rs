@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result};
 use clap::Args;
 use mergemesh_harness::{
-    check::{Verdict, check_history},
+    check::{Verdict, run_checks},
     faults::read_fault_schedule,
     history::History,
     report::build_report,
@@ -26,6 +26,9 @@ pub struct HistoryArguments {
     /// Also write the result to this file as JSON.
     #[arg(long)]
     json: Option<PathBuf>,
+    /// Leave out the check `reference-fold`, which takes minutes for a model of gigabytes.
+    #[arg(long)]
+    skip_reference_fold: bool,
 }
 
 fn load_history(arguments: &HistoryArguments) -> Result<History> {
@@ -47,18 +50,27 @@ fn get_exit_code(verdict: &Verdict) -> ExitCode {
 }
 
 pub fn check_files(arguments: &HistoryArguments) -> Result<ExitCode> {
-    let verdict = check_history(&load_history(arguments)?)?;
+    let verdict = run_checks(&load_history(arguments)?, !arguments.skip_reference_fold)?;
     println!("{verdict}violations: {}", verdict.count_violations());
     write_json(arguments.json.as_deref(), &verdict)?;
     Ok(get_exit_code(&verdict))
 }
 
 pub fn report_files(arguments: &HistoryArguments) -> Result<ExitCode> {
-    report_history(&load_history(arguments)?, arguments.json.as_deref())
+    let history = load_history(arguments)?;
+    report_history(
+        &history,
+        run_checks(&history, !arguments.skip_reference_fold)?,
+        arguments.json.as_deref(),
+    )
 }
 
-pub fn report_history(history: &History, json_path: Option<&Path>) -> Result<ExitCode> {
-    let report = build_report(history, check_history(history)?);
+pub fn report_history(
+    history: &History,
+    verdict: Verdict,
+    json_path: Option<&Path>,
+) -> Result<ExitCode> {
+    let report = build_report(history, verdict);
     print!("{report}");
     write_json(json_path, &report)?;
     Ok(get_exit_code(&report.checks))

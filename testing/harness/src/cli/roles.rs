@@ -4,7 +4,6 @@ use std::{path::PathBuf, process::ExitCode, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
-use futures::{StreamExt, TryStreamExt, stream};
 use mergemesh_harness::{
     client::{Client, ClientOptions},
     clock::{FOREVER, convert_seconds_to_micros, get_time, sleep_until, to_seconds},
@@ -14,7 +13,7 @@ use mergemesh_harness::{
     load::{PreloadOptions, PreparedLoad, preload_pool, wait_until},
     observer::{Observer, ObserverOptions},
     run::{create_client, wait_until_ready},
-    schedule::{Action, build_schedule, rank_entry_nodes},
+    schedule::{Action, build_schedule, find_largest_burst, rank_entry_nodes},
 };
 
 use super::{OutputArguments, ProductArguments, listen_for_termination};
@@ -52,12 +51,13 @@ struct WriterArguments {
 }
 
 impl WriterArguments {
-    fn create_client(self, role: &str) -> Result<Arc<Client>> {
+    fn create_client(mut self, role: &str) -> Result<Arc<Client>> {
         raise_open_file_limit();
         ensure!(!self.workload.has_mixed_writes, "--mixed-writes needs the subcommand `run`");
         eprintln!("seed {}", self.workload.seed);
         let nodes = read_node_list(&self.fleet.node_list)?;
         let tokens = self.fleet.product.get_tokens(self.workload.team_count)?;
+        self.client.binary = self.fleet.product.get_binary()?;
         create_client(nodes, tokens, self.workload, self.client, self.output.create_recorder(role)?)
     }
 }
@@ -90,22 +90,7 @@ pub struct WaitArguments {
 
 pub async fn wait_for_fleet(arguments: WaitArguments) -> Result<ExitCode> {
     let fleet = &arguments.fleet.create_fleet(arguments.seed)?;
-    let digest = wait_until(arguments.timeout, || async {
-        let expected = fleet.get_version(0).await?.set_digest;
-        let check_node = |node| async move {
-            let (status, version) =
-                tokio::try_join!(fleet.get_status(node), fleet.get_version(node))?;
-            let is_complete = version.set_digest == expected && version.pending_count == 0;
-            ensure!(
-                is_complete && status.member_count >= fleet.nodes.len(),
-                "node {node} knows {} members and serves {version:?}; node 0 serves {expected:?}",
-                status.member_count
-            );
-            Ok(())
-        };
-        stream::iter(0..fleet.nodes.len()).map(Ok).try_for_each_concurrent(64, check_node).await?;
-        Ok(expected)
-    });
+    let digest = wait_until(arguments.timeout, || fleet.find_complete_version());
     println!("{} nodes serve {}", fleet.nodes.len(), digest.await?);
     Ok(ExitCode::SUCCESS)
 }
@@ -168,9 +153,10 @@ pub struct DriveArguments {
     /// Play the operations whose entry node is in this region.
     #[arg(long)]
     region: String,
-    /// The start of the schedule in Unix seconds, the same for every driver.
+    /// The start of the schedule in Unix seconds, the same for every driver [default: when this
+    /// driver is ready].
     #[arg(long)]
-    start_time: f64,
+    start_time: Option<f64>,
     /// Play one kind of operation, so that downloads can use another machine's link.
     #[arg(long)]
     only: Option<OperationKind>,
@@ -189,8 +175,15 @@ pub async fn drive_region(arguments: DriveArguments) -> Result<ExitCode> {
     );
     let client = writer.create_client(&format!("drive-{shard_index}"))?;
     let nodes = &client.fleet.nodes;
-    ensure!(nodes.iter().any(|node| node.region == region), "no node has --region {region:?}");
-    let share = build_schedule(&client.workload, nodes.len()).into_iter().filter(|operation| {
+    let own_nodes: Vec<_> = (0..nodes.len()).filter(|&node| nodes[node].region == region).collect();
+    ensure!(!own_nodes.is_empty(), "no node has --region {region:?}");
+    let mut schedule = build_schedule(&client.workload, nodes.len());
+    if client.workload.serial_write_count > 0 {
+        // One driver sends all of them.
+        schedule.iter_mut().for_each(|o| o.node = own_nodes[o.node % own_nodes.len()]);
+    }
+    client.cache_base(own_nodes[0]).await?;
+    let share = schedule.into_iter().filter(|operation| {
         let is_read = operation.action.is_read();
         nodes[operation.node].region == region
             && only.is_none_or(|kind| (kind == OperationKind::Reads) == is_read)
@@ -198,9 +191,10 @@ pub async fn drive_region(arguments: DriveArguments) -> Result<ExitCode> {
     let share = share.skip(shard_index).step_by(shard_count).collect();
     let (load, ()) =
         tokio::join!(PreparedLoad::prepare(&client, share), client.discover_node_ids(nodes.len()));
-    let start = convert_seconds_to_micros(start_time);
-    let delay = to_seconds(get_time() - start);
-    ensure!(delay <= 0.0, "the driver was ready {delay:.1} s after --start-time {start_time}");
+    let now = get_time();
+    let start = start_time.map_or(now, convert_seconds_to_micros);
+    let delay = to_seconds(now - start);
+    ensure!(delay <= 0.0, "the driver was ready {delay:.1} s after --start-time");
     load?.send_operations(&client, start).await?;
     client.recorder.finish().map(|_| ExitCode::SUCCESS)
 }
@@ -216,7 +210,12 @@ pub struct ScheduleArguments {
 pub fn print_schedule(ScheduleArguments { node_count, workload }: &ScheduleArguments) -> ExitCode {
     let busiest: Vec<_> = rank_entry_nodes(workload, *node_count).into_iter().take(10).collect();
     println!("seed {}, busiest nodes {busiest:?}", workload.seed);
-    for operation in build_schedule(workload, *node_count) {
+    let schedule = build_schedule(workload, *node_count);
+    if let burst @ [first, ..] = find_largest_burst(&schedule) {
+        let nodes: Vec<_> = burst.iter().map(|operation| operation.node).collect();
+        println!("largest burst at {:.3}, through nodes {nodes:?}", to_seconds(first.offset));
+    }
+    for operation in schedule {
         let kind = match operation.action {
             Action::Push(_) => "push",
             Action::Retract(_) => "retract",

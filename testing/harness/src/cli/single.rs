@@ -9,6 +9,7 @@ use std::{
 use anyhow::{Result, anyhow};
 use clap::Args;
 use mergemesh_harness::{
+    check::check_history,
     cluster::ClusterOptions,
     fleet::read_node_list,
     history::History,
@@ -47,7 +48,9 @@ pub async fn run_workload(arguments: RunArguments) -> Result<ExitCode> {
         history = record_history(&arguments, directory) => history,
         () = termination => Err(anyhow!("interrupted by a signal")),
     };
-    let result = history.and_then(|history| report_history(&history, arguments.json.as_deref()));
+    let result = history.and_then(|history| {
+        report_history(&history, check_history(&history)?, arguments.json.as_deref())
+    });
     if !matches!(result, Ok(ExitCode::SUCCESS)) && arguments.output_directory.is_none() {
         eprintln!("the history and the logs are in {}", temporary_directory.keep().display());
     }
@@ -55,7 +58,8 @@ pub async fn run_workload(arguments: RunArguments) -> Result<ExitCode> {
 }
 
 async fn record_history(arguments: &RunArguments, directory: &Path) -> Result<History> {
-    let (product, options) = (&arguments.product, arguments.options.clone());
+    let (product, mut options) = (&arguments.product, arguments.options.clone());
+    options.client.binary = product.get_binary()?;
     let mut run = match &arguments.node_list {
         Some(path) => {
             let tokens = product.get_tokens(options.workload.team_count)?;
@@ -73,5 +77,6 @@ async fn record_history(arguments: &RunArguments, directory: &Path) -> Result<Hi
     run.set_up().await?;
     eprintln!("set up in {:.1?}; playing the load", start.elapsed());
     run.play_load().await?;
+    run.wipe_node().await?;
     run.finish().await
 }

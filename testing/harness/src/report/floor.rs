@@ -19,6 +19,8 @@ pub struct FloorModel {
     pub nodes_per_machine: usize,
     /// The median within a region, or over loopback, in bytes per second.
     pub link: f64,
+    /// The lowest receive rate within a region, by each server's fastest probe.
+    pub slowest_link: f64,
     /// The slowest pair of regions, by each pair's fastest probe, in bytes per second.
     pub link_between_regions: Option<f64>,
     /// Medians over the probed machines.
@@ -63,15 +65,26 @@ impl FloorModel {
                 (*nearest, *farthest) = (nearest.min(round_trip), farthest.max(round_trip));
             }
         }
+        let mut receive_rates: HashMap<&String, f64> = HashMap::new();
+        for (link, rate) in local.iter().filter_map(|link| Some((link, link.bytes_per_second?))) {
+            let fastest = receive_rates.entry(&link.server_machine).or_default();
+            *fastest = fastest.max(rate);
+        }
         Some(Self {
+            slowest_link: receive_rates.into_values().reduce(f64::min)?,
             nodes_per_machine: history.run.nodes_per_machine,
             link: compute_median(local.iter().filter_map(|link| link.bytes_per_second))?,
             link_between_regions: pairs.values().filter_map(|pair| pair.1).reduce(f64::min),
             machine,
             round_trips,
             is_one_machine: history.run.nodes_per_machine >= history.nodes.len(),
-            model_size: history.run.workload.delta_size as f64,
+            model_size: history.run.workload.compute_model_size() as f64,
         })
+    }
+
+    /// Returns the model of the slowest-machine bound.
+    pub fn build_slowest_model(&self) -> Self {
+        Self { link: self.slowest_link, ..self.clone() }
     }
 
     /// Returns the seconds for which bringing `size` bytes into every node occupies the slowest

@@ -8,8 +8,11 @@ use mergemesh_types::Hash;
 use rayon::prelude::*;
 use serde::Serialize;
 
+use super::Stages;
 use crate::{
     clock::{FOREVER, Micros, to_seconds},
+    config::Workload,
+    deltas::DeltaKey,
     faults::FaultIndex,
     history::{History, Timed},
     record::{Write, WriteKind},
@@ -23,6 +26,19 @@ pub enum TimedKind {
     Retraction,
     Replacement,
     Rollback,
+    Adapter,
+    Checkpoint,
+}
+
+impl TimedKind {
+    /// Returns the kind of a push of `delta`, which is `self` unless the workload has a model shape.
+    pub(super) fn refine_push(self, workload: &Workload, delta: DeltaKey) -> Self {
+        match workload.model_shape {
+            Some(_) if workload.is_checkpoint(delta) => Self::Checkpoint,
+            Some(_) => Self::Adapter,
+            None => self,
+        }
+    }
 }
 
 /// Why a node's time ends.
@@ -67,6 +83,9 @@ pub struct WriteTiming {
     pub failover_seconds: f64,
     pub acknowledgement_seconds: f64,
     pub floor_seconds: Option<f64>,
+    /// The floor at the receive rate of the slowest machine.
+    pub bound_seconds: Option<f64>,
+    pub stages: Option<Stages>,
     pub slowest: NodeTiming,
     pub regions: BTreeMap<String, RegionTiming>,
 }
@@ -121,7 +140,10 @@ pub fn measure_writes(
             }
         };
         let write = TimedWrite {
-            kind: if kind == WriteKind::Push { TimedKind::Push } else { TimedKind::Retraction },
+            kind: match kind {
+                WriteKind::Push => TimedKind::Push.refine_push(&history.run.workload, first.delta),
+                WriteKind::Retraction => TimedKind::Retraction,
+            },
             id: contribution_id,
             size: acknowledged.body_size,
             entry_node: acknowledged.node,
@@ -170,6 +192,8 @@ pub(super) fn measure_write(
         failover_seconds: to_seconds(start - write.first_start),
         acknowledgement_seconds: to_seconds(write.acknowledgement - start),
         floor_seconds: None,
+        bound_seconds: None,
+        stages: None,
         slowest: regions
             .values()
             .map(|region| region.slowest)

@@ -4,24 +4,26 @@ mod floor;
 mod latency;
 mod resources;
 mod slot_latency;
+mod stages;
 mod summary;
 #[cfg(test)]
 mod tests;
 mod text;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 pub use floor::FloorModel;
 pub use latency::{NodeTiming, Outcome, RegionTiming, TimedKind, WriteTiming};
 pub use resources::NodeResources;
 use serde::Serialize;
+pub use stages::Stages;
 pub use summary::Summary;
 
 use crate::{
     check::Verdict,
-    clock::{FOREVER, convert_seconds_to_micros, to_micros, to_seconds},
+    clock::{FOREVER, Micros, convert_seconds_to_micros, to_micros, to_seconds},
     config::Workload,
-    faults::FaultIndex,
+    faults::{DownCause, FaultIndex},
     history::History,
     record::Response,
     timeline::{Timeline, build_timelines},
@@ -33,6 +35,7 @@ pub struct KindReport {
     /// Includes the time that clients lost on entry nodes that were down.
     pub time_to_fleet_with_failover: Summary,
     pub floor: Summary,
+    pub slowest_machine_bound: Summary,
     pub acknowledgement: Summary,
 }
 
@@ -44,6 +47,11 @@ pub struct Report {
     pub retractions: KindReport,
     pub replacements: KindReport,
     pub rollbacks: KindReport,
+    pub adapters: KindReport,
+    pub checkpoints: KindReport,
+    /// For each restart with an empty disk, the time until the node serves a version that a node
+    /// without a fault also has.
+    pub rejoin: Summary,
     /// From the end of the last write or fault until the last surviving node's last version.
     pub convergence_seconds: f64,
     /// Present if a fault ends after the last write started.
@@ -73,9 +81,16 @@ pub fn build_report(history: &History, checks: Verdict) -> Report {
     writes.sort_by(|a, b| a.start_seconds.total_cmp(&b.start_seconds));
     let floor_model = FloorModel::new(history);
     if let Some(model) = &floor_model {
-        let floors = model
-            .compute_floors(writes.iter().map(|w| (w.start_seconds, w.size, &*w.entry_region)));
-        writes.iter_mut().zip(floors).for_each(|(write, floor)| write.floor_seconds = Some(floor));
+        let slowest_model = model.build_slowest_model();
+        let [floors, bounds] = [model, &slowest_model].map(|model| {
+            model.compute_floors(writes.iter().map(|w| (w.start_seconds, w.size, &*w.entry_region)))
+        });
+        for (write, (floor, bound)) in writes.iter_mut().zip(floors.into_iter().zip(bounds)) {
+            (write.floor_seconds, write.bound_seconds) = (Some(floor), Some(bound));
+        }
+    }
+    for index in 0..writes.len() {
+        writes[index].stages = stages::measure_stages(history, &writes, &writes[index]);
     }
     let summarize_kind = |kind| {
         let writes = || writes.iter().filter(move |write| write.kind == kind);
@@ -85,6 +100,7 @@ pub fn build_report(history: &History, checks: Verdict) -> Report {
                 .map(|w| w.slowest.seconds + w.failover_seconds)
                 .collect(),
             floor: writes().filter_map(|write| write.floor_seconds).collect(),
+            slowest_machine_bound: writes().filter_map(|write| write.bound_seconds).collect(),
             acknowledgement: writes().map(|write| write.acknowledgement_seconds).collect(),
         }
     };
@@ -110,6 +126,9 @@ pub fn build_report(history: &History, checks: Verdict) -> Report {
         retractions: summarize_kind(TimedKind::Retraction),
         replacements: summarize_kind(TimedKind::Replacement),
         rollbacks: summarize_kind(TimedKind::Rollback),
+        adapters: summarize_kind(TimedKind::Adapter),
+        checkpoints: summarize_kind(TimedKind::Checkpoint),
+        rejoin: measure_rejoins(history, &faults, load_start),
         convergence_seconds: to_seconds((last_change - quiet_start).max(0)),
         heal_floor_seconds: floor_model
             .as_ref()
@@ -129,6 +148,22 @@ pub fn build_report(history: &History, checks: Verdict) -> Report {
         nodes: resources::measure_resources(history, load_start, load_end),
         writes,
     }
+}
+
+fn measure_rejoins(history: &History, faults: &FaultIndex, load_start: Micros) -> Summary {
+    let nodes = || history.nodes.iter().enumerate();
+    let healthy = nodes().filter(|&(node, _)| !faults.is_down(node, load_start, FOREVER));
+    let digests: HashSet<_> =
+        healthy.flat_map(|(_, n)| &n.versions).map(|v| v.set_digest).collect();
+    let digests = &digests;
+    let rejoins = nodes().flat_map(|(node, node_history)| {
+        let outages = faults.get_outages(node, load_start, FOREVER);
+        outages.filter(|outage| outage.cause == DownCause::DiskLost).filter_map(move |outage| {
+            let mut versions = node_history.versions.iter().filter(|v| v.time > outage.end);
+            Some(to_seconds(versions.find(|v| digests.contains(&v.set_digest))?.time - outage.end))
+        })
+    });
+    rejoins.collect()
 }
 
 fn name_response(response: &Response) -> &str {

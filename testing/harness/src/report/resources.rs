@@ -19,6 +19,8 @@ pub struct NodeResources {
     pub payload_bytes_received: u64,
     pub cpu_seconds: Option<f64>,
     pub peak_private_bytes: Option<u64>,
+    /// The size of the data directory at the end of the run.
+    pub stored_size: Option<u64>,
 }
 
 /// Uses each node's samples from the last one before `start` to the first one after `end`.
@@ -46,6 +48,7 @@ pub fn measure_resources(history: &History, start: Micros, end: Micros) -> Vec<N
             payload_bytes_received: sum_increases(|sample| Some(sample.payload_bytes_received)),
             cpu_seconds: peak_private_bytes.map(|_| cpu_milliseconds as f64 / 1000.0),
             peak_private_bytes,
+            stored_size: node_history.samples.iter().rev().find_map(|sample| sample.stored_size),
         })
     });
     nodes.collect()

@@ -68,7 +68,9 @@ pub fn measure_slot_writes(history: &History, faults: &FaultIndex) -> Vec<WriteT
         let (first, acknowledged) = (request.attempts[0], request.first_acknowledged?);
         let (kind, id, written_slots) = match &first.action {
             GuardedAction::Push(delta, _) => {
-                (TimedKind::Replacement, delta.get_contribution_id(), vec![delta.slot])
+                let kind =
+                    TimedKind::Replacement.refine_push(&history.run.workload, delta.get_key());
+                (kind, delta.get_contribution_id(), vec![delta.slot])
             }
             GuardedAction::Rollback(version) => {
                 (TimedKind::Rollback, version.set_digest, slots.list_slots())

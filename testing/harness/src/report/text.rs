@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Formatter};
 
-use super::{NodeResources, Outcome, Report, Summary, TimedKind};
+use super::{NodeResources, Outcome, Report, Stages, Summary, TimedKind};
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
@@ -18,11 +18,11 @@ impl Report {
         let workload = &self.workload;
         writeln!(
             formatter,
-            "seed {}: {} nodes, {}, {} byte deltas, {} writes a minute for {:?}, {} history records",
+            "seed {}: {} nodes, {}, {} byte model, {} writes a minute for {:?}, {} history records",
             workload.seed,
             self.node_count,
             workload.recipe.strategy,
-            workload.delta_size,
+            workload.compute_model_size(),
             workload.writes_per_minute,
             workload.duration,
             workload.history_records
@@ -51,9 +51,10 @@ impl Report {
         };
         writeln!(
             formatter,
-            "measured GB/s with {} cores: link {:.3}, hash {:.2}, memory {:.2}, write {:.2}, synced write {:.2}",
+            "measured GB/s with {} cores: link {:.3} (slowest {:.3}), hash {:.2}, memory {:.2}, write {:.2}, synced write {:.2}",
             model.machine.core_count,
             model.link / 1e9,
+            model.slowest_link / 1e9,
             model.machine.hash / 1e9,
             model.machine.memory_read / 1e9,
             model.machine.page_cache_write / 1e9,
@@ -73,6 +74,8 @@ impl Report {
         writeln!(formatter, "node peak private memory (MB): {memory}")?;
         writeln!(formatter, "node control traffic sent (KB/s): {control}")?;
         writeln!(formatter, "node payload traffic sent (MB): {payload}")?;
+        let stored = summarize(|node| Some(node.stored_size? as f64 / 1e6));
+        writeln!(formatter, "node data directory at the end (MB): {stored}")?;
         let received: u64 = self.nodes.iter().map(|node| node.payload_bytes_received).sum();
         let pushed: u64 = self.writes.iter().map(|write| write.size).sum();
         // The entry node receives a payload from its client, which the counters leave out.
@@ -87,18 +90,52 @@ impl Report {
         Ok(())
     }
 
+    fn write_stages(
+        &self,
+        formatter: &mut Formatter<'_>,
+        name: &str,
+        kind: TimedKind,
+    ) -> fmt::Result {
+        let stages = || self.writes.iter().filter(|w| w.kind == kind).filter_map(|w| w.stages);
+        let get_median = |get: fn(Stages) -> f64| stages().map(get).collect::<Summary>().p50;
+        if stages().next().is_none() {
+            return Ok(());
+        }
+        writeln!(
+            formatter,
+            "{name} slowest node, medians of {} writes that overlap no other (s): client {:.2}, \
+             transfer {:.2} ({:.1} MB), verification {:.2}, merge {:.2}",
+            stages().count(),
+            get_median(|stages| stages.client),
+            get_median(|stages| stages.transfer),
+            get_median(|stages| stages.received_size as f64 / 1e6),
+            get_median(|stages| stages.verification),
+            get_median(|stages| stages.merge)
+        )
+    }
+
     fn write_headline(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         let retractions = ("retraction", TimedKind::Retraction, &self.retractions);
+        let rollbacks = ("rollback", TimedKind::Rollback, &self.rollbacks);
         let kinds = match self.workload.slot_count {
+            _ if self.workload.model_shape.is_some() => &[
+                ("adapter", TimedKind::Adapter, &self.adapters),
+                ("checkpoint", TimedKind::Checkpoint, &self.checkpoints),
+                rollbacks,
+                retractions,
+            ],
             0 => &[("push", TimedKind::Push, &self.pushes), retractions][..],
             _ => &[
                 ("replacement", TimedKind::Replacement, &self.replacements),
-                ("rollback", TimedKind::Rollback, &self.rollbacks),
+                rollbacks,
                 retractions,
             ],
         };
         for &(name, kind, report) in kinds {
             writeln!(formatter, "{name} acknowledgement (s): {}", report.acknowledgement)?;
+            if self.workload.model_shape.is_some() {
+                self.write_stages(formatter, name, kind)?;
+            }
             if report.time_to_fleet_with_failover != report.time_to_fleet {
                 writeln!(
                     formatter,
@@ -114,6 +151,9 @@ impl Report {
                 writeln!(formatter, "{name} times that are lower bounds: {count}")?;
             }
         }
+        if self.rejoin.count > 0 {
+            writeln!(formatter, "rejoin with an empty disk (s): {}", self.rejoin)?;
+        }
         write!(formatter, "convergence (s): {:.3}", self.convergence_seconds)?;
         match self.heal_floor_seconds {
             Some(floor) => writeln!(formatter, "; floor {floor:.3}")?,
@@ -121,6 +161,13 @@ impl Report {
         }
         for (name, _, report) in kinds {
             writeln!(formatter, "{name} floor (s): {}", report.floor)?;
+            if report.slowest_machine_bound != report.floor {
+                writeln!(
+                    formatter,
+                    "{name} slowest-machine bound (s): {}",
+                    report.slowest_machine_bound
+                )?;
+            }
         }
         writeln!(formatter, "violations: {}", self.checks.count_violations())?;
         kinds.iter().try_for_each(|(name, _, report)| {

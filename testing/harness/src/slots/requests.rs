@@ -18,7 +18,7 @@ use super::{
     SlotDelta, TargetVersion,
 };
 use crate::{
-    client::{Client, Delivery},
+    client::{Client, Delivery, PreparedWrite},
     clock::{Micros, get_time},
     deltas::DeltaKey,
     fleet::{Manifest, attach_body},
@@ -138,6 +138,8 @@ impl Client {
         node: usize,
     ) -> Result<(), Response> {
         let suffix = match &request.action {
+            // The command reads the head itself.
+            GuardedAction::Push(..) if self.inputs.is_some() => return Ok(()),
             GuardedAction::Push(_, PushTarget::Implicit)
             | GuardedAction::Stage(_, PushTarget::Implicit) => return Ok(()),
             GuardedAction::Push(delta, PushTarget::Named)
@@ -212,6 +214,9 @@ impl Client {
     pub async fn send_guarded(&self, request: &GuardedRequest, delivery: Delivery) -> Response {
         let send = |delivery: Delivery| self.send_guarded_attempt(request, delivery.node);
         let response = self.repeat_attempts(delivery, send).await;
+        if let Some((inputs, delta)) = self.inputs.as_ref().zip(request.action.get_upload()) {
+            inputs.remove_files(delta.get_key());
+        }
         if let Some(delta) = request.action.get_upload().filter(|_| delivery.should_probe) {
             let ids = (delta.get_contribution_id(), delta.payload_hash);
             self.probe_replicas(WriteKind::Push, ids, &response).await;
@@ -227,18 +232,30 @@ impl Client {
             builder = attach_body(builder, request.body.clone(), send_time.clone());
         }
         let head_read = request.head_read.clone();
+        let command = self.inputs.as_deref().zip(action.get_upload());
+        let floor_size = command.map(|(inputs, delta)| inputs.get_floor_size(delta.get_key()));
         let mut write = GuardedWrite {
             action: action.clone(),
             request_id: request.request_id,
             head_read: head_read.map(|(read, time)| HeadRead { age: start - time, ..read }),
             node,
-            body_size: request.body.len() as u64,
+            body_size: floor_size.unwrap_or(request.body.len() as u64),
             send_duration: 0,
             duration: 0,
             response: Response::create_canceled(),
         };
         let record_id = self.recorder.start_request(start, Record::GuardedWrite(write.clone()));
         let read_response = async {
+            if let Some((inputs, delta)) = command {
+                let push = PreparedWrite {
+                    kind: WriteKind::Push,
+                    delta: delta.get_key(),
+                    payload_hash: delta.payload_hash,
+                    revision: 0,
+                    body: Bytes::new(),
+                };
+                return Ok(self.run_push_command(inputs, &push, node, &send_time).await);
+            }
             let response = match send_request(builder).await? {
                 Ok(response) => response,
                 Err(error) => return Ok(error),

@@ -129,7 +129,11 @@ impl<'a> SlotScheduler<'a> {
         let can_roll_back = is_mixed || self.reversible_count > MAX_ROLLBACK_DEPTH;
         let command = match kind {
             _ if draw < workload.rollback_fraction && can_roll_back => {
-                let depth = rng.random_range(1..=MAX_ROLLBACK_DEPTH);
+                // The benchmarks with a model shape time a rollback of 3 slots.
+                let depth = match workload.model_shape {
+                    Some(_) => MAX_ROLLBACK_DEPTH,
+                    None => rng.random_range(1..=MAX_ROLLBACK_DEPTH),
+                };
                 self.reversible_count = self.reversible_count.saturating_sub(depth);
                 SlotCommand::Rollback { depth }
             }
