@@ -1,5 +1,5 @@
 //! The spec as a plain scalar fold in contribution id order. It is the test oracle: single-threaded,
-//! with every sum in an i128, a full sort for each trim, and 64 bytes of memory per model element.
+//! with every sum in an i128, a total order for each trim, and 64 bytes of memory per model element.
 
 use std::{cmp::Reverse, io, sync::Arc};
 
@@ -169,9 +169,12 @@ fn select_elements(
     let mut is_kept = vec![true; values.len()];
     if recipe.get_strategy() == Strategy::Ties {
         let mut indexes: Vec<usize> = (0..values.len()).collect();
-        indexes.sort_unstable_by_key(|&index| (Reverse(get_magnitude(values[index])), index));
-        let kept_count = count_kept(recipe.get_density(), values.len() as u64);
-        for &index in indexes.iter().skip(kept_count as usize) {
+        let kept_count = count_kept(recipe.get_density(), values.len() as u64) as usize;
+        if kept_count < indexes.len() {
+            let get_rank = |&index: &usize| (Reverse(get_magnitude(values[index])), index);
+            indexes.select_nth_unstable_by_key(kept_count, get_rank);
+        }
+        for &index in indexes.iter().skip(kept_count) {
             is_kept[index] = false;
         }
     } else if let Some(masks) = &plan.masks {
