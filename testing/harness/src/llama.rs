@@ -308,9 +308,9 @@ mod tests {
 
     #[test]
     fn every_input_is_new_and_a_checkpoint_compresses_like_a_real_one() {
-        let model_shape = Some("128x2".parse().unwrap());
+        let shape: ModelShape = "128x2".parse().unwrap();
         let generate = |seed, index| {
-            let workload = Workload { seed, model_shape, ..Workload::default() };
+            let workload = Workload { seed, model_shape: Some(shape), ..Workload::default() };
             let model = LlamaModel::generate(&workload).unwrap().unwrap();
             let key = DeltaKey::Full(index);
             (workload.is_checkpoint(key), model.generate_input(key, None).unwrap())
@@ -324,7 +324,7 @@ mod tests {
 
         let checkpoints: Vec<_> = inputs.iter().filter(|input| input.0).collect();
         assert_eq!(checkpoints.len(), 4);
-        let element_count = model_shape.unwrap().compute_size() / 2;
+        let element_count = shape.compute_size() / 2;
         let bit_count = 8.0 * checkpoints[0].1.floor_size as f64 / element_count as f64;
         assert!((2.7..4.6).contains(&bit_count), "{bit_count} bits an element");
     }

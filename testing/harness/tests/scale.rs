@@ -103,6 +103,7 @@ fn fleet_sized_history_fits_in_60_megabytes_and_passes() -> Result<()> {
                 payload_bytes_sent: 1 << 32,
                 payload_bytes_received: 1 << 32,
                 usage: Some(ProcessUsage { cpu_milliseconds: 100_000, private_kibibytes: 100_000 }),
+                ..Sample::default()
             };
             observer.append_at(time, Record::Sample(node, sample));
         }
