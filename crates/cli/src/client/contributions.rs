@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Args;
 use mergemesh_api::{
-    ContributionEntry, ContributionPage, PushParameters, Revision, WaitParameters,
+    ApiError, ContributionEntry, ContributionPage, ContributionState, ErrorCode, PushParameters,
+    PushResponse, Revision, WaitParameters,
 };
 use mergemesh_client::Client;
 use mergemesh_types::Weight;
@@ -84,6 +85,9 @@ pub async fn push_delta(client: &Client, arguments: PushArguments, output: Outpu
         parameters.revision = Some(Revision::Number(revision));
     }
     let (pushed, uploaded_size) = client.push_upload(&pool, &parameters, &upload).await?;
+    if !stage && parameters.slot.is_none() && parameters.replaces.is_none() {
+        check_selection(&pushed)?;
+    }
     let mut rows = format_fields!(
         "contribution id" => pushed.contribution_id,
         "payload hash" => pushed.payload_hash,
@@ -106,6 +110,18 @@ pub async fn push_delta(client: &Client, arguments: PushArguments, output: Outpu
         select_condition(&pushed.outcome, WaitParameters { includes: id, ..Default::default() })
     };
     wait.finish_write(client, &pool, write, (value, rows), output).await
+}
+
+/// A push without a slot does not select a known contribution again, since it may be a delayed retry.
+fn check_selection(pushed: &PushResponse) -> Result<(), ApiError> {
+    let (contribution_id, state) = (pushed.contribution_id, pushed.outcome.state);
+    if !matches!(state, ContributionState::Inactive | ContributionState::Replaced) {
+        return Ok(());
+    }
+    let message = format!(
+        "these tensors are contribution {contribution_id}, which is {state}, so the model does not have them; activate it, or push with --slot or --replaces"
+    );
+    Err(ApiError::new(ErrorCode::Conflict, message))
 }
 
 pub async fn retract_contribution(

@@ -298,3 +298,25 @@ fn a_node_without_a_quorum_supplies_no_heads() {
     let channels = cluster.get_json(0, &format!("{POOL_PATH}/channels"));
     assert_eq!(channels["channels"][0]["state"], "live");
 }
+
+#[test]
+fn a_push_that_leaves_its_contribution_out_of_the_model_fails() {
+    let cluster = TestCluster::start_with_pool();
+    let first_id = push_delta(&cluster, 1.0, "");
+    push_delta(&cluster, 2.0, &format!("--replaces {first_id}"));
+    cluster.write_checkpoint("first.safetensors", 1.0);
+    for flags in ["", "--resubmit"] {
+        let mut command = cluster.build_command(&format!("push chat first.safetensors {flags}"));
+        assert_command_fails(&mut command, &format!("{first_id}, which is replaced"));
+    }
+}
+
+#[test]
+fn a_variant_ignores_the_slot_for_which_another_team_staged_the_same_bytes() {
+    let cluster = TestCluster::start_with_pool();
+    let first_id = push_delta(&cluster, 1.0, "--slot run");
+    let mut staging = cluster.build_command("push chat delta.safetensors --stage --wait fleet");
+    run_command(staging.env("MERGEMESH_TOKEN", cluster.create_token("other", "write")));
+    push_delta(&cluster, 2.0, "--slot run");
+    assert_eq!(read_model_value(&cluster, &format!("latest&with={first_id}")), 2.0);
+}

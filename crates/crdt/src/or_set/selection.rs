@@ -157,6 +157,16 @@ impl OrSet {
         Some(Membership { status, weight: weight.unwrap_or(deciding.weight), ..deciding })
     }
 
+    /// Returns the slot that an activation by `team` uses: its own, or else the first pusher's.
+    pub fn select_activated_membership(&self, id: &Hash, team: &str) -> Option<Membership> {
+        let memberships = self.list_memberships(id);
+        let owner = self.get_tag(id)?.decode_adds().next()?.1.team;
+        [team, &owner].into_iter().find_map(|team| {
+            let own = memberships.iter().filter(|membership| membership.slot.team == team);
+            self.select_membership(id, own.cloned().collect())
+        })
+    }
+
     /// Returns the one of `memberships` that an activation uses: a live one, or else that of a
     /// team's last staging unless its slot has had the contribution since.
     pub fn select_membership(

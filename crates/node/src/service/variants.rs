@@ -18,26 +18,33 @@ fn describe_unknown(contribution_id: Hash) -> ApiError {
     convert_write_error(WriteError::NotObserved { contribution_id })
 }
 
-/// Returns the slot and the entry that an activation would give the contribution.
-fn find_addition(set: &OrSet, id: Hash) -> Result<(SlotKey, Contribution), ApiError> {
+/// Returns the slot and the entry that an activation by `team` would give the contribution.
+fn find_addition(set: &OrSet, id: Hash, team: &str) -> Result<(SlotKey, Contribution), ApiError> {
     let tag = set.get_tag(&id).ok_or_else(|| describe_unknown(id))?;
     if set.is_removed(&tag.payload_hash, tag.revision) {
         let message = format!("with names contribution {id}, which was retracted");
         return Err(ApiError::new(ErrorCode::Retracted, message));
     }
-    let membership = set.get_deciding_membership(&id).ok_or_else(|| describe_unknown(id))?;
-    let (payload_hash, weight) = (tag.payload_hash, membership.weight);
+    let membership =
+        set.select_activated_membership(&id, team).ok_or_else(|| describe_unknown(id))?;
+    let weight = set.select_weight(id, |_| None).unwrap_or(membership.weight);
+    let payload_hash = tag.payload_hash;
     Ok((membership.slot, Contribution { contribution_id: id, payload_hash, weight }))
 }
 
-fn list_additions(set: &OrSet, with: &[Hash], without: &[Hash]) -> Result<Additions, ApiError> {
+fn list_additions(
+    set: &OrSet,
+    team: &str,
+    with: &[Hash],
+    without: &[Hash],
+) -> Result<Additions, ApiError> {
     let create_error = |message| Err(ApiError::new(ErrorCode::InvalidParameter, message));
     if let Some(id) = without.iter().find(|id| set.get_tag(id).is_none()) {
         return Err(describe_unknown(*id));
     }
     let mut additions = Additions::new();
     for id in with {
-        let (slot, addition) = find_addition(set, *id)?;
+        let (slot, addition) = find_addition(set, *id, team)?;
         let other = additions.insert(slot, addition).map(|other| other.contribution_id);
         if without.contains(id) {
             return create_error(format!("with and without both name contribution {id}"));
@@ -69,7 +76,7 @@ impl Node {
         let look_up = |core: &Core| {
             let pool = core.get_pools().get_pool(&origin.pool_id);
             let pool = pool.ok_or_else(|| convert_write_error(WriteError::PoolNotFound))?;
-            list_additions(&pool.contributions, with, without)
+            list_additions(&pool.contributions, &self.get_account().team, with, without)
         };
         let additions = self.look_up_with_refresh(look_up).await?;
         let remaining = self
