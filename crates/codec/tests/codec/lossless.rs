@@ -125,7 +125,7 @@ fn merge_delta(
     let tuning = Tuning {
         tile_size,
         bytes_per_thread: 1,
-        max_buffered_tensor_size: 40_000,
+        max_buffered_tensor_size: Some(40_000),
         ..Tuning::default()
     };
     let options = EngineOptions { thread_count: 2, tuning, ..EngineOptions::default() };

@@ -35,7 +35,8 @@ pub struct Tuning {
     /// A thread is started for each this many bytes of memory traffic.
     pub bytes_per_thread: u64,
     /// A tensor of more bytes is read again for each step of its trim instead of being buffered.
-    pub max_buffered_tensor_size: u64,
+    /// By default it follows the memory budget.
+    pub max_buffered_tensor_size: Option<u64>,
     /// Keeps accumulators and snapshots even where a direct merge is cheaper.
     pub must_accumulate: bool,
     /// A larger snapshot is limited by the disk, so it must replace more deltas.
@@ -50,7 +51,7 @@ impl Default for Tuning {
             simd_level: Level::new(),
             tile_size: None,
             bytes_per_thread: 8 << 20,
-            max_buffered_tensor_size: 4 << 20,
+            max_buffered_tensor_size: None,
             must_accumulate: false,
             max_small_snapshot_size: 1 << 30,
             min_build_size: 8 << 20,

@@ -5,9 +5,9 @@ use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
 use fearless_simd::dispatch;
 use mergemesh_tensor::{
-    IngestError, Layout, PayloadError, TERM_LIMIT, chunk::combine_chunk_hashes,
+    FloatDtype, IngestError, Layout, PayloadError, TERM_LIMIT, chunk::combine_chunk_hashes,
 };
-use mergemesh_types::{Hash, Weight};
+use mergemesh_types::{CHUNK_SIZE, Hash, Weight};
 use parking_lot::Mutex;
 
 use super::{
@@ -18,11 +18,17 @@ use super::{
     workers::{Scratch, Workers},
 };
 use crate::{
-    Density, PayloadReader, PayloadScan, PayloadTensor, Recipe, ScanDigests, Strategy,
+    AlignedBuffer, Density, PayloadReader, PayloadScan, PayloadTensor, Recipe, ScanDigests,
+    Strategy,
     plan::{count_kept, get_magnitude},
 };
 
 const MAX_CACHED_HEADER_COUNT: usize = 16;
+/// A thread keeps this much of its tensor buffer after a scan, and may use it with any memory budget.
+const KEPT_BUFFER_SIZE: usize = 4 << 20;
+/// Beyond that, the buffers of one scan take at most this fraction of the budget's size. A tensor
+/// that is not buffered is read or decoded 3 to 5 times.
+const BUFFER_BUDGET_DIVISOR: usize = 8;
 
 /// Scans the deltas of one base.
 pub(crate) struct Indexer {
@@ -30,6 +36,7 @@ pub(crate) struct Indexer {
     pub workers: Workers,
     pub(super) tuning: Tuning,
     trim_density: Option<Density>,
+    max_buffered_size: u64,
     /// Parsing a header costs more than merging a small delta, and most deltas share one header.
     tables: Mutex<BTreeMap<(Hash, u64), Arc<TensorTable>>>,
 }
@@ -61,7 +68,16 @@ struct Summary {
 impl Indexer {
     pub fn new(base_layout: Layout, options: &EngineOptions) -> Self {
         let (workers, tuning) = (Workers::new(options), options.tuning);
-        Self { base_layout, workers, tuning, trim_density: None, tables: Mutex::default() }
+        let default_size = (workers.divide_budget() / BUFFER_BUDGET_DIVISOR).max(KEPT_BUFFER_SIZE);
+        let max_buffered_size = tuning.max_buffered_tensor_size.unwrap_or(default_size as u64);
+        Self {
+            base_layout,
+            workers,
+            tuning,
+            max_buffered_size,
+            trim_density: None,
+            tables: Mutex::default(),
+        }
     }
 
     pub fn set_recipe(&mut self, recipe: &Recipe) {
@@ -182,14 +198,14 @@ impl Indexer {
         ScanOptions { must_hash, cancellation, .. }: ScanOptions<'_>,
         Scratch { segment, input, batch, .. }: &mut Scratch,
     ) -> io::Result<Summary> {
-        let Tuning { simd_level, max_buffered_tensor_size, .. } = self.tuning;
+        let simd_level = self.tuning.simd_level;
         let (mut max_magnitude, mut trims, mut buffered_index) = (0, Vec::new(), None);
         let mut visit = |tensor_index: usize, first_element: u64, bytes: &[u8]| {
             let (tensor, dtype) =
                 (&table.payload_tensors[tensor_index], table.tensors[tensor_index].dtype);
             let magnitude = dispatch!(simd_level, _ => find_max_magnitude(dtype, bytes));
             max_magnitude = max_magnitude.max(magnitude);
-            if first_element == 0 && tensor.get_size() <= max_buffered_tensor_size {
+            if first_element == 0 && tensor.get_size() <= self.max_buffered_size {
                 buffered_index = Some(tensor_index);
             }
             let is_buffered = buffered_index == Some(tensor_index);
@@ -198,22 +214,19 @@ impl Indexer {
             let offset = first_element as usize * tensor.element_size;
             buffer[offset..][..bytes.len()].copy_from_slice(bytes);
             if offset + bytes.len() == buffer.len() {
-                let values = decode_values(dtype, buffer, &mut batch.decoded);
-                let trim = self.select_trim(tensor, density, &mut |visit| {
-                    visit(values);
-                    Ok(())
-                })?;
+                let trim = self.select_buffered_trim(dtype, buffer, density, &mut batch.decoded)?;
                 trims.push((tensor_index, trim));
             }
             Ok(())
         };
         let mut digests =
             ScanDigests { checksums: Vec::new(), chunk_hashes: must_hash.then(Vec::new) };
-        for index in segments {
+        let result = segments.into_iter().try_for_each(|index| {
             cancellation.ensure_not_cancelled().map_err(io::Error::other)?;
-            scan.scan_segment(index, &table.payload_tensors, &mut digests, segment, &mut visit)?;
-        }
-        Ok(Summary { digests, max_magnitude, trims })
+            scan.scan_segment(index, &table.payload_tensors, &mut digests, segment, &mut visit)
+        });
+        input.truncate_bytes(KEPT_BUFFER_SIZE);
+        result.map(|()| Summary { digests, max_magnitude, trims })
     }
 
     /// Repeats the check of an upload, because a record that arrives by gossip can name any payload
@@ -271,21 +284,48 @@ impl Indexer {
             tensors.len(),
             |scratch, tensor_index| {
                 let tensor = &tensors[tensor_index];
-                let scan: &mut Scan<'_, _> = &mut |visit| {
+                if let Some(trim) = trims[tensor_index] {
+                    return Ok(trim);
+                }
+                let mut scan = |visit: &mut dyn FnMut(&[f32])| {
                     index.visit_values(reader, tensor_index, cancellation, scratch, visit)
                 };
-                trims[tensor_index].map_or_else(|| self.select_trim(tensor, density, scan), Ok)
+                let length = tensor.element_count;
+                if length * size_of::<f32>() as u64 > self.max_buffered_size {
+                    return self.select_trim(length, density, &mut scan);
+                }
+                // The tensor spans the segments of two threads.
+                let mut buffer = AlignedBuffer::default();
+                let mut remaining = buffer.ensure_length::<f32>(length as usize);
+                scan(&mut |values| {
+                    let target = remaining.split_off_mut(..values.len());
+                    target.expect("the values are the tensor's").copy_from_slice(values);
+                })?;
+                let bytes = buffer.ensure_length(length as usize * size_of::<f32>());
+                self.select_buffered_trim(FloatDtype::F32, bytes, density, &mut Vec::new())
             },
         )
     }
 
+    fn select_buffered_trim(
+        &self,
+        dtype: FloatDtype,
+        bytes: &[u8],
+        density: Density,
+        decoded: &mut Vec<f32>,
+    ) -> io::Result<Trim> {
+        self.select_trim((bytes.len() / dtype.get_size()) as u64, density, &mut |visit| {
+            bytes.chunks(CHUNK_SIZE).for_each(|chunk| visit(decode_values(dtype, chunk, decoded)));
+            Ok(())
+        })
+    }
+
     fn select_trim(
         &self,
-        tensor: &PayloadTensor,
+        length: u64,
         density: Density,
         scan: &mut Scan<'_, io::Error>,
     ) -> io::Result<Trim> {
-        let length = tensor.element_count;
         Trim::select(self.tuning.simd_level, length, count_kept(density, length), scan)
     }
 }

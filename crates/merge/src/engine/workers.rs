@@ -72,6 +72,11 @@ impl Workers {
         Self { max_thread_count, bytes_per_thread, budget: options.memory_budget.clone() }
     }
 
+    /// Returns each thread's part of the memory budget.
+    pub fn divide_budget(&self) -> usize {
+        self.budget.get_limit() / self.max_thread_count
+    }
+
     /// Returns the threads that are worth starting for `traffic_size` bytes of memory traffic.
     pub fn count_threads(&self, traffic_size: u64) -> usize {
         (traffic_size / self.bytes_per_thread).clamp(1, self.max_thread_count as u64) as usize

@@ -98,8 +98,11 @@ fn payloads_in_another_stored_form_give_the_reference_bytes() {
         let open_payload = |hash: &Hash| -> io::Result<Arc<dyn PayloadReader>> {
             Ok(Arc::new(BytePlanes::encode_payload(&*set.get_payload(hash)?)))
         };
-        let tuning =
-            Tuning { bytes_per_thread: 1, max_buffered_tensor_size: 40_000, ..Tuning::default() };
+        let tuning = Tuning {
+            bytes_per_thread: 1,
+            max_buffered_tensor_size: Some(40_000),
+            ..Tuning::default()
+        };
         let options = EngineOptions { thread_count: 3, tuning, ..EngineOptions::default() };
         let (engine, sink) =
             (Engine::open(&set.recipe, &open_payload, options).unwrap(), MemorySink::default());

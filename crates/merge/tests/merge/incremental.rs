@@ -252,7 +252,7 @@ proptest! {
         thread_count in prop_oneof![Just(1), 1..=32usize],
         simd_level in prop::sample::select(list_simd_levels()),
         tile_size in prop::option::weighted(0.9, prop_oneof![4 => 64..2048usize, 1 => 64..262_144usize]),
-        max_buffered_tensor_size in prop_oneof![Just(0), Just(400), Just(u64::MAX)],
+        max_buffered_tensor_size in prop_oneof![Just(Some(0)), Just(Some(400)), Just(None)],
         memory_limit in prop_oneof![Just(0), 0..100_000usize, Just(usize::MAX)],
         must_accumulate: bool,
         seed: u64,
@@ -523,6 +523,32 @@ fn a_large_snapshot_has_sums_that_are_in_memory_only_for_a_large_set() {
         subject.merge_checked();
         assert_eq!(subject.update_snapshot().unwrap(), is_written, "{live_count}, {memory_limit}");
     }
+}
+
+#[test]
+fn a_large_tensor_is_trimmed_from_its_scan_if_the_memory_budget_allows() {
+    let (rng, length) = (&mut StdRng::seed_from_u64(1), 5 << 18);
+    let mut set = TestSet::new("ties density=0.2", build_vector(&vec![0.0; length]));
+    let values: Vec<f32> = (0..length).map(|_| rng.random()).collect();
+    let payload_hash = set.add_delta(build_vector(&values), 1.0);
+    let mut subject = Subject::new(set, 1, 0, Tuning::default());
+    subject.add_contribution();
+    let read_counts = [0, 64 << 20].map(|memory_limit| {
+        subject.options.memory_budget = MemoryBudget::new(memory_limit);
+        subject.restart_engine();
+        let read_count = Arc::new(AtomicUsize::new(0));
+        let counter = read_count.clone();
+        let count_read = move |hash: &Hash| {
+            counter.fetch_add(usize::from(*hash == payload_hash), Ordering::Relaxed);
+            Ok(())
+        };
+        subject.merge_observed(&CancellationFlag::default(), count_read).unwrap();
+        read_count.load(Ordering::Relaxed)
+    });
+    assert!(
+        read_counts[1] + 2 * 20 <= read_counts[0],
+        "each pass reads 20 chunks: {read_counts:?}"
+    );
 }
 
 #[test]
