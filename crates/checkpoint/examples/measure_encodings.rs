@@ -1,7 +1,7 @@
 //! Prints the size and the rates on one core of each codec, for checkpoints or adapters of a base:
 //! `cargo run --release -p mergemesh-checkpoint --example measure_encodings BASE INPUT...`
 
-use std::{env, error::Error, path::Path, sync::Arc, time::Instant};
+use std::{env, error::Error, path::Path, sync::Arc};
 
 use mergemesh_checkpoint::{Conversion, Source};
 use mergemesh_codec::{
@@ -9,19 +9,26 @@ use mergemesh_codec::{
     compute_payload_hash, encode_payload,
 };
 use mergemesh_tensor::ChunkSource;
-use mergemesh_types::{Weight, count_chunks};
+use mergemesh_types::{Hash, Weight, count_chunks};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
 const RUN_COUNT: usize = 3;
 
-/// Returns the slowest and the fastest rate of `run`, in GB of `size` a second.
+fn read_cpu_seconds() -> f64 {
+    let mut time = libc::timespec::default();
+    // SAFETY: `time` is valid for writes.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}
+
+/// Returns the slowest and the fastest rate of `run`, in GB of `size` for each second of CPU time.
 fn measure_rate(size: u64, mut run: impl FnMut() -> Result<()>) -> Result<String> {
     let mut rates = Vec::new();
     for _ in 0..RUN_COUNT {
-        let start_time = Instant::now();
+        let start_time = read_cpu_seconds();
         run()?;
-        rates.push(size as f64 / start_time.elapsed().as_secs_f64() / 1e9);
+        rates.push(size as f64 / (read_cpu_seconds() - start_time) / 1e9);
     }
     rates.sort_by(f64::total_cmp);
     Ok(format!("{:.1} to {:.1}", rates[0], rates[RUN_COUNT - 1]))
@@ -72,5 +79,11 @@ fn main() -> Result<()> {
     let source = Source::open_base(Path::new(&paths.next().ok_or("expected BASE INPUT...")?))?;
     let reader = source.get_reader().clone();
     let base = Base::open(compute_payload_hash(&*reader, 0)?, reader)?;
+    let bytes = vec![1; 256 << 10];
+    let reference_rate = measure_rate(1000 * bytes.len() as u64, || {
+        (0..1000).for_each(|_| _ = std::hint::black_box(Hash::hash_bytes(&bytes)));
+        Ok(())
+    })?;
+    println!("BLAKE3 in the cache: {reference_rate} GB/s");
     paths.try_for_each(|path| measure_input(&source, &base, &path))
 }

@@ -1,11 +1,12 @@
 //! The delta of a checkpoint or an adapter, which is computed wherever it is read. Each element is
 //! computed alone, so threads cannot change its bits.
 
-use std::{fs::File, io, ops::Range, os::unix::fs::FileExt, sync::Arc};
+use std::{cell::RefCell, fs::File, io, ops::Range, os::unix::fs::FileExt, sync::Arc};
 
 use mergemesh_codec::{
     FactorCache, Factors, PayloadSource, read_canonical_range, subtract_elements,
 };
+use mergemesh_merge::AlignedBuffer;
 use mergemesh_tensor::{
     ChunkSource, Dtype, FloatDtype, Layout, PayloadError, TensorSpec, chunk::fill_chunk,
 };
@@ -33,6 +34,24 @@ pub struct Delta {
     /// One for each tensor of `layout`.
     changes: Vec<Change>,
     factors: FactorCache,
+}
+
+/// Fills `output` with the elements of `checkpoint - base` from index `start` on.
+fn subtract_tensors(
+    checkpoint: &FloatTensor,
+    base: &FloatTensor,
+    start: u64,
+    output: &mut [u8],
+) -> io::Result<()> {
+    thread_local! {
+        static BUFFERS: RefCell<[AlignedBuffer; 2]> = RefCell::default();
+    }
+    BUFFERS.with_borrow_mut(|[values, base_values]| {
+        let range = start..start + output.len() as u64 / 4;
+        let values = (checkpoint.dtype, checkpoint.read_into(&range, values)?);
+        subtract_elements(values, (base.dtype, base.read_into(&range, base_values)?), output);
+        Ok(())
+    })
 }
 
 impl Delta {
@@ -78,9 +97,7 @@ impl Delta {
         };
         let base = base.get_tensor();
         if low_rank.is_none() {
-            let (values, base_values) = (replacement.read_bytes(&range)?, base.read_bytes(&range)?);
-            subtract_elements((replacement.dtype, &values), (base.dtype, &base_values), output);
-            return Ok(());
+            return subtract_tensors(&replacement, &base, range.start, output);
         }
         let products = self.load_factors(index)?.multiply_range(range.clone());
         let values =

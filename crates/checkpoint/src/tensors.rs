@@ -2,6 +2,7 @@
 
 use std::{io, ops::Range, sync::Arc};
 
+use mergemesh_merge::AlignedBuffer;
 use mergemesh_tensor::{CheckpointReader, FloatDtype, Tensor};
 
 const BLOCK_ELEMENT_COUNT: u64 = 1 << 16;
@@ -57,15 +58,23 @@ impl<'a> FloatTensor<'a> {
         SharedTensor { reader: self.reader.clone(), index: self.index }
     }
 
-    pub fn read_bytes(&self, range: &Range<u64>) -> io::Result<Vec<u8>> {
+    /// Returns the little-endian elements in `range`.
+    pub fn read_into<'b>(
+        &self,
+        range: &Range<u64>,
+        buffer: &'b mut AlignedBuffer,
+    ) -> io::Result<&'b [u8]> {
         let size = self.dtype.get_size() as u64;
-        let mut bytes = vec![0; ((range.end - range.start) * size) as usize];
-        self.reader.read_tensor_bytes(self.index, range.start * size, &mut bytes).map(|()| bytes)
+        let bytes = buffer.ensure_length(((range.end - range.start) * size) as usize);
+        self.reader.read_tensor_bytes(self.index, range.start * size, bytes)?;
+        Ok(bytes)
     }
 
     pub fn read_values(&self, range: Range<u64>) -> io::Result<Vec<f32>> {
-        let mut values = Vec::with_capacity((range.end - range.start) as usize);
-        self.dtype.decode_elements(&self.read_bytes(&range)?, &mut values);
+        let (count, size) = ((range.end - range.start) as usize, self.dtype.get_size());
+        let (mut bytes, mut values) = (vec![0; count * size], Vec::with_capacity(count));
+        self.reader.read_tensor_bytes(self.index, range.start * size as u64, &mut bytes)?;
+        self.dtype.decode_elements(&bytes, &mut values);
         Ok(values)
     }
 
@@ -84,16 +93,19 @@ impl<'a> FloatTensor<'a> {
             self.dtype.encode_element(value, &mut bytes[..self.dtype.get_size()]);
             self.dtype.decode_element(&bytes)
         };
+        let [mut buffer, mut original_buffer] = <[AlignedBuffer; 2]>::default();
         for block in self.iter_blocks() {
+            let bytes = self.read_into(&block, &mut buffer)?;
+            let original_bytes = original.read_into(&block, &mut original_buffer)?;
             // Comparing bytes vectorizes, and a frozen tensor is compared to its end.
-            if self.dtype == original.dtype
-                && self.read_bytes(&block)? == original.read_bytes(&block)?
-            {
+            if self.dtype == original.dtype && bytes == original_bytes {
                 continue;
             }
-            let values = self.read_values(block.clone())?;
-            let mut pairs = values.into_iter().zip(original.read_values(block)?);
-            if !pairs.all(|(value, original)| {
+            let [values, originals] =
+                [(self.dtype, bytes), (original.dtype, original_bytes)].map(|(dtype, bytes)| {
+                    bytes.chunks(dtype.get_size()).map(move |e| dtype.decode_element(e))
+                });
+            if !values.zip(originals).all(|(value, original)| {
                 value == round_value(original) || value.is_nan() && original.is_nan()
             }) {
                 return Ok(false);

@@ -2,12 +2,13 @@
 
 use std::{io, ops::Range, sync::Arc};
 
+use mergemesh_merge::AlignedBuffer;
 use mergemesh_tensor::{
     ChunkSource, Dtype, FloatDtype, IngestError, Layout, Tensor, chunk::visit_ranges,
 };
 use mergemesh_types::Hash;
 
-use crate::{buffers::ensure_length, error::BaseError};
+use crate::error::BaseError;
 
 pub struct Base {
     hash: Hash,
@@ -70,10 +71,10 @@ impl BaseTensor<'_> {
     pub fn read_elements<'a>(
         &self,
         elements: &Range<u64>,
-        buffer: &'a mut Vec<u8>,
+        buffer: &'a mut AlignedBuffer,
     ) -> io::Result<Floats<'a>> {
         let range = self.get_byte_range(elements);
-        let bytes = ensure_length(buffer, (range.end - range.start) as usize);
+        let bytes = buffer.ensure_length((range.end - range.start) as usize);
         self.base.source.read_unverified(range.start, bytes).map_err(|e| self.describe_error(e))?;
         Ok(Floats { dtype: self.dtype, bytes })
     }

@@ -3,12 +3,13 @@
 
 use std::io;
 
+use mergemesh_merge::AlignedBuffer;
 use zstd_safe::{CCtx, CParameter, DCtx, DParameter, FrameFormat, ParamSwitch};
 
 use crate::{
     Codec,
-    buffers::{Input, ensure_length, write_count},
     error::describe_malformed,
+    fields::{Input, write_count},
 };
 
 /// Setting up a Huffman table takes as long as receiving this many bytes at 50 MB/s.
@@ -18,7 +19,7 @@ const MIN_SAVED_FRACTION: usize = 16;
 
 pub(crate) struct EntropyEncoder {
     context: Option<CCtx<'static>>,
-    compressed: Vec<u8>,
+    compressed: AlignedBuffer,
 }
 
 impl EntropyEncoder {
@@ -31,13 +32,15 @@ impl EntropyEncoder {
                 CParameter::HashLog(zstd_safe::HASHLOG_MIN),
             ],
             Codec::ZstdPlanes => &[CParameter::CompressionLevel(1)],
-            Codec::BitPacking => return Self { context: None, compressed: Vec::new() },
+            Codec::BitPacking => {
+                return Self { context: None, compressed: AlignedBuffer::default() };
+            }
         };
         let mut context = CCtx::create();
         for &parameter in parameters.iter().chain(&[CParameter::Format(FrameFormat::Magicless)]) {
             context.set_parameter(parameter).expect("zstd accepts the constant parameters");
         }
-        Self { context: Some(context), compressed: Vec::new() }
+        Self { context: Some(context), compressed: AlignedBuffer::default() }
     }
 
     pub fn write_stream(&mut self, bytes: &[u8], output: &mut Vec<u8>) {
@@ -45,7 +48,7 @@ impl EntropyEncoder {
         let mut stored = bytes;
         if let Some(context) = self.context.as_mut().filter(|_| bytes.len() > 2 * MIN_SAVED_SIZE) {
             let buffer =
-                ensure_length(&mut self.compressed, zstd_safe::compress_bound(bytes.len()));
+                self.compressed.ensure_length::<u8>(zstd_safe::compress_bound(bytes.len()));
             let size = context.compress2(buffer, bytes).unwrap_or(bytes.len());
             if size + min_saved_size <= bytes.len() {
                 stored = &buffer[..size];

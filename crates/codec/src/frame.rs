@@ -3,16 +3,17 @@
 use std::{io, ops::Range};
 
 use fearless_simd::Level;
+use mergemesh_merge::AlignedBuffer;
 use mergemesh_tensor::Dtype;
 use twox_hash::XxHash3_64;
 
 use crate::{
     Codec,
     base::BaseTensor,
-    buffers::{Input, ensure_length},
     difference::DifferenceCoder,
     entropy::EntropyEncoder,
     error::describe_malformed,
+    fields::Input,
     planes::{ElementFormat, PlaneDecoder, PlaneEncoder},
 };
 
@@ -78,7 +79,7 @@ impl Frame<'_> {
 pub(crate) struct FrameDecoder {
     planes: PlaneDecoder,
     difference: DifferenceCoder,
-    base: Vec<u8>,
+    base: AlignedBuffer,
 }
 
 impl FrameDecoder {
@@ -123,7 +124,7 @@ pub(crate) struct FrameEncoder {
     planes: PlaneEncoder,
     decoder: FrameDecoder,
     alternative: Vec<u8>,
-    decoded: Vec<u8>,
+    decoded: AlignedBuffer,
 }
 
 impl FrameEncoder {
@@ -133,7 +134,7 @@ impl FrameEncoder {
             planes: PlaneEncoder::new(level, EntropyEncoder::new(codec)),
             decoder: FrameDecoder::default(),
             alternative: Vec::new(),
-            decoded: Vec::new(),
+            decoded: AlignedBuffer::default(),
         }
     }
 
@@ -166,7 +167,7 @@ impl FrameEncoder {
             }
         }
         let (level, mut input) = (planes.level, Input(&output[start..]));
-        let decoded = ensure_length(decoded, bytes.len());
+        let decoded = decoded.ensure_length(bytes.len());
         let is_lossless = input.0.len() < bytes.len()
             && match base.filter(|_| encoding == DIFFERENCE) {
                 Some(base) => decoder.difference.read_deltas(

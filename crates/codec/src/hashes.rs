@@ -2,11 +2,9 @@
 
 use std::io;
 
-use mergemesh_tensor::{
-    ChunkSource,
-    chunk::{hash_chunk, read_whole_chunk},
-};
-use mergemesh_types::{Hash, count_chunks};
+use mergemesh_merge::AlignedBuffer;
+use mergemesh_tensor::{ChunkSource, chunk::hash_chunk};
+use mergemesh_types::{Hash, count_chunks, get_chunk_range};
 
 use crate::parallel::map_in_order;
 
@@ -22,10 +20,12 @@ pub(crate) fn hash_chunks<E: From<io::Error> + Send>(
 ) -> Result<Vec<Hash>, E> {
     let (size, mut hashes) = (source.get_size(), Vec::new());
     let chunk_count = count_chunks(size);
-    let hash_run = |buffer: &mut Vec<u8>, run_index: usize| {
+    let hash_run = |buffer: &mut AlignedBuffer, run_index: usize| {
         let start = run_index as u32 * RUN_LENGTH;
         let hash_one_chunk = |index| {
-            let bytes = read_whole_chunk(source, index, buffer)?;
+            let range = get_chunk_range(size, index);
+            let bytes = buffer.ensure_length((range.end - range.start) as usize);
+            source.read_unverified(range.start, bytes)?;
             visit(index, bytes).map(|()| hash_chunk(size, index, bytes))
         };
         (start..chunk_count.min(start + RUN_LENGTH))

@@ -12,7 +12,6 @@
 //! | `decoder` | [`Decoder`]: verification, the merge's reader, and the canonical bytes |
 
 mod base;
-mod buffers;
 mod container;
 mod decoder;
 mod difference;
@@ -20,6 +19,7 @@ mod encoder;
 mod entropy;
 mod error;
 mod factor_cache;
+mod fields;
 mod frame;
 mod hashes;
 mod low_rank;

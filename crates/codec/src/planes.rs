@@ -3,11 +3,12 @@
 use std::io;
 
 use fearless_simd::{Level, dispatch};
+use mergemesh_merge::AlignedBuffer;
 
 use crate::{
-    buffers::{Input, ensure_length, write_count},
     entropy::{EntropyDecoder, EntropyEncoder},
     error::describe_malformed,
+    fields::{Input, write_count},
 };
 
 /// A run of this length is followed by another run, and not by an element.
@@ -116,27 +117,28 @@ fn join_planes<const N: usize>(planes: &[&[u8]], rotation: u32, output: &mut [u8
     }
 }
 
-#[derive(Default)]
-struct Buffers {
-    runs: Vec<u8>,
-    values: Vec<u8>,
-    planes: Vec<u8>,
-}
-
 pub(crate) struct PlaneEncoder {
     pub level: Level,
     entropy: EntropyEncoder,
-    buffers: Buffers,
+    runs: Vec<u8>,
+    values: Vec<u8>,
+    plane: AlignedBuffer,
 }
 
 impl PlaneEncoder {
     pub fn new(level: Level, entropy: EntropyEncoder) -> Self {
-        Self { level, entropy, buffers: Buffers::default() }
+        Self {
+            level,
+            entropy,
+            runs: Vec::new(),
+            values: Vec::new(),
+            plane: AlignedBuffer::default(),
+        }
     }
 
     pub fn write_elements(&mut self, format: ElementFormat, bytes: &[u8], output: &mut Vec<u8>) {
         let (ElementFormat { size, is_rotated }, mut bytes) = (format, bytes);
-        let Buffers { runs, values, planes } = &mut self.buffers;
+        let Self { runs, values, plane, .. } = self;
         let count = bytes.len() / size;
         let nonzero_count = dispatch!(self.level, _ => call_with_size!(size, count_nonzero(bytes)));
         // A zero costs at least a bit in each plane. One plane is worth runs, which decode slower,
@@ -152,7 +154,7 @@ impl PlaneEncoder {
             self.entropy.write_stream(runs, output);
             bytes = values;
         }
-        let (plane, rotation) = (ensure_length(planes, bytes.len() / size), u32::from(is_rotated));
+        let (plane, rotation) = (plane.ensure_length(bytes.len() / size), u32::from(is_rotated));
         for index in 0..size {
             dispatch!(self.level, _ => call_with_size!(size, extract_plane(bytes, rotation, index, plane)));
             self.entropy.write_stream(plane, output);
@@ -163,7 +165,9 @@ impl PlaneEncoder {
 #[derive(Default)]
 pub(crate) struct PlaneDecoder {
     entropy: EntropyDecoder,
-    buffers: Buffers,
+    runs: AlignedBuffer,
+    values: AlignedBuffer,
+    planes: AlignedBuffer,
 }
 
 impl PlaneDecoder {
@@ -175,19 +179,20 @@ impl PlaneDecoder {
         input: &mut Input<'_>,
         output: &mut [u8],
     ) -> io::Result<()> {
-        let (Buffers { runs, values, planes }, count) = (&mut self.buffers, output.len() / size);
+        let Self { entropy, runs, values, planes } = self;
+        let count = output.len() / size;
         let stored_count = input.read_count("count of stored elements", count)?;
         let mut run_lengths = None;
         if stored_count < count {
             let run_count = input.read_count("count of zero runs", count)?;
-            run_lengths = Some(self.entropy.read_stream(input, ensure_length(runs, run_count))?);
+            run_lengths = Some(entropy.read_stream(input, runs.ensure_length(run_count))?);
         }
-        let (mut streams, mut buffer) = ([&[][..]; 8], ensure_length(planes, stored_count * size));
+        let (mut streams, mut buffer) = ([&[][..]; 8], planes.ensure_length(stored_count * size));
         for stream in &mut streams[..size] {
             let plane = buffer.split_off_mut(..stored_count).expect("it has room for each plane");
-            *stream = self.entropy.read_stream(input, plane)?;
+            *stream = entropy.read_stream(input, plane)?;
         }
-        let values = ensure_length(values, run_lengths.map_or(0, |_| stored_count * size));
+        let values = values.ensure_length(run_lengths.map_or(0, |_| stored_count * size));
         let (stored, rotation) = (
             if run_lengths.is_some() { &mut *values } else { &mut *output },
             u32::from(is_rotated),

@@ -1,5 +1,6 @@
 use std::fmt;
 
+use fearless_simd::{Level, dispatch};
 use half::{bf16, f16, slice::HalfFloatSliceExt};
 use mergemesh_types::Weight;
 
@@ -75,7 +76,10 @@ impl Dtype {
     /// Returns whether any of the whole elements in `bytes` is neither 0 nor -0.
     pub(crate) fn has_nonzero_element(self, bytes: &[u8]) -> bool {
         match self.to_float() {
-            Some(dtype) => dtype.find_element_above(bytes, 0).is_some(),
+            // A search reads its whole block, and the first block usually decides.
+            Some(dtype) => {
+                bytes.chunks(4096).any(|block| dtype.find_element_above(block, 0).is_some())
+            }
             None => bytes.iter().any(|byte| *byte != 0),
         }
     }
@@ -185,6 +189,7 @@ impl FloatDtype {
     /// Returns the index of the first element of `bytes` whose magnitude bits exceed `max_bits`.
     pub fn find_element_above(self, bytes: &[u8], max_bits: u32) -> Option<usize> {
         // The difference is negative for a refused element. The branch-free fold vectorizes.
+        #[inline(always)]
         fn find_negative<const N: usize, T: Copy + Default + Ord + std::ops::BitOr<Output = T>>(
             bytes: &[u8],
             subtract: impl Fn([u8; N]) -> T,
@@ -196,13 +201,13 @@ impl FloatDtype {
             }
             differences.position(|difference| difference < zero)
         }
-        match self {
+        dispatch!(Level::new(), _ => match self {
             Self::F32 => find_negative(bytes, |element| {
                 (max_bits as i32).wrapping_sub(i32::from_le_bytes(element) & i32::MAX)
             }),
             Self::BF16 | Self::F16 => find_negative(bytes, |element| {
                 (max_bits as i16).wrapping_sub(i16::from_le_bytes(element) & i16::MAX)
             }),
-        }
+        })
     }
 }

@@ -16,8 +16,8 @@ use twox_hash::XxHash3_64;
 pub(crate) use self::writer::ContainerWriter;
 use crate::{
     FRAME_LENGTH,
-    buffers::Input,
     error::{add_context, classify_error, describe_malformed},
+    fields::Input,
     frame::{FRAME_HEADER_SIZE, FrameGrid},
     low_rank::{MAX_FACTOR_COUNT, MAX_RANK, count_factor_elements},
 };

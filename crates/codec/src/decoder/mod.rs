@@ -15,13 +15,13 @@ use std::{
 };
 
 use fearless_simd::Level;
+use mergemesh_merge::AlignedBuffer;
 use mergemesh_tensor::{ChunkSource, IngestError, Layout, PayloadError};
 
 pub use self::canonical::CanonicalSource;
 use crate::{
     Base, Container, FactorCache, Factors,
     base::verify_range,
-    buffers::ensure_length,
     container::{Content, Section},
     error::{add_context, describe_malformed},
     frame::{Frame, FrameDecoder},
@@ -31,7 +31,7 @@ use crate::{
 #[derive(Default)]
 struct Scratch {
     decoder: FrameDecoder,
-    encoded: Vec<u8>,
+    encoded: AlignedBuffer,
 }
 
 /// The last frame of which a read needed only a part. The thread's next read usually needs the rest.
@@ -39,7 +39,7 @@ struct Scratch {
 struct CachedFrame {
     /// The decoder's id, the tensor's index and the frame's index.
     key: Option<(u64, usize, usize)>,
-    bytes: Vec<u8>,
+    bytes: AlignedBuffer,
 }
 
 thread_local! {
@@ -135,7 +135,7 @@ impl Decoder {
                     self.decode_frame(&frame, range, scratch, piece)?;
                     continue;
                 }
-                let bytes = ensure_length(&mut cached.bytes, frame.get_size());
+                let bytes = cached.bytes.ensure_length(frame.get_size());
                 if cached.key.take() != key {
                     self.decode_frame(&frame, range, scratch, bytes)?;
                 }
@@ -155,7 +155,7 @@ impl Decoder {
         Scratch { decoder, encoded }: &mut Scratch,
         output: &mut [u8],
     ) -> io::Result<()> {
-        let encoded = ensure_length(encoded, (range.end - range.start) as usize);
+        let encoded = encoded.ensure_length((range.end - range.start) as usize);
         self.source.read_unverified(range.start, encoded)?;
         decoder.decode_frame(self.level, frame, encoded, output).or_else(|error| {
             verify_range(&*self.source, range.clone())?;

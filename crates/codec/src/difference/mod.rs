@@ -24,8 +24,8 @@ use self::{
 use crate::{
     Codec,
     base::Floats,
-    buffers::{Input, write_count},
     error::describe_malformed,
+    fields::{Input, write_count},
     planes::{ElementFormat, PlaneDecoder, PlaneEncoder},
 };
 
@@ -62,15 +62,18 @@ pub(crate) struct DifferenceCoder {
     split: SplitBuffers,
 }
 
-/// Returns the padded references of `base`, and a buffer of the same size.
+/// Returns the padded references of `base`, which is aligned, and a buffer of the same size.
 fn prepare_buffers<'a>(
     level: Level,
-    base: Floats<'_>,
+    base: Floats<'a>,
     dtype: FloatDtype,
     [references, elements]: [&'a mut AlignedBuffer; 2],
 ) -> (&'a [u8], &'a mut [u8]) {
     let count = base.bytes.len() / base.dtype.get_size();
     let padded_size = count.next_multiple_of(BLOCK_LENGTH) * dtype.get_size();
+    if base.dtype == dtype && base.bytes.len() == padded_size {
+        return (base.bytes, elements.ensure_length(padded_size));
+    }
     let references = references.ensure_length(padded_size);
     let (used, padding) = references.split_at_mut(count * dtype.get_size());
     dispatch!(level, _ => compute_references(base, dtype, used));

@@ -8,12 +8,13 @@
 use std::io;
 
 use fearless_simd::{Level, dispatch, prelude::*, u8x64};
+use mergemesh_merge::AlignedBuffer;
 use mergemesh_tensor::FloatDtype;
 
 use super::bits::{MAX_BIT_COUNT, PADDING_SIZE, pack_bits, unpack_bits};
 use crate::{
-    buffers::{Input, ensure_length, write_count},
     error::describe_malformed,
+    fields::{Input, write_count},
     planes::{ElementFormat, PlaneDecoder, PlaneEncoder},
 };
 
@@ -119,12 +120,12 @@ fn visit_escapes<S: Simd>(simd: S, symbols: &[u8], mut visit: impl FnMut(usize))
 
 #[derive(Default)]
 pub(super) struct SplitBuffers {
-    masks: Vec<u8>,
-    remainders: Vec<u8>,
-    symbols: Vec<u8>,
-    pairs: Vec<u8>,
+    masks: AlignedBuffer,
+    remainders: AlignedBuffer,
+    symbols: AlignedBuffer,
+    pairs: AlignedBuffer,
     escapes: Vec<u16>,
-    packed: Vec<u8>,
+    packed: AlignedBuffer,
 }
 
 impl SplitBuffers {
@@ -140,8 +141,8 @@ impl SplitBuffers {
         let (level, count, escapes) = (planes.level, residuals.len(), &mut self.escapes);
         let [masks, remainders, symbols] =
             [&mut self.masks, &mut self.remainders, &mut self.symbols]
-                .map(|buffer| ensure_length(buffer, count));
-        let pairs = ensure_length(&mut self.pairs, count / 2);
+                .map(|buffer| buffer.ensure_length::<u8>(count));
+        let pairs = self.pairs.ensure_length::<u8>(count / 2);
         let split = dispatch!(level, _ => Split::select(dtype, references, residuals));
         escapes.clear();
         dispatch!(level, simd => {
@@ -170,7 +171,7 @@ impl SplitBuffers {
             bytemuck::cast_slice(escapes),
             output,
         );
-        let packed = ensure_length(&mut self.packed, count + PADDING_SIZE);
+        let packed = self.packed.ensure_length(count + PADDING_SIZE);
         let size = pack_bits(level, remainders, masks, packed);
         output.extend_from_slice(&packed[..size]);
     }
@@ -187,10 +188,10 @@ impl SplitBuffers {
         let (split, count) = (Split::new(dtype, input.read_array::<1>()?[0]), residuals.len());
         let [masks, remainders, symbols] =
             [&mut self.masks, &mut self.remainders, &mut self.symbols]
-                .map(|buffer| ensure_length(buffer, count));
-        let pairs = ensure_length(&mut self.pairs, count / 2);
-        let escapes =
-            ensure_length(&mut self.escapes, input.read_count("count of escapes", count)?);
+                .map(|buffer| buffer.ensure_length::<u8>(count));
+        let pairs = self.pairs.ensure_length::<u8>(count / 2);
+        let escapes = &mut self.escapes;
+        escapes.resize(input.read_count("count of escapes", count)?, 0);
         planes.read_elements(level, ElementFormat::for_integers(1), input, pairs)?;
         let escape_bytes = bytemuck::cast_slice_mut(escapes);
         planes.read_elements(level, ElementFormat::for_integers(2), input, escape_bytes)?;
@@ -201,7 +202,7 @@ impl SplitBuffers {
             }
         });
         // The copy lets the loop read past the end of a truncated frame, which is then refused.
-        let packed = ensure_length(&mut self.packed, count + PADDING_SIZE);
+        let packed = self.packed.ensure_length(count + PADDING_SIZE);
         let available_size = input.0.len().min(count);
         packed[..available_size].copy_from_slice(&input.0[..available_size]);
         input.read_bytes(unpack_bits(level, packed, masks, remainders))?;

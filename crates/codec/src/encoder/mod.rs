@@ -9,6 +9,7 @@ use std::{
 };
 
 use fearless_simd::Level;
+use mergemesh_merge::AlignedBuffer;
 use mergemesh_merge::compute_model_size;
 use mergemesh_tensor::{
     CheckpointReader, ChunkSource, Dtype, Layout, Tensor, chunk::combine_chunk_hashes,
@@ -18,7 +19,6 @@ use mergemesh_types::Hash;
 pub use self::stream::StreamEncoder;
 use crate::{
     Base, FRAME_LENGTH, Factors, Header,
-    buffers::ensure_length,
     container::{ContainerWriter, Content},
     frame::{Frame, FrameEncoder, FrameGrid},
     hashes::hash_chunks,
@@ -204,7 +204,7 @@ fn run_job(
     source: &dyn PayloadSource,
     planner: &Planner,
     encoder: &mut FrameEncoder,
-    buffer: &mut Vec<u8>,
+    buffer: &mut AlignedBuffer,
 ) -> io::Result<Batch> {
     match *job {
         Job::Elements { tensor_index, ref frame_indexes } => {
@@ -214,7 +214,7 @@ fn run_job(
             for frame_index in frame_indexes.clone() {
                 let frame = planner.create_frame(tensor_index, grid.get_elements(frame_index));
                 let offset = frame.elements.start * tensor.dtype.get_size() as u64;
-                let bytes = ensure_length(buffer, frame.get_size());
+                let bytes = buffer.ensure_length(frame.get_size());
                 source.read_unverified(tensor.range.start + offset, bytes)?;
                 batch.add_frame(encoder, &frame, bytes)?;
             }
@@ -258,7 +258,8 @@ pub fn encode_with_progress(
     let planner = Planner::new(Arc::new(source.get_layout().clone()), options.base.clone());
     let mut writer = ContainerWriter::new(&planner.header, output)?;
     let jobs = list_jobs(source, &planner);
-    let encode_batch = |(encoder, buffer): &mut (Option<FrameEncoder>, Vec<u8>), index: usize| {
+    let encode_batch = |(encoder, buffer): &mut (Option<FrameEncoder>, AlignedBuffer),
+                        index: usize| {
         let encoder =
             encoder.get_or_insert_with(|| FrameEncoder::new(options.simd_level, options.codec));
         run_job(&jobs[index], source, &planner, encoder, buffer)

@@ -1,4 +1,4 @@
-//! Reads fields from encoded bytes, and reuses working memory.
+//! Reads and writes the fields of a frame.
 
 use std::io;
 
@@ -32,13 +32,4 @@ impl<'a> Input<'a> {
 
 pub(crate) fn write_count(count: usize, output: &mut Vec<u8>) {
     output.extend(u16::try_from(count).expect("a frame's counts fit 16 bits").to_le_bytes());
-}
-
-/// Returns the first `length` elements of `buffer`, whose values are unspecified.
-#[inline]
-pub(crate) fn ensure_length<T: Copy + Default>(buffer: &mut Vec<T>, length: usize) -> &mut [T] {
-    if buffer.len() < length {
-        buffer.resize(length, T::default());
-    }
-    &mut buffer[..length]
 }
