@@ -14,6 +14,8 @@ use crate::{Check, driver::Process, world::World};
 /// Retention periods up to this one end before the cleanup's timeout.
 const MAX_AWAITED_PERIOD: Duration = Duration::from_secs(60);
 
+const TIMESTAMP_RESOLUTION: Duration = Duration::from_millis(1);
+
 /// By pool id and revision.
 pub(super) type Deletions = BTreeMap<(Hash, u32), Deletion>;
 
@@ -107,8 +109,9 @@ impl World {
         // At a catch-up, only the wall clocks tell how long ago the removal was.
         let has_wrong_clock = self.hosts.iter().any(|host| host.clock_offset_ms != 0);
         let has_expired = |&(time, period): &(Duration, Duration)| {
-            self.now >= time.saturating_add(period)
-                || has_wrong_clock && observation.catch_up_time.is_none_or(|end| end > time)
+            let uses_wall_clock = observation.catch_up_time.is_none_or(|end| end > time);
+            let rounding = if uses_wall_clock { TIMESTAMP_RESOLUTION } else { Duration::ZERO };
+            self.now + rounding >= time.saturating_add(period) || has_wrong_clock && uses_wall_clock
         };
         let is_due = removals.iter().all(has_expired)
             || observation.space_request_time == Some(self.now)
