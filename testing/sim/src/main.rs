@@ -107,6 +107,10 @@ fn print_summary(reports: &[Report]) {
     if let Some(time) = join_time.filter(|time| !time.is_zero()) {
         println!("longest join: {time:?}");
     }
+    let long_merges = reports.iter().filter(|report| report.has_long_merges);
+    if let Some(time) = long_merges.map(|report| report.convergence_time).max() {
+        println!("longest convergence with long merges: {time:?}");
+    }
     let reports = reports.iter().filter(|report| !report.has_long_merges);
     let mut times: Vec<_> = reports.map(|report| (report.convergence_time, report.seed)).collect();
     times.sort_unstable();

@@ -110,6 +110,24 @@ impl World {
         }
     }
 
+    /// Returns the time until convergence, of which `elapsed` has passed. Long merges extend the
+    /// limit only by the time in which one runs.
+    fn wait_for_convergence(&mut self, mut elapsed: Duration) -> Result<Duration, Violation> {
+        let mut idle_time = elapsed;
+        while let Err(reason) = self.check_convergence() {
+            if elapsed >= self.get_convergence_timeout() || idle_time >= CONVERGENCE_TIMEOUT {
+                self.report_violation(Check::Convergence, format!("after {elapsed:?}, {reason}"));
+            }
+            let is_merging = self.iter_processes().any(|(_, process)| {
+                process.pools.values().any(|pool| pool.uncancelled_set.is_some())
+            });
+            self.run_for(CHECK_INTERVAL)?;
+            elapsed += CHECK_INTERVAL;
+            idle_time += if is_merging { Duration::ZERO } else { CHECK_INTERVAL };
+        }
+        Ok(elapsed)
+    }
+
     fn run_phases(&mut self) -> Result<(), Violation> {
         self.report.has_long_merges = self.scenario.merge_time >= LONG_MERGE_TIME;
         self.store_history();
@@ -132,20 +150,11 @@ impl World {
         self.end_faults();
         // Uploads that have started become writes.
         self.run_for(CHECK_INTERVAL)?;
-        self.report.convergence_time = CHECK_INTERVAL
-            + self.wait_until(
-                Check::Convergence,
-                self.get_convergence_timeout() - CHECK_INTERVAL,
-                Self::check_convergence,
-            )?;
+        self.report.convergence_time = self.wait_for_convergence(CHECK_INTERVAL)?;
         self.wait_until(Check::NoLeak, CLEANUP_TIMEOUT, Self::check_cleanup)?;
         self.check_idle_traffic()?;
         self.create_pool_everywhere("final")?;
-        self.wait_until(
-            Check::Convergence,
-            self.get_convergence_timeout(),
-            Self::check_convergence,
-        )?;
+        self.wait_for_convergence(Duration::ZERO)?;
         self.wait_until(Check::NoLeak, CLEANUP_TIMEOUT, Self::check_cleanup).map(drop)
     }
 
@@ -219,7 +228,7 @@ impl World {
         self.run_for(QUIET_TIME)?;
         loop {
             let (start_count, flip_count) = (count_sent_bytes(self), self.count_flipped_chunks());
-            let unreadable_count = self.count_unreadable_blobs();
+            let loss_count = self.count_discovered_losses();
             self.run_for(IDLE_TIME)?;
             let node_seconds = IDLE_TIME.as_secs() * self.iter_processes().count() as u64;
             let sent_bytes = count_sent_bytes(self) - start_count;
@@ -231,7 +240,7 @@ impl World {
             self.run_for(QUIET_TIME)?;
             // Nodes that find the damage of a lost blob try each other's copies, once.
             if self.report.fault_counts.contains_key(&Fault::LostBlob)
-                && self.count_unreadable_blobs() > unreadable_count
+                && self.count_discovered_losses() > loss_count
             {
                 continue;
             }

@@ -27,6 +27,7 @@ pub(crate) struct PoolState {
     pub uncancelled_set: Option<Vec<Contribution>>,
     pub latest: Option<Version>,
     pub is_withdrawn: bool,
+    pub has_computed_wrong_model: bool,
     pub is_model_corrupt: bool,
     pub version_count: u64,
     /// How many merges in a row have found the disk full.
@@ -88,6 +89,7 @@ impl World {
             let is_disk_full = matches!(result, Err(MergeFailure::DiskFull));
             pool.full_disk_count = if is_disk_full { pool.full_disk_count + 1 } else { 0 };
             let result = result.map(|version: Version| {
+                pool.has_computed_wrong_model |= version.is_faulty;
                 pool.cached_set = Some(version.contributions.clone());
                 pool.candidate.insert(version).output
             });

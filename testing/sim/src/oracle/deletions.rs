@@ -8,7 +8,7 @@ use std::{
 use mergemesh_protocol::{WriteAck, WriteRequest};
 use mergemesh_types::{BlobFile, Hash, PayloadId};
 
-use super::{Ledger, durability::Subject};
+use super::{Ledger, durability::Subject, ledger::Tag};
 use crate::{Check, driver::Process, world::World};
 
 /// Retention periods up to this one end before the cleanup's timeout.
@@ -24,6 +24,8 @@ pub(super) struct Deletion {
     time: Duration,
     observed: BTreeSet<Subject>,
     content_record_count: usize,
+    /// How many records of each live or inactive contribution the first entry node had.
+    record_counts: BTreeMap<Tag, usize>,
 }
 
 /// What an entry node had stored when a write started.
@@ -39,17 +41,29 @@ pub(super) struct StartState {
 /// The blobs of deleted pools and replaced contributions that a node may still have in the end.
 #[derive(Default)]
 pub(super) struct RetainedBlobs {
-    /// Of pools with a write that no deletion has observed, or replaced by a payload that is lost.
+    /// Of writes that no deletion has observed, with their pools' other files, and replaced payloads
+    /// whose successor is lost.
     pub kept: BTreeSet<Hash>,
     /// The others, whose period has not ended. The size limit applies to them.
     pub evictable: BTreeSet<Hash>,
+}
+
+fn count_records(ledger: &Ledger, tag: Tag) -> usize {
+    ledger.get_slots(&tag.pool_id).map_or(0, |slots| slots.count_records(tag.get_contribution_id()))
 }
 
 impl World {
     pub(super) fn observe_deletion(&mut self, node: usize, pool_id: Hash, revision: u32) {
         let Some(process) = &self.hosts[node].process else { return };
         let ledger = &process.observation.ledger;
-        let new = Deletion { time: self.now, observed: BTreeSet::new(), content_record_count: 0 };
+        let record_counts =
+            ledger.iter_required(pool_id).map(|tag| (tag, count_records(ledger, tag))).collect();
+        let new = Deletion {
+            time: self.now,
+            observed: BTreeSet::new(),
+            content_record_count: 0,
+            record_counts,
+        };
         let deletion = self.oracle.deletions.entry((pool_id, revision)).or_insert(new);
         deletion.observed.extend(Subject::list_content(ledger, pool_id));
         let count = ledger.count_content_records(&pool_id);
@@ -161,11 +175,25 @@ impl World {
             if !ledger.is_pool_deleted(&pool_id) {
                 continue;
             }
-            let count = self.get_deletion(ledger, pool_id).map(|it| it.content_record_count);
-            if count != Some(ledger.count_content_records(&pool_id)) {
-                blobs.kept.extend(ledger.iter_blobs(pool_id));
-            } else if config.deleted_pool_period > MAX_AWAITED_PERIOD {
-                blobs.evictable.extend(ledger.iter_blobs(pool_id));
+            let deletion = self.get_deletion(ledger, pool_id);
+            let is_pool_observed = deletion.map(|it| it.content_record_count)
+                == Some(ledger.count_content_records(&pool_id));
+            for subject in Subject::list_content(ledger, pool_id) {
+                let is_observed = match subject {
+                    Subject::Push(tag) => {
+                        deletion.and_then(|it| it.record_counts.get(&tag))
+                            == Some(&count_records(ledger, tag))
+                    }
+                    _ => false,
+                };
+                let Ok([base_hash, uploads @ ..]) = subject.list_blobs(ledger) else { continue };
+                let base_hash = base_hash.filter(|_| matches!(subject, Subject::Pool(_)));
+                let hashes = uploads.into_iter().flatten().chain(base_hash);
+                if !is_pool_observed && !is_observed {
+                    blobs.kept.extend(hashes);
+                } else if config.deleted_pool_period > MAX_AWAITED_PERIOD {
+                    blobs.evictable.extend(hashes);
+                }
             }
         }
         blobs

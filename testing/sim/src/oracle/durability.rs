@@ -328,7 +328,16 @@ impl World {
                 .replicas
                 .retain(|replica| *replica != node || !write.subject.needs_blob(ledger, hash));
         }
-        self.observe_destruction(hash);
+        // While a replica must still keep the blob, this eviction is no excuse for its loss.
+        let mut saved_writes = self.oracle.durability.saved_writes.iter();
+        let is_kept = saved_writes.any(|write| {
+            write.replicas.iter().any(|replica| {
+                write.subject.needs_blob(&self.hosts[*replica].disk.log.ledger, hash)
+            })
+        });
+        if !is_kept {
+            self.observe_destruction(hash);
+        }
     }
 
     pub fn observe_destruction(&mut self, hash: Hash) {

@@ -109,9 +109,13 @@ impl World {
         }
     }
 
-    /// Counts, for each running process, the blobs in which it has found damage.
-    pub fn count_unreadable_blobs(&self) -> usize {
-        self.iter_processes().map(|(_, process)| process.observation.unreadable_blobs.len()).sum()
+    /// Counts, for each running process, the blobs without an intact copy in which it has found damage.
+    pub fn count_discovered_losses(&self) -> usize {
+        let hashes =
+            self.iter_processes().flat_map(|(_, process)| &process.observation.unreadable_blobs);
+        hashes
+            .filter(|hash| !self.hosts.iter().any(|host| host.disk.has_intact_copy(**hash)))
+            .count()
     }
 
     /// Returns whether the pool's last version has a contribution whose retraction is stored.
@@ -239,10 +243,11 @@ impl World {
             || self.now < process.observation.last_impairment + recovery_time
             || base_hash.as_ref().is_some_and(is_missing)
             || is_repairing;
-        let is_justified = self.faults.wrong_node == Some(node)
-            || ledger.requires_upgrade(&pool_id)
-            || process.observation.has_unstored_removal(pool_id)
-            || is_stuck && self.has_pending_retraction(process, pool_id);
+        let is_justified =
+            process.pools.get(&pool_id).is_some_and(|pool| pool.has_computed_wrong_model)
+                || ledger.requires_upgrade(&pool_id)
+                || process.observation.has_unstored_removal(pool_id)
+                || is_stuck && self.has_pending_retraction(process, pool_id);
         if !is_justified {
             let message = format!("node{node} withdrew pool {pool_id:?}, which it can serve");
             self.report_violation(Check::Availability, message);

@@ -137,6 +137,14 @@ impl SlotLedger {
         self.writes.get(id).into_iter().flatten().map(Arc::as_ref)
     }
 
+    /// Counts the contribution's pushes, the writes that name it, and its deactivations.
+    pub fn count_records(&self, id: Hash) -> usize {
+        let kept_heads = self.kept_heads.range((id, Hash([0; 32]))..=(id, Hash([255; 32])));
+        self.pushes.get(&id).map_or(0, Vec::len)
+            + self.iter_writes(&id).count()
+            + kept_heads.count()
+    }
+
     /// Lists the slots with a write that names the contribution.
     pub fn list_slots(&self, id: &Hash) -> BTreeSet<&SlotKey> {
         self.iter_writes(id).map(|write| &write.content.slot).collect()
