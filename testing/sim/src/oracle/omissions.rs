@@ -32,13 +32,13 @@ impl Loss {
 }
 
 impl Observation {
-    /// Returns whether the tag is live, other than by a batch that may wait for another payload.
-    fn is_selected_alone(&self, tag: &Tag) -> bool {
+    /// Returns whether the tag is live, other than by a new head that may wait for a payload.
+    fn is_selected_without_wait(&self, tag: &Tag, is_held: bool) -> bool {
         let (id, slots) = (tag.get_contribution_id(), self.ledger.get_slots(&tag.pool_id));
         slots.filter(|_| self.ledger.is_saved(tag)).is_some_and(|slots| {
             slots.get_plain_weight(id).is_some()
                 || slots.iter_selecting_heads(id).any(|head| {
-                    slots.iter_batch(&head.batch_id).count() == 1
+                    is_held && slots.iter_batch(&head.batch_id).count() == 1
                         || !self.slot_arrivals.contains_key(&head.id)
                 })
         })
@@ -147,7 +147,8 @@ impl World {
             };
         tags.retain(|tag| {
             tag.pool_id == pool_id
-                && observation.is_selected_alone(tag)
+                && observation
+                    .is_selected_without_wait(tag, process.get_file(tag.payload_hash).is_some())
                 && !job.contributions.iter().any(|entry| entry.payload_hash == tag.payload_hash)
         });
         for tag in &tags {

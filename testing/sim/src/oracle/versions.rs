@@ -241,10 +241,10 @@ impl World {
         let is_unavailable = |entry: &Contribution| {
             omitted.is_some_and(|hashes| hashes.contains(&entry.payload_hash))
         };
-        // The job's checks have covered the contributions that a write to a slot names.
+        // The job's checks have covered the contributions whose slots have writes.
         let is_in_slot = |entry: &Contribution| {
             let slots = ledger.get_slots(&pool_id);
-            slots.is_some_and(|slots| slots.iter_writes(&entry.contribution_id).next().is_some())
+            slots.is_some_and(|slots| slots.iter_own_heads(entry.contribution_id).next().is_some())
         };
         match removed.find(|it| !is_retracted(it) && !is_unavailable(it) && !is_in_slot(it)) {
             Some(entry) => Err((Check::RemovalNeedsRetraction, format!("without {entry:?}"))),
@@ -268,15 +268,15 @@ impl World {
             let is_waiting = |head: &Write| self.is_batch_waiting(node, pool_id, head);
             for (_, entry, status) in ledger.iter_saved(pool_id) {
                 let (id, hash) = (entry.contribution_id, entry.payload_hash);
-                let own_slots = slots.list_slots(&id);
+                let heads: Vec<_> = slots.iter_own_heads(id).collect();
                 if !host.disk.has_intact_copy(hash) {
                     is_blocked |= contains_id(served, &id)
-                        || !own_slots.is_empty()
+                        || !heads.is_empty()
                             && process.observation.unreadable_blobs.contains(&hash);
                 } else if status == Status::Live {
                     ready.push(entry);
                 }
-                if own_slots.iter().filter_map(|slot| slots.get_head(slot)).any(is_waiting) {
+                if heads.into_iter().any(is_waiting) {
                     waiting_ids.insert(id);
                 }
             }

@@ -8,10 +8,12 @@ use mergemesh_types::Hash;
 /// The current version and the two previous ones.
 pub(crate) const PINNED_COUNT: usize = 3;
 
+type SortKey = (u64, Hash);
+
 #[derive(Clone, Default)]
 pub(crate) struct ChannelLedger {
-    /// By sequence, minor number and id.
-    promotions: BTreeMap<(u64, u64, Hash), Arc<Promotion>>,
+    /// By sequence, minor number and id, with the sort key of the earliest record that has that id.
+    promotions: BTreeMap<(u64, u64, Hash), (SortKey, Arc<Promotion>)>,
 }
 
 /// Iterates over the promotion's current version, and then its previous ones.
@@ -20,14 +22,16 @@ pub(crate) fn iter_versions(promotion: &Promotion) -> impl Iterator<Item = Pinne
 }
 
 impl ChannelLedger {
-    pub(super) fn apply_promotion(&mut self, promotion: Promotion) {
+    pub(super) fn apply_promotion(&mut self, sort_key: SortKey, promotion: Promotion) {
         let order = (promotion.current.sequence, promotion.minor, promotion.compute_order().id);
-        self.promotions.entry(order).or_insert_with(|| promotion.into());
+        if self.promotions.get(&order).is_none_or(|(other_key, _)| sort_key < *other_key) {
+            self.promotions.insert(order, (sort_key, promotion.into()));
+        }
     }
 
     /// Iterates in ascending order over each promotion's id and content.
     pub fn iter_promotions(&self) -> impl DoubleEndedIterator<Item = (Hash, &Promotion)> {
-        self.promotions.iter().map(|((.., id), promotion)| (*id, &**promotion))
+        self.promotions.iter().map(|((.., id), (_, promotion))| (*id, &**promotion))
     }
 
     pub fn get_head(&self) -> (Hash, &Promotion) {
@@ -39,7 +43,7 @@ impl ChannelLedger {
     }
 
     fn is_observed(&self, id: Hash) -> bool {
-        let mut others = self.promotions.values();
+        let mut others = self.iter_promotions().map(|(_, other)| other);
         others.any(|other| other.observed_head == id || other.resolved_heads.contains(&id))
     }
 

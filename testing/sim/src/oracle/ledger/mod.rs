@@ -121,7 +121,10 @@ impl Ledger {
             Some(Operation::Keep(keep)) => self.get_slots_mut(keep.pool_id).apply_keep(keep),
             Some(Operation::Promote(promotion)) => {
                 let channels = &mut self.pools.entry(promotion.pool_id).or_default().channels;
-                channels.entry(hash_name(&promotion.name)).or_default().apply_promotion(promotion);
+                channels
+                    .entry(hash_name(&promotion.name))
+                    .or_default()
+                    .apply_promotion(record.get_sort_key(), promotion);
             }
             Some(Operation::CreatePool(definition)) => self.apply_creation(definition),
             Some(Operation::PurgePool { pool_id }) => {

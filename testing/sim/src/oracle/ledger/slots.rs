@@ -11,12 +11,15 @@ use mergemesh_types::{Hash, Weight};
 /// A request's write id, and the hash of the writes of one of its attempts.
 pub(crate) type BatchId = (Hash, Hash);
 
+type StoredValue = (Option<Hash>, Option<Arc<Write>>);
+
 #[derive(Clone, Default)]
 pub(crate) struct SlotLedger {
     parts: BTreeMap<BatchId, BTreeMap<u32, Vec<SlotWrite>>>,
     complete_batches: BTreeMap<BatchId, Vec<Arc<Write>>>,
-    /// The successive heads of each slot, in the order of their arrival.
-    heads: BTreeMap<SlotKey, Vec<Arc<Write>>>,
+    heads: BTreeMap<SlotKey, Arc<Write>>,
+    /// For each slot with a head, what it has selected and by which write, in the order of arrival.
+    values: BTreeMap<SlotKey, Vec<StoredValue>>,
     /// By contribution id, the writes that name it as their own or as the previous one.
     writes: BTreeMap<Hash, Vec<Arc<Write>>>,
     /// By contribution id, in ascending sort key order.
@@ -42,7 +45,7 @@ struct Push {
 /// A value that a slot has had on one node.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct SlotValue<'a> {
-    /// Ascends with the order of the values, and stays the same when more records arrive.
+    /// The number of earlier values.
     pub index: usize,
     pub selected_id: Option<Hash>,
     /// `None` for the initial value, and for a value that only the next write names.
@@ -93,21 +96,49 @@ impl SlotLedger {
         };
         let parts = self.parts.remove(&batch_id).unwrap_or_default();
         let writes: Vec<_> = parts.into_values().flatten().map(create_write).collect();
+        let is_head = |write: &&Arc<Write>| {
+            self.get_head(&write.content.slot)
+                .is_none_or(|head| head.get_order() < write.get_order())
+        };
+        let heads = writes
+            .iter()
+            .filter(is_head)
+            .map(|head| (head.clone(), self.find_plain_predecessor(&head.content)));
+        for (head, plain_id) in heads.collect::<Vec<_>>() {
+            let values = self.values.entry(head.content.slot.clone()).or_default();
+            if values.is_empty() || plain_id.is_some() {
+                values.push((plain_id, None));
+            }
+            values.push((head.get_selected_id(), Some(head.clone())));
+            self.heads.insert(head.content.slot.clone(), head);
+        }
         for write in &writes {
-            let SlotWrite { slot, contribution_id, previous_id, .. } = &write.content;
+            let SlotWrite { contribution_id, previous_id, .. } = &write.content;
             for id in previous_id.iter().chain([contribution_id]) {
                 self.writes.entry(*id).or_default().push(write.clone());
-            }
-            let heads = self.heads.entry(slot.clone()).or_default();
-            if heads.last().is_none_or(|head| head.get_order() < write.get_order()) {
-                heads.push(write.clone());
             }
         }
         self.complete_batches.insert(batch_id, writes);
     }
 
+    /// Returns the plain push that `write` follows: that of its own implicit slot or, if the slot is
+    /// empty, one whose move to the slot has not arrived.
+    fn find_plain_predecessor(&self, write: &SlotWrite) -> Option<Hash> {
+        let head = self.get_head(&write.slot);
+        let own_id = match write.slot.name {
+            SlotName::Implicit(id) if head.is_none() => Some(id),
+            _ => None,
+        };
+        let is_empty = head.is_none_or(|head| head.get_selected_id().is_none());
+        own_id
+            .into_iter()
+            .chain(write.previous_id)
+            .filter(|_| is_empty)
+            .find(|id| self.iter_plain_pushes(*id).any(|push| push.slot.team == write.slot.team))
+    }
+
     pub fn get_head(&self, slot: &SlotKey) -> Option<&Write> {
-        self.heads.get(slot)?.last().map(Arc::as_ref)
+        self.heads.get(slot).map(Arc::as_ref)
     }
 
     pub fn get_head_id(&self, slot: &SlotKey) -> Hash {
@@ -115,7 +146,7 @@ impl SlotLedger {
     }
 
     pub fn iter_heads(&self) -> impl Iterator<Item = &Write> {
-        self.heads.values().filter_map(|heads| heads.last().map(Arc::as_ref))
+        self.heads.values().map(Arc::as_ref)
     }
 
     pub fn is_head(&self, write: &Write) -> bool {
@@ -162,11 +193,19 @@ impl SlotLedger {
         })
     }
 
-    /// Returns the weight of the first push that selects the contribution in a slot without writes.
+    /// Iterates over the pushes that select the contribution in a slot without writes.
+    fn iter_plain_pushes(&self, id: Hash) -> impl Iterator<Item = &Push> {
+        self.iter_pushes(id).filter(|push| !push.is_staged && !self.heads.contains_key(&push.slot))
+    }
+
     pub fn get_plain_weight(&self, id: Hash) -> Option<Weight> {
-        let mut pushes = self.iter_pushes(id);
-        let push = pushes.find(|push| !push.is_staged && !self.heads.contains_key(&push.slot));
-        push.map(|push| push.weight)
+        self.iter_plain_pushes(id).next().map(|push| push.weight)
+    }
+
+    /// Iterates over the heads of the slots that a push or a write of the contribution names.
+    pub fn iter_own_heads(&self, id: Hash) -> impl Iterator<Item = &Write> {
+        let slots = self.iter_pushes(id).map(|push| &push.slot).chain(self.list_slots(&id));
+        slots.filter_map(|slot| self.get_head(slot))
     }
 
     pub fn iter_selecting_heads(&self, id: Hash) -> impl Iterator<Item = &Write> {
@@ -214,30 +253,13 @@ impl SlotLedger {
 
     /// Lists the values that the slot has had, in ascending order.
     pub fn list_values(&self, slot: &SlotKey) -> Vec<SlotValue<'_>> {
-        let initial_id = match slot.name {
-            SlotName::Implicit(id) => {
-                self.iter_pushes(id).any(|push| !push.is_staged && push.slot == *slot).then_some(id)
-            }
-            SlotName::Named(_) => None,
-        };
-        let mut values = vec![SlotValue { index: 0, selected_id: initial_id, write: None }];
-        for (number, write) in self.heads.get(slot).into_iter().flatten().enumerate() {
-            // The write that moved a plain push to this slot may arrive after its replacement.
-            let moved_id = write.content.previous_id.filter(|id| {
-                let mut pushes = self.pushes.get(id).into_iter().flatten();
-                values.last().is_some_and(|last| last.selected_id.is_none())
-                    && pushes.any(|push| !push.is_staged && push.slot.team == slot.team)
-            });
-            if moved_id.is_some() {
-                values.push(SlotValue {
-                    index: 2 * number + 1,
-                    selected_id: moved_id,
-                    write: None,
-                });
-            }
-            let selected_id = write.get_selected_id();
-            values.push(SlotValue { index: 2 * number + 2, selected_id, write: Some(write) });
-        }
+        let values = self.values.get(slot).into_iter().flatten().enumerate();
         values
+            .map(|(index, (selected_id, write))| SlotValue {
+                index,
+                selected_id: *selected_id,
+                write: write.as_deref(),
+            })
+            .collect()
     }
 }
