@@ -104,7 +104,11 @@ impl Publisher {
     fn update_entry(&mut self, now: Duration, blobs: &Blobs, set: &OrSet, id: Hash) {
         let Some(tag) = set.get_tag(&id) else { return };
         let (payload_id, shown) = (PayloadId(tag.payload_hash), self.get_shown(set, &id));
-        if shown.is_none() && self.awaited_blobs.get(&payload_id) == Some(&id) {
+        // A live contribution that moves to a slot is not shown there until it is held.
+        if shown.is_none()
+            && self.awaited_blobs.get(&payload_id) == Some(&id)
+            && set.get_status(&id) != Some(Status::Live)
+        {
             self.awaited_blobs.remove(&payload_id);
         }
         if set.is_removed(&payload_id, tag.revision) {

@@ -111,11 +111,26 @@ impl Transitions {
     /// affects. `is_settled` gets a contribution id and the start time of its step.
     pub fn advance_steps(&mut self, is_settled: impl Fn(&Hash, Duration) -> bool) -> Vec<Hash> {
         let is_finished = |_: &u64, step: &mut Step| {
+            let start_time = step.start_time;
+            let is_ready = |write: &AppliedWrite| {
+                write
+                    .get_selection()
+                    .is_none_or(|selected| is_settled(&selected.contribution_id, start_time))
+            };
+            let checked_count = step.ready.len();
             while let Some(entry) = step.waiting.first_entry()
-                && (entry.get().get_selection())
-                    .is_none_or(|selected| is_settled(&selected.contribution_id, step.start_time))
+                && is_ready(entry.get())
             {
                 step.ready.push(entry.remove());
+            }
+            if step.waiting.is_empty() {
+                // A payload may have been lost while the step waited for another.
+                for write in step.ready.extract_if(..checked_count, |write| !is_ready(write)) {
+                    let slot = &write.write.slot;
+                    if self.slots.get(slot).is_some_and(|slot| slot.head_order == write.order) {
+                        step.waiting.insert(slot.clone(), write);
+                    }
+                }
             }
             step.waiting.is_empty()
         };
@@ -216,6 +231,15 @@ mod tests {
         assert_eq!(list_shown(&mut transitions, &[2, 4, 5], ["a", "b", "c"]), [5, 1, 1]);
         assert_eq!(list_shown(&mut transitions, &[2, 3, 4, 5], ["a", "b", "c"]), [5, 3, 4]);
         assert!(!transitions.has_steps());
+    }
+
+    #[test]
+    fn waits_again_for_a_payload_that_is_lost_before_its_batch_is_shown() {
+        let mut transitions = Transitions::default();
+        start_step(&mut transitions, &[("a", 2), ("b", 3)], true);
+        for (held, expected) in [(&[2][..], [1, 1]), (&[3], [1, 1]), (&[2, 3], [2, 3])] {
+            assert_eq!(list_shown(&mut transitions, held, ["a", "b"]), expected);
+        }
     }
 
     #[test]

@@ -80,9 +80,8 @@ impl Write {
             {
                 // A slot or a channel must not name a blob that no replica has leased.
                 Ok(plan)
-                    if (plan.slots.changed_count > 0
+                    if (plan.slots.changed_count > 0 && !plan.is_duplicate
                         || matches!(self.request, WriteRequest::Promote(_)))
-                        && !plan.is_duplicate
                         && !plan.recalled.is_subset(&self.plan.recalled) =>
                 {
                     return Some(Err(SlotError::PayloadsChanged.into()));
