@@ -3,7 +3,7 @@
 use mergemesh_crdt::{Operation, Record};
 use mergemesh_types::{Hash, derive_contribution_id};
 
-use super::Observation;
+use super::{Observation, ledger::Tag};
 use crate::{Check, world::World};
 
 /// Fewer failures in a row may be a shortage of space that a deletion is about to end.
@@ -34,6 +34,10 @@ impl Observation {
                 id == pool_id
             }
             Some(Operation::SoftDeletePool(deletion)) => deletion.pool_id == pool_id,
+            // It shows that an admin has retracted the tag.
+            Some(Operation::RestrictResubmission { pool_id: id, payload_hash, revision }) => {
+                id == pool_id && !self.ledger.is_removed(&Tag { pool_id, payload_hash, revision })
+            }
             Some(other) => {
                 other.into_add().is_some_and(|add| add.pool_id == pool_id && add.revision > 0)
             }
