@@ -1,6 +1,8 @@
 //! A push with a slot, or a staged one.
 
-use mergemesh_crdt::{Add, Membership, Operation, Record, SlotKey, SlotName, Stage, Status};
+use mergemesh_crdt::{
+    Add, BatchKey, Membership, Operation, Record, SlotKey, SlotName, Stage, Status,
+};
 use mergemesh_types::{Hash, Weight, defects::Defect, derive_contribution_id};
 
 use super::{SlotPlanner, compute_write_id};
@@ -34,7 +36,10 @@ impl SlotPlanner<'_> {
         let is_known = (push.is_staged || guard.head.is_none())
             && slots.iter().any(|slot| self.set.has_slot_write(&id, slot));
         if (batch.is_some() || is_known) && !Defect::RepeatSlotPush.is_active() {
-            return Ok(self.confirm_contribution(id, batch));
+            let weight = self.set.select_weight(id, |_| None).or(push.weight);
+            let add =
+                Add { team: slots[0].team.clone(), weight: weight.unwrap_or(Weight::ONE), ..add };
+            return Ok(self.confirm_push(add, slots.swap_remove(0), batch));
         }
         let current_head = match *target {
             SlotTarget::Replaces(replaced_id) => {
@@ -61,7 +66,7 @@ impl SlotPlanner<'_> {
                 .is_some_and(|selected| (selected.contribution_id, selected.weight) == (id, weight))
         };
         if slots.iter().all(is_selected) {
-            return Ok(self.confirm_contribution(id, None));
+            return Ok(self.confirm_push(add, slots.swap_remove(0), None));
         }
         self.plan.records.extend(self.list_add_records(&id));
         let mut adds = self.set.get_tag(&id).into_iter().flat_map(|tag| tag.decode_adds());
@@ -81,6 +86,16 @@ impl SlotPlanner<'_> {
             .map(|membership| membership.slot)
             .filter(|slot| !slots.contains(slot) && !is_absorbed(slot))
             .collect()
+    }
+
+    /// An earlier attempt's write may have arrived without its add, which each replica needs.
+    fn confirm_push(self, add: Add, slot: SlotKey, batch: Option<BatchKey>) -> Plan {
+        let id = self.plan.subject_id;
+        let stage =
+            self.list_add_records(&id).is_empty().then(|| self.create_stage(add, slot.name));
+        let mut plan = self.confirm_contribution(id, batch);
+        plan.records.extend(stage);
+        plan
     }
 
     /// Returns at least one slot. All belong to one team.
