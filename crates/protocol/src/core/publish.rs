@@ -1,6 +1,6 @@
 //! Routes the changes of pools to their publishers and blobs, and the results of merges.
 
-use mergemesh_crdt::{Change, ContributionChange};
+use mergemesh_crdt::{BlobUse, Change, ContributionChange};
 use mergemesh_types::{Hash, PayloadId};
 
 use super::Core;
@@ -50,6 +50,7 @@ impl Core {
                 self.publishers.remove_publisher(context, pool_id);
                 self.channels.remove_pool(&pool_id);
                 self.collector.schedule_review();
+                self.end_stale_retentions();
             }
             Change::BlobUse(_) => self.collector.schedule_review(),
             Change::UpgradeRequired(pool_id) => self.publishers.stop_for_upgrade(context, &pool_id),
@@ -71,6 +72,16 @@ impl Core {
         }
     }
 
+    /// The size of a blob that is no longer retained must not cause the eviction of another.
+    fn end_stale_retentions(&mut self) {
+        let pools = self.records.get_pools();
+        for payload_id in self.blobs.iter_payload_ids().chain(self.transfers.iter_payload_ids()) {
+            if !matches!(pools.get_blob_use(&payload_id), BlobUse::Retained { .. }) {
+                self.collector.end_retention(&payload_id);
+            }
+        }
+    }
+
     fn route_contribution_change(&mut self, pool_id: Hash, change: ContributionChange) {
         let Some(pool) = self.records.get_pools().get_pool(&pool_id) else { return };
         let (set, mut released) = (&pool.contributions, Vec::new());
@@ -82,6 +93,9 @@ impl Core {
                 self.transfers.end_offer_protection(&payload_id);
                 self.transfers.fetch_blob(&self.context, transfer_view!(self), saved.get_payload());
             } else {
+                if self.records.get_pools().get_blob_use(&payload_id) == BlobUse::Unused {
+                    self.collector.end_retention(&payload_id);
+                }
                 released.push(payload_id);
             }
         }
