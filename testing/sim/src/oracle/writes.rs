@@ -339,6 +339,28 @@ impl World {
         }
     }
 
+    /// Returns whether the request's pool was restored although every node had evicted its base.
+    fn lacks_base(&self, request: &WriteRequest) -> bool {
+        let pool_id = match request {
+            WriteRequest::Push { pool_id, .. }
+            | WriteRequest::SlotPush(SlotPush { pool_id, .. })
+            | WriteRequest::Activate { pool_id, .. }
+            | WriteRequest::Deactivate { pool_id, .. }
+            | WriteRequest::Rollback { pool_id, .. }
+            | WriteRequest::Retract { pool_id, .. }
+            | WriteRequest::Unpin { pool_id, .. } => pool_id,
+            WriteRequest::Pin { pin, .. } => &pin.pool_id,
+            WriteRequest::Promote(request) => &request.pool_id,
+            WriteRequest::SetFiles(files) => &files.pool_id,
+            _ => return false,
+        };
+        let definition = self.oracle.ledger.get_definition(pool_id);
+        definition.is_some_and(|it| {
+            self.oracle.durability.destroyed_blobs.contains(&it.base.hash)
+                && !self.hosts.iter().any(|host| host.disk.has_intact_copy(it.base.hash))
+        })
+    }
+
     fn check_error(&mut self, write: &PendingWrite, error: &WriteError) {
         let (node, request) = (write.attempt.node, &write.attempt.request);
         let duration = self.now - write.start_time;
@@ -350,7 +372,7 @@ impl World {
                 | WriteError::OutcomeUnknown { .. }
                 | WriteError::CatchingUp,
                 _,
-            ) if self.is_fault_free_since(write.start_time) => {
+            ) if self.is_fault_free_since(write.start_time) && !self.lacks_base(request) => {
                 self.report_violation(Check::Availability, message);
             }
             (WriteError::DiskFull { .. }, _) if !write.has_met_full_disk => {
