@@ -181,6 +181,11 @@ impl Fleet {
         Ok(u32::deserialize(&summary["recipe"]["spec_version"])?)
     }
 
+    pub async fn count_missing_files(&self, node: usize) -> Result<u64> {
+        let summary: serde_json::Value = self.get_json(node, &self.format_pool_path("")).await?;
+        Ok(u64::deserialize(&summary["pending_count"])?)
+    }
+
     pub async fn get_version(&self, node: usize) -> Result<ServedVersion> {
         self.get_json(node, &self.format_pool_path("/version")).await
     }

@@ -173,11 +173,11 @@ impl Observer {
 
     async fn record_sample_with(&self, stored_size: Option<u64>) -> Result<()> {
         let status = self.fleet.get_status(self.node).await?;
-        // A node that serves no version yet answers with an error.
-        let version = self.fleet.get_version(self.node).await;
+        // The pool may not exist yet.
+        let missing_count = self.fleet.count_missing_files(self.node).await.unwrap_or(0);
         let sample = Sample {
             record_count: status.record_count,
-            pending_count: version.map_or(0, |version| version.pending_count),
+            pending_count: missing_count,
             stored_size,
             node_id: status.node_id.into(),
             control_bytes_sent: status.bytes_sent.control,

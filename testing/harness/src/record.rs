@@ -234,6 +234,7 @@ pub struct Sample {
     pub payload_bytes_sent: u64,
     pub payload_bytes_received: u64,
     pub record_count: u64,
+    /// The pool's payloads and other files that the node lacks.
     pub pending_count: u64,
     /// The size of the data directory, in the last sample of a node on the observer's machine.
     pub stored_size: Option<u64>,
