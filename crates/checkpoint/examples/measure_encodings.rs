@@ -1,4 +1,4 @@
-//! Prints the size and the rates on one core of each codec, for checkpoints or adapters of a base:
+//! Prints the size and the rates on one core of each codec, for checkpoints, adapters or files of deltas:
 //! `cargo run --release -p mergemesh-checkpoint --example measure_encodings BASE INPUT...`
 
 use std::{env, error::Error, path::Path, sync::Arc};
@@ -36,11 +36,16 @@ fn measure_rate(size: u64, mut run: impl FnMut() -> Result<()>) -> Result<String
 
 fn measure_input(base_source: &Source, base: &Arc<Base>, path: &str) -> Result<()> {
     let (source, files) = (Source::open(Path::new(path))?, base_source.read_model_files()?);
-    let delta = Conversion::new(base_source.get_reader(), &files, &source)?.create_delta()?.0;
-    let (size, hash) = (delta.get_size(), compute_payload_hash(&delta, 0)?);
+    let delta: Arc<dyn PayloadSource> = match Path::new(path).is_dir() {
+        true => {
+            Arc::new(Conversion::new(base_source.get_reader(), &files, &source)?.create_delta()?.0)
+        }
+        false => source.get_reader().clone(),
+    };
+    let (size, hash) = (delta.get_size(), compute_payload_hash(&*delta, 0)?);
     let count: u64 = delta.get_layout().get_tensors().iter().map(|t| t.count_elements()).sum();
     let file_size = source.get_reader().get_size();
-    let hash_rate = measure_rate(size, || Ok(compute_payload_hash(&delta, 1).map(drop)?))?;
+    let hash_rate = measure_rate(size, || Ok(compute_payload_hash(&*delta, 1).map(drop)?))?;
     println!("{path}: file {file_size} bytes, canonical {size} bytes, hash {hash_rate} GB/s");
     for codec in [Codec::Huffman, Codec::ZstdPlanes, Codec::BitPacking] {
         let options = EncodeOptions {
@@ -52,7 +57,7 @@ fn measure_input(base_source: &Source, base: &Arc<Base>, path: &str) -> Result<(
         let mut bytes = Vec::new();
         let encode_rate = measure_rate(size, || {
             bytes.clear();
-            Ok(encode_payload(&delta, hash, &options, &mut bytes)?)
+            Ok(encode_payload(&*delta, hash, &options, &mut bytes)?)
         })?;
         let (encoded_size, bytes) = (bytes.len() as f64, Arc::new(bytes));
         let decoder = Decoder::new(bytes.clone(), Container::read(&*bytes)?, options.base)?;

@@ -17,7 +17,9 @@ use mergemesh_api::{
     ApiError, ErrorCode, ErrorResponse, Manifest, PoolAddress, PushParameters, PushResponse,
     Revision, VersionEvent,
 };
-use mergemesh_client::{Client, ClientConfig, ClientError};
+use mergemesh_client::{Client, ClientConfig, ClientError, Upload};
+use mergemesh_codec::{Container, Decoder};
+use mergemesh_tensor::{CheckpointReader, Dtype, Layout, TensorSpec};
 use mergemesh_types::Hash;
 use tokio::net::{TcpListener, TcpSocket};
 
@@ -94,6 +96,53 @@ async fn push_delta(client: &Client, revision: Option<Revision>) -> Result<(), C
     fs::write(&file, b"delta").unwrap();
     let parameters = PushParameters { revision, label: Some("a&b=c".into()), ..Default::default() };
     client.push_contribution(&get_pool(), &parameters, file.path()).await.map(drop)
+}
+
+/// Returns an upload of 1 MB, with its file and its canonical bytes.
+fn create_upload() -> (Upload, tempfile::NamedTempFile, Vec<u8>) {
+    let spec = TensorSpec { name: "w".into(), dtype: Dtype::F32, shape: vec![250_000] };
+    let bytes = [Layout::new(vec![spec]).unwrap().get_header(), &[60; 1_000_000]].concat();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, &bytes).unwrap();
+    let source = Arc::new(CheckpointReader::open(&[&file]).unwrap());
+    (
+        Upload { source, payload_hash: Hash::hash_bytes(&bytes), options: Default::default() },
+        file,
+        bytes,
+    )
+}
+
+#[tokio::test]
+async fn sends_each_node_the_form_of_an_upload_that_it_needs() {
+    use ErrorCode::*;
+    let errors = [NotFound, Refused, InvalidParameter, OutcomeUnknown].map(create_error_response);
+    let server = start_server(errors.into_iter().chain([create_push_response()])).await;
+    let (client, (upload, _file, bytes)) =
+        (create_client(&[&server.url], Duration::from_secs(30)), create_upload());
+    let (_, size) = client.push_upload(&get_pool(), &Default::default(), &upload).await.unwrap();
+
+    let requests = server.requests.lock().unwrap();
+    let query = format!("duplicate_of={}", upload.payload_hash);
+    for (index, (uri, body)) in requests.iter().enumerate() {
+        let is_offer = index % 2 == 0;
+        assert_eq!((uri.to_string().contains(&query), body.is_empty()), (is_offer, is_offer));
+    }
+    assert_eq!((size, requests.len()), (0, 5));
+    assert!(requests[3].1 == bytes);
+    let encoded = Arc::new(requests[1].1.to_vec());
+    let container = Container::read(&*encoded).unwrap();
+    assert!(encoded.len() < 10_000 && container.get_payload().hash == upload.payload_hash);
+    Decoder::new(encoded, container, None).unwrap().verify_payload(None, 1).unwrap();
+}
+
+#[tokio::test]
+async fn reports_an_input_that_fails_during_its_upload() {
+    let server = start_server([create_error_response(ErrorCode::NotFound)]).await;
+    let (client, (upload, file, _)) =
+        (create_client(&[&server.url], Duration::from_secs(30)), create_upload());
+    file.as_file().set_len(500_000).unwrap();
+    let result = client.push_upload(&get_pool(), &Default::default(), &upload).await;
+    assert!(matches!(result, Err(ClientError::ReadPayload(_))), "{result:?}");
 }
 
 #[tokio::test]

@@ -17,7 +17,25 @@ const MIN_SAVED_SIZE: usize = 32;
 /// Decoding a byte costs a sixteenth of receiving it at 100 MB/s, so a smaller gain is a loss.
 const MIN_SAVED_FRACTION: usize = 16;
 
+/// Enough bytes to tell noise, at an eighth of the cost of zstd's histogram of a whole plane.
+const SAMPLE_SIZE: usize = 1024;
+
+/// Returns whether a sample of `bytes` is so uniform that Huffman coding cannot pay. If under 1 in
+/// 210 pairs are equal, the entropy is over 7.7 bits.
+fn is_noise(bytes: &[u8]) -> bool {
+    if bytes.len() < 4 * SAMPLE_SIZE {
+        return false;
+    }
+    let (mut counts, mut pair_count) = ([0; 256], 0);
+    for &byte in bytes.iter().step_by((bytes.len() / SAMPLE_SIZE - 1) | 1).take(SAMPLE_SIZE) {
+        pair_count += counts[usize::from(byte)];
+        counts[usize::from(byte)] += 1;
+    }
+    210 * pair_count < SAMPLE_SIZE * SAMPLE_SIZE / 2
+}
+
 pub(crate) struct EntropyEncoder {
+    codec: Codec,
     context: Option<CCtx<'static>>,
     compressed: AlignedBuffer,
 }
@@ -33,20 +51,22 @@ impl EntropyEncoder {
             ],
             Codec::ZstdPlanes => &[CParameter::CompressionLevel(1)],
             Codec::BitPacking => {
-                return Self { context: None, compressed: AlignedBuffer::default() };
+                return Self { codec, context: None, compressed: AlignedBuffer::default() };
             }
         };
         let mut context = CCtx::create();
         for &parameter in parameters.iter().chain(&[CParameter::Format(FrameFormat::Magicless)]) {
             context.set_parameter(parameter).expect("zstd accepts the constant parameters");
         }
-        Self { context: Some(context), compressed: AlignedBuffer::default() }
+        Self { codec, context: Some(context), compressed: AlignedBuffer::default() }
     }
 
     pub fn write_stream(&mut self, bytes: &[u8], output: &mut Vec<u8>) {
         let min_saved_size = MIN_SAVED_SIZE.max(bytes.len() / MIN_SAVED_FRACTION);
         let mut stored = bytes;
-        if let Some(context) = self.context.as_mut().filter(|_| bytes.len() > 2 * MIN_SAVED_SIZE) {
+        let may_pay =
+            bytes.len() > 2 * MIN_SAVED_SIZE && !(self.codec == Codec::Huffman && is_noise(bytes));
+        if let Some(context) = self.context.as_mut().filter(|_| may_pay) {
             let buffer =
                 self.compressed.ensure_length::<u8>(zstd_safe::compress_bound(bytes.len()));
             let size = context.compress2(buffer, bytes).unwrap_or(bytes.len());
@@ -70,20 +90,17 @@ impl Default for EntropyDecoder {
 }
 
 impl EntropyDecoder {
-    /// Returns a stream of the length of `buffer`, which holds it if it is compressed.
-    pub fn read_stream<'a, 'i: 'a>(
-        &mut self,
-        input: &mut Input<'i>,
-        buffer: &'a mut [u8],
-    ) -> io::Result<&'a [u8]> {
+    /// Fills `buffer` with a stream of its length.
+    pub fn read_stream(&mut self, input: &mut Input<'_>, buffer: &mut [u8]) -> io::Result<()> {
         let length = buffer.len();
         let stored_size = input.read_count("stored size of a stream", length)?;
         let stored = input.read_bytes(stored_size)?;
         if stored_size == length {
-            return Ok(stored);
+            buffer.copy_from_slice(stored);
+            return Ok(());
         }
         match self.0.decompress(buffer, stored).map_err(zstd_safe::get_error_name) {
-            Ok(size) if size == length => Ok(buffer),
+            Ok(size) if size == length => Ok(()),
             Ok(size) => Err(describe_malformed(format!("a stream has {size} of {length} bytes"))),
             Err(cause) => Err(describe_malformed(format!("zstd refuses a stream: {cause}"))),
         }

@@ -119,6 +119,14 @@ impl FrameDecoder {
     }
 }
 
+/// Returns whether the planes of the F32 `bytes` may beat a difference of `size` bytes. They take
+/// at least 11 bits for each element of 16-bit precision, and else about 20.
+fn may_planes_be_smaller(bytes: &[u8], size: usize) -> bool {
+    let elements = bytes.as_chunks().0.iter().map(|&element| u32::from_le_bytes(element));
+    let is_low_precision = || elements.clone().all(|bits| bits.trailing_zeros() >= 13);
+    8 * size > 20 * elements.len() || size > elements.len() && is_low_precision()
+}
+
 pub(crate) struct FrameEncoder {
     codec: Codec,
     planes: PlaneEncoder,
@@ -156,8 +164,7 @@ impl FrameEncoder {
         }) {
             encoding = DIFFERENCE;
         }
-        // Planes hardly get below a byte for each F32 element where a difference does not.
-        if encoding == RAW || output.len() - start > bytes.len() / 4 {
+        if encoding == RAW || may_planes_be_smaller(bytes, output.len() - start) {
             alternative.clear();
             planes.write_elements(frame.get_format(), bytes, alternative);
             if encoding == RAW || alternative.len() <= output.len() - start {

@@ -109,55 +109,118 @@ fn extract_plane<const N: usize>(bytes: &[u8], rotation: u32, index: usize, plan
 }
 
 #[inline(always)]
-fn join_planes<const N: usize>(planes: &[&[u8]], rotation: u32, output: &mut [u8]) {
+fn join_planes<const N: usize>(planes: &[u8], rotation: u32, output: &mut [u8]) {
     let elements = output.as_chunks_mut::<N>().0;
-    let planes: [&[u8]; N] = std::array::from_fn(|index| &planes[index][..elements.len()]);
+    let planes: [&[u8]; N] =
+        std::array::from_fn(|index| &planes[index * elements.len()..][..elements.len()]);
     for (index, element) in elements.iter_mut().enumerate() {
         *element = rotate_element(std::array::from_fn(|plane| planes[plane][index]), 32 - rotation);
+    }
+}
+
+/// Separates the zeros from the elements of one sequence.
+#[derive(Default)]
+struct RunEncoder {
+    runs: Vec<u8>,
+    values: Vec<u8>,
+}
+
+impl RunEncoder {
+    /// Writes the zeros of `bytes` if that pays, and returns the elements that are left to write.
+    fn write_runs<'a>(
+        &'a mut self,
+        (level, entropy): (Level, &mut EntropyEncoder),
+        size: usize,
+        bytes: &'a [u8],
+        output: &mut Vec<u8>,
+    ) -> &'a [u8] {
+        let count = bytes.len() / size;
+        let nonzero_count = dispatch!(level, _ => call_with_size!(size, count_nonzero(bytes)));
+        // A zero costs at least a bit in each plane. One plane is worth runs, which decode slower,
+        // only where that bit is most of its size.
+        let has_runs =
+            if size == 1 { 6 * nonzero_count < count } else { 4 * nonzero_count < 3 * count };
+        write_count(if has_runs { nonzero_count } else { count }, output);
+        if nonzero_count == 0 {
+            return &[];
+        } else if !has_runs {
+            return bytes;
+        }
+        let Self { runs, values } = self;
+        runs.clear();
+        values.clear();
+        call_with_size!(size, split_runs(bytes, runs, values));
+        write_count(runs.len(), output);
+        entropy.write_stream(runs, output);
+        values
+    }
+}
+
+#[derive(Default)]
+struct RunDecoder {
+    runs: AlignedBuffer,
+    values: AlignedBuffer,
+}
+
+impl RunDecoder {
+    /// Fills `output` from its zero runs, and from the other elements, which `read_values` gives.
+    fn read_runs(
+        &mut self,
+        entropy: &mut EntropyDecoder,
+        size: usize,
+        input: &mut Input<'_>,
+        output: &mut [u8],
+        read_values: impl FnOnce(&mut EntropyDecoder, &mut Input<'_>, &mut [u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let count = output.len() / size;
+        let stored_count = input.read_count("count of stored elements", count)?;
+        if stored_count == 0 {
+            output.fill(0);
+            return Ok(());
+        } else if stored_count == count {
+            return read_values(entropy, input, output);
+        }
+        let runs = self.runs.ensure_length(input.read_count("count of zero runs", count)?);
+        entropy.read_stream(input, runs)?;
+        let values = self.values.ensure_length(stored_count * size);
+        read_values(entropy, input, values)?;
+        call_with_size!(size, join_runs(runs, values, output)).ok_or_else(|| {
+            describe_malformed(format!(
+                "the zero runs don't give {stored_count} of {count} elements"
+            ))
+        })
     }
 }
 
 pub(crate) struct PlaneEncoder {
     pub level: Level,
     entropy: EntropyEncoder,
-    runs: Vec<u8>,
-    values: Vec<u8>,
+    /// For the elements, and for one of their planes.
+    runs: [RunEncoder; 2],
     plane: AlignedBuffer,
 }
 
 impl PlaneEncoder {
     pub fn new(level: Level, entropy: EntropyEncoder) -> Self {
-        Self {
-            level,
-            entropy,
-            runs: Vec::new(),
-            values: Vec::new(),
-            plane: AlignedBuffer::default(),
-        }
+        Self { level, entropy, runs: Default::default(), plane: AlignedBuffer::default() }
     }
 
     pub fn write_elements(&mut self, format: ElementFormat, bytes: &[u8], output: &mut Vec<u8>) {
-        let (ElementFormat { size, is_rotated }, mut bytes) = (format, bytes);
-        let Self { runs, values, plane, .. } = self;
-        let count = bytes.len() / size;
-        let nonzero_count = dispatch!(self.level, _ => call_with_size!(size, count_nonzero(bytes)));
-        // A zero costs at least a bit in each plane. One plane is worth runs, which decode slower,
-        // only where that bit is most of its size.
-        let has_runs =
-            if size == 1 { 6 * nonzero_count < count } else { 4 * nonzero_count < 3 * count };
-        write_count(if has_runs { nonzero_count } else { count }, output);
-        if has_runs {
-            runs.clear();
-            values.clear();
-            call_with_size!(size, split_runs(bytes, runs, values));
-            write_count(runs.len(), output);
-            self.entropy.write_stream(runs, output);
-            bytes = values;
+        let Self { level, entropy, runs: [element_runs, plane_runs], plane } = self;
+        let (level, ElementFormat { size, is_rotated }) = (*level, format);
+        let bytes = element_runs.write_runs((level, entropy), size, bytes, output);
+        if bytes.is_empty() {
+            return;
+        } else if size == 1 {
+            return entropy.write_stream(bytes, output);
         }
         let (plane, rotation) = (plane.ensure_length(bytes.len() / size), u32::from(is_rotated));
         for index in 0..size {
-            dispatch!(self.level, _ => call_with_size!(size, extract_plane(bytes, rotation, index, plane)));
-            self.entropy.write_stream(plane, output);
+            dispatch!(level, _ => call_with_size!(size, extract_plane(bytes, rotation, index, plane)));
+            let values = plane_runs.write_runs((level, entropy), 1, plane, output);
+            if !values.is_empty() {
+                entropy.write_stream(values, output);
+            }
         }
     }
 }
@@ -165,8 +228,8 @@ impl PlaneEncoder {
 #[derive(Default)]
 pub(crate) struct PlaneDecoder {
     entropy: EntropyDecoder,
-    runs: AlignedBuffer,
-    values: AlignedBuffer,
+    /// For the elements, and for one of their planes.
+    runs: [RunDecoder; 2],
     planes: AlignedBuffer,
 }
 
@@ -179,30 +242,18 @@ impl PlaneDecoder {
         input: &mut Input<'_>,
         output: &mut [u8],
     ) -> io::Result<()> {
-        let Self { entropy, runs, values, planes } = self;
-        let count = output.len() / size;
-        let stored_count = input.read_count("count of stored elements", count)?;
-        let mut run_lengths = None;
-        if stored_count < count {
-            let run_count = input.read_count("count of zero runs", count)?;
-            run_lengths = Some(entropy.read_stream(input, runs.ensure_length(run_count))?);
-        }
-        let (mut streams, mut buffer) = ([&[][..]; 8], planes.ensure_length(stored_count * size));
-        for stream in &mut streams[..size] {
-            let plane = buffer.split_off_mut(..stored_count).expect("it has room for each plane");
-            *stream = entropy.read_stream(input, plane)?;
-        }
-        let values = values.ensure_length(run_lengths.map_or(0, |_| stored_count * size));
-        let (stored, rotation) = (
-            if run_lengths.is_some() { &mut *values } else { &mut *output },
-            u32::from(is_rotated),
-        );
-        dispatch!(level, _ => call_with_size!(size, join_planes(&streams, rotation, stored)));
-        let Some(runs) = run_lengths else { return Ok(()) };
-        call_with_size!(size, join_runs(runs, values, output)).ok_or_else(|| {
-            describe_malformed(format!(
-                "the zero runs don't give {stored_count} of {count} elements"
-            ))
+        let Self { entropy, runs: [element_runs, plane_runs], planes } = self;
+        element_runs.read_runs(entropy, size, input, output, |entropy, input, values| {
+            if size == 1 {
+                return entropy.read_stream(input, values);
+            }
+            let (planes, count) = (planes.ensure_length(values.len()), values.len() / size);
+            for index in 0..size {
+                let plane = &mut planes[index * count..][..count];
+                plane_runs.read_runs(entropy, 1, input, plane, EntropyDecoder::read_stream)?;
+            }
+            dispatch!(level, _ => call_with_size!(size, join_planes(planes, is_rotated.into(), values)));
+            Ok(())
         })
     }
 }

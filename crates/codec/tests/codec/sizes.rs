@@ -79,3 +79,12 @@ fn another_delta_loses_its_zeros_and_part_of_its_exponents() {
         assert!(size < limit, "{dtype:?} at density {density}: {size}");
     }
 }
+
+#[test]
+fn a_masked_delta_keeps_only_the_signs_of_its_zeros() {
+    let rng = &mut StdRng::seed_from_u64(4);
+    let mut values = sample_values(rng, COUNT, 1e-3);
+    values.iter_mut().filter(|_| !rng.random_bool(0.05)).for_each(|value| *value *= 0.0);
+    let encoded = create_payload(F32, &values).encode_with(&EncodeOptions::default());
+    assert!(count_bits_per_element(&encoded) < 4.0, "{} bytes", encoded.len());
+}
