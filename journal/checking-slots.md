@@ -23,6 +23,7 @@ out weight changes, which the scenario `slot-weights` asserts directly, and cont
 |---|---|---|
 | `no-gap` | A unit test's gap passed: the old contribution's replicas were unreachable, which excused it | A node holds what it has served, unless its disk is faulty |
 | `atomic-rollback` | In `slots-random-kills`, a node published a rollback of slot 0, and 93 ms later an earlier push to slot 8 | The rollback had not written slot 8. Only the slots that it changes count |
+| `atomic-rollback` | It missed the defect `partial-rollback` in one of two runs: the cluster's start counted as a recent outage of the replicas | Only an outage after the write's start excuses a missing payload |
 | `documented-response` | In `slots-random-mix`, 10 pulls from nodes with flipped bits ended early | That is the documented behavior. A truncated pull is accepted only from a node that was down or has had disk errors |
 
 The last also applies to pulls of pins, whose scenarios pull during no such fault.

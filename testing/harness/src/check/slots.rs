@@ -57,7 +57,11 @@ impl<'a> Checker<'a> {
         let has_waited = entry.is_some_and(|entry| entry.push.first_start + MIN_FETCH_WAIT <= time);
         has_waited
             && holders.into_iter().all(|holder| {
-                self.faults.get_reachable_until(node, holder, time - FETCH_RECOVERY_MARGIN) <= time
+                self.faults.get_reachable_until(
+                    node,
+                    holder,
+                    start.max(time - FETCH_RECOVERY_MARGIN),
+                ) <= time
                     || self.faults.has_lost_disk(holder, start, time)
                     || self.faults.has_disk_errors(holder, start, time)
             })
