@@ -3,14 +3,19 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use clap::Args;
+use clap::{
+    Args,
+    builder::{PossibleValuesParser, TypedValueParser},
+};
 use mergemesh_api::{
     ApiError, ContributionEntry, ContributionPage, ContributionState, ErrorCode, PushParameters,
     PushResponse, Revision, WaitParameters,
 };
 use mergemesh_client::Client;
+use mergemesh_codec::Codec;
 use mergemesh_types::Weight;
 use serde_json::json;
+use strum::VariantNames;
 
 use super::{
     prefix::{resolve_contribution, resolve_generation, resolve_pool},
@@ -34,6 +39,9 @@ pub struct PushArguments {
     /// A local copy of the pool's base, which saves downloading it. Its hash is verified
     #[arg(long, value_name = "PATH")]
     base: Option<PathBuf>,
+    /// How the upload is compressed. It changes no id and no model
+    #[arg(long, env = "MERGEMESH_CODEC", default_value = "huffman", value_parser = create_codec_parser())]
+    codec: Codec,
     /// From 2^-10 to 2^20 [default: the slot's weight, or 1]
     #[arg(long, value_name = "W", allow_negative_numbers = true)]
     weight: Option<Weight>,
@@ -56,6 +64,10 @@ pub struct PushArguments {
     wait: WaitArguments,
 }
 
+fn create_codec_parser() -> impl TypedValueParser<Value = Codec> {
+    PossibleValuesParser::new(Codec::VARIANTS).try_map(|name| name.parse())
+}
+
 pub async fn push_delta(client: &Client, arguments: PushArguments, output: Output) -> Result<()> {
     let PushArguments {
         pool,
@@ -69,6 +81,7 @@ pub async fn push_delta(client: &Client, arguments: PushArguments, output: Outpu
         stage,
         wait,
         base,
+        codec,
     } = arguments;
     let pool = resolve_generation(client, &pool).await?;
     let mut parameters = PushParameters { weight, label, slot, stage, ..Default::default() };
@@ -78,7 +91,8 @@ pub async fn push_delta(client: &Client, arguments: PushArguments, output: Outpu
         let id = resolve_contribution(client, &pool, &id).await?;
         parameters.replaces = Some(client.get_contribution(&pool, &id).await?.contribution_id);
     }
-    let (upload, report) = prepare_upload(client, &pool, &path, input, base.as_deref()).await?;
+    let (mut upload, report) = prepare_upload(client, &pool, &path, input, base.as_deref()).await?;
+    upload.options.codec = codec;
     if resubmit {
         // The number is fixed before the first attempt, so a retry cannot undo a later retraction.
         let revision = client.find_next_revision(&pool, &upload.payload_hash).await?;

@@ -30,7 +30,8 @@ use crate::{
 const BATCH_FRAME_COUNT: usize = 16;
 
 /// How frames are coded. Every decoder reads all of them. `journal/payload-codecs.md` has figures.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, strum::EnumString, strum::VariantNames)]
+#[strum(serialize_all = "kebab-case")]
 pub enum Codec {
     /// Splits residuals by the base's exponent, and codes every stream with zstd's Huffman coder.
     #[default]
