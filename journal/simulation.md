@@ -167,14 +167,56 @@ The oracle was wrong five more times. It blamed a kill for a slot that a failed 
 a lost blob for idle traffic. It forbade a withdrawal while peers still offered corrupt copies. It forgot an eviction when another
 pool got the same bytes. And it did not expect a wrong clock to shorten the retention of a deletion from just before a catch-up.
 
+## Slots and channels
+
+A model that had not written the features wrote these checks, from the design's rules. It read the product's code for the record
+formats, so the two implementations of the registers are separate but not blind.
+
+A node may show a slot's old value while it fetches the new one, so no single set is right. Predicting the set would have copied
+the publisher. The oracle instead keeps the values that each slot has had on a node, infers from each set which of them are possible,
+and requires that one exists and that it never goes back. A contribution can be in several slots, so "one per slot" is a bipartite matching.
+
+A waiting rollback was too rare under the old faults: `block-on-rollback` went unreported in 100 seeds. With a fault that withholds half of the
+blobs from one node for at least 10 s, and without evictions, seed 23 reported it.
+
+| # | Failure | Cause | Fix | Rate |
+|---|---|---|---|---|
+| 28 | Nothing was pending although a payload was missing | Inactive payloads did not count | Count them | 33 of 200 |
+| 29 | Replicas of a promotion lacked the previous version | The plan at the commit pinned files that phase one had not leased | Refuse it, also if it has become a duplicate | 3 of 200; 1 of 9,400 |
+| 30 | Replaced payloads stayed forever | A pool that required an upgrade kept the set of its failed job | It has no version | 6 of 600 |
+| 31 | A payload was evicted while a snapshot had it | The 120 s for an old snapshot counted from the start, not the catch-up | Count from the catch-up | 1 of 600 |
+| 32 | A rollback left a gap | A payload was lost while the batch waited for another | Check all again at the end | 2 of 9,400 |
+| 33 | A first version lacked a live contribution | Its move to a named slot ended the wait for it | Wait while it is live | 2 of 9,400 |
+| 34 | A push was acknowledged without its add | The entry node had only the write of an earlier attempt | Commit an add | 1 of 9,400 |
+| 35 | A retained blob was evicted below the limit | Blobs that were no longer retained still counted | Drop them at once | 2 of 9,400 |
+
+**Idle traffic** grew with the lost blobs, since each was sought every 16 s. A blob returns without a search, because a node asks each new
+peer about everything and announces what it gets. So after 20 s the blobs take turns, 16 in each 16 s. Only a lost message, or a holder whose
+neighbors don't store the blob, now waits for its turn. A digest of the missing set would need a new message, and fails if sets differ.
+
+**A disk that refuses a published payload** now stops the pool. With four disk faults, the tightened oracle failed 1 of 150 seeds before that, and none after.
+
+The oracle was wrong about: a plain push that arrives after its slot's first write; two promotions with one id and different owners; a file that a
+later fsync saved after a failed one; the snapshot of a failed job; the millisecond of a timestamp; an unstored restriction, which shows
+a retraction; a pool restored without its base; and a replica whose answers arrived after a heal although it had stopped.
+
+## Review of the earlier excuses
+
+| Change | Verdict |
+|---|---|
+| 245 s to converge with merges of 40 s | Too loose: a stall without any merge had 245 s. Time without a running merge is now limited to 60 s. |
+| The idle measurement repeats after the discovery of a lost blob | Sound, since the limit is the same and discoveries are finite. But any unreadable blob counted; now only one without an intact copy does. |
+| Lost or evicted blobs are excused from convergence | Right for lost ones. One node's eviction excused the blob everywhere; now it does only once no replica must keep it. |
+| Retained files are excused from `NoLeak` | Too loose: one unobserved record excused a whole pool. Observed payloads must now go. Pins and config files are still judged by pool. |
+| The allowed withdrawals | Sound where they need a retraction or an upgrade. But a node that once had a corrupt cache could withdraw any pool forever; now only a process that computed a wrong model of it. |
+| Pinned seeds for the stall timeout | Void after any change of the workload, and nothing shows it. A unit test replaces them. |
+| 100 seeds for each defect | No looser check, but it hid that `rebind-deletion` first showed in seed 61. The workload now delays deletions past restores, and those defects get 20 seeds. The slots' defects get 100. |
+
 ## Seen and left
 
-- Nodes search for lost blobs without end, so idle traffic grows with their count. With only `lost-blob` and three other faults, 1 of 300
-  seeds exceeded 2 KB/s. So did a seed with only `withheld-records`, in which nodes wanted dozens of blobs that all had deleted.
-- With 160 lost blobs, an idle node sent 4,100 B/s, in one seed of the default mix. A longer delay between searches would risk the 60 s
-  of convergence, and was not tried.
+- Every write leases its pool's base, so a pool whose base is lost refuses even a retraction until `pool create` is repeated.
+- A push gives its weight to the other slots that select the same bytes, whose heads its client has not named.
 - After a start, a clock that is days ahead ends a deleted pool's retention on that node. The oracle allows that.
-- A node whose own disk refuses a payload for 20 s omits it, although its peers have it. The oracle allows that.
 - Under a non-transitive partition, members are marked down and refute that without end. One run of 45 nodes sent about
   90 directory messages per node and second until the heal. This was before the changes in [membership.md](membership.md),
   and was not measured again.
