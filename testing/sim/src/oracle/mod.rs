@@ -144,6 +144,8 @@ pub(crate) struct Observation {
     served_channels: BTreeMap<(Hash, Hash), ChannelVersion>,
     /// By id, the records that the process has received and failed to store.
     unstored_records: BTreeMap<Hash, Record>,
+    /// Whether the disk was full for a record, and not all of those records have been stored since.
+    lacks_record_space: bool,
     /// When the driver last reported a lack of disk space.
     space_request_time: Option<Duration>,
     /// The refreshes and queries that have not been answered.
@@ -201,7 +203,8 @@ impl World {
         let Some(Process { observation, .. }) = self.get_process(node) else { return };
         match event {
             Event::RecordsNotStored(records) | Event::NoSpaceForRecords(records) => {
-                observation.record_storage_failure(records)
+                observation.record_storage_failure(records);
+                observation.lacks_record_space |= matches!(event, Event::NoSpaceForRecords(_));
             }
             Event::SpaceNeeded { .. } => observation.space_request_time = Some(now),
             _ => {}
@@ -211,6 +214,7 @@ impl World {
     fn observe_stored_record(&mut self, node: usize, record: &Record) {
         let Some(Process { observation, .. }) = self.get_process(node) else { return };
         observation.unstored_records.remove(record.get_id());
+        observation.lacks_record_space &= !observation.unstored_records.is_empty();
         if observation.ledger.apply_record(record)
             && observation.catch_up_time.is_some()
             && let Some(Operation::WriteSlots(part)) = record.decode_operation()

@@ -437,6 +437,9 @@ impl World {
         let loss = losses
             .map(|loss| self.extend_quorum_loss(node, loss))
             .find(|loss| self.is_node_healthy(node) && loss.reached_ids.len() < REPLICA_COUNT);
+        // A node learns that its disk has space again only when it has stored its backlog.
+        let has_stale_shortage =
+            self.iter_processes().any(|(_, process)| process.observation.lacks_record_space);
         let is_any_disk_full = self.list_nodes().any(|node| {
             let condition = self.faults.get_condition(node);
             self.hosts[node].disk.capacity < u64::MAX
@@ -444,7 +447,7 @@ impl World {
                 || condition.lacks_model_space
         });
         let Some(write) = self.oracle.writes.pending.get_mut(&request_id) else { return };
-        write.has_met_full_disk |= is_any_disk_full;
+        write.has_met_full_disk |= is_any_disk_full || has_stale_shortage;
         write.is_refusal_overdue |=
             loss.as_ref().is_some_and(|loss| now > loss.start_time + REFUSAL_TIMEOUT);
         write.quorum_loss = loss;
