@@ -143,6 +143,7 @@ impl World {
         }
         let is_saved = host.disk.files.get(&file.file_id).is_some_and(|it| it.is_durable() && it.is_intact())
                 && process.core.get_transfer_idle_time(&PayloadId(hash)).is_none()
+            && !process.observation.unverified_files.contains(&file.file_id)
             // After a failed read or fsync, the node may not know that the file is saved.
             && !process.observation.unreadable_blobs.contains(&hash);
         match self.check_eviction(node, process, hash) {

@@ -27,7 +27,7 @@ use std::{
 
 use mergemesh_crdt::{ChannelVersion, Operation, Record};
 use mergemesh_protocol::{Event, MAX_QUERY_TIMEOUT, Message, QueryResult, RequestId};
-use mergemesh_types::{Hash, derive_contribution_id};
+use mergemesh_types::{Hash, count_chunks, derive_contribution_id};
 
 pub(crate) use self::ledger::{Ledger, Status};
 use self::{
@@ -146,6 +146,8 @@ pub(crate) struct Observation {
     unstored_records: BTreeMap<Hash, Record>,
     /// Whether the disk was full for a record, and not all of those records have been stored since.
     lacks_record_space: bool,
+    /// The ids of the files that the process has created and not yet found complete.
+    unverified_files: BTreeSet<u64>,
     /// When the driver last reported a lack of disk space.
     space_request_time: Option<Duration>,
     /// The refreshes and queries that have not been answered.
@@ -205,6 +207,15 @@ impl World {
             Event::RecordsNotStored(records) | Event::NoSpaceForRecords(records) => {
                 observation.record_storage_failure(records);
                 observation.lacks_record_space |= matches!(event, Event::NoSpaceForRecords(_));
+            }
+            Event::FileCreated(file) => _ = observation.unverified_files.insert(file.file_id),
+            Event::FileChecked { file, is_valid: true } => {
+                _ = observation.unverified_files.remove(&file.file_id)
+            }
+            Event::FileScanned { file, valid_chunks: Some(chunks) }
+                if chunks.len() == u64::from(count_chunks(file.blob.size)) =>
+            {
+                observation.unverified_files.remove(&file.file_id);
             }
             Event::SpaceNeeded { .. } => observation.space_request_time = Some(now),
             _ => {}
