@@ -18,14 +18,13 @@ use super::{
     workers::{Scratch, Workers},
 };
 use crate::{
-    AlignedBuffer, Density, PayloadReader, PayloadScan, PayloadTensor, Recipe, ScanDigests,
-    Strategy,
+    Density, PayloadReader, PayloadScan, PayloadTensor, Recipe, ScanDigests, Strategy,
     plan::{count_kept, get_magnitude},
 };
 
 const MAX_CACHED_HEADER_COUNT: usize = 16;
-/// A thread keeps this much of its tensor buffer after a scan, and may use it with any memory budget.
-const KEPT_BUFFER_SIZE: usize = 4 << 20;
+/// A thread may buffer a tensor of this size with any memory budget.
+const MIN_BUFFERED_SIZE: usize = 4 << 20;
 /// Beyond that, the buffers of one scan take at most this fraction of the budget's size. A tensor
 /// that is not buffered is read or decoded 3 to 5 times.
 const BUFFER_BUDGET_DIVISOR: usize = 8;
@@ -68,7 +67,7 @@ struct Summary {
 impl Indexer {
     pub fn new(base_layout: Layout, options: &EngineOptions) -> Self {
         let (workers, tuning) = (Workers::new(options), options.tuning);
-        let default_size = (workers.divide_budget() / BUFFER_BUDGET_DIVISOR).max(KEPT_BUFFER_SIZE);
+        let default_size = (workers.divide_budget() / BUFFER_BUDGET_DIVISOR).max(MIN_BUFFERED_SIZE);
         let max_buffered_size = tuning.max_buffered_tensor_size.unwrap_or(default_size as u64);
         Self {
             base_layout,
@@ -196,7 +195,7 @@ impl Indexer {
         table: &TensorTable,
         segments: Range<usize>,
         ScanOptions { must_hash, cancellation, .. }: ScanOptions<'_>,
-        Scratch { segment, input, batch, .. }: &mut Scratch,
+        Scratch { segment, tensor: tensor_buffer, batch, .. }: &mut Scratch,
     ) -> io::Result<Summary> {
         let simd_level = self.tuning.simd_level;
         let (mut max_magnitude, mut trims, mut buffered_index) = (0, Vec::new(), None);
@@ -210,7 +209,7 @@ impl Indexer {
             }
             let is_buffered = buffered_index == Some(tensor_index);
             let Some(density) = self.trim_density.filter(|_| is_buffered) else { return Ok(()) };
-            let buffer = input.ensure_length(tensor.get_size() as usize);
+            let buffer = tensor_buffer.ensure_length(tensor.get_size() as usize);
             let offset = first_element as usize * tensor.element_size;
             buffer[offset..][..bytes.len()].copy_from_slice(bytes);
             if offset + bytes.len() == buffer.len() {
@@ -221,12 +220,11 @@ impl Indexer {
         };
         let mut digests =
             ScanDigests { checksums: Vec::new(), chunk_hashes: must_hash.then(Vec::new) };
-        let result = segments.into_iter().try_for_each(|index| {
+        for index in segments {
             cancellation.ensure_not_cancelled().map_err(io::Error::other)?;
-            scan.scan_segment(index, &table.payload_tensors, &mut digests, segment, &mut visit)
-        });
-        input.truncate_bytes(KEPT_BUFFER_SIZE);
-        result.map(|()| Summary { digests, max_magnitude, trims })
+            scan.scan_segment(index, &table.payload_tensors, &mut digests, segment, &mut visit)?;
+        }
+        Ok(Summary { digests, max_magnitude, trims })
     }
 
     /// Repeats the check of an upload, because a record that arrives by gossip can name any payload
@@ -287,21 +285,22 @@ impl Indexer {
                 if let Some(trim) = trims[tensor_index] {
                     return Ok(trim);
                 }
-                let mut scan = |visit: &mut dyn FnMut(&[f32])| {
+                let scan = |scratch: &mut Scratch, visit: &mut dyn FnMut(&[f32])| {
                     index.visit_values(reader, tensor_index, cancellation, scratch, visit)
                 };
                 let length = tensor.element_count;
                 if length * size_of::<f32>() as u64 > self.max_buffered_size {
-                    return self.select_trim(length, density, &mut scan);
+                    return self.select_trim(length, density, &mut |visit| scan(scratch, visit));
                 }
                 // The tensor spans the segments of two threads.
-                let mut buffer = AlignedBuffer::default();
+                let mut buffer = std::mem::take(&mut scratch.tensor);
                 let mut remaining = buffer.ensure_length::<f32>(length as usize);
-                scan(&mut |values| {
+                scan(scratch, &mut |values| {
                     let target = remaining.split_off_mut(..values.len());
                     target.expect("the values are the tensor's").copy_from_slice(values);
                 })?;
-                let bytes = buffer.ensure_length(length as usize * size_of::<f32>());
+                scratch.tensor = buffer;
+                let bytes = scratch.tensor.ensure_length(length as usize * size_of::<f32>());
                 self.select_buffered_trim(FloatDtype::F32, bytes, density, &mut Vec::new())
             },
         )
