@@ -188,7 +188,7 @@ blobs from one node for at least 10 s, and without evictions, seed 23 reported i
 | 32 | A rollback left a gap | A payload was lost while the batch waited for another | Check all again at the end | 2 of 9,400 |
 | 33 | A first version lacked a live contribution | Its move to a named slot ended the wait for it | Wait while it is live | 2 of 9,400 |
 | 34 | A push was acknowledged without its add | The entry node had only the write of an earlier attempt | Commit an add | 1 of 9,400 |
-| 35 | A retained blob was evicted below the limit | Blobs that were no longer retained still counted | Drop them at once | 2 of 9,400 |
+| 35 | A retained blob was evicted below the limit | Blobs that were no longer retained still counted | Drop them at once | 1 of 9,400 |
 
 **Idle traffic** grew with the lost blobs, since each was sought every 16 s. A blob returns without a search, because a node asks each new
 peer about everything and announces what it gets. So after 20 s the blobs take turns, 16 in each 16 s. Only a lost message, or a holder whose
@@ -198,7 +198,8 @@ neighbors don't store the blob, now waits for its turn. A digest of the missing 
 
 The oracle was wrong about: a plain push that arrives after its slot's first write; two promotions with one id and different owners; a file that a
 later fsync saved after a failed one; the snapshot of a failed job; the millisecond of a timestamp; an unstored restriction, which shows
-a retraction; a pool restored without its base; and a replica whose answers arrived after a heal although it had stopped.
+a retraction; a pool restored without its base; a file whose verification had not been reported; `disk_full` just after a disk had space
+again; and a replica whose answers arrived after a heal although it had stopped.
 
 ## Review of the earlier excuses
 
@@ -214,6 +215,8 @@ a retraction; a pool restored without its base; and a replica whose answers arri
 
 ## Seen and left
 
+- A search dials no new peer while any neighbor has announced part of the blob, even an empty part. In seed 9831, a node therefore never
+  finds the only holder of a replaced payload, in a pool that requires an upgrade.
 - Every write leases its pool's base, so a pool whose base is lost refuses even a retraction until `pool create` is repeated.
 - A push gives its weight to the other slots that select the same bytes, whose heads its client has not named.
 - After a start, a clock that is days ahead ends a deleted pool's retention on that node. The oracle allows that.
