@@ -67,6 +67,10 @@ pub struct PushParameters {
     pub head: Option<Hash>,
     /// Any text that all attempts of this request share, and no other request has.
     pub request_id: Option<String>,
+    /// Replaces the body: the hash of a payload that the team has pushed to this pool. The push
+    /// gets `not_found` if the node needs the bytes.
+    #[param(value_type = Option<String>)]
+    pub duplicate_of: Option<Hash>,
 }
 
 impl PushParameters {

@@ -12,7 +12,7 @@ use mergemesh_crdt::Record;
 use mergemesh_protocol::{Event, Identity, LinkId, NotReady};
 use mergemesh_store::{DataDirectory, MAX_PACKED_SIZE};
 use mergemesh_tensor::chunk::hash_chunk;
-use mergemesh_types::{BlobFile, Hash, PayloadId, StoredBlob};
+use mergemesh_types::{BlobFile, BlobName, BlobRef, Hash, PayloadId, StoredBlob};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
@@ -93,7 +93,7 @@ impl TransportHost for RecordingHost {
     fn close_link(&self, link: LinkId) {
         self.send_event(Event::LinkClosed { link });
     }
-    fn get_chunk_target(&self, _: &PayloadId, _: u32) -> Option<BlobFile> {
+    fn get_chunk_target(&self, _: &BlobName, _: u32) -> Option<BlobFile> {
         *self.chunk_target.lock().unwrap()
     }
     fn resolve_file(&self, file: BlobFile) -> BlobFile {
@@ -135,6 +135,7 @@ impl Fixture {
             disk.clone(),
             space.clone(),
             tasks.clone(),
+            1,
             mpsc::channel().0,
             Box::new(host.clone()),
         );
@@ -184,7 +185,10 @@ fn create_config(data_directory: &Path, cluster_key: ClusterKey) -> NodeConfig {
 
 fn create_blob_file(bytes: &[u8], file_id: u64) -> BlobFile {
     BlobFile {
-        blob: StoredBlob { hash: Hash::hash_bytes(bytes), size: bytes.len() as u64 },
+        blob: StoredBlob::for_payload(BlobRef {
+            hash: Hash::hash_bytes(bytes),
+            size: bytes.len() as u64,
+        }),
         file_id,
     }
 }
@@ -269,7 +273,7 @@ fn transport_stores_a_valid_chunk_and_reports_a_corrupt_one() {
     let send_chunk = |chunk_hash: Hash| {
         sender.disk.blobs.write_chunk(file, 0, &bytes, &chunk_hash).unwrap();
         let (chunk, mut wakers) =
-            (OutgoingChunk { file, index: 0, requested_id: file.get_payload_id() }, Vec::new());
+            (OutgoingChunk { file, index: 0, requested_name: file.blob.get_name() }, Vec::new());
         sender.host.link_handle.lock().unwrap().as_ref().unwrap().send_chunk(chunk, &mut wakers);
         wakers.into_iter().for_each(std::task::Waker::wake);
         receiver.receive_event()

@@ -6,6 +6,7 @@
 #[macro_use]
 mod views;
 mod blobs;
+mod encodings;
 mod peers;
 mod publish;
 mod records;
@@ -77,8 +78,7 @@ impl Core {
             peers,
         };
         core.records.restore_records(&restored.records);
-        restored.durable_files.into_iter().for_each(|file| core.restore_file(file, true));
-        restored.partial_files.into_iter().for_each(|file| core.restore_file(file, false));
+        core.restore_files(restored.durable_files, restored.partial_files);
         restored.damaged_files.into_iter().for_each(|file| core.handle_file_unreadable(file));
         core.handle_event(now, Event::Timeout);
         core
@@ -170,6 +170,7 @@ impl Core {
                 let output = self.transfers.handle_file_checked(context, file, is_valid);
                 self.route_transfer_output(output);
             }
+            Event::FileDecoded { file, result } => self.handle_file_decoded(file, result),
             Event::FileScanned { file, valid_chunks } => {
                 self.handle_file_scanned(file, valid_chunks)
             }
@@ -288,12 +289,12 @@ impl Core {
                 self.transfers.handle_want(context, view, link, &payload_ids)
             }
             Message::Have(entries) => self.transfers.handle_have(context, view, link, entries),
-            Message::HaveChunks { payload_id, indexes, is_seed } => self
-                .transfers
-                .handle_have_chunks(context, view, link, payload_id, &indexes, is_seed),
-            Message::RequestChunks { payload_id, indexes, may_wait } => self
-                .transfers
-                .handle_chunk_request(context, view, link, payload_id, &indexes, may_wait),
+            Message::HaveChunks { blob, indexes, is_seed } => {
+                self.transfers.handle_have_chunks(context, view, link, blob, &indexes, is_seed)
+            }
+            Message::RequestChunks { blob, indexes, may_wait } => {
+                self.transfers.handle_chunk_request(context, view, link, blob, &indexes, may_wait)
+            }
             Message::CancelStripe { payload_id, stripe_index } => {
                 self.transfers.handle_cancel_stripe(link, payload_id, stripe_index)
             }
@@ -302,7 +303,7 @@ impl Core {
                 self.transfers.scan_transfer(context, &payload_id);
             }
             Message::Offer(offer) => {
-                let released = self.transfers.handle_offer(context, view, link, offer);
+                let released = self.transfers.handle_offer(context, view, link, *offer);
                 self.release_blobs(released);
             }
 

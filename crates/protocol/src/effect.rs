@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use mergemesh_crdt::{ChannelVersion, PoolDefinition, Record};
-use mergemesh_types::{BlobFile, ContributionSet, Hash, PayloadId};
+use mergemesh_types::{BlobFile, BlobName, ContributionSet, Hash};
 
 use crate::{LinkId, Member, Message, QueryId, QueryResult, RequestId, WriteAck, WriteError};
 
@@ -26,8 +26,8 @@ pub enum Effect {
         link: LinkId,
         file: BlobFile,
         index: u32,
-        /// The id under which the peer knows the payload. It may be provisional.
-        requested_id: PayloadId,
+        /// The name under which the peer knows the blob. It may be that of an upload.
+        requested_name: BlobName,
     },
 
     /// Append and fsync: `RecordsStored` or `RecordsNotStored`.
@@ -40,6 +40,9 @@ pub enum Effect {
     /// Check that the stored chunk hashes combine into the blob's hash, and label the file with
     /// that hash, so that the next start finds it: `FileChecked`.
     CheckFile(BlobFile),
+    /// Decode an intact, encoded file with its held base, and match the hash of its payload:
+    /// `FileDecoded`.
+    DecodeFile(BlobFile),
     /// Read and verify every chunk: `FileScanned`.
     ScanFile(BlobFile),
     /// The same, from the disk instead of the page cache: `FileScanned`.

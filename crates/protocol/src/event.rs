@@ -63,6 +63,10 @@ pub enum Event {
         file: BlobFile,
         is_valid: bool,
     },
+    FileDecoded {
+        file: BlobFile,
+        result: Result<(), DecodeFailure>,
+    },
     /// `valid_chunks` is `None` if the file is missing. It lists every chunk only if the whole blob
     /// matches its hash.
     FileScanned {
@@ -74,7 +78,7 @@ pub enum Event {
         is_durable: bool,
     },
     /// A client's upload has written its first chunk, of which `fingerprint` is a hash. The blob in
-    /// `file` is [`StoredBlob::for_upload`](mergemesh_types::StoredBlob::for_upload).
+    /// `file` has the upload's key as its hash, and may be growing.
     /// The driver owns the file until `FileUploaded`.
     UploadStarted {
         file: BlobFile,
@@ -87,9 +91,10 @@ pub enum Event {
     UploadAborted {
         upload_key: UploadKey,
     },
-    /// A client's upload is complete and hashed. If the node already has a file of this blob, the
-    /// upload must be durable, because it replaces that file. A `Write` must follow at once, or the
-    /// file is deleted as unreferenced.
+    /// A client's upload is complete and verified, and [`Core::check_base`](crate::Core::check_base)
+    /// accepts it. If the node already has a file of this payload, the upload must be durable,
+    /// because it replaces that file. A `Write` must follow at once, or the file is deleted as
+    /// unreferenced.
     FileUploaded {
         file: BlobFile,
         is_durable: bool,
@@ -143,6 +148,14 @@ pub enum Event {
     Refresh {
         request_id: RequestId,
     },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DecodeFailure {
+    /// The local file of this blob is missing or corrupt: the decoded one, or one of a base.
+    UnreadableBlob(PayloadId),
+    /// The file matches its own hash, but does not decode to its payload.
+    Malformed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

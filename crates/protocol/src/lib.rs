@@ -46,13 +46,13 @@ mod write;
 pub use roaring::RoaringBitmap as ChunkSet;
 
 pub use self::{
-    blobs::RetentionConfig,
+    blobs::{BaseProblem, RetentionConfig},
     config::{Config, RestoredState},
     context::Now,
     core::Core,
     counters::{Counters, LATENCY_BOUNDS, LatencyHistogram},
     effect::{Effect, MergeJob},
-    event::{Event, MergeFailure, MergeOutput},
+    event::{DecodeFailure, Event, MergeFailure, MergeOutput},
     query::MAX_QUERY_TIMEOUT,
     readiness::{NotReady, PoolProblem},
     transfer::{MAX_SPACE_WAIT, UNAVAILABLE_TIMEOUT},

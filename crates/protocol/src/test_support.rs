@@ -68,7 +68,10 @@ pub fn take_messages(context: &mut Context) -> Vec<(u64, Message)> {
 
 /// Returns file `number` of a blob whose hash repeats that byte.
 pub fn create_file(number: u8, chunk_count: u64) -> BlobFile {
-    let blob = StoredBlob { hash: Hash([number; 32]), size: chunk_count * CHUNK_SIZE as u64 };
+    let blob = StoredBlob::for_payload(BlobRef {
+        hash: Hash([number; 32]),
+        size: chunk_count * CHUNK_SIZE as u64,
+    });
     BlobFile { blob, file_id: number.into() }
 }
 

@@ -1,5 +1,6 @@
 //! The file of one blob: its bytes, then the hash of each chunk, then a trailer with the blob's hash
-//! and size. A chunk can thus be verified alone, also in a file that is incomplete.
+//! and size. A chunk can thus be verified alone, also in a file that is incomplete. The trailer of an
+//! encoded blob starts with its payload and its base.
 
 mod defects;
 
@@ -13,13 +14,16 @@ use std::{
 
 use mergemesh_tensor::chunk::{ChunkSink, ChunkSource, combine_chunk_hashes, hash_chunk};
 use mergemesh_types::{
-    Hash, MAX_BLOB_SIZE, StoredBlob, count_chunks, defects::Defect, get_chunk_range,
+    BlobRef, Hash, MAX_BLOB_SIZE, StoredBlob, StoredForm, count_chunks, defects::Defect,
+    get_chunk_range,
 };
 
 use crate::{blob_store::UnsyncedFiles, pack::Pack, reserve::allocate_file};
 
 const HASH_SIZE: u64 = 32;
+/// Of a hash and a size. An encoded blob's trailer has three such entries.
 const TRAILER_SIZE: u64 = HASH_SIZE + 8;
+const NO_BASE: BlobRef = BlobRef { hash: Hash([0; 32]), size: 0 };
 
 fn get_hash_offset(blob_size: u64, index: u32) -> u64 {
     blob_size + u64::from(index) * HASH_SIZE
@@ -33,16 +37,28 @@ fn describe_corruption(message: String) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, message)
 }
 
-pub(crate) fn read_trailer(file: &File) -> io::Result<StoredBlob> {
+fn read_trailer_entry(file: &File, offset: u64) -> io::Result<BlobRef> {
     let (mut hash, mut size) = (Hash::default(), [0; 8]);
-    let offset = file.metadata()?.len().saturating_sub(TRAILER_SIZE);
     file.read_exact_at(&mut hash.0, offset)?;
     file.read_exact_at(&mut size, offset + HASH_SIZE)?;
-    let size = u64::from_le_bytes(size);
-    if size > MAX_BLOB_SIZE || get_trailer_offset(size) != offset || hash == Hash::default() {
-        return Err(describe_corruption("the file has no trailer".to_owned()));
-    }
-    Ok(StoredBlob { hash, size })
+    Ok(BlobRef { hash, size: u64::from_le_bytes(size) })
+}
+
+pub(crate) fn read_trailer(file: &File) -> io::Result<StoredBlob> {
+    let offset = file.metadata()?.len().saturating_sub(TRAILER_SIZE);
+    let BlobRef { hash, size } = read_trailer_entry(file, offset)?;
+    let start =
+        (size <= MAX_BLOB_SIZE && hash != Hash::default()).then(|| get_trailer_offset(size));
+    let form = match start {
+        Some(start) if start == offset => StoredForm::Canonical,
+        Some(start) if start + 2 * TRAILER_SIZE == offset => StoredForm::Encoded {
+            payload: read_trailer_entry(file, start)?,
+            base: Some(read_trailer_entry(file, start + TRAILER_SIZE)?)
+                .filter(|base| *base != NO_BASE),
+        },
+        _ => return Err(describe_corruption("the file has no trailer".to_owned())),
+    };
+    Ok(StoredBlob { hash, size, form })
 }
 
 pub(crate) fn read_chunk_hashes(file: &File, blob_size: u64) -> io::Result<Vec<Hash>> {
@@ -124,7 +140,7 @@ impl Drop for TemporaryPath {
         match &self.0 {
             Some(Location::File(path)) => drop(fs::remove_file(path)),
             Some(Location::Upload(path, unsynced, file_id)) => {
-                unsynced.take_descriptor(*file_id);
+                unsynced.remove_file(*file_id);
                 drop(fs::remove_file(path));
             }
             Some(Location::Pack(pack, file_id)) => drop(pack.delete_blob(*file_id)),
@@ -163,13 +179,26 @@ impl BlobWriter {
         allocate_file(&self.file, get_trailer_offset(self.blob_size) + TRAILER_SIZE)
     }
 
+    /// Writes the trailer of a canonical blob.
     pub fn write_trailer(&self, blob_hash: &Hash) -> io::Result<()> {
-        let trailer = [&blob_hash.0[..], &self.blob_size.to_le_bytes()].concat();
+        self.write_trailer_of(StoredForm::Canonical, blob_hash)
+    }
+
+    pub(crate) fn write_trailer_of(&self, form: StoredForm, blob_hash: &Hash) -> io::Result<()> {
+        let mut entries = Vec::new();
+        if let StoredForm::Encoded { payload, base } = form {
+            entries.extend([payload, base.unwrap_or(NO_BASE)]);
+        }
+        entries.push(BlobRef { hash: *blob_hash, size: self.blob_size });
+        let encode_entry =
+            |entry: &BlobRef| [&entry.hash.0[..], &entry.size.to_le_bytes()].concat();
+        let trailer: Vec<u8> = entries.iter().flat_map(encode_entry).collect();
         self.file.write_all_at(&trailer, get_trailer_offset(self.blob_size))
     }
 
     pub fn into_reader(self, blob_hash: Hash) -> io::Result<BlobReader> {
-        BlobReader::new(self.file, StoredBlob { hash: blob_hash, size: self.blob_size })
+        let payload = BlobRef { hash: blob_hash, size: self.blob_size };
+        BlobReader::new(self.file, StoredBlob::for_payload(payload))
     }
 }
 

@@ -13,7 +13,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
 };
 
-use mergemesh_types::{BlobFile, Hash, StoredBlob};
+use mergemesh_types::{BlobFile, BlobRef, Hash, StoredBlob};
 use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::{directory::sync_directory, evict_stale_pages};
@@ -303,7 +303,7 @@ impl State {
                 let file_id = rand::random();
                 self.slots.insert(file_id, slot);
                 files.push(BlobFile {
-                    blob: StoredBlob { hash, size: bytes.len() as u64 },
+                    blob: StoredBlob::for_payload(BlobRef { hash, size: bytes.len() as u64 }),
                     file_id,
                 });
             } else {
@@ -343,7 +343,10 @@ mod tests {
 
     fn stage_blob(pack: &Pack, file_id: u64) -> BlobFile {
         let bytes = create_bytes(file_id);
-        let blob = StoredBlob { hash: Hash::hash_bytes(&bytes), size: bytes.len() as u64 };
+        let blob = StoredBlob::for_payload(BlobRef {
+            hash: Hash::hash_bytes(&bytes),
+            size: bytes.len() as u64,
+        });
         pack.add_segment().unwrap();
         assert!(pack.take_slot(file_id));
         pack.stage_blob(file_id, &blob.hash, &bytes).unwrap();

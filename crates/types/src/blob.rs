@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{BlobRef, Hash, PayloadId, UploadKey};
 
 /// The unit of verification and transfer. A power of two, so that a chunk is a BLAKE3 subtree.
@@ -21,41 +23,91 @@ pub fn get_chunk_range(size: u64, index: u32) -> Range<u64> {
     start.min(size)..(start + CHUNK_SIZE as u64).min(size)
 }
 
-/// The form in which a payload lies on the disk and crosses a link. Chunks divide these bytes.
-///
-/// The methods below are the only mapping between a payload and its stored form, which is the
-/// canonical form itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+/// The bytes of a payload on the disk and on a link, which chunks divide. A payload may have several
+/// stored blobs in the fleet, and any one of them is enough.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StoredBlob {
     /// The BLAKE3 hash of the stored bytes, into which the chunk hashes combine.
     pub hash: Hash,
     /// The bytes on the disk and on the wire.
     pub size: u64,
+    pub form: StoredForm,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum StoredForm {
+    Canonical,
+    /// The bytes decode to `payload`, and need the payload `base` for that.
+    Encoded {
+        payload: BlobRef,
+        base: Option<BlobRef>,
+    },
+    /// An upload that is being encoded. The blob's size is an upper bound.
+    Growing,
+}
+
+/// Identifies a stored blob in the header of a chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlobName {
+    pub payload_id: PayloadId,
+    pub stored_hash: Hash,
 }
 
 impl StoredBlob {
+    /// Describes the canonical form of `payload`.
     pub fn for_payload(payload: BlobRef) -> Self {
-        Self { hash: payload.hash, size: payload.size }
+        Self { hash: payload.hash, size: payload.size, form: StoredForm::Canonical }
     }
 
     /// Describes an upload of `size` stored bytes whose hash is not known yet. Its payload id is
     /// [`UploadKey::get_provisional_id`].
     pub fn for_upload(key: UploadKey, size: u64) -> Self {
-        Self { hash: key.0, size }
+        Self::for_payload(BlobRef { hash: key.0, size })
     }
 
-    /// Returns this upload's blob, once its end has given `payload_id`.
-    pub fn seal_upload(self, payload_id: PayloadId) -> Self {
-        Self { hash: payload_id.0, size: self.size }
+    /// Describes an upload whose size is not known either.
+    pub fn for_growing_upload(key: UploadKey, max_size: u64) -> Self {
+        Self { hash: key.0, size: max_size, form: StoredForm::Growing }
     }
 
     /// Returns the payload that these bytes decode to.
     pub fn get_payload(&self) -> BlobRef {
-        BlobRef { hash: self.hash, size: self.size }
+        match self.form {
+            StoredForm::Encoded { payload, .. } => payload,
+            _ => BlobRef { hash: self.hash, size: self.size },
+        }
     }
 
     pub fn get_payload_id(&self) -> PayloadId {
         self.get_payload().get_payload_id()
+    }
+
+    /// Returns the payload without which these bytes cannot be decoded.
+    pub fn get_base(&self) -> Option<BlobRef> {
+        if let StoredForm::Encoded { base, .. } = self.form { base } else { None }
+    }
+
+    pub fn get_base_id(&self) -> Option<PayloadId> {
+        self.get_base().map(|base| base.get_payload_id())
+    }
+
+    pub fn get_name(&self) -> BlobName {
+        BlobName { payload_id: self.get_payload_id(), stored_hash: self.hash }
+    }
+
+    pub fn is_canonical(&self) -> bool {
+        self.form == StoredForm::Canonical
+    }
+
+    pub fn is_growing(&self) -> bool {
+        self.form == StoredForm::Growing
+    }
+
+    /// Returns whether chunk `index` may have `size` bytes. Any chunk of a growing blob may be its last.
+    pub fn is_chunk_size_valid(&self, index: u32, size: usize) -> bool {
+        let range = get_chunk_range(self.size, index);
+        let max_size = (range.end - range.start) as usize;
+        size == max_size || self.is_growing() && (1..max_size).contains(&size)
     }
 }
 
@@ -78,12 +130,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_upload_has_a_provisional_id_until_it_is_sealed_as_its_payload() {
-        let (key, payload) = (UploadKey(Hash([1; 32])), BlobRef { hash: Hash([2; 32]), size: 9 });
-        let stored = StoredBlob::for_payload(payload);
-        let upload = StoredBlob::for_upload(key, stored.size);
-        assert_eq!(upload.get_payload_id(), key.get_provisional_id());
-        assert_eq!(upload.seal_upload(payload.get_payload_id()), stored);
-        assert_eq!(stored.get_payload(), payload);
+    fn an_encoded_blob_has_the_id_of_its_payload_and_a_name_of_its_own() {
+        let payload = BlobRef { hash: Hash([2; 32]), size: 9 };
+        let canonical = StoredBlob::for_payload(payload);
+        let form = StoredForm::Encoded { payload, base: None };
+        let encoded = StoredBlob { hash: Hash([3; 32]), size: 4, form };
+        assert_eq!([canonical.get_payload(), encoded.get_payload()], [payload; 2]);
+        assert_ne!(canonical.get_name(), encoded.get_name());
+    }
+
+    #[test]
+    fn only_a_growing_blob_has_a_short_chunk_before_its_end() {
+        let (key, size) = (UploadKey(Hash([1; 32])), 3 * CHUNK_SIZE as u64);
+        let growing = StoredBlob::for_growing_upload(key, size);
+        assert_eq!(growing.get_payload_id(), key.get_provisional_id());
+        assert!(growing.is_chunk_size_valid(1, 5) && !growing.is_chunk_size_valid(1, 0));
+        assert!(!StoredBlob::for_upload(key, size).is_chunk_size_valid(1, 5));
     }
 }

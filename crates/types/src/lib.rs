@@ -7,7 +7,10 @@ pub mod defects;
 mod hash;
 mod payload;
 
-pub use blob::{BlobFile, CHUNK_SIZE, MAX_BLOB_SIZE, StoredBlob, count_chunks, get_chunk_range};
+pub use blob::{
+    BlobFile, BlobName, CHUNK_SIZE, MAX_BLOB_SIZE, StoredBlob, StoredForm, count_chunks,
+    get_chunk_range,
+};
 pub use contribution::{Contribution, Weight, WeightError, derive_contribution_id};
 pub use contribution_set::{ContributionSet, SetDifference};
 pub use hash::{Hash, ParseHashError};

@@ -216,7 +216,18 @@ fn describes_itself_in_metrics_and_openapi() {
     let names: Vec<_> = parameters.iter().map(|parameter| get_text(&parameter["name"])).collect();
     assert_eq!(
         names,
-        ["pool", "weight", "label", "revision", "slot", "replaces", "stage", "head", "request_id"]
+        [
+            "pool",
+            "weight",
+            "label",
+            "revision",
+            "slot",
+            "replaces",
+            "stage",
+            "head",
+            "request_id",
+            "duplicate_of"
+        ]
     );
     for suffix in document.to_string().split(r##""$ref":"#"##).skip(1) {
         let pointer = suffix.split('"').next().unwrap();

@@ -6,6 +6,7 @@ mod checkpoints;
 mod cluster;
 mod commands;
 mod downloads;
+mod encodings;
 mod http_api;
 mod limits;
 mod many_pools;

@@ -24,8 +24,8 @@ pub trait PayloadReader: Send + Sync {
     ) -> Result<Box<dyn PayloadScan + 'a>, IngestError>;
 
     /// Returns the elements of all `ranges`, concatenated, and aligned to their size. The ranges are
-    /// in data order and don't overlap. `checksums` are those of a scan of the same stored form, and
-    /// the result is what that scan verified, or an error.
+    /// in data order and don't overlap. `checksums` are those of a scan of any stored form of
+    /// the payload, and the result is what that scan verified, or an error.
     fn read_elements<'a>(
         &self,
         ranges: &[ElementRange<'_>],

@@ -8,7 +8,7 @@ use std::{io, ops::Range};
 
 use mergemesh_tensor::{
     ChunkSource, IngestError, Layout,
-    chunk::{hash_chunk, read_whole_chunk},
+    chunk::{hash_chunk, read_whole_chunk, visit_ranges},
 };
 use mergemesh_types::{count_chunks, get_chunk_range};
 
@@ -36,6 +36,14 @@ fn read_blocks(
     checksums: &[u64],
     target: &mut [u8],
 ) -> io::Result<()> {
+    // The scan was of an encoded form of the payload, which leaves no checksums.
+    if checksums.is_empty() {
+        let range = offset..offset + target.len() as u64;
+        return visit_ranges(source, [((), range)], &mut Vec::new(), |(), offset, piece| {
+            target[offset as usize..][..piece.len()].copy_from_slice(piece);
+            Ok(())
+        });
+    }
     source.read_unverified(offset, target)?;
     for (index, block) in (offset / BLOCK_SIZE..).zip(target.chunks(BLOCK_SIZE as usize)) {
         if checksums.get(index as usize) != Some(&compute_checksum(block)) {

@@ -66,10 +66,10 @@ impl Archive {
     }
 
     fn convert_merge_error(self: &Arc<Self>, error: MergeError) -> ApiError {
-        let MergeError::UnreadablePayload { payload_hash, .. } = &error else {
+        let MergeError::UnreadablePayload { payload_hash, cause } = &error else {
             return ApiError::new(ErrorCode::Internal, error);
         };
-        self.storage.report_unreadable_blob(&PayloadId(*payload_hash));
+        self.storage.report_read_error(PayloadId(*payload_hash), cause);
         ApiError::new(ErrorCode::CatchingUp, error)
     }
 

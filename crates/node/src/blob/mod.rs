@@ -1,6 +1,7 @@
 //! Open payload and model files.
 
 mod model_file;
+mod payload;
 mod shared_memory;
 
 use std::{
@@ -21,6 +22,9 @@ use mergemesh_types::{BlobFile, BlobRef, Hash, get_chunk_range};
 pub use self::shared_memory::SegmentRef;
 pub(crate) use self::{
     model_file::{CreatedFile, ModelFile, ReplacedModels, SpareModel, share_revoked_file},
+    payload::{
+        OpenPayload, PayloadContent, UnreadableBase, find_damaged_payload, is_caused_by_base,
+    },
     shared_memory::{SEGMENT_SIZE, SegmentCache},
 };
 use crate::events::EventSink;
@@ -49,42 +53,55 @@ pub struct BlobPart {
 }
 
 struct OpenFile {
-    reader: BlobReader,
+    blob: BlobRef,
+    source: Arc<dyn ChunkSource>,
     origin: Origin,
     is_corrupt: AtomicBool,
     segment_cache: Mutex<Weak<SegmentCache>>,
 }
 
 enum Origin {
-    Payload(BlobFile),
-    Model { pool_id: Hash, file: ModelFile },
+    Payload { file: BlobFile, base_file: Option<Box<BlobFile>> },
+    Model { pool_id: Hash, reader: Arc<BlobReader>, file: ModelFile },
 }
 
 impl OpenBlob {
-    fn new(reader: BlobReader, origin: Origin) -> Self {
+    fn new(blob: BlobRef, source: Arc<dyn ChunkSource>, origin: Origin) -> Self {
         Self(Arc::new(OpenFile {
-            reader,
+            blob,
+            source,
             origin,
             is_corrupt: AtomicBool::new(false),
             segment_cache: Mutex::default(),
         }))
     }
 
-    pub(crate) fn for_payload(reader: BlobReader, file: BlobFile) -> Self {
-        Self::new(reader, Origin::Payload(file))
+    pub(crate) fn for_payload(OpenPayload { file, base_file, content }: OpenPayload) -> Self {
+        let base_file = base_file.map(Box::new);
+        Self::new(
+            file.blob.get_payload(),
+            content.into_source(),
+            Origin::Payload { file, base_file },
+        )
     }
 
     pub(crate) fn for_model(reader: BlobReader, pool_id: Hash, file: ModelFile) -> Self {
-        Self::new(reader, Origin::Model { pool_id, file })
+        let (blob, reader) = (reader.get_blob().get_payload(), Arc::new(reader));
+        Self::new(blob, reader.clone(), Origin::Model { pool_id, reader, file })
     }
 
     /// Returns the content that a download gets.
     pub fn get_blob(&self) -> BlobRef {
-        self.0.reader.get_blob().get_payload()
+        self.0.blob
     }
 
-    pub(crate) fn get_reader(&self) -> &BlobReader {
-        &self.0.reader
+    pub(crate) fn get_reader(&self) -> &dyn ChunkSource {
+        &*self.0.source
+    }
+
+    /// Returns the reader of a model's file, or `None` for a payload.
+    pub(crate) fn get_model_reader(&self) -> Option<&BlobReader> {
+        if let Origin::Model { reader, .. } = &self.0.origin { Some(reader) } else { None }
     }
 
     pub(crate) fn is_corrupt(&self) -> bool {
@@ -112,7 +129,12 @@ impl OpenBlob {
         if !self.0.is_corrupt.swap(true, Ordering::Relaxed) {
             tracing::warn!(%error, "a stored file failed verification; repairing it");
             events.send_event(match self.0.origin {
-                Origin::Payload(file) => Event::FileUnreadable(file),
+                Origin::Payload { base_file: Some(ref base_file), .. }
+                    if is_caused_by_base(error) =>
+                {
+                    Event::FileUnreadable(**base_file)
+                }
+                Origin::Payload { file, .. } => Event::FileUnreadable(file),
                 Origin::Model { pool_id, .. } => Event::ModelCorrupt { pool_id },
             });
         }
@@ -129,7 +151,7 @@ impl OpenBlob {
     /// Returns the part of chunk `index` that lies in `range`.
     pub(crate) fn read_part(&self, index: u32, range: &Range<u64>) -> io::Result<Bytes> {
         let mut buffer = Vec::new();
-        self.0.reader.read_chunk(index, &mut buffer)?;
+        self.0.source.read_chunk(index, &mut buffer)?;
         let chunk = get_chunk_range(self.get_blob().size, index);
         let (start, end) = (range.start.max(chunk.start), range.end.min(chunk.end));
         Ok(Bytes::from(buffer).slice((start - chunk.start) as usize..(end - chunk.start) as usize))

@@ -22,10 +22,10 @@ impl Driver {
                     handle.send_message(message, &mut state.message_wakers);
                 }
             }
-            Effect::SendChunk { link, file, index, requested_id } => {
+            Effect::SendChunk { link, file, index, requested_name } => {
                 if let Some(handle) = state.links.get(&link) {
                     handle.send_chunk(
-                        OutgoingChunk { file, index, requested_id },
+                        OutgoingChunk { file, index, requested_name },
                         &mut state.chunk_wakers,
                     );
                 }
@@ -34,6 +34,7 @@ impl Driver {
             Effect::SaveMembers(members) => storage.save_members(members),
             Effect::CreateFile(file) => state.immediate_events.extend(storage.create_file(file)),
             Effect::CheckFile(file) => state.immediate_events.extend(storage.check_file(file)),
+            Effect::DecodeFile(file) => storage.decode_file(file),
             Effect::ScrubFile(file) => storage.scrub_file(file),
             Effect::ScanFile(file) => storage.scan_file(file),
             Effect::SyncFile(file) => storage.sync_file(file),

@@ -7,7 +7,7 @@ use std::{
 
 use mergemesh_crdt::Record;
 use mergemesh_protocol::{Core, Event, Identity, LinkId, MergeOutput, NotReady};
-use mergemesh_types::{BlobFile, Hash, PayloadId};
+use mergemesh_types::{BlobFile, BlobName, Hash, PayloadId};
 
 use super::{Driver, StateCondition};
 use crate::{
@@ -69,8 +69,8 @@ impl TransportHost for DriverHandle {
         });
     }
 
-    fn get_chunk_target(&self, payload_id: &PayloadId, index: u32) -> Option<BlobFile> {
-        self.read_core(|core| core.get_chunk_target(payload_id, index))
+    fn get_chunk_target(&self, name: &BlobName, index: u32) -> Option<BlobFile> {
+        self.read_core(|core| core.get_chunk_target(name, index))
     }
 
     fn resolve_file(&self, file: BlobFile) -> BlobFile {

@@ -243,6 +243,7 @@ impl Driver {
                 disk.clone(),
                 space.clone(),
                 tasks.clone(),
+                config.merge_threads,
                 record_queue,
                 create_host(),
             );

@@ -2,7 +2,9 @@
 
 use std::{ops::Deref, sync::Arc, time::Duration};
 
-use mergemesh_protocol::{Event, QueryRequest, QueryResult, WriteAck, WriteError, WriteRequest};
+use mergemesh_protocol::{
+    BaseProblem, Event, QueryRequest, QueryResult, WriteAck, WriteError, WriteRequest,
+};
 use mergemesh_tensor::Layout;
 use mergemesh_types::{BlobFile, Hash, PayloadId, UploadKey};
 use tokio::sync::{futures::Notified, oneshot, watch};
@@ -17,6 +19,14 @@ pub(crate) struct WriteGuard<'a>(StateGuard<'a>);
 impl WriteGuard<'_> {
     pub fn has_any_file(&self, payload_id: &PayloadId) -> bool {
         self.0.core.has_any_file(payload_id)
+    }
+
+    pub fn is_held(&self, payload_id: &PayloadId) -> bool {
+        self.0.core.get_file(payload_id).is_some()
+    }
+
+    pub fn check_base(&self, file: BlobFile) -> Result<(), BaseProblem> {
+        self.0.core.check_base(&file.blob)
     }
 
     pub fn add_upload(&mut self, file: BlobFile, is_durable: bool, upload_key: Option<UploadKey>) {

@@ -3,13 +3,14 @@
 use std::{io, sync::Mutex};
 
 use mergemesh_protocol::MergeJob;
-use mergemesh_store::{BlobReader, BlobWriter};
+use mergemesh_store::BlobWriter;
 use mergemesh_tensor::ChunkSource;
 use mergemesh_types::{Contribution, Hash, PayloadId, count_chunks, defects::Defect};
 
 use super::Merger;
+use crate::blob::PayloadContent;
 
-type PayloadOpener<'a> = &'a dyn Fn(&Hash) -> io::Result<BlobReader>;
+type PayloadOpener<'a> = &'a dyn Fn(&Hash) -> io::Result<PayloadContent>;
 
 /// Returns `hash`, or with the defect the first pool's base if the node lacks that payload.
 pub fn replace_missing_payload(merger: &Merger, hash: Hash) -> Hash {
@@ -52,7 +53,7 @@ fn average_in_arrival_order(job: &MergeJob, open_payload: PayloadOpener) -> Vec<
     let new_entries: Vec<_> =
         job.contributions.iter().filter(|entry| !arrivals.contains(entry)).copied().collect();
     arrivals.extend(new_entries);
-    let read_payload = |hash| read_values(&open_payload(hash).ok()?);
+    let read_payload = |hash| read_values(&*open_payload(hash).ok()?.into_source());
     let mut model = read_payload(&job.definition.base.hash).unwrap_or_default();
     let total_weight: f32 = arrivals.iter().map(|entry| entry.weight.to_f32()).sum();
     for entry in arrivals.iter() {

@@ -17,14 +17,14 @@ use mergemesh_merge::{
     CancellationFlag, Engine, EngineOptions, MemoryBudget, MergeError, PayloadReader, Recipe,
 };
 use mergemesh_protocol::{Event, MergeFailure, MergeJob};
-use mergemesh_store::{BlobReader, BlobStore, is_disk_full};
+use mergemesh_store::{BlobStore, is_disk_full};
 use mergemesh_types::{Hash, PayloadId};
 use tokio::sync::{Notify, Semaphore};
 
 pub(crate) use self::snapshots::delete_incomplete_snapshots;
 use self::{queue::MergeQueue, scheduling::MergeTask, snapshots::get_snapshot_path};
 use crate::{
-    blob::{OpenBlob, ReplacedModels, SpareModel},
+    blob::{OpenBlob, PayloadContent, ReplacedModels, SpareModel},
     config::NodeConfig,
     disk::Disk,
     events::EventSink,
@@ -248,17 +248,16 @@ impl Merger {
         self.lock_counters().damaged_snapshots += count;
     }
 
-    fn open_blob(&self, hash: &Hash) -> io::Result<BlobReader> {
+    fn open_blob(&self, hash: &Hash) -> io::Result<PayloadContent> {
         let hash = &defects::replace_missing_payload(self, *hash);
-        self.storage
-            .open_held_file(&PayloadId(*hash), BlobStore::open_lazy_reader)
-            .ok_or(io::ErrorKind::NotFound)?
-            .1
+        let payload =
+            self.storage.open_held_payload(&PayloadId(*hash), BlobStore::open_lazy_reader);
+        Ok(payload.ok_or(io::ErrorKind::NotFound)??.content)
     }
 
     /// Every merge opens its payloads here.
     pub fn open_payload(&self, hash: &Hash) -> io::Result<Arc<dyn PayloadReader>> {
-        Ok(Arc::new(self.open_blob(hash)?))
+        self.open_blob(hash).map(PayloadContent::into_reader)
     }
 
     fn open_engine(&self, pool: &PoolMerger, recipe: &Recipe) -> Result<Arc<Engine>, MergeError> {
@@ -289,8 +288,10 @@ impl Merger {
         let convert_error = |error: MergeError| {
             let failure = match &error {
                 MergeError::Cancelled => return MergeFailure::Cancelled,
-                MergeError::UnreadablePayload { payload_hash, .. } => {
-                    MergeFailure::UnreadableBlob(PayloadId(*payload_hash))
+                MergeError::UnreadablePayload { payload_hash, cause } => {
+                    MergeFailure::UnreadableBlob(
+                        self.storage.find_damaged_payload(PayloadId(*payload_hash), cause),
+                    )
                 }
                 MergeError::InvalidPayload { payload_hash, .. } if *payload_hash != base_hash => {
                     MergeFailure::InvalidPayload(PayloadId(*payload_hash))

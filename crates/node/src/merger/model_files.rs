@@ -48,7 +48,9 @@ impl Merger {
                     continue;
                 };
                 run_and_wait(move || {
-                    if let Err(error) = model.get_reader().verify() {
+                    if let Err(error) =
+                        model.get_model_reader().map_or(Ok(()), |reader| reader.verify())
+                    {
                         model.report_read_error(&*merger.host, &error);
                     }
                 })

@@ -5,14 +5,12 @@ use std::{io, ops::Range, sync::Arc};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, future::OptionFuture, stream};
 use mergemesh_api::{ApiError, ErrorCode};
-use mergemesh_protocol::Event;
 use mergemesh_store::BlobStore;
 use mergemesh_types::{CHUNK_SIZE, Hash, PayloadId};
 
 use crate::{
     Node,
     blob::{BlobPart, OpenBlob, SEGMENT_SIZE},
-    events::EventSink,
     threads::run_and_wait,
 };
 
@@ -26,16 +24,12 @@ impl Node {
             )
         };
         let storage = self.0.components.storage.clone();
-        let opened = run_and_wait(move || {
-            storage.open_held_file(&PayloadId(payload_hash), BlobStore::open_reader)
-        })
-        .await;
-        let (file, reader) = opened.ok_or_else(describe_absence)?;
-        let reader = reader.map_err(|_| {
-            self.0.driver.send_event(Event::FileUnreadable(file));
-            describe_absence()
-        })?;
-        Ok(OpenBlob::for_payload(reader, file))
+        let open_payload = move || {
+            let payload_id = PayloadId(payload_hash);
+            let payload = storage.open_held_payload(&payload_id, BlobStore::open_reader)?;
+            payload.inspect_err(|error| storage.report_read_error(payload_id, error)).ok()
+        };
+        run_and_wait(open_payload).await.map(OpenBlob::for_payload).ok_or_else(describe_absence)
     }
 
     /// Streams `range` of the blob, which must lie within it. A corrupt chunk yields an error.

@@ -4,6 +4,7 @@ mod base;
 mod blobs;
 mod bundle;
 mod channels;
+mod duplicates;
 mod fleet;
 mod limits;
 mod listing;

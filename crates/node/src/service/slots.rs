@@ -9,7 +9,7 @@ use mergemesh_api::{
 };
 use mergemesh_crdt::{OrSet, SlotKey, SlotName, Status};
 use mergemesh_protocol::{REPLICA_COUNT, SlotAck, SlotGuard, WriteAck, WriteError, WriteRequest};
-use mergemesh_tensor::{ChunkSource, Ingest, IngestError, IngestLimits};
+use mergemesh_tensor::{Ingest, IngestError, IngestLimits};
 use mergemesh_types::{Hash, Weight, count_chunks};
 
 use super::{
@@ -64,7 +64,7 @@ fn convert_rollback_error(set_digest: Hash, error: WriteError) -> ApiError {
     ApiError::new(ErrorCode::Retracted, message)
 }
 
-fn validate_payload(mut ingest: Ingest, payload: &OpenBlob) -> Result<(), IngestError> {
+pub(super) fn validate_payload(mut ingest: Ingest, payload: &OpenBlob) -> Result<(), IngestError> {
     let mut buffer = Vec::new();
     for index in 0..count_chunks(payload.get_blob().size) {
         let chunk = payload.get_reader().read_chunk(index, &mut buffer)?;

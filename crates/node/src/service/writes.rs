@@ -8,22 +8,22 @@ use mergemesh_api::{
     ApiError, ErrorCode, PoolAddress, PoolCreated, PoolParameters, Principal, PushParameters,
     PushResponse, RetractResponse, Revision, Role,
 };
+use mergemesh_crdt::Pool;
 use mergemesh_merge::{Recipe, RecipeOptions, TieGroups};
 use mergemesh_protocol::{
-    Event, Requester, SlotPush, SlotTarget, WriteAck, WriteError, WriteRequest,
+    BaseProblem, Requester, SlotPush, SlotTarget, WriteAck, WriteError, WriteRequest,
 };
 use mergemesh_tensor::{Ingest, IngestLimits, Layout};
-use mergemesh_types::{Hash, PayloadId, Weight};
+use mergemesh_types::{BlobRef, Hash, PayloadId, Weight};
 
 use super::{
     check_caught_up, convert_write_error, describe_missing_pool,
     slots::{create_guard, create_outcome},
-    upload::{UploadedFile, convert_disk_error, convert_ingest_error},
+    upload::{DeltaRules, UploadedFile, convert_disk_error, convert_ingest_error},
 };
 use crate::{
     Node,
     driver::{StateCondition, WriteResult},
-    events::EventSink,
     threads::run_and_wait,
 };
 
@@ -55,6 +55,17 @@ impl Node {
         let result = loop {
             {
                 let mut write = self.0.driver.prepare_write();
+                match write.check_base(file) {
+                    Ok(()) => {}
+                    // The held file of this payload stays, since the upload's base needs it.
+                    Err(BaseProblem::Cycle) => {
+                        break write.start_write(request, progress.start_time.elapsed());
+                    }
+                    Err(BaseProblem::NotHeld) => {
+                        let message = "this node has lost the pool's base; nothing was changed";
+                        return Err(ApiError::new(ErrorCode::CatchingUp, message));
+                    }
+                }
                 // An existing file may be one of the three copies of an acknowledged write.
                 if is_durable || !write.has_any_file(&file.get_payload_id()) {
                     path.keep_file();
@@ -136,15 +147,29 @@ impl Node {
         body: impl Stream<Item = Result<Bytes, ApiError>>,
     ) -> Result<PushResponse, ApiError> {
         let pool_id = self.resolve_pool(address).await?;
-        let base_layout = self.load_base_layout(address, pool_id).await?;
-        let PushParameters { weight, label, revision, slot, replaces, stage, head, request_id } =
-            parameters;
+        let (base, base_layout) = self.load_base(address, pool_id).await?;
+        let PushParameters {
+            weight,
+            label,
+            revision,
+            slot,
+            replaces,
+            stage,
+            head,
+            request_id,
+            duplicate_of,
+        } = parameters;
         let target = slot.map(SlotTarget::Named).or(replaces.map(SlotTarget::Replaces));
         // The slot's weight is known only at the commit, so the elements must fit with any.
         let max_weight = weight.unwrap_or(if target.is_some() { Weight::MAX } else { Weight::ONE });
-        let ingest = Ingest::for_delta(base_layout, max_weight, IngestLimits::default());
-        let upload = self.receive_upload(ingest, body).await?;
-        let payload = upload.file.blob.get_payload();
+        let rules = DeltaRules { base, base_layout, max_weight };
+        let (payload, upload) = match duplicate_of {
+            Some(hash) => (self.check_duplicate(pool_id, principal, hash, &rules).await?, None),
+            None => {
+                let upload = self.receive_delta(rules, body).await?;
+                (upload.file.blob.get_payload(), Some(upload))
+            }
+        };
         let revision = match revision.unwrap_or(Revision::Number(0)) {
             Revision::Number(number) => Some(number),
             Revision::Next => None,
@@ -176,7 +201,10 @@ impl Node {
                 })
             }
         };
-        let ack = self.write_upload(upload, request).await?;
+        let ack = match upload {
+            Some(upload) => self.write_upload(upload, request).await?,
+            None => self.write_duplicate(payload, request).await?,
+        };
         let (contribution_id, team, size) = (ack.subject_id, &principal.team, payload.size);
         tracing::info!(pool = %address, %contribution_id, team, size, "pushed a contribution");
         Ok(PushResponse {
@@ -198,6 +226,17 @@ impl Node {
         let (pool_id, requester) = (self.resolve_pool(address).await?, create_requester(principal));
         let ack = self.write(WriteRequest::Retract { pool_id, contribution_id, requester }).await?;
         Ok(RetractResponse { contribution_id, replicas: ack.replicas.to_vec() })
+    }
+
+    async fn load_base(
+        &self,
+        address: &PoolAddress,
+        pool_id: Hash,
+    ) -> Result<(BlobRef, Arc<Layout>), ApiError> {
+        let layout = self.load_base_layout(address, pool_id).await?;
+        let state = self.read_state();
+        let definition = state.core.get_pools().get_pool(&pool_id).and_then(Pool::get_definition);
+        Ok((definition.ok_or_else(|| describe_missing_pool(address))?.base, layout))
     }
 
     /// Returns the layout that deltas must match, and waits for the base if it is still arriving.
@@ -236,12 +275,12 @@ impl Node {
                 return Err(describe_absence());
             }
         };
-        let disk = self.0.components.disk.clone();
-        let layout = run_and_wait(move || Layout::read(&disk.blobs.open_reader(file)?)).await;
-        let layout = Arc::new(layout.map_err(|_| {
-            self.0.driver.send_event(Event::FileUnreadable(file));
-            describe_absence()
-        })?);
+        let (storage, base_id) = (self.0.components.storage.clone(), file.get_payload_id());
+        let open_base = move || {
+            storage.open_base(&base_id).inspect_err(|_| storage.report_unreadable_blob(&base_id))
+        };
+        let (_, base) = run_and_wait(open_base).await.map_err(|_| describe_absence())?;
+        let layout = base.get_layout().clone();
         self.0.driver.cache_base_layout(&pool_id, &layout);
         Ok(layout)
     }

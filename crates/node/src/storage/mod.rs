@@ -1,5 +1,6 @@
 //! Executes the state machine's disk effects, on threads that may block.
 
+mod payloads;
 mod records;
 
 use std::{
@@ -14,9 +15,11 @@ use std::{
 
 use mergemesh_crdt::Record;
 use mergemesh_protocol::{ChunkSet, Event, MAX_SPACE_WAIT, Member};
-use mergemesh_store::{BlobReader, BlobStore, MAX_PACKED_SIZE, Upload};
-use mergemesh_types::{BlobFile, PayloadId};
+use mergemesh_store::{MAX_PACKED_SIZE, TemporaryPath, Upload};
+use mergemesh_types::{BlobFile, CHUNK_SIZE, PayloadId};
+use tokio::sync::Semaphore;
 
+use self::payloads::{MAX_DECODING_COUNT, MetadataCache};
 use crate::{
     disk::{Disk, MEMBERS_FILE},
     events::EventSink,
@@ -51,6 +54,9 @@ pub(crate) struct Storage {
     /// The work of the pack's next commit, or `None` while no thread is committing.
     pack_queue: Mutex<Option<PackBatch>>,
     is_writing_back: AtomicBool,
+    metadata: MetadataCache,
+    thread_count: usize,
+    decoding_permits: Semaphore,
 }
 
 #[derive(Default)]
@@ -91,11 +97,24 @@ impl Storage {
         disk: Arc<Disk>,
         space: Arc<Space>,
         tasks: Tasks,
+        thread_count: usize,
         record_queue: mpsc::Sender<Vec<Record>>,
         host: Box<dyn StorageHost>,
     ) -> Arc<Self> {
-        let (pack_queue, is_writing_back) = Default::default();
-        Arc::new(Self { disk, space, tasks, host, record_queue, pack_queue, is_writing_back })
+        let (pack_queue, is_writing_back, metadata) = Default::default();
+        let decoding_permits = Semaphore::new(MAX_DECODING_COUNT);
+        Arc::new(Self {
+            disk,
+            space,
+            tasks,
+            host,
+            record_queue,
+            pack_queue,
+            is_writing_back,
+            metadata,
+            thread_count,
+            decoding_permits,
+        })
     }
 
     /// Runs `work` on a thread that may block, and sends its result.
@@ -124,7 +143,8 @@ impl Storage {
         self.spawn_operation(move |storage| {
             let result = if storage.host.admit_file(file) {
                 let allocate = || storage.disk.blobs.create_file(file);
-                storage.space.allocate_with_eviction(file.blob.size, Duration::ZERO, allocate)
+                let size = if file.blob.is_growing() { CHUNK_SIZE as u64 } else { file.blob.size };
+                storage.space.allocate_with_eviction(size, Duration::ZERO, allocate)
             } else {
                 Err(io::ErrorKind::StorageFull.into())
             };
@@ -175,6 +195,7 @@ impl Storage {
     }
 
     pub fn delete_file(self: &Arc<Self>, file: BlobFile) {
+        self.metadata.remove_file(file.file_id);
         if self.disk.blobs.try_delete_packed(file) {
             return self.queue_pack_commit(None);
         }
@@ -241,25 +262,19 @@ impl Storage {
         self.host.get_file(payload_id).is_some()
     }
 
-    /// Opens the file of a held blob, and follows a duplicate upload that replaces it meanwhile.
-    pub fn open_held_file(
-        &self,
-        payload_id: &PayloadId,
-        open: fn(&BlobStore, BlobFile) -> io::Result<BlobReader>,
-    ) -> Option<(BlobFile, io::Result<BlobReader>)> {
-        loop {
-            let file = self.host.get_file(payload_id)?;
-            let reader = open(&self.disk.blobs, file);
-            if reader.is_ok() || self.host.get_file(payload_id) == Some(file) {
-                return Some((file, reader));
-            }
-        }
+    /// Returns the threads that one decoding may use.
+    pub fn get_thread_count(&self) -> usize {
+        self.thread_count
     }
 
-    /// Starts the repair of the blob, if it is held.
-    pub fn report_unreadable_blob(&self, payload_id: &PayloadId) {
-        if let Some(file) = self.host.get_file(payload_id) {
-            self.host.send_event(Event::FileUnreadable(file));
-        }
+    /// Creates the file of an upload whose size is not known. It blocks.
+    pub fn create_growing_upload(&self, file_id: u64) -> io::Result<TemporaryPath> {
+        self.host.wait_for_earlier_writes(MAX_SPACE_WAIT);
+        self.allocate_upload_space(|| self.disk.blobs.create_growing_file(file_id))
+    }
+
+    /// Runs `write`, which extends a growing upload, and frees space if the disk is full. It blocks.
+    pub fn allocate_upload_space<T>(&self, write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        self.space.allocate_with_eviction(CHUNK_SIZE as u64, SPACE_TIMEOUT, write)
     }
 }

@@ -7,7 +7,7 @@ use std::{cell::RefCell, future::poll_fn, io, sync::Arc};
 
 use mergemesh_protocol::{Event, LinkId};
 use mergemesh_tensor::chunk::hash_chunk;
-use mergemesh_types::{BlobFile, CHUNK_SIZE, Hash, PayloadId, get_chunk_range};
+use mergemesh_types::{BlobFile, BlobName, CHUNK_SIZE, Hash};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -16,7 +16,7 @@ use super::{
     tls::TlsStream,
 };
 
-const HEADER_SIZE: usize = 72;
+const HEADER_SIZE: usize = 104;
 const MAX_FRAME_SIZE: usize = HEADER_SIZE + CHUNK_SIZE;
 const MAX_FREE_BUFFERS: usize = 4;
 
@@ -42,12 +42,12 @@ fn release_buffer(mut buffer: Vec<u8>) {
 pub(crate) struct OutgoingChunk {
     pub file: BlobFile,
     pub index: u32,
-    pub requested_id: PayloadId,
+    pub requested_name: BlobName,
 }
 
 #[derive(Serialize, Deserialize)]
 struct ChunkHeader {
-    payload_id: PayloadId,
+    name: BlobName,
     /// The sender's stored hash. When a blob is complete, these must combine into its hash.
     chunk_hash: Hash,
     #[serde(with = "postcard::fixint::le")]
@@ -111,11 +111,11 @@ fn send_chunk(
 }
 
 fn read_frame(transport: &Transport, chunk: OutgoingChunk, frame: &mut Vec<u8>) -> io::Result<()> {
-    let OutgoingChunk { file, index, requested_id } = chunk;
+    let OutgoingChunk { file, index, requested_name } = chunk;
     frame.resize(HEADER_SIZE, 0);
     let chunk_hash = transport.disk.blobs.append_unverified_chunk(file, index, frame)?;
     let size = (frame.len() - HEADER_SIZE) as u32;
-    let header = ChunkHeader { payload_id: requested_id, chunk_hash, index, size };
+    let header = ChunkHeader { name: requested_name, chunk_hash, index, size };
     postcard::to_slice(&header, &mut frame[..HEADER_SIZE]).map(drop).map_err(io::Error::other)
 }
 
@@ -146,11 +146,10 @@ fn store_chunks(
 
 fn store_chunk(transport: &Arc<Transport>, link: LinkId, header: &ChunkHeader, bytes: &[u8]) {
     let index = header.index;
-    let Some(file) = transport.host.get_chunk_target(&header.payload_id, index) else {
+    let Some(file) = transport.host.get_chunk_target(&header.name, index) else {
         return;
     };
-    let range = get_chunk_range(file.blob.size, index);
-    let is_valid = range.end - range.start == bytes.len() as u64
+    let is_valid = file.blob.is_chunk_size_valid(index, bytes.len())
         && hash_chunk(file.blob.size, index, bytes) == header.chunk_hash;
     let event = if !is_valid {
         Event::ChunkCorrupt { link, file, index }

@@ -24,7 +24,7 @@ pub use connection::bind_listener;
 pub(crate) use connection::bind_peer_listener;
 use mergemesh_auth::{PeerTls, create_peer_tls};
 use mergemesh_protocol::{Event, Identity, LinkId, Message};
-use mergemesh_types::{BlobFile, PayloadId};
+use mergemesh_types::{BlobFile, BlobName};
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::{Builder, Handle, Runtime},
@@ -71,7 +71,7 @@ pub(crate) trait TransportHost: EventSink {
     ) -> Option<LinkId>;
     fn close_link(&self, link: LinkId);
     /// Returns the file that lacks chunk `index` of the blob.
-    fn get_chunk_target(&self, payload_id: &PayloadId, index: u32) -> Option<BlobFile>;
+    fn get_chunk_target(&self, name: &BlobName, index: u32) -> Option<BlobFile>;
     /// Returns `file` under its blob's hash, if it has the key of an upload that has ended.
     fn resolve_file(&self, file: BlobFile) -> BlobFile;
     /// Sends the results of received chunks, and starts the writeback that they make due.

@@ -23,6 +23,8 @@ pub(crate) trait BlobUsers {
     fn is_needed_by_merge(&self, payload_id: &PayloadId) -> bool;
     /// Returns whether a published version, or the next one, has the payload.
     fn is_in_version(&self, payload_id: &PayloadId) -> bool;
+    /// Lists the payloads with a file that is not held and has the base `base_id`.
+    fn list_transferred_dependents(&self, base_id: &PayloadId) -> Vec<PayloadId>;
     /// Returns the blob, if it is being transferred.
     fn get_transferred_blob(&self, payload_id: &PayloadId) -> Option<StoredBlob>;
 }
@@ -37,6 +39,12 @@ pub(crate) struct CollectorView<'a, U> {
 impl<U: BlobUsers> CollectorView<'_, U> {
     fn is_in_use(&self, payload_id: &PayloadId) -> bool {
         self.users.is_reserved(payload_id) || self.users.is_needed_by_merge(payload_id)
+    }
+
+    /// Returns whether a file that is not among `deleted` has the blob as its base.
+    fn is_base_of_file(&self, payload_id: &PayloadId, deleted: &BTreeSet<PayloadId>) -> bool {
+        let transferred = self.users.list_transferred_dependents(payload_id);
+        self.blobs.iter_dependents(payload_id).chain(transferred).any(|id| !deleted.contains(&id))
     }
 
     /// Returns the blob, if it is held or its durable file is being repaired.
@@ -102,7 +110,11 @@ impl Collector {
         }
         let is_saved =
             view.blobs.is_held(&payload_id) || view.blobs.repaired_files.contains_key(&payload_id);
-        if is_saved || view.users.is_reserved(&payload_id) || self.is_requested(view, &payload_id) {
+        if is_saved
+            || view.users.is_reserved(&payload_id)
+            || self.is_requested(view, &payload_id)
+            || view.is_base_of_file(&payload_id, &BTreeSet::new())
+        {
             self.candidates.insert(payload_id, now + COLLECTION_DELAY);
             return false;
         }
@@ -181,7 +193,10 @@ impl Collector {
         for (payload_id, _) in due {
             if self.update_retention(context, view, payload_id, false) {
                 continue;
-            } else if view.is_in_use(&payload_id) || self.is_requested(view, &payload_id) {
+            } else if view.is_in_use(&payload_id)
+                || self.is_requested(view, &payload_id)
+                || view.is_base_of_file(&payload_id, &BTreeSet::new())
+            {
                 self.candidates.insert(payload_id, now + RECHECK_INTERVAL);
             } else {
                 garbage.push(payload_id);
@@ -193,7 +208,9 @@ impl Collector {
             let is_current =
                 self.retention.get_use(payload_id) == Some(view.pools.get_blob_use(payload_id));
             changed.extend((!is_current).then_some(*payload_id));
-            is_current && self.is_evictable(view, payload_id)
+            is_current
+                && self.is_evictable(view, payload_id)
+                && !view.is_base_of_file(payload_id, &BTreeSet::new())
         });
         self.record_evictions(context, &excess);
         garbage.extend(excess);
@@ -211,8 +228,12 @@ impl Collector {
         size: u64,
     ) -> Vec<PayloadId> {
         self.update_changed_retentions(context, view);
-        let payload_ids =
-            self.retention.select_for_space(size, |payload_id| self.is_evictable(view, payload_id));
+        let mut selected = BTreeSet::new();
+        let payload_ids = self.retention.select_for_space(size, |payload_id| {
+            self.is_evictable(view, payload_id)
+                && !view.is_base_of_file(payload_id, &selected)
+                && selected.insert(*payload_id)
+        });
         self.record_evictions(context, &payload_ids);
         payload_ids
     }

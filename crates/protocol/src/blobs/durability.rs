@@ -44,14 +44,18 @@ pub(crate) enum SyncOutcome {
 }
 
 impl Blobs {
-    /// Returns whether the blob is durable, and has been verified since `verified_after`.
+    /// Returns whether the blob is durable, and has been verified since `verified_after`. Its base
+    /// must be durable too, and verified since the start.
     pub fn is_verified_and_durable(
         &self,
         payload_id: &PayloadId,
         verified_after: Duration,
     ) -> bool {
         self.held.get(payload_id).is_some_and(|held| {
-            held.verified_at >= Some(verified_after) && held.durability == Durability::Durable
+            held.verified_at >= Some(verified_after)
+                && held.durability == Durability::Durable
+                && (held.file.blob.get_base_id())
+                    .is_none_or(|base_id| self.is_verified_and_durable(&base_id, Duration::ZERO))
         })
     }
 
@@ -75,9 +79,13 @@ impl Blobs {
             self.scan_blob(context, payload_id);
         }
         self.sync_blob(context, payload_id);
+        if let Some(base_id) = self.get_base_id(payload_id) {
+            self.verify_and_sync_blob(context, &base_id, Duration::ZERO);
+        }
     }
 
     fn sync_blob(&mut self, context: &mut Context, payload_id: &PayloadId) {
+        self.get_base_id(payload_id).inspect(|base_id| self.sync_blob(context, base_id));
         if let Some(held) = self.held.get_mut(payload_id)
             && held.durability == Durability::Unsynced
             && self.syncs.syncing_file_ids.insert(held.file.file_id)

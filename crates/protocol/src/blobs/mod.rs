@@ -4,6 +4,7 @@
 //! a later verification is demoted to a transfer and keeps its valid chunks, so two damaged copies
 //! can repair each other. [`Blobs`] tracks the files, and [`Collector`] decides when to delete them.
 
+mod bases;
 mod collector;
 mod durability;
 mod recovery;
@@ -21,8 +22,9 @@ use std::{
 use mergemesh_crdt::{BlobUse, Pools};
 use mergemesh_types::{BlobFile, PayloadId};
 
-pub use self::retention::RetentionConfig;
+pub use self::{bases::BaseProblem, retention::RetentionConfig};
 pub(crate) use self::{
+    bases::select_dependents,
     collector::{BlobUsers, Collector, CollectorView},
     durability::SyncOutcome,
 };
@@ -31,6 +33,8 @@ use crate::{Effect, context::Context};
 
 pub(crate) struct Blobs {
     held: BTreeMap<PayloadId, HeldBlob>,
+    /// The base and the payload of each held file that has a base.
+    dependents: BTreeSet<(PayloadId, PayloadId)>,
     /// The file of each blob that was durable until a read failed, and has not been fsynced since.
     /// It may be a replica's copy and still intact, so only a durable file replaces it.
     repaired_files: BTreeMap<PayloadId, u64>,
@@ -92,6 +96,7 @@ impl Blobs {
     pub fn new(own_key: u64, scrub_interval: Duration) -> Self {
         Self {
             held: BTreeMap::new(),
+            dependents: BTreeSet::new(),
             repaired_files: BTreeMap::new(),
             duplicate_files: BTreeSet::new(),
             syncs: SyncQueue::new(own_key),
@@ -107,10 +112,7 @@ impl Blobs {
     /// Holds a file that was durable at the start.
     pub fn restore_file(&mut self, file: BlobFile) {
         let durability = Durability::Durable;
-        self.held.insert(
-            file.get_payload_id(),
-            HeldBlob { file, durability, is_scanning: false, verified_at: None },
-        );
+        self.insert_held(HeldBlob { file, durability, is_scanning: false, verified_at: None });
     }
 
     /// Handles a further file of a blob at the start.
@@ -124,25 +126,28 @@ impl Blobs {
     }
 
     /// Holds a file that has just been verified. It replaces a held one, or else `partial_file`.
+    /// Returns the replaced file if it has another form, so that it must outlast the new one's fsyncs.
     pub fn hold_file(
         &mut self,
         context: &mut Context,
         file: BlobFile,
         is_durable: bool,
         partial_file: Option<BlobFile>,
-    ) {
+    ) -> Option<BlobFile> {
         let payload_id = file.get_payload_id();
         let durability = if is_durable { Durability::Durable } else { Durability::Unsynced };
         let held =
             HeldBlob { file, durability, is_scanning: false, verified_at: Some(context.now) };
         tracing::debug!(blob = ?payload_id, "held");
-        let replaced = self.held.insert(payload_id, held).map(|held| held.file).or(partial_file);
+        let mut replaced = self.insert_held(held).or(partial_file);
+        let other_form = replaced.take_if(|other| other.blob != file.blob);
         context.emit_effects(replaced.filter(|other| *other != file).map(Effect::DeleteFile));
         if is_durable {
             self.end_repair_and_recovery(&payload_id);
         } else {
             self.syncs.schedule_sync(payload_id, context.now);
         }
+        other_form
     }
 
     fn end_repair_and_recovery(&mut self, payload_id: &PayloadId) {
@@ -156,7 +161,7 @@ impl Blobs {
         if held.durability == Durability::Durable {
             self.repaired_files.insert(file.get_payload_id(), file.file_id);
         }
-        self.held.remove(&file.get_payload_id());
+        self.remove_held(&file.get_payload_id());
         true
     }
 
@@ -168,7 +173,7 @@ impl Blobs {
         partial_file: Option<BlobFile>,
     ) {
         self.end_repair_and_recovery(payload_id);
-        let file = self.held.remove(payload_id).map(|held| held.file).or(partial_file);
+        let file = self.remove_held(payload_id).or(partial_file);
         context.emit_effects(file.map(Effect::DeleteFile));
     }
 
@@ -185,9 +190,16 @@ impl Blobs {
             sets.any(|set| set.get_open_revision(payload_id) > 0)
                 && pools.get_blob_use(payload_id) == BlobUse::Unused
                 && !added_payloads.contains(payload_id)
+                && self.iter_dependents(payload_id).next().is_none()
         };
-        let retracted = self.held.extract_if(.., |payload_id, _| is_retracted(payload_id));
-        context.emit_effects(retracted.map(|(_, held)| Effect::DeleteFile(held.file)));
+        for payload_id in self.iter_payload_ids().filter(is_retracted).collect::<Vec<_>>() {
+            context.emit_effects(self.remove_held(&payload_id).map(Effect::DeleteFile));
+        }
+    }
+
+    /// Makes the next write that leases the held `file` read it back.
+    pub fn require_scan(&mut self, file: BlobFile) {
+        self.get_held(file).into_iter().for_each(|held| held.verified_at = None);
     }
 
     /// Verifies the held file again. It stays available meanwhile.

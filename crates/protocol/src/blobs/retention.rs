@@ -121,10 +121,17 @@ impl Retention {
     pub fn select_for_space(
         &self,
         size: u64,
-        is_evictable: impl Fn(&PayloadId) -> bool,
+        mut is_evictable: impl FnMut(&PayloadId) -> bool,
     ) -> Vec<PayloadId> {
-        let (payload_ids, freed_size) = self.select_in_order(size, is_evictable);
-        if freed_size < size { Vec::new() } else { payload_ids }
+        let (mut payload_ids, freed_size) = self.select_in_order(size, &mut is_evictable);
+        // A base becomes evictable with its last dependent, which may come after it.
+        let selected: BTreeSet<_> = payload_ids.iter().copied().collect();
+        let (bases, base_size) = self
+            .select_in_order(size.saturating_sub(freed_size), |payload_id| {
+                !selected.contains(payload_id) && is_evictable(payload_id)
+            });
+        payload_ids.extend(bases);
+        if freed_size + base_size < size { Vec::new() } else { payload_ids }
     }
 
     /// Returns the blobs that have expired or exceed `max_size`.
@@ -150,7 +157,7 @@ impl Retention {
 
 #[cfg(test)]
 mod tests {
-    use mergemesh_types::Hash;
+    use mergemesh_types::{BlobRef, Hash};
 
     use super::*;
 
@@ -165,7 +172,7 @@ mod tests {
                 removed_at_ms,
                 is_replaced: true,
             };
-            let blob = StoredBlob { hash: Hash([index; 32]), size: 10 };
+            let blob = StoredBlob::for_payload(BlobRef { hash: Hash([index; 32]), size: 10 });
             retention.insert_blob(blob, blob_use, Duration::from_secs(index.into()));
         }
         retention

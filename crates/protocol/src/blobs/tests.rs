@@ -38,6 +38,10 @@ impl BlobUsers for FixedUsers {
         self.is_in_version
     }
 
+    fn list_transferred_dependents(&self, _: &PayloadId) -> Vec<PayloadId> {
+        Vec::new()
+    }
+
     fn get_transferred_blob(&self, _: &PayloadId) -> Option<StoredBlob> {
         None
     }
@@ -47,7 +51,7 @@ impl BlobUsers for FixedUsers {
 fn background_syncs_are_delayed_and_limited_but_a_write_syncs_at_once() {
     let (context, mut blobs) = (&mut create_context(), create_blobs());
     let files = [1, 2, 3, 4, 5, 6].map(|number| create_file(number, 1));
-    files.iter().for_each(|file| blobs.hold_file(context, *file, false, None));
+    files.iter().for_each(|file| _ = blobs.hold_file(context, *file, false, None));
     blobs.start_background_syncs(context, false);
     assert_effects!(context, []);
     context.now += SYNC_DELAY;

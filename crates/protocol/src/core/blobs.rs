@@ -11,17 +11,6 @@ use crate::{
 };
 
 impl Core {
-    pub(super) fn restore_file(&mut self, file: BlobFile, is_durable: bool) {
-        if self.has_any_file(&file.get_payload_id()) {
-            return self.blobs.restore_duplicate(&mut self.context, file, is_durable);
-        } else if is_durable {
-            self.blobs.restore_file(file);
-        } else {
-            self.transfers.restore_file(&mut self.context, file);
-        }
-        self.collector.add_restored_blob(file.get_payload_id(), self.context.now);
-    }
-
     /// Must be called after the pools have started their transfers.
     pub(super) fn start_recovery(&mut self) {
         // Retractions and deletions that were stored until now have released nothing.
@@ -37,6 +26,7 @@ impl Core {
     pub(super) fn route_transfer_output(&mut self, output: Option<TransferOutput>) {
         match output {
             Some(TransferOutput::Complete(file)) => self.hold_file(file, false),
+            Some(TransferOutput::NeedsDecoding(file)) => self.advance_decoding(file),
             Some(TransferOutput::Suspended(payload_id)) => {
                 for key in self.leases.list_with_blob(&payload_id) {
                     self.end_lease(key, ReplicaStatus::Failed);
@@ -46,29 +36,29 @@ impl Core {
         }
     }
 
-    fn hold_file(&mut self, file: BlobFile, is_durable: bool) {
+    pub(super) fn hold_file(&mut self, file: BlobFile, is_durable: bool) {
         let (context, payload_id) = (&mut self.context, file.get_payload_id());
-        self.blobs.hold_file(
-            context,
-            file,
-            is_durable,
-            self.transfers.get_partial_file(&payload_id),
-        );
+        let partial_file = self.transfers.get_partial_file(&payload_id);
+        if let Some(other) = self.blobs.hold_file(context, file, is_durable, partial_file) {
+            self.transfers.add_spare_file(other);
+        }
         self.transfers.finish_transfer(context, transfer_view!(self), file);
         self.publishers.handle_blob_held(self.context.now, publish_view!(self), payload_id);
         let (pools, is_held) =
             (self.records.get_pools(), |payload_id: &PayloadId| self.blobs.is_held(payload_id));
         self.channels.handle_blob_held(&mut self.context, pools, &payload_id, is_held);
         self.advance_blob_leases(&payload_id);
+        self.advance_dependents(&payload_id);
     }
 
-    /// Turns `file` back into a transfer, if it is held.
-    fn demote_file(&mut self, file: BlobFile) {
+    /// Turns `file` back into a transfer, if it is held, and likewise the files that depend on it.
+    pub(super) fn demote_file(&mut self, file: BlobFile) {
         if self.blobs.demote_file(file) {
             self.transfers.start_repair(self.context.now, file);
             self.publishers.handle_blob_lost(self.records.get_pools(), file.get_payload_id());
             self.channels.handle_blob_lost(&file.get_payload_id());
             self.release_blobs([file.get_payload_id()]);
+            self.suspend_dependents(&file.get_payload_id());
         }
     }
 
@@ -79,12 +69,7 @@ impl Core {
         upload_key: Option<UploadKey>,
     ) {
         if let Some(key) = upload_key {
-            self.transfers.seal_own_offer(
-                &mut self.context,
-                transfer_view!(self),
-                key,
-                file.get_payload_id(),
-            );
+            self.transfers.seal_own_offer(&mut self.context, transfer_view!(self), key, file.blob);
         }
         self.hold_file(file, is_durable);
         self.release_blobs([file.get_payload_id()]);
@@ -105,7 +90,10 @@ impl Core {
         let is_intact = has_every_chunk(&file.blob, valid_chunks.as_ref());
         let has_other_file = self.has_any_file(&file.get_payload_id());
         match self.blobs.handle_file_scanned(&mut self.context, file, is_intact, has_other_file) {
-            ScanOutcome::DuplicateIntact => return self.hold_file(file, true),
+            ScanOutcome::DuplicateIntact if self.blobs.check_base(&file.blob).is_ok() => {
+                return self.hold_file(file, true);
+            }
+            ScanOutcome::DuplicateIntact => return self.transfers.add_spare_file(file),
             ScanOutcome::DuplicateDeleted => return,
             ScanOutcome::Verified => self.advance_blob_leases(&file.get_payload_id()),
             ScanOutcome::Corrupt => self.demote_file(file),
@@ -204,6 +192,7 @@ impl Core {
     fn delete_blobs(&mut self, payload_ids: impl IntoIterator<Item = PayloadId>) {
         for payload_id in payload_ids {
             let partial_file = self.transfers.cancel_transfer(&payload_id);
+            self.transfers.delete_spare_files(&mut self.context, &payload_id);
             self.blobs.delete_blob(&mut self.context, &payload_id, partial_file);
         }
     }
@@ -238,6 +227,7 @@ impl Core {
         let released =
             self.transfers.renew_and_expire_offers(&mut self.context, transfer_view!(self));
         self.release_blobs(released);
+        self.maintain_encodings();
         let (pools, is_caught_up) = (self.records.get_pools(), self.catch_up.is_complete());
         if is_caught_up {
             self.transfers.report_unavailable_blobs(self.context.now, &self.blobs, pools);

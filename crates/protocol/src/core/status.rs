@@ -5,11 +5,11 @@ use std::time::Duration;
 use mergemesh_crdt::{
     AppliedWrite, ChannelVersion, PinnedVersion, Pools, Record, RecordSet, Revocations,
 };
-use mergemesh_types::{BlobFile, Hash, PayloadId};
+use mergemesh_types::{BlobFile, BlobName, Hash, PayloadId, StoredBlob};
 
 use super::Core;
 use crate::{
-    Counters, Identity, NotReady, PoolProblem, WriteError,
+    BaseProblem, Counters, Identity, NotReady, PoolProblem, WriteError,
     write::{GONE_TIMEOUT, check_upload},
 };
 
@@ -171,8 +171,13 @@ impl Core {
     }
 
     /// Returns the file to write a received chunk to, or `None` if the chunk is not needed.
-    pub fn get_chunk_target(&self, payload_id: &PayloadId, index: u32) -> Option<BlobFile> {
-        self.transfers.get_chunk_target(payload_id, index)
+    pub fn get_chunk_target(&self, name: &BlobName, index: u32) -> Option<BlobFile> {
+        self.transfers.get_chunk_target(name, index)
+    }
+
+    /// Checks that the base of an uploaded `blob`, if it has one, allows the node to hold it.
+    pub fn check_base(&self, blob: &StoredBlob) -> Result<(), BaseProblem> {
+        self.blobs.check_base(blob)
     }
 
     /// Returns how long a transfer of the blob has made no progress, if there is one.

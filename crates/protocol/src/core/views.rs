@@ -102,6 +102,10 @@ impl BlobUsers for Users<'_> {
         self.publishers.is_in_version(self.pools, payload_id)
     }
 
+    fn list_transferred_dependents(&self, base_id: &PayloadId) -> Vec<PayloadId> {
+        self.transfers.iter_dependents(base_id).collect()
+    }
+
     fn get_transferred_blob(&self, payload_id: &PayloadId) -> Option<StoredBlob> {
         self.transfers.get_blob(payload_id)
     }

@@ -70,7 +70,8 @@ impl Core {
             let view = transfer_view!(self);
             let select_replicas =
                 |context: &mut Context| select_intended_replicas(context, view.links);
-            self.transfers.offer_blob(&mut self.context, view, blob, select_replicas);
+            let payload_id = blob.get_payload_id();
+            self.transfers.offer_blob(&mut self.context, view, payload_id, select_replicas);
         }
     }
 
@@ -124,6 +125,10 @@ impl Core {
             if self.leases.update_blob(&self.blobs, key, payload_id) {
                 self.advance_lease(key, false);
             }
+        }
+        let dependents = self.blobs.iter_dependents(payload_id);
+        for dependent in dependents.filter(|id| self.leases.includes_blob(id)).collect::<Vec<_>>() {
+            self.advance_blob_leases(&dependent);
         }
     }
 

@@ -220,7 +220,7 @@ fn a_published_payload_that_only_the_disk_refuses_stops_the_pool_and_stays_in_it
             TransferView { peers: &peers, links: peers.get_links(), blobs, is_caught_up: true };
         transfers.fetch_blob(context, view, file.blob.get_payload());
         context.now = now;
-        let entries = vec![(file.get_payload_id(), Availability::Complete)];
+        let entries = vec![(file.blob, Availability::Complete)];
         transfers.handle_have(context, view, LinkId(1), entries);
         transfers.schedule_transfers(context, view, |_| false);
         let Some(Effect::CreateFile(partial_file)) = take_effects(context).pop() else {

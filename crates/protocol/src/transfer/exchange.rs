@@ -1,21 +1,27 @@
 //! Tells peers which chunks this node has, learns which they have, and answers their requests.
 
-use mergemesh_types::{BlobFile, PayloadId, count_chunks};
+use mergemesh_types::{BlobFile, PayloadId, StoredBlob, count_chunks};
 
 use super::{
     TransferView, Transfers,
     route::get_stripe_index,
+    state::Transfer,
     tuning::{ANNOUNCEMENT_BATCH_SIZE, MAX_HASHES_PER_MESSAGE, REMOTE_ANNOUNCEMENT_INTERVAL},
 };
 use crate::{ChunkSet, Effect, LinkId, Message, context::Context, wire::Availability};
 
 impl Transfers {
-    fn get_availability(&self, view: TransferView, payload_id: &PayloadId) -> Option<Availability> {
-        if view.blobs.is_held(payload_id) {
-            return Some(Availability::Complete);
+    /// Returns this node's form of the payload, and what it has of that.
+    fn get_availability(
+        &self,
+        view: TransferView,
+        payload_id: &PayloadId,
+    ) -> Option<(StoredBlob, Availability)> {
+        if let Some(file) = view.blobs.get_file(payload_id) {
+            return Some((file.blob, Availability::Complete));
         }
-        let present = &self.transfers.get(payload_id)?.present;
-        (!present.is_empty()).then(|| Availability::Partial(present.clone()))
+        let Transfer { blob, present, .. } = self.transfers.get(payload_id)?;
+        (!present.is_empty()).then(|| (*blob, Availability::Partial(present.clone())))
     }
 
     /// Tells the peers for which `filter(link, is_remote_region)` holds.
@@ -26,11 +32,11 @@ impl Transfers {
         payload_id: PayloadId,
         filter: impl Fn(LinkId, bool) -> bool,
     ) {
-        let Some(availability) = self.get_availability(view, &payload_id) else { return };
+        let Some(entry) = self.get_availability(view, &payload_id) else { return };
         for (link, _) in
             view.links.iter().filter(|(id, link)| filter(**id, link.is_remote_region()))
         {
-            let message = Message::Have(vec![(payload_id, availability.clone())]);
+            let message = Message::Have(vec![entry.clone()]);
             context.emit_effect(Effect::Send { link: *link, message });
         }
     }
@@ -61,8 +67,9 @@ impl Transfers {
         let Some(transfer) = self.transfers.get_mut(&payload_id) else { return };
         let Some(file) = transfer.get_file() else { return };
         for &index in indexes {
-            for (link, requested_id) in transfer.waiting_peers.remove(&index).unwrap_or_default() {
-                context.emit_effect(Effect::SendChunk { link, file, index, requested_id });
+            for (link, requested_name) in transfer.waiting_peers.remove(&index).unwrap_or_default()
+            {
+                context.emit_effect(Effect::SendChunk { link, file, index, requested_name });
             }
         }
         if self.seedings.contains_key(&payload_id) {
@@ -94,7 +101,7 @@ impl Transfers {
                 |index: &u32| holder.is_none_or(|availability| !availability.contains(*index));
             let indexes: Vec<_> = indexes.iter().copied().filter(is_new).collect();
             if !indexes.is_empty() {
-                let message = Message::HaveChunks { payload_id, indexes, is_seed: false };
+                let message = Message::HaveChunks { blob: transfer.blob, indexes, is_seed: false };
                 context.emit_effect(Effect::Send { link: *link, message });
             }
         }
@@ -130,7 +137,7 @@ impl Transfers {
         let payload_ids = payload_ids.map(|payload_id| self.offers.resolve_id(payload_id));
         let entries: Vec<_> = payload_ids
             .filter(|payload_id| is_remote_region || !self.seedings.contains_key(payload_id))
-            .filter_map(|payload_id| Some((payload_id, self.get_availability(view, &payload_id)?)))
+            .filter_map(|payload_id| self.get_availability(view, &payload_id))
             .collect();
         (!entries.is_empty()).then_some(Message::Have(entries))
     }
@@ -152,16 +159,29 @@ impl Transfers {
         context: &mut Context,
         view: TransferView,
         link: LinkId,
-        entries: Vec<(PayloadId, Availability)>,
+        entries: Vec<(StoredBlob, Availability)>,
     ) {
-        for (announced_id, availability) in entries {
-            let payload_id = self.offers.resolve_id(announced_id);
-            self.confirm_from_local_link(context, view, link, payload_id, &availability);
-            if let Some(transfer) =
-                self.transfers.get_mut(&payload_id).filter(|_| link != LinkId::LOCAL)
-            {
+        for (announced, availability) in entries {
+            let blob = self.offers.resolve_blob(announced);
+            self.confirm_from_local_link(context, view, link, blob, &availability);
+            if link == LinkId::LOCAL {
+                continue;
+            }
+            let is_selected = match &availability {
+                Availability::Partial(chunks) if chunks.is_empty() => {
+                    self.get_blob(&blob.get_payload_id()) == Some(blob)
+                }
+                _ => {
+                    self.consider_form(context, view, blob, availability == Availability::Complete)
+                }
+            };
+            let Some(transfer) = self.transfers.get_mut(&blob.get_payload_id()) else { continue };
+            if is_selected {
                 transfer.holders.insert(link, availability);
                 self.scheduler.enqueue_transfer(transfer);
+            } else {
+                // A peer has one form at a time.
+                transfer.holders.remove(&link);
             }
         }
     }
@@ -171,11 +191,11 @@ impl Transfers {
         context: &mut Context,
         view: TransferView,
         link: LinkId,
-        payload_id: PayloadId,
+        blob: StoredBlob,
         availability: &Availability,
     ) {
         if !view.links.is_remote_region(link) {
-            self.confirm_seeded_chunks(context, view, payload_id, availability);
+            self.confirm_seeded_chunks(context, view, blob, availability);
         }
     }
 
@@ -184,21 +204,19 @@ impl Transfers {
         context: &mut Context,
         view: TransferView,
         link: LinkId,
-        announced_id: PayloadId,
+        announced: StoredBlob,
         indexes: &[u32],
         is_seed: bool,
     ) {
-        let payload_id = self.offers.resolve_id(announced_id);
-        if self.seedings.contains_key(&payload_id) {
-            self.confirm_from_local_link(
-                context,
-                view,
-                link,
-                payload_id,
-                &Availability::Partial(indexes.iter().collect()),
-            );
+        let blob = self.offers.resolve_blob(announced);
+        if self.seedings.contains_key(&blob.get_payload_id()) {
+            let availability = Availability::Partial(indexes.iter().collect());
+            self.confirm_from_local_link(context, view, link, blob, &availability);
         }
-        let Some(transfer) = self.transfers.get_mut(&payload_id) else { return };
+        if !self.consider_form(context, view, blob, false) {
+            return;
+        }
+        let Some(transfer) = self.transfers.get_mut(&blob.get_payload_id()) else { return };
         let holder = transfer.holders.entry(link).or_insert(Availability::Partial(ChunkSet::new()));
         if let Availability::Partial(chunks) = holder {
             let chunk_count = count_chunks(transfer.blob.size);
@@ -224,13 +242,15 @@ impl Transfers {
         context: &mut Context,
         view: TransferView,
         link: LinkId,
-        requested_id: PayloadId,
+        requested: StoredBlob,
         indexes: &[u32],
         may_wait: bool,
     ) {
-        let payload_id = self.offers.resolve_id(requested_id);
-        let held_file = view.blobs.get_file(&payload_id);
-        let mut transfer = self.transfers.get_mut(&payload_id);
+        let (blob, requested_name) = (self.offers.resolve_blob(requested), requested.get_name());
+        let payload_id = blob.get_payload_id();
+        let held_file = view.blobs.get_file(&payload_id).filter(|file| file.blob == blob);
+        let mut transfer =
+            self.transfers.get_mut(&payload_id).filter(|transfer| transfer.blob == blob);
         let mut is_any_missing = false;
         for &index in indexes {
             let partial_file = transfer
@@ -239,23 +259,24 @@ impl Transfers {
                 .and_then(|transfer| transfer.get_file());
             let is_in_range = |file: &BlobFile| index < count_chunks(file.blob.size);
             if let Some(file) = held_file.filter(is_in_range).or(partial_file) {
-                context.emit_effect(Effect::SendChunk { link, file, index, requested_id });
+                context.emit_effect(Effect::SendChunk { link, file, index, requested_name });
             } else if let Some(transfer) = transfer
                 .as_mut()
                 .filter(|transfer| may_wait && index < count_chunks(transfer.blob.size))
             {
                 let peers = transfer.waiting_peers.entry(index).or_default();
                 peers.retain(|(other, _)| *other != link);
-                peers.push((link, requested_id));
+                peers.push((link, requested_name));
             } else {
-                is_any_missing = true;
+                // The bound of a growing upload has chunks that its blob lacks.
+                is_any_missing |= index < count_chunks(blob.size);
             }
         }
         if is_any_missing {
-            let availability = self
+            let entry = self
                 .get_availability(view, &payload_id)
-                .unwrap_or(Availability::Partial(ChunkSet::new()));
-            view.links.send_message(context, link, Message::Have(vec![(payload_id, availability)]));
+                .unwrap_or((blob, Availability::Partial(ChunkSet::new())));
+            view.links.send_message(context, link, Message::Have(vec![entry]));
         }
     }
 
@@ -288,7 +309,7 @@ impl Transfers {
     pub(super) fn announce_damaged_blobs(&mut self, context: &mut Context, view: TransferView) {
         for payload_id in std::mem::take(&mut self.scheduler.damaged_blobs) {
             let Some(transfer) = self.transfers.get(&payload_id) else { continue };
-            let entry = (payload_id, Availability::Partial(transfer.present.clone()));
+            let entry = (transfer.blob, Availability::Partial(transfer.present.clone()));
             view.links.broadcast_message(context, LinkId::LOCAL, &Message::Have(vec![entry]));
         }
     }

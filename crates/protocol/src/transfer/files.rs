@@ -1,6 +1,6 @@
 //! The results of disk operations on the files of transfers.
 
-use mergemesh_types::{BlobFile, PayloadId, StoredBlob, count_chunks};
+use mergemesh_types::{BlobFile, BlobName, PayloadId, StoredBlob, count_chunks};
 
 use super::{TransferView, Transfers, state::Phase};
 use crate::{ChunkSet, Effect, LinkId, Message, context::Context, wire::Availability};
@@ -8,8 +8,10 @@ use crate::{ChunkSet, Effect, LinkId, Message, context::Context, wire::Availabil
 #[derive(Debug, PartialEq, Eq)]
 #[must_use]
 pub(crate) enum TransferOutput {
-    /// The file matches its hash, and should be held.
+    /// The file is verified, and should be held.
     Complete(BlobFile),
+    /// The encoded file matches its own hash. With its base held, call [`Transfers::start_decoding`].
+    NeedsDecoding(BlobFile),
     /// The disk has refused this blob, so no write should wait for it here.
     Suspended(PayloadId),
 }
@@ -25,9 +27,11 @@ impl Transfers {
     }
 
     /// Returns the file to write a received chunk to, or `None` if the chunk is not needed.
-    pub fn get_chunk_target(&self, payload_id: &PayloadId, index: u32) -> Option<BlobFile> {
-        let transfer = self.transfers.get(&self.offers.resolve_id(*payload_id))?;
+    pub fn get_chunk_target(&self, name: &BlobName, index: u32) -> Option<BlobFile> {
+        let name = self.offers.resolve_name(*name);
+        let transfer = self.transfers.get(&name.payload_id)?;
         let is_needed = transfer.phase == Phase::Receiving
+            && transfer.blob.hash == name.stored_hash
             && index < count_chunks(transfer.blob.size)
             && !transfer.present.contains(index);
         transfer.get_file().filter(|_| is_needed)
@@ -90,7 +94,13 @@ impl Transfers {
         file: BlobFile,
     ) -> Option<TransferOutput> {
         let file = self.resolve_file(file);
-        if self.get_transfer(file)?.phase == Phase::Creating {
+        let transfer = self.get_transfer(file)?;
+        if std::mem::take(&mut transfer.has_growing_file) {
+            // The disk may be full. The allocation of a whole file evicts and waits as it should.
+            transfer.waits_for_seal = true;
+            self.restart_transfer(context, file.get_payload_id(), None);
+            return None;
+        } else if transfer.phase == Phase::Creating {
             self.restart_transfer(context, file.get_payload_id(), None);
         } else {
             // The file may have been removed.
@@ -130,17 +140,18 @@ impl Transfers {
         file: BlobFile,
         is_valid: bool,
     ) -> Option<TransferOutput> {
-        self.get_transfer(file)?;
+        let transfer = self.get_transfer(file)?;
         if !is_valid {
             context.emit_effect(Effect::ScanFile(file));
         }
-        is_valid.then_some(TransferOutput::Complete(file))
+        is_valid.then(|| transfer.accept_intact_file(file))
     }
 
     /// Reads the chunks that have arrived back from the disk.
     pub fn scan_transfer(&mut self, context: &mut Context, payload_id: &PayloadId) {
         if let Some(transfer) = self.transfers.get_mut(payload_id)
-            && let (Phase::Receiving, Some(file)) = (transfer.phase, transfer.get_file())
+            && let (Phase::Receiving | Phase::Waiting, Some(file)) =
+                (transfer.phase, transfer.get_file())
         {
             transfer.phase = Phase::Verifying;
             context.emit_effect(Effect::ScanFile(file));
@@ -156,7 +167,7 @@ impl Transfers {
         let transfer = self.get_transfer(file)?;
         // The scan may have seen a repaired chunk whose `ChunkStored` is still to come.
         if has_every_chunk(&file.blob, valid_chunks.as_ref()) {
-            return Some(TransferOutput::Complete(file));
+            return Some(transfer.accept_intact_file(file));
         } else if valid_chunks.as_ref().map_or(0, ChunkSet::len) < transfer.present.len() {
             tracing::warn!(blob = %file.get_payload_id(), "payload file is corrupt; fetching the damaged chunks");
             context.counters.corrupt_files += 1;

@@ -25,13 +25,16 @@ impl Transfers {
             && !self.transfers.contains_key(&blob.get_payload_id())
     }
 
-    /// Starts fetching the blob, unless it is held or being fetched.
+    /// Starts fetching the payload, unless it is held or being fetched.
     pub fn fetch_blob(&mut self, context: &Context, view: TransferView, payload: BlobRef) {
-        let blob = StoredBlob::for_payload(payload);
+        let offered = self.offers.get_offered_blob(&payload.get_payload_id());
+        let blob = offered
+            .filter(|blob| blob.get_payload() == payload)
+            .unwrap_or(StoredBlob::for_payload(payload));
         if self.is_fetch_needed(view, &blob) {
             let route =
                 Route::select_importers(view.peers, blob.get_payload_id().get_prefix(), blob.size);
-            self.transfers.insert(blob.get_payload_id(), Transfer::new(blob, route, context.now));
+            self.add_transfer(Transfer::new(blob, route, context.now));
             self.scheduler.new_wants.push(blob.get_payload_id());
         }
     }
@@ -57,17 +60,23 @@ impl Transfers {
     /// No `Want` is needed: every neighbor has the offer before it has a chunk, and announces them all.
     pub(super) fn fetch_offered_blob(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         view: TransferView,
         blob: StoredBlob,
         offer: &Offer,
     ) {
-        if self.is_fetch_needed(view, &blob) {
-            let route = Route::select_offer_importers(view.peers, offer, context.now);
-            let mut transfer = Transfer::new(blob, route, context.now);
+        let now = context.now;
+        let select_route = || Route::select_offer_importers(view.peers, offer, blob.size, now);
+        let current = self.transfers.get(&blob.get_payload_id());
+        if current.is_some_and(|current| {
+            current.blob != blob && current.is_sealed && current.is_unstarted()
+        }) {
+            self.select_form(context, blob, Some(select_route()));
+        } else if self.is_fetch_needed(view, &blob) {
+            let mut transfer = Transfer::new(blob, select_route(), now);
             transfer.is_sealed = offer.state != OfferState::Uploading;
             self.scheduler.enqueue_transfer(&transfer);
-            self.transfers.insert(blob.get_payload_id(), transfer);
+            self.add_transfer(transfer);
         }
     }
 
@@ -77,9 +86,11 @@ impl Transfers {
         context: &mut Context,
         view: TransferView,
         provisional_id: PayloadId,
-        payload_id: PayloadId,
+        blob: StoredBlob,
     ) {
-        if let Some(seeding) = self.seedings.remove(&provisional_id) {
+        let payload_id = blob.get_payload_id();
+        if let Some(mut seeding) = self.seedings.remove(&provisional_id) {
+            seeding.seal_upload(blob);
             self.seedings.insert(payload_id, seeding);
         }
         if self.unannounced.remove(&provisional_id) {
@@ -89,9 +100,11 @@ impl Transfers {
         let (phase, present_count) = (transfer.phase, transfer.present.len());
         let other = self.transfers.get(&payload_id);
         let is_redundant = view.blobs.is_held(&payload_id)
+            || !transfer.can_become(&blob)
             || other.is_some_and(|other| {
                 other.get_file().is_some_and(|file| view.blobs.is_being_repaired(file))
                     || other.present.len() >= present_count
+                        && (other.blob == blob || !other.is_unstarted())
             });
         if is_redundant {
             let file =
@@ -99,13 +112,21 @@ impl Transfers {
             return context
                 .emit_effects(file.filter(|_| phase != Phase::Uploading).map(Effect::DeleteFile));
         }
-        let replaced_file = self.remove_transfer(&payload_id).and_then(|other| other.get_file());
-        context.emit_effects(replaced_file.map(Effect::DeleteFile));
+        match self.remove_transfer(&payload_id) {
+            Some(other) if other.blob != blob => self.retire_file(context, &other),
+            other => context
+                .emit_effects(other.and_then(|other| other.get_file()).map(Effect::DeleteFile)),
+        }
         let Some(mut transfer) = self.transfers.remove(&provisional_id) else { return };
-        self.scheduler.rename_transfer(&mut transfer, payload_id);
-        transfer.is_sealed = true;
+        self.scheduler.rename_transfer(&mut transfer, blob);
         context.emit_effects(transfer.start_check());
-        self.transfers.insert(payload_id, transfer);
+        self.add_transfer(transfer);
+    }
+
+    pub(super) fn add_transfer(&mut self, transfer: Transfer) -> &mut Transfer {
+        let payload_id = transfer.blob.get_payload_id();
+        self.dependents.extend(transfer.blob.get_base_id().map(|base_id| (base_id, payload_id)));
+        self.transfers.entry(payload_id).insert_entry(transfer).into_mut()
     }
 
     /// Creates a transfer for an existing file.
@@ -117,12 +138,12 @@ impl Transfers {
     ) -> &mut Transfer {
         let mut transfer = Transfer::new(file.blob, Route::new(file.blob.size), now);
         (transfer.file_id, transfer.phase) = (Some(file.file_id), phase);
-        self.transfers.entry(file.get_payload_id()).insert_entry(transfer).into_mut()
+        self.add_transfer(transfer)
     }
 
     /// Continues a transfer that a restart has interrupted.
     pub fn restore_file(&mut self, context: &mut Context, file: BlobFile) {
-        self.insert_transfer(context.now, file, Phase::Verifying);
+        self.insert_transfer(context.now, file, Phase::Verifying).is_restored = true;
         context.emit_effect(Effect::ScanFile(file));
     }
 
@@ -135,9 +156,11 @@ impl Transfers {
     /// Ends the transfer of a blob that is now held in `file`, and passes the blob on.
     pub fn finish_transfer(&mut self, context: &mut Context, view: TransferView, file: BlobFile) {
         let Some(transfer) = self.remove_transfer(&file.get_payload_id()) else { return };
-        for (index, peers) in transfer.waiting_peers {
-            for (link, requested_id) in peers {
-                context.emit_effect(Effect::SendChunk { link, file, index, requested_id });
+        for (index, peers) in
+            transfer.waiting_peers.into_iter().filter(|_| transfer.blob == file.blob)
+        {
+            for (link, requested_name) in peers {
+                context.emit_effect(Effect::SendChunk { link, file, index, requested_name });
             }
         }
         let complete = transfer
@@ -166,7 +189,7 @@ impl Transfers {
         if valid_chunks.is_none() {
             context.emit_effects(transfer.get_file().map(Effect::DeleteFile));
             transfer.file_id = None;
-            transfer.was_held = false;
+            (transfer.was_held, transfer.is_restored) = (false, false);
             transfer.phase = Phase::Unallocated;
         }
         let previous = std::mem::replace(&mut transfer.present, valid_chunks.unwrap_or_default());
@@ -178,6 +201,11 @@ impl Transfers {
         if has_lost_chunks || !transfer.is_dormant(context.now) {
             self.scheduler.new_wants.push(payload_id);
         }
+    }
+
+    pub(super) fn pause_transfer(&mut self, context: &Context, payload_id: PayloadId) {
+        let transfer = self.transfers.entry(payload_id);
+        transfer.and_modify(|transfer| transfer.suspended_until = context.now + SUSPENSION);
     }
 
     /// Pauses a transfer that the disk has refused.
@@ -194,6 +222,9 @@ impl Transfers {
     pub(super) fn remove_transfer(&mut self, payload_id: &PayloadId) -> Option<Transfer> {
         let transfer = self.transfers.remove(payload_id)?;
         self.scheduler.remove_transfer(&transfer);
+        if let Some(base_id) = transfer.blob.get_base_id() {
+            self.dependents.remove(&(base_id, *payload_id));
+        }
         Some(transfer)
     }
 

@@ -6,13 +6,16 @@
 //! |---|---|
 //! | `demand`, `offer` | Why a transfer starts: a record, or an upload elsewhere |
 //! | `state`, `lifecycle`, `files`, `space` | One transfer, and its file |
+//! | `forms`, `decoding` | Which stored form of the payload to fetch, and its verification |
 //! | `exchange`, `seeding` | Announcing and serving chunks |
 //! | `search` | Asking again about blobs without a holder |
 //! | `route`, `selection`, `scheduler` | Which chunk to request from whom |
 
+mod decoding;
 mod demand;
 mod exchange;
 mod files;
+mod forms;
 mod lifecycle;
 mod offer;
 mod route;
@@ -51,6 +54,10 @@ use crate::{
 #[derive(Default)]
 pub(crate) struct Transfers {
     transfers: BTreeMap<PayloadId, Transfer>,
+    /// The base and the payload of each transfer whose form has a base.
+    dependents: BTreeSet<(PayloadId, PayloadId)>,
+    /// Files of other forms than the payload's current one, until that is durable.
+    spare_files: BTreeMap<PayloadId, Vec<BlobFile>>,
     scheduler: Scheduler,
     search: Search,
     offers: Offers,
@@ -94,18 +101,15 @@ impl Transfers {
 
     /// Returns the current description of a file that was named before its offer was sealed.
     pub fn resolve_file(&self, file: BlobFile) -> BlobFile {
-        let payload_id = self.offers.resolve_id(file.get_payload_id());
-        if payload_id == file.get_payload_id() {
-            return file;
-        }
-        BlobFile { blob: file.blob.seal_upload(payload_id), ..file }
+        BlobFile { blob: self.offers.resolve_blob(file.blob), ..file }
     }
 
     /// Returns how many chunks of `blob` this node has, given that it holds or fetches it.
     pub fn count_present_chunks(&self, blob: &BlobRef) -> u64 {
         let transfer = self.transfers.get(&blob.get_payload_id());
         transfer.map_or(count_chunks(StoredBlob::for_payload(*blob).size).into(), |transfer| {
-            transfer.present.len()
+            let base = transfer.blob.get_base_id().and_then(|id| self.transfers.get(&id));
+            transfer.present.len() + base.map_or(0, |base| base.present.len())
         })
     }
 
@@ -115,10 +119,7 @@ impl Transfers {
 
     /// Returns whether a peer has announced a chunk of the blob that this node lacks.
     pub fn has_holder(&self, payload_id: &PayloadId) -> bool {
-        self.transfers.get(payload_id).is_some_and(|transfer| {
-            let missing = transfer.get_all_chunks() - &transfer.present;
-            transfer.holders.values().any(|holder| !holder.select_chunks(&missing).is_empty())
-        })
+        self.get_blocking_transfer(payload_id).is_some_and(Transfer::has_holder)
     }
 
     /// Returns whether no peer has supplied a chunk of the blob for `timeout`, and none is about to.
@@ -130,7 +131,7 @@ impl Transfers {
         payload_id: &PayloadId,
         timeout: Duration,
     ) -> bool {
-        let Some(transfer) = self.transfers.get(payload_id) else {
+        let Some(transfer) = self.get_blocking_transfer(payload_id) else {
             return !blobs.is_held(payload_id);
         };
         let has_usable_holder = self.scheduler.is_queued(transfer) && !transfer.has_failed;
@@ -150,7 +151,7 @@ impl Transfers {
 
     /// Returns whether the disk has refused the blob within [`UNAVAILABLE_TIMEOUT`], although peers had it.
     pub fn is_refused_by_disk(&self, payload_id: &PayloadId) -> bool {
-        self.transfers.get(payload_id).is_some_and(|transfer| transfer.refused_at.is_some())
+        self.get_blocking_transfer(payload_id).is_some_and(|transfer| transfer.refused_at.is_some())
     }
 
     /// Returns whether the node's own disk explains that it lacks the blob.

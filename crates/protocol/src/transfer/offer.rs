@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_types::{BlobFile, BlobRef, Hash, PayloadId, StoredBlob, UploadKey};
+use mergemesh_types::{BlobFile, BlobName, Hash, MAX_BLOB_SIZE, PayloadId, StoredBlob, UploadKey};
 use rand::RngExt;
 
 use super::{
@@ -40,18 +40,39 @@ pub(super) struct Offers {
 
 struct Entry {
     offer: Offer,
-    /// The payload's id once it is known. Late messages still use the provisional one.
-    sealed_id: Option<PayloadId>,
+    /// The blob once it is known. Late messages still use the upload's key.
+    sealed_blob: Option<StoredBlob>,
     updated_at: Duration,
 }
 
 impl Entry {
+    fn get_blob(&self) -> StoredBlob {
+        self.sealed_blob.unwrap_or(self.offer.get_upload())
+    }
+
     fn get_payload_id(&self) -> PayloadId {
-        self.sealed_id.unwrap_or(self.offer.key.get_provisional_id())
+        self.get_blob().get_payload_id()
     }
 }
 
 impl Offers {
+    fn get_sealed_blob(&self, provisional_id: PayloadId) -> Option<StoredBlob> {
+        self.entries.get(&UploadKey::from_provisional_id(provisional_id))?.sealed_blob
+    }
+
+    /// Returns the form of the payload that its latest offer has.
+    pub fn get_offered_blob(&self, payload_id: &PayloadId) -> Option<StoredBlob> {
+        self.entries.get(self.protected.get(payload_id)?).map(Entry::get_blob)
+    }
+
+    pub fn resolve_blob(&self, blob: StoredBlob) -> StoredBlob {
+        self.get_sealed_blob(blob.get_payload_id()).unwrap_or(blob)
+    }
+
+    pub fn resolve_name(&self, name: BlobName) -> BlobName {
+        self.get_sealed_blob(name.payload_id).map_or(name, |blob| blob.get_name())
+    }
+
     /// Returns the payload's id if `id` is the provisional one of a sealed upload, and otherwise `id`.
     pub fn resolve_id(&self, id: PayloadId) -> PayloadId {
         self.entries.get(&UploadKey::from_provisional_id(id)).map_or(id, Entry::get_payload_id)
@@ -116,6 +137,7 @@ impl Transfers {
         let offer = Offer {
             key: UploadKey::from_provisional_id(blob.get_payload_id()),
             size: blob.size,
+            is_growing: blob.is_growing(),
             fingerprint,
             region,
             replica_keys,
@@ -144,10 +166,10 @@ impl Transfers {
         &mut self,
         context: &mut Context,
         view: TransferView,
-        payload: BlobRef,
+        payload_id: PayloadId,
         select_replicas: impl FnOnce(&mut Context) -> ReplicaKeys,
     ) {
-        let blob = StoredBlob::for_payload(payload);
+        let Some(BlobFile { blob, .. }) = view.blobs.get_file(&payload_id) else { return };
         if blob.size >= MIN_OFFER_SIZE && !self.is_offered(&blob.get_payload_id()) {
             let key = UploadKey(Hash(context.rng.random()));
             let replica_keys = select_replicas(context);
@@ -157,7 +179,7 @@ impl Transfers {
                 StoredBlob::for_upload(key, blob.size),
                 0,
                 replica_keys,
-                OfferState::Sealed(blob.get_payload_id()),
+                OfferState::Sealed(blob),
             );
             self.start_seeding(context, view, blob);
         }
@@ -168,9 +190,9 @@ impl Transfers {
         context: &mut Context,
         view: TransferView,
         key: UploadKey,
-        payload_id: PayloadId,
+        blob: StoredBlob,
     ) {
-        self.update_own_offer(context, view, key, OfferState::Sealed(payload_id));
+        self.update_own_offer(context, view, key, OfferState::Sealed(blob));
     }
 
     /// Returns the blob that the offer has protected until now.
@@ -219,13 +241,14 @@ impl Transfers {
             Some(entry) => offer.sequence > entry.offer.sequence,
             None => source == LinkId::LOCAL || offers.entries.len() < MAX_OFFERS,
         };
-        if !is_accepted {
+        let is_malformed = matches!(offer.state, OfferState::Sealed(blob) if blob.is_growing() || blob.size > MAX_BLOB_SIZE);
+        if !is_accepted || is_malformed {
             return None;
         }
         tracing::debug!(?key, state = ?offer.state, is_own = source == LinkId::LOCAL, "offer");
-        let sealed_id = match offer.state {
-            OfferState::Sealed(payload_id) => Some(payload_id),
-            _ => previous.and_then(|entry| entry.sealed_id),
+        let sealed_blob = match offer.state {
+            OfferState::Sealed(blob) => Some(blob),
+            _ => previous.and_then(|entry| entry.sealed_blob),
         };
         if previous.is_none() {
             offers.recent_fingerprints.truncate(RECENT_FINGERPRINT_COUNT - 1);
@@ -236,21 +259,24 @@ impl Transfers {
         offers.unsealed_count -= usize::from(previous_state == Some(OfferState::Uploading));
         offers
             .entries
-            .insert(key, Entry { offer: offer.clone(), sealed_id, updated_at: context.now });
+            .insert(key, Entry { offer: offer.clone(), sealed_blob, updated_at: context.now });
         // Forwarded first, so that peers know the key before they hear of its chunks.
-        view.links.broadcast_message(context, source, &Message::Offer(offer.clone()));
+        view.links.broadcast_message(context, source, &Message::Offer(offer.clone().into()));
         let provisional_id = key.get_provisional_id();
         match offer.state {
             _ if previous_state == Some(offer.state) => {}
             OfferState::Uploading if self.offers.unsealed_count > MAX_UNSEALED_OFFERS => {}
-            OfferState::Uploading => self.accept_offer(context, view, provisional_id, &offer),
-            OfferState::Sealed(payload_id) => {
+            OfferState::Uploading => self.accept_offer(context, view, offer.get_upload(), &offer),
+            OfferState::Sealed(blob) => {
                 self.offers.protected.remove(&provisional_id);
-                self.rename_transfer(context, view, provisional_id, payload_id);
-                self.accept_offer(context, view, payload_id, &offer);
+                self.rename_transfer(context, view, provisional_id, blob);
+                self.accept_offer(context, view, blob, &offer);
             }
             OfferState::Withdrawn => {
-                return self.release_offered_blob(key, sealed_id.unwrap_or(provisional_id));
+                return self.release_offered_blob(
+                    key,
+                    sealed_blob.map_or(provisional_id, |blob| blob.get_payload_id()),
+                );
             }
         }
         None
@@ -260,12 +286,11 @@ impl Transfers {
         &mut self,
         context: &mut Context,
         view: TransferView,
-        payload_id: PayloadId,
+        blob: StoredBlob,
         offer: &Offer,
     ) {
-        self.offers.protected.insert(payload_id, offer.key);
+        self.offers.protected.insert(blob.get_payload_id(), offer.key);
         if view.is_caught_up {
-            let blob = StoredBlob::for_upload(offer.key, offer.size).seal_upload(payload_id);
             self.fetch_offered_blob(context, view, blob, offer);
         }
     }

@@ -100,8 +100,8 @@ impl Route {
         route
     }
 
-    pub fn select_offer_importers(peers: &Peers, offer: &Offer, now: Duration) -> Self {
-        let mut route = Self::select_importers(peers, hash_address(&offer.region), offer.size);
+    pub fn select_offer_importers(peers: &Peers, offer: &Offer, size: u64, now: Duration) -> Self {
+        let mut route = Self::select_importers(peers, hash_address(&offer.region), size);
         let source_links = peers.get_links().iter().filter(|(_, link)| {
             link.is_remote_region()
                 && link.is_peer_caught_up()

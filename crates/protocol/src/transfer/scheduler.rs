@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_types::{PayloadId, get_chunk_range};
+use mergemesh_types::{PayloadId, StoredBlob, get_chunk_range};
 
 use super::{
     TransferView, Transfers,
@@ -86,10 +86,10 @@ impl Scheduler {
         self.enqueue_transfer(transfer);
     }
 
-    pub fn rename_transfer(&mut self, transfer: &mut Transfer, payload_id: PayloadId) {
-        let provisional_id = transfer.blob.get_payload_id();
-        transfer.blob = transfer.blob.seal_upload(payload_id);
+    pub fn rename_transfer(&mut self, transfer: &mut Transfer, blob: StoredBlob) {
+        let (provisional_id, payload_id) = (transfer.blob.get_payload_id(), blob.get_payload_id());
         self.queue.remove(&(transfer.deadline, provisional_id));
+        transfer.seal_upload(blob);
         self.enqueue_transfer(transfer);
         for source in self.sources.values_mut() {
             let requests: Vec<_> = source

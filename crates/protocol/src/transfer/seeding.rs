@@ -16,6 +16,7 @@ use super::{
 use crate::{ChunkSet, LinkId, Message, context::Context, wire::Availability};
 
 pub(super) struct Seeding {
+    blob: StoredBlob,
     /// The chunks that this node has and that no neighbor has or was told of.
     unassigned: ChunkSet,
     /// The chunks that no neighbor has confirmed.
@@ -31,6 +32,11 @@ struct Neighbor {
 }
 
 impl Seeding {
+    pub fn seal_upload(&mut self, blob: StoredBlob) {
+        self.blob = blob;
+        self.unconfirmed.remove_range(count_chunks(blob.size)..);
+    }
+
     /// Returns whether chunks are waiting for this node's uplink.
     pub fn has_backlog(&self) -> bool {
         !self.unassigned.is_empty()
@@ -57,8 +63,10 @@ impl Transfers {
             } else {
                 ChunkSet::new()
             };
-            self.seedings
-                .insert(blob.get_payload_id(), Seeding { unassigned, unconfirmed, neighbors });
+            self.seedings.insert(
+                blob.get_payload_id(),
+                Seeding { blob, unassigned, unconfirmed, neighbors },
+            );
         }
         self.advance_seeding(context, view, blob.get_payload_id(), &[]);
         self.announce_blob(context, view, blob.get_payload_id(), &[]);
@@ -108,7 +116,7 @@ impl Transfers {
             view.links.send_message(
                 context,
                 link,
-                Message::HaveChunks { payload_id, indexes, is_seed: true },
+                Message::HaveChunks { blob: seeding.blob, indexes, is_seed: true },
             );
         }
         self.seedings.insert(payload_id, seeding);
@@ -118,10 +126,12 @@ impl Transfers {
         &mut self,
         context: &mut Context,
         view: TransferView,
-        payload_id: PayloadId,
+        blob: StoredBlob,
         availability: &Availability,
     ) {
-        let Some(seeding) = self.seedings.get_mut(&payload_id) else { return };
+        let payload_id = blob.get_payload_id();
+        let seeding = self.seedings.get_mut(&payload_id);
+        let Some(seeding) = seeding.filter(|seeding| seeding.blob == blob) else { return };
         let confirmed = match availability {
             Availability::Complete => &seeding.unconfirmed.clone(),
             Availability::Partial(chunks) => chunks,

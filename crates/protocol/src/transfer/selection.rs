@@ -92,11 +92,15 @@ impl Transfers {
         payload_id: PayloadId,
         pass: &mut Pass,
     ) -> bool {
-        let is_offered = self.is_offered(&payload_id);
+        let offered_blob = self.offers.get_offered_blob(&payload_id);
         let Some(transfer) = self.transfers.get_mut(&payload_id) else { return false };
         match transfer.phase {
             _ if context.now < transfer.suspended_until => false,
-            Phase::Unallocated if is_offered || !transfer.holders.is_empty() => {
+            Phase::Unallocated if transfer.waits_for_seal && !transfer.is_sealed => false,
+            Phase::Unallocated
+                if offered_blob == Some(transfer.blob) || !transfer.holders.is_empty() =>
+            {
+                transfer.has_growing_file = transfer.blob.is_growing();
                 let file = BlobFile { blob: transfer.blob, file_id: context.rng.random() };
                 transfer.file_id = Some(file.file_id);
                 transfer.phase = Phase::Creating;
@@ -109,7 +113,7 @@ impl Transfers {
                 self.request_from_upstreams(context, payload_id);
                 is_useful
             }
-            Phase::Unallocated | Phase::Uploading | Phase::Verifying => false,
+            Phase::Unallocated | Phase::Uploading | Phase::Verifying | Phase::Waiting => false,
         }
     }
 
@@ -132,7 +136,8 @@ impl Transfers {
                 .collect();
             if let Some(last) = indexes.last() {
                 stripe.next_index = last + step;
-                let message = Message::RequestChunks { payload_id, indexes, may_wait: true };
+                let message =
+                    Message::RequestChunks { blob: transfer.blob, indexes, may_wait: true };
                 context.emit_effect(Effect::Send { link, message });
             }
         }
@@ -310,7 +315,7 @@ impl Transfers {
             view.links.send_message(
                 context,
                 link,
-                Message::RequestChunks { payload_id, indexes, may_wait: false },
+                Message::RequestChunks { blob: transfer.blob, indexes, may_wait: false },
             );
         }
     }

@@ -32,7 +32,7 @@ impl Shortage {
 
 impl Transfers {
     pub fn lacks_space_for_blob(&self, payload_id: &PayloadId) -> bool {
-        self.transfers.get(payload_id).is_some_and(|transfer| transfer.lacks_space)
+        self.get_blocking_transfer(payload_id).is_some_and(|transfer| transfer.lacks_space)
     }
 
     /// Returns how long a write may wait for the space of the blob `payload_id`. `other_payload_ids` are the

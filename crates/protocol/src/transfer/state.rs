@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use mergemesh_types::{BlobFile, PayloadId, StoredBlob, count_chunks};
+use mergemesh_types::{BlobFile, BlobName, StoredBlob, count_chunks};
 
 use super::{
     route::Route,
@@ -14,11 +14,22 @@ use super::{
 use crate::{ChunkSet, Effect, LinkId, wire::Availability};
 
 pub(super) struct Transfer {
+    /// The form that is fetched. Until a peer or an offer names one, it is the canonical form.
     pub blob: StoredBlob,
+    /// When `blob` was selected.
+    pub selected_at: Duration,
+    /// Whether `blob` is known to decode to its payload.
+    pub is_decoded: bool,
     pub file_id: Option<u64>,
     pub phase: Phase,
     /// Whether the file was complete until a read failed, so that it may still be intact.
     pub was_held: bool,
+    /// Whether an earlier process left the file, which may have been a replica's copy.
+    pub is_restored: bool,
+    /// Whether the file was created without its space, because its size was not known.
+    pub has_growing_file: bool,
+    /// Whether it gets a file only once its size is known.
+    pub waits_for_seal: bool,
     /// Whether chunks lay on the disk during a stall, so that they are read back at the end.
     was_resumed: bool,
     pub present: ChunkSet,
@@ -29,7 +40,7 @@ pub(super) struct Transfer {
     /// The link to the node that is seeding the blob.
     pub seed_link: Option<LinkId>,
     /// By chunk, the peers that requested it before it arrived, and their names for the blob.
-    pub waiting_peers: BTreeMap<u32, Vec<(LinkId, PayloadId)>>,
+    pub waiting_peers: BTreeMap<u32, Vec<(LinkId, BlobName)>>,
     pub route: Route,
     /// False while the payload id is the provisional one of an upload.
     pub is_sealed: bool,
@@ -59,8 +70,10 @@ pub(super) enum Phase {
     Unallocated,
     Creating,
     Receiving,
-    /// Waiting for `FileChecked` or `FileScanned`.
+    /// Waiting for `FileChecked`, `FileScanned` or `FileDecoded`.
     Verifying,
+    /// The encoded file is intact, and waits for its base or for another attempt to decode it.
+    Waiting,
 }
 
 pub(super) fn get_nominal_duration(blob: &StoredBlob) -> Duration {
@@ -71,6 +84,11 @@ impl Transfer {
     pub fn new(blob: StoredBlob, route: Route, now: Duration) -> Self {
         Self {
             blob,
+            selected_at: now,
+            is_decoded: false,
+            is_restored: false,
+            has_growing_file: false,
+            waits_for_seal: false,
             file_id: None,
             phase: Phase::Unallocated,
             was_held: false,
@@ -100,6 +118,32 @@ impl Transfer {
         self.file_id.map(|file_id| BlobFile { blob: self.blob, file_id })
     }
 
+    /// Returns whether a peer has announced a chunk that is missing.
+    pub fn has_holder(&self) -> bool {
+        let missing = self.get_all_chunks() - &self.present;
+        self.holders.values().any(|holder| !holder.select_chunks(&missing).is_empty())
+    }
+
+    /// Returns whether the chunks of this upload can be those of the sealed `blob`.
+    pub fn can_become(&self, blob: &StoredBlob) -> bool {
+        if !self.blob.is_growing() {
+            return blob.is_canonical() && blob.size == self.blob.size;
+        }
+        !blob.is_canonical()
+            && blob.size <= self.blob.size
+            && self.present.max() < Some(count_chunks(blob.size))
+    }
+
+    /// Continues an upload as `blob`, which may have fewer chunks than its bound had.
+    pub fn seal_upload(&mut self, blob: StoredBlob) {
+        let chunk_count = count_chunks(blob.size);
+        self.deadline = (self.deadline + get_nominal_duration(&blob))
+            .saturating_sub(get_nominal_duration(&self.blob));
+        self.route.stripes.truncate(chunk_count as usize);
+        self.waiting_peers.split_off(&chunk_count);
+        (self.blob, self.is_sealed) = (blob, true);
+    }
+
     pub fn get_all_chunks(&self) -> ChunkSet {
         let mut chunks = ChunkSet::new();
         chunks.insert_range(0..count_chunks(self.blob.size));
@@ -118,8 +162,9 @@ impl Transfer {
         now > self.last_progress + UNAVAILABLE_TIMEOUT
     }
 
+    /// Returns whether only a short check remains until the blob is held.
     pub fn is_being_checked(&self) -> bool {
-        self.phase == Phase::Verifying
+        self.phase == Phase::Verifying && self.blob.is_canonical()
     }
 
     /// Returns the effect that verifies the blob, if it has just become complete.

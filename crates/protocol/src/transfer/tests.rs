@@ -51,7 +51,7 @@ fn start_fetch(
             context,
             view,
             LinkId(link),
-            vec![(blob.get_payload_id(), Availability::Complete)],
+            vec![(StoredBlob::for_payload(blob), Availability::Complete)],
         );
     }
     let file = create_partial_file(&mut transfers, context, view);
@@ -84,9 +84,9 @@ fn requests_chunks_within_the_region_and_checks_the_file_after_the_last() {
         start_fetch(context, view, create_file(1, 2).blob.get_payload(), &[1, FIRST_REMOTE_INDEX]);
     assert_eq!(take_requests(&mut transfers, context, view), [(1, 0), (1, 1)]);
     for index in [1, 0] {
-        assert_eq!(transfers.get_chunk_target(&file.get_payload_id(), index), Some(file));
+        assert_eq!(transfers.get_chunk_target(&file.blob.get_name(), index), Some(file));
         transfers.handle_chunk_stored(context, view, LinkId(1), file, index);
-        assert_eq!(transfers.get_chunk_target(&file.get_payload_id(), index), None);
+        assert_eq!(transfers.get_chunk_target(&file.blob.get_name(), index), None);
     }
     assert_effects!(context, [Effect::CheckFile(_)]);
     assert_eq!(
@@ -120,12 +120,7 @@ fn a_repair_fetches_only_the_damaged_chunks() {
         (create_view(&peers, &blobs), Transfers::default(), create_file(1, 3));
     transfers.start_repair(context.now, file);
     assert_eq!(transfers.handle_file_scanned(context, file, Some([0, 2].into())), None);
-    transfers.handle_have(
-        context,
-        view,
-        LinkId(1),
-        vec![(file.get_payload_id(), Availability::Complete)],
-    );
+    transfers.handle_have(context, view, LinkId(1), vec![(file.blob, Availability::Complete)]);
     assert_eq!(take_requests(&mut transfers, context, view), [(1, 1)]);
     assert_eq!(context.counters.corrupt_files, 1);
 }
@@ -138,6 +133,7 @@ fn an_offered_upload_is_checked_under_its_hash_once_sealed_and_released_if_withd
     let create_offer = |sequence, state| Offer {
         key: UploadKey(Hash([9; 32])),
         size: blob.size,
+        is_growing: false,
         fingerprint: 0,
         region: create_identity(1).region,
         replica_keys: [None; 2],
@@ -153,7 +149,7 @@ fn an_offered_upload_is_checked_under_its_hash_once_sealed_and_released_if_withd
         context,
         view,
         LinkId(1),
-        create_offer(1, OfferState::Sealed(blob.get_payload_id())),
+        create_offer(1, OfferState::Sealed(StoredBlob::for_payload(blob))),
     );
     assert_effects!(context, [Effect::CheckFile(file)] if file == BlobFile { blob: StoredBlob::for_payload(blob), ..unsealed_file });
     assert_eq!(
@@ -174,13 +170,12 @@ fn the_entry_node_tells_only_one_neighbor_of_each_chunk() {
     Transfers::default().offer_blob(
         context,
         create_view(&peers, &blobs),
-        file.blob.get_payload(),
+        file.get_payload_id(),
         |_| [None; 2],
     );
     let mut messages = take_messages(context);
     messages.retain(|(_, message)| !matches!(message, Message::Offer(_)));
-    let create_message =
-        |indexes| Message::HaveChunks { payload_id: file.get_payload_id(), indexes, is_seed: true };
+    let create_message = |indexes| Message::HaveChunks { blob: file.blob, indexes, is_seed: true };
     assert_eq!(messages, [(1, create_message(vec![0, 2])), (2, create_message(vec![1, 3]))]);
 }
 
@@ -257,7 +252,7 @@ fn peers_learn_at_once_which_chunks_a_damaged_file_has_lost() {
     transfers.start_repair(context.now, file);
     assert_eq!(transfers.handle_file_scanned(context, file, Some(ChunkSet::new())), None);
     transfers.schedule_transfers(context, create_view(&peers, &blobs), |_| false);
-    let entry = (file.get_payload_id(), Availability::Partial(ChunkSet::new()));
+    let entry = (file.blob, Availability::Partial(ChunkSet::new()));
     assert!(take_messages(context).contains(&(1, Message::Have(vec![entry]))));
 }
 

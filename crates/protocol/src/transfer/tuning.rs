@@ -17,6 +17,9 @@ pub const SUSPENSION: Duration = Duration::from_secs(1);
 /// After this long without progress, a transfer looks for holders beyond the node's neighbors.
 /// Backup imports and hedged requests take less.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A transfer without a holder changes to another stored form after this long. Every neighbor has
+/// answered by then, and the first repeated `Want` has not been sent yet.
+pub const FORM_TIMEOUT: Duration = Duration::from_millis(800);
 /// A blob that no node has supplied for this long is unavailable, and versions omit it. It outlasts
 /// the restart of a holder and the repair of the overlay, and leaves 40 s of the 60 s to converge.
 pub const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(20);

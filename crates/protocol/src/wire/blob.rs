@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use mergemesh_types::{BlobRef, PayloadId, UploadKey};
+use mergemesh_types::{BlobRef, StoredBlob, UploadKey};
 use serde::{Deserialize, Serialize};
 
 use crate::ChunkSet;
@@ -42,8 +42,9 @@ pub struct LeasedBlob {
 pub struct Offer {
     /// It gives the payload's provisional id until the offer is sealed.
     pub key: UploadKey,
-    /// The stored size.
+    /// The stored size of the upload, or with `is_growing` an upper bound.
     pub size: u64,
+    pub is_growing: bool,
     /// A hash of the first chunk, by which a node recognizes a retry of this upload.
     pub fingerprint: u64,
     /// Where the upload arrives.
@@ -54,10 +55,21 @@ pub struct Offer {
     pub state: OfferState,
 }
 
+impl Offer {
+    /// Describes the upload before it is sealed.
+    pub fn get_upload(&self) -> StoredBlob {
+        if self.is_growing {
+            StoredBlob::for_growing_upload(self.key, self.size)
+        } else {
+            StoredBlob::for_upload(self.key, self.size)
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OfferState {
     Uploading,
-    Sealed(PayloadId),
+    Sealed(StoredBlob),
     Withdrawn,
 }
 

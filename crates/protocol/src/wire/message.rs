@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use mergemesh_crdt::{Record, RecordRoot};
-use mergemesh_types::{Hash, PayloadId};
+use mergemesh_types::{Hash, PayloadId, StoredBlob};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -110,17 +110,18 @@ pub enum Message {
     /// Asks for a [`Message::Have`] about these payloads. In this and the following messages, the id
     /// of an upload may be [provisional](mergemesh_types::UploadKey::get_provisional_id).
     Want(Vec<PayloadId>),
-    Have(Vec<(PayloadId, Availability)>),
+    /// Each entry names the form in which the sender stores the payload.
+    Have(Vec<(StoredBlob, Availability)>),
     /// Adds to the last `Have`. With `is_seed`, no other peer has been told of these chunks.
     HaveChunks {
-        payload_id: PayloadId,
+        blob: StoredBlob,
         indexes: Vec<u32>,
         is_seed: bool,
     },
-    Offer(Offer),
+    Offer(Box<Offer>),
     /// The chunks arrive on the link's bulk connection; with `may_wait`, whenever the peer has them.
     RequestChunks {
-        payload_id: PayloadId,
+        blob: StoredBlob,
         indexes: Vec<u32>,
         may_wait: bool,
     },

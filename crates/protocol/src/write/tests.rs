@@ -163,7 +163,8 @@ fn a_write_prepares_the_replicas_that_its_offer_names() {
         let intended_keys = select_intended_replicas(context, links);
         let view =
             TransferView { peers: &node.peers, links, blobs: &node.blobs, is_caught_up: true };
-        node.transfers.offer_blob(context, view, create_payload(2), |_| intended_keys);
+        node.transfers
+            .offer_blob(context, view, create_payload(2).get_payload_id(), |_| intended_keys);
         node.start_push(context);
         let get_key = |link| links.get_link(LinkId(link)).map(Link::get_peer_key);
         let prepared_keys: BTreeSet<_> =

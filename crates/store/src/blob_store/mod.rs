@@ -2,8 +2,10 @@
 //!
 //! A file is created as `FILE_ID.partial`. Once it is verified it is fsynced, renamed to
 //! `HASH.SIZE.FILE_ID`, and the directory is fsynced. So a final name proves complete, durable
-//! content, and a [`BlobFile`] determines both names. Small blobs share one file instead; see [`Pack`].
+//! content, and a [`BlobFile`] determines both names. The name of an encoded blob
+//! ends with its payload and its base. Small blobs share one file instead; see [`Pack`].
 
+mod growing;
 mod packed;
 mod scan;
 #[cfg(test)]
@@ -20,7 +22,7 @@ use std::{
 };
 
 use mergemesh_tensor::ChunkSink;
-use mergemesh_types::{BlobFile, Hash, MAX_BLOB_SIZE, StoredBlob};
+use mergemesh_types::{BlobFile, BlobRef, Hash, MAX_BLOB_SIZE, StoredBlob, StoredForm};
 pub(crate) use unsynced::UnsyncedFiles;
 pub use upload::Upload;
 
@@ -47,11 +49,22 @@ pub struct StoredFiles {
 }
 
 fn parse_final_name(name: &str) -> Option<BlobFile> {
-    let mut parts = name.split('.');
-    let hash = parts.next()?.parse().ok()?;
-    let size = parts.next()?.parse().ok().filter(|size| *size <= MAX_BLOB_SIZE)?;
-    let file_id = u64::from_str_radix(parts.next()?, 16).ok()?;
-    parts.next().is_none().then_some(BlobFile { blob: StoredBlob { hash, size }, file_id })
+    let parse_entry = |parts: &[&str]| {
+        let [hash, size] = parts else { return None };
+        let size = size.parse().ok().filter(|size| *size <= MAX_BLOB_SIZE)?;
+        Some(BlobRef { hash: hash.parse().ok()?, size })
+    };
+    let parts: Vec<_> = name.split('.').collect();
+    let ([hash, size, file_id], encoding) = parts.split_first_chunk()?;
+    let BlobRef { hash, size } = parse_entry(&[hash, size])?;
+    let form = match encoding.chunks(2).map(parse_entry).collect::<Option<Vec<_>>>()?[..] {
+        [] => StoredForm::Canonical,
+        [payload] => StoredForm::Encoded { payload, base: None },
+        [payload, base] => StoredForm::Encoded { payload, base: Some(base) },
+        _ => return None,
+    };
+    let file_id = u64::from_str_radix(file_id, 16).ok()?;
+    Some(BlobFile { blob: StoredBlob { hash, size, form }, file_id })
 }
 
 fn is_not_found<T>(result: &io::Result<T>) -> bool {
@@ -64,7 +77,7 @@ fn check_final_file(path: &Path, blob: StoredBlob) -> io::Result<()> {
     if read_trailer(&file).ok() != Some(blob) {
         // A repair renames the file, and only its trailer then names it at the next start.
         let file = File::options().write(true).open(path)?;
-        BlobWriter { file, blob_size: blob.size }.write_trailer(&blob.hash)?;
+        BlobWriter { file, blob_size: blob.size }.write_trailer_of(blob.form, &blob.hash)?;
     }
     BlobReader::new(file, blob).map(drop)
 }
@@ -102,11 +115,17 @@ impl BlobStore {
     }
 
     fn get_final_path(&self, BlobFile { blob, file_id }: BlobFile) -> PathBuf {
-        self.directory.join(format!("{}.{}.{file_id:016x}", blob.hash, blob.size))
+        let mut name = format!("{}.{}.{file_id:016x}", blob.hash, blob.size);
+        let payload = (!blob.is_canonical()).then(|| blob.get_payload());
+        for BlobRef { hash, size } in payload.into_iter().chain(blob.get_base()) {
+            name += &format!(".{hash}.{size}");
+        }
+        self.directory.join(name)
     }
 
     /// Tries the first name twice, so that a concurrent rename in either direction cannot hide the file.
     fn open_file(&self, file: BlobFile, is_writable: bool) -> io::Result<File> {
+        self.seal_growing_file(file)?;
         let mut options = File::options();
         options.read(true).write(is_writable);
         let open_partial = || options.open(self.get_partial_path(file.file_id));
@@ -125,11 +144,13 @@ impl BlobStore {
     }
 
     pub fn create_file(&self, file: BlobFile) -> io::Result<()> {
-        if self.create_packed(file.file_id, file.blob.size) {
+        if file.blob.is_growing() {
+            return self.create_growing_file(file.file_id).map(TemporaryPath::keep_file);
+        } else if file.blob.is_canonical() && self.create_packed(file.file_id, file.blob.size) {
             return Ok(());
         }
         let (writer, path) = self.allocate_partial_file(file.file_id, file.blob.size)?;
-        writer.write_trailer(&file.blob.hash)?;
+        writer.write_trailer_of(file.blob.form, &file.blob.hash)?;
         self.unsynced.keep_descriptor(file.file_id, &writer.file);
         path.keep_file();
         Ok(())
@@ -144,7 +165,10 @@ impl BlobStore {
     ) -> io::Result<()> {
         if self.is_packed(file) {
             return self.pack.stage_blob(file.file_id, chunk_hash, bytes);
+        } else if file.blob.is_growing() {
+            return self.write_growing_chunk(file.file_id, index, bytes, chunk_hash);
         }
+        self.seal_growing_file(file)?;
         let partial_path = self.get_partial_path(file.file_id);
         let open_partial = || File::options().write(true).open(&partial_path);
         let mut handle = open_partial();
@@ -173,6 +197,8 @@ impl BlobStore {
         if self.is_packed(file) {
             buffer.extend(self.pack.read_blob(file)?);
             return Ok(file.blob.hash);
+        } else if file.blob.is_growing() {
+            return self.append_growing_chunk(file.file_id, index, buffer);
         }
         let handle = self.open_file(file, false)?;
         append_chunk(&handle, file.blob.size, index, buffer)?;
@@ -198,7 +224,7 @@ impl BlobStore {
     fn label_file(&self, file: BlobFile) -> io::Result<File> {
         let writer = BlobWriter { file: self.open_file(file, true)?, blob_size: file.blob.size };
         if read_trailer(&writer.file).ok() != Some(file.blob) {
-            writer.write_trailer(&file.blob.hash)?;
+            writer.write_trailer_of(file.blob.form, &file.blob.hash)?;
         }
         Ok(writer.file)
     }
@@ -228,7 +254,8 @@ impl BlobStore {
         if self.is_packed(file) {
             return self.commit_pack(&[file]);
         }
-        let first_descriptor = self.unsynced.take_descriptor(file.file_id);
+        self.seal_growing_file(file)?;
+        let first_descriptor = self.unsynced.remove_file(file.file_id);
         let handle = self.label_file(file)?;
         let result = first_descriptor.as_ref().unwrap_or(&handle).sync_all();
         result.inspect_err(|_| discard_cached_pages(&handle))?;
@@ -251,7 +278,7 @@ impl BlobStore {
         if self.try_delete_packed(file) {
             return self.commit_pack(&[]);
         }
-        self.unsynced.take_descriptor(file.file_id);
+        self.unsynced.remove_file(file.file_id);
         let partial_path = self.get_partial_path(file.file_id);
         for path in [&partial_path, &self.get_final_path(file), &partial_path] {
             let result = fs::remove_file(path);

@@ -15,7 +15,9 @@ impl BlobStore {
 
     /// Does what [`Self::create_file`] does if that needs no I/O, and returns whether it did.
     pub fn try_create_packed(&self, file: BlobFile) -> bool {
-        file.blob.size <= MAX_PACKED_SIZE && self.pack.take_slot(file.file_id)
+        file.blob.is_canonical()
+            && file.blob.size <= MAX_PACKED_SIZE
+            && self.pack.take_slot(file.file_id)
     }
 
     /// Returns whether the blob got a slot in the pack.

@@ -12,7 +12,10 @@ use crate::{
 };
 
 /// Returns whether the disk holds the blob's bytes and, after them, their chunk hashes.
-fn is_intact(reader: &mut DirectReader, StoredBlob { hash, size }: StoredBlob) -> io::Result<bool> {
+fn is_intact(
+    reader: &mut DirectReader,
+    StoredBlob { hash, size, .. }: StoredBlob,
+) -> io::Result<bool> {
     let compute_hash =
         |index| Ok(hash_chunk(size, index, reader.read_range(get_chunk_range(size, index))?));
     let hashes = (0..count_chunks(size)).map(compute_hash).collect::<io::Result<Vec<_>>>()?;
@@ -21,7 +24,7 @@ fn is_intact(reader: &mut DirectReader, StoredBlob { hash, size }: StoredBlob) -
         && reader.read_range(size..size + table.len() as u64)? == table)
 }
 
-fn encode_table(chunk_hashes: &[Hash]) -> Vec<u8> {
+pub(super) fn encode_table(chunk_hashes: &[Hash]) -> Vec<u8> {
     chunk_hashes.iter().flat_map(|hash| hash.0).collect()
 }
 
@@ -48,7 +51,11 @@ impl BlobStore {
         if self.is_packed(file) {
             return Some(self.pack.read_blob(file).map(|_| vec![0]).unwrap_or_default());
         }
-        let StoredBlob { hash, size } = file.blob;
+        // A file without a table of chunk hashes is replaced by one that is allocated whole.
+        if file.blob.is_growing() || self.seal_growing_file(file).is_err() {
+            return None;
+        }
+        let StoredBlob { hash, size, .. } = file.blob;
         let handle = self.open_file(file, false);
         if is_not_found(&handle) {
             return None;

@@ -1,7 +1,7 @@
 use std::{os::unix::fs::FileExt, path::Path};
 
 use mergemesh_tensor::{ChunkSource, chunk::hash_chunk};
-use mergemesh_types::{CHUNK_SIZE, Hash, StoredBlob, UploadKey};
+use mergemesh_types::{BlobRef, CHUNK_SIZE, Hash, StoredBlob, UploadKey};
 
 use super::*;
 use crate::MAX_PACKED_SIZE;
@@ -14,7 +14,10 @@ fn open_store(directory: &Path) -> (BlobStore, StoredFiles) {
 /// Creates a blob of three chunks, and writes those in `indexes`.
 fn write_blob(store: &BlobStore, indexes: &[u32]) -> BlobFile {
     let bytes: Vec<u8> = (0..2 * CHUNK_SIZE + 1).map(|offset| (offset % 251) as u8).collect();
-    let blob = StoredBlob { hash: Hash::hash_bytes(&bytes), size: bytes.len() as u64 };
+    let blob = StoredBlob::for_payload(BlobRef {
+        hash: Hash::hash_bytes(&bytes),
+        size: bytes.len() as u64,
+    });
     let file = BlobFile { blob, file_id: 7 };
     store.create_file(file).unwrap();
     for &index in indexes {
@@ -102,9 +105,9 @@ fn an_fsync_without_the_first_descriptor_fails_for_lost_bytes() {
     // Aborted uploads and deleted files release their descriptors.
     drop(uploads);
     store.delete_file(write_blob(&store, &[])).unwrap();
-    assert!(store.unsynced.take_descriptor(file.file_id).is_none());
+    assert!(store.unsynced.remove_file(file.file_id).is_none());
     write_blob(&store, &[]);
-    assert!(store.unsynced.take_descriptor(file.file_id).is_some());
+    assert!(store.unsynced.remove_file(file.file_id).is_some());
 }
 
 #[test]
@@ -124,7 +127,7 @@ fn a_checked_transfer_of_an_upload_is_found_under_its_hash_after_a_kill() {
 fn a_finished_upload_is_partial_after_a_kill_before_its_fsync() {
     let directory = tempfile::tempdir().unwrap();
     let (store, _) = open_store(directory.path());
-    let blob = StoredBlob { hash: Hash([7; 32]), size: MAX_PACKED_SIZE + 1 };
+    let blob = StoredBlob::for_payload(BlobRef { hash: Hash([7; 32]), size: MAX_PACKED_SIZE + 1 });
     let (file, path) = store.create_upload(blob.size).unwrap().finish(blob).unwrap();
     path.keep_file();
     let (store, files) = open_store(directory.path());

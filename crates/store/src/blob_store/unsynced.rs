@@ -7,16 +7,21 @@ use std::{
     sync::{Mutex, MutexGuard, PoisonError},
 };
 
+use super::growing::GrowingFiles;
+
 /// Further files are read back from the disk after their fsync instead.
 pub(super) const MAX_DESCRIPTOR_COUNT: usize = 128;
 
-/// By file id.
 #[derive(Debug, Default)]
-pub(crate) struct UnsyncedFiles(Mutex<HashMap<u64, File>>);
+pub(crate) struct UnsyncedFiles {
+    /// By file id.
+    descriptors: Mutex<HashMap<u64, File>>,
+    pub(super) growing: GrowingFiles,
+}
 
 impl UnsyncedFiles {
     fn lock_descriptors(&self) -> MutexGuard<'_, HashMap<u64, File>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.descriptors.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// `file` must have been open since before the first write.
@@ -27,7 +32,9 @@ impl UnsyncedFiles {
         }
     }
 
-    pub fn take_descriptor(&self, file_id: u64) -> Option<File> {
+    /// Forgets a file that is being synced or deleted, and returns its descriptor.
+    pub fn remove_file(&self, file_id: u64) -> Option<File> {
+        self.growing.remove_file(file_id);
         self.lock_descriptors().remove(&file_id)
     }
 }

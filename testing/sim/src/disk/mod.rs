@@ -13,7 +13,7 @@ use std::{
 
 use mergemesh_crdt::Record;
 use mergemesh_protocol::{ChunkSet, Member, RestoredState};
-use mergemesh_types::{BlobFile, Contribution, Hash, StoredBlob, count_chunks};
+use mergemesh_types::{BlobFile, BlobRef, Contribution, Hash, StoredBlob, count_chunks};
 use rand::{Rng, RngExt};
 
 use crate::oracle::Ledger;
@@ -255,7 +255,10 @@ impl Disk {
                 Name::Final(hash) => (&mut state.durable_files, hash),
             };
             file.is_identified = file.content_hash.map(Name::Final) == Some(file.name);
-            let blob_file = BlobFile { blob: StoredBlob { hash, size: file.size }, file_id };
+            let blob_file = BlobFile {
+                blob: StoredBlob::for_payload(BlobRef { hash, size: file.size }),
+                file_id,
+            };
             list.push(blob_file);
             if file.name == Name::Final(hash) && !file.check_hashes(hash) {
                 state.damaged_files.push(blob_file);

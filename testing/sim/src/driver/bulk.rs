@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use mergemesh_protocol::{Event, LinkId};
-use mergemesh_types::{BlobFile, Hash, PayloadId, StoredBlob, get_chunk_range};
+use mergemesh_types::{BlobFile, BlobName, Hash, StoredBlob, get_chunk_range};
 
 use super::transport::RETRANSMISSION_TIMEOUT;
 use crate::{Defect, world::World};
@@ -13,15 +13,14 @@ const CHUNK_QUEUE_SIZE: usize = 1024;
 #[derive(Default)]
 pub(super) struct BulkLane {
     /// The first chunk of each queue is in progress.
-    outgoing: VecDeque<(BlobFile, u32, PayloadId)>,
+    outgoing: VecDeque<(BlobFile, u32, BlobName)>,
     incoming: VecDeque<Chunk>,
 }
 
 #[derive(Clone, Copy)]
 struct Chunk {
-    /// The blob under the name that the receiver used.
-    /// The id under which the receiver has requested it.
-    payload_id: PayloadId,
+    /// The name under which the receiver has requested it.
+    name: BlobName,
     blob: StoredBlob,
     index: u32,
     /// The hash of the blob that the bytes belong to, or `None` if they are corrupt.
@@ -42,7 +41,7 @@ impl World {
         link: LinkId,
         file: BlobFile,
         index: u32,
-        requested_id: PayloadId,
+        requested_name: BlobName,
     ) {
         let content_hash =
             self.hosts[node].disk.files.get(&file.file_id).and_then(|file| file.content_hash);
@@ -59,7 +58,7 @@ impl World {
             return;
         }
         if end.bulk.outgoing.len() < CHUNK_QUEUE_SIZE {
-            end.bulk.outgoing.push_back((file, index, requested_id));
+            end.bulk.outgoing.push_back((file, index, requested_name));
         }
         if end.bulk.outgoing.len() == 1 {
             self.schedule_work(node, Duration::ZERO, move |world| world.read_chunk(node, link));
@@ -68,12 +67,12 @@ impl World {
 
     fn read_chunk(&mut self, node: usize, link: LinkId) {
         let next = self.get_link(node, link).and_then(|end| end.bulk.outgoing.front());
-        let Some(&(file, index, payload_id)) = next else { return };
+        let Some(&(file, index, name)) = next else { return };
         let has_failed = self.draw_io_error(node);
         match self.hosts[node].disk.files.get(&file.file_id).filter(|_| !has_failed) {
             Some(state) => {
                 let content_hash = state.content_hash.filter(|_| state.is_chunk_valid(index));
-                let chunk = Chunk { payload_id, blob: file.blob, index, content_hash };
+                let chunk = Chunk { name, blob: file.blob, index, content_hash };
                 self.send_segment(node, link, chunk, chunk.get_size());
             }
             None => {
@@ -120,7 +119,7 @@ impl World {
             let Some(process) = self.get_process(node) else { return };
             let Some(end) = process.links.get_mut(&link) else { return };
             let Some(&chunk) = end.bulk.incoming.front() else { return };
-            match process.core.get_chunk_target(&chunk.payload_id, chunk.index) {
+            match process.core.get_chunk_target(&chunk.name, chunk.index) {
                 Some(file) => break (chunk, file),
                 None => end.bulk.incoming.pop_front(),
             };

@@ -238,14 +238,15 @@ impl World {
             Effect::Dial { address } => self.dial_address(node, address),
             Effect::CloseLink { link } => self.close_link_gracefully(node, link),
             Effect::Send { link, message } => self.send_message(node, link, message),
-            Effect::SendChunk { link, file, index, requested_id } => {
-                self.queue_chunk(node, link, file, index, requested_id);
+            Effect::SendChunk { link, file, index, requested_name } => {
+                self.queue_chunk(node, link, file, index, requested_name);
             }
             Effect::StoreRecords(records) => self.queue_records(node, records),
             Effect::SaveMembers(members) => self.save_members(node, members),
             Effect::CreateFile(file) => self.create_file(node, file),
             Effect::CheckFile(file) => self.check_file(node, file),
             Effect::ScanFile(file) | Effect::ScrubFile(file) => self.scan_file(node, file),
+            Effect::DecodeFile(_) => unreachable!("every simulated payload is canonical"),
             Effect::SyncFile(file) => self.sync_file(node, file, move |world, is_durable| {
                 world.deliver_event(node, Event::FileSynced { file, is_durable });
             }),

@@ -1,23 +1,33 @@
 //! Streams a request body into a payload file, validating and hashing it on the way.
 
+mod canonical;
+mod encoded;
+mod growing;
+mod plain;
+
 use std::{
     io,
     pin::pin,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use mergemesh_api::{ApiError, ErrorCode};
+use mergemesh_codec::{Header, is_encoded};
 use mergemesh_protocol::{Event, WriteError};
 use mergemesh_quota::Permit;
-use mergemesh_store::{TemporaryPath, Upload, is_disk_full};
-use mergemesh_tensor::{Ingest, IngestError, MAX_HEADER_SIZE, PayloadWriter, TemporarySpill};
-use mergemesh_types::{BlobFile, Hash, StoredBlob, UploadKey};
+use mergemesh_store::{TemporaryPath, is_disk_full};
+use mergemesh_tensor::{
+    Ingest, IngestError, IngestLimits, Layout, MAX_HEADER_SIZE, TemporarySpill,
+};
+use mergemesh_types::{BlobFile, BlobRef, Hash, UploadKey, Weight};
 use tokio::sync::mpsc;
 
+use self::{canonical::CanonicalWriter, encoded::EncodedWriter, plain::PlainWriter};
 use super::convert_write_error;
-use crate::{Node, events::EventSink, storage, threads::run_and_wait};
+use crate::{Node, blob::is_caused_by_base, events::EventSink, storage, threads::run_and_wait};
 
 /// The body is processed in batches of at least this size.
 const BATCH_SIZE: usize = 512 * 1024;
@@ -40,19 +50,25 @@ pub(super) struct Progress {
 }
 
 impl Progress {
-    fn report_chunks(&mut self, upload: &Upload) {
-        let chunks = upload.take_written_chunks();
+    fn new(node: &Node) -> Self {
+        Self { node: node.clone(), upload_key: None, start_time: Instant::now() }
+    }
+
+    fn create_spill(&self) -> TemporarySpill {
+        TemporarySpill::new(self.node.0.components.disk.directory.get_path("models"))
+    }
+
+    /// Takes the index and the hash of each new chunk. `get_file` describes the file under a key.
+    fn report_chunks(&mut self, chunks: &[(u32, Hash)], get_file: impl Fn(UploadKey) -> BlobFile) {
         let Some((_, first_hash)) = chunks.first() else { return };
         let upload_key = *self.upload_key.get_or_insert_with(|| {
             let key = UploadKey(Hash(rand::random()));
-            self.node.0.driver.send_event(Event::UploadStarted {
-                file: upload.get_file(key),
-                fingerprint: first_hash.get_prefix(),
-            });
+            let (file, fingerprint) = (get_file(key), first_hash.get_prefix());
+            self.node.0.driver.send_event(Event::UploadStarted { file, fingerprint });
             key
         });
         if chunks.iter().any(|(index, _)| storage::is_writeback_due(*index)) {
-            self.node.0.components.storage.start_writeback(upload.get_file(upload_key));
+            self.node.0.components.storage.start_writeback(get_file(upload_key));
         }
         let indexes = chunks.iter().map(|(index, _)| *index).collect();
         self.node.0.driver.send_event(Event::UploadProgress { upload_key, indexes });
@@ -83,38 +99,34 @@ pub(super) fn convert_ingest_error(error: IngestError) -> ApiError {
             ApiError::new(ErrorCode::TooLarge, error)
         }
         IngestError::Payload(error) => ApiError::new(ErrorCode::InvalidPayload, error),
+        IngestError::Io(error) if is_caused_by_base(&error) => ApiError::new(
+            ErrorCode::CatchingUp,
+            format!("this node cannot decode the payload: {error}"),
+        ),
         IngestError::Io(error) => error.downcast().unwrap_or_else(convert_disk_error),
     }
 }
 
 /// Validates, hashes and writes the batches of one upload. Its methods block.
-struct BatchWriter {
-    node: Node,
-    space_permit: Option<Permit>,
-    progress: Progress,
-    writer: PayloadWriter<Upload, TemporarySpill>,
+trait BatchWriter: Send + 'static {
+    /// With `should_spread`, the fleet is told of the new chunks at once.
+    fn write_batch(&mut self, batch: &[u8], should_spread: bool) -> Result<(), IngestError>;
+    /// Returns whether the header is complete, and no longer in memory.
+    fn has_layout(&self) -> bool;
+    fn finish(self) -> Result<UploadedFile, IngestError>;
 }
 
-impl BatchWriter {
-    fn write_batch(&mut self, batch: &[u8]) -> Result<(), IngestError> {
-        self.writer.feed(batch, |layout| {
-            let size = layout.get_size();
-            if size > BATCH_SIZE as u64 {
-                let permit = reserve_disk_space(&self.node, size);
-                self.space_permit = Some(permit.map_err(io::Error::other)?);
-            }
-            self.node.0.components.storage.create_upload(size)
-        })
-    }
+/// What a pushed delta must fit.
+#[derive(Clone)]
+pub(super) struct DeltaRules {
+    pub base: BlobRef,
+    pub base_layout: Arc<Layout>,
+    pub max_weight: Weight,
+}
 
-    fn report_chunks(&mut self) {
-        self.writer.get_sink().into_iter().for_each(|upload| self.progress.report_chunks(upload));
-    }
-
-    fn finish(self) -> Result<UploadedFile, IngestError> {
-        let stored = self.writer.finish()?;
-        let (file, path) = stored.sink.finish(StoredBlob::for_payload(stored.blob))?;
-        Ok(UploadedFile { file, path, progress: self.progress })
+impl DeltaRules {
+    pub fn create_ingest(&self) -> Ingest {
+        Ingest::for_delta(self.base_layout.clone(), self.max_weight, IngestLimits::default())
     }
 }
 
@@ -132,29 +144,41 @@ async fn read_batch(
     Ok(false)
 }
 
-/// A header stays in memory until it is complete, so those larger than a batch share a budget.
-fn reserve_header_memory(node: &Node, first_batch: &[u8]) -> Result<Option<Permit>, ApiError> {
-    let size = first_batch.first_chunk().copied().map_or(0, u64::from_le_bytes);
-    // The parser refuses a header past its limit.
-    if !(BATCH_SIZE as u64..=MAX_HEADER_SIZE).contains(&size) {
-        return Ok(None);
-    }
-    node.0.limits.header_memory.acquire_amount(node.get_account(), size as usize).map(Some)
+async fn read_first_batch(
+    body: &mut (impl Stream<Item = Result<Bytes, ApiError>> + Unpin),
+) -> Result<FirstBatch, ApiError> {
+    let mut bytes = Vec::new();
+    let is_whole_body = read_batch(body, &mut bytes).await?;
+    Ok(FirstBatch { bytes, is_whole_body })
 }
 
-/// An upload allocates its whole file at its start, and holds it for as long as its client takes.
+/// A header stays in memory until it is complete, so those larger than a batch share a budget.
+fn reserve_header_memory(node: &Node, first_batch: &[u8]) -> Result<Option<Permit>, ApiError> {
+    // The parsers refuse a header past its limit.
+    let size = if is_encoded(first_batch) {
+        Header::parse_size(first_batch).ok().flatten()
+    } else {
+        let size = first_batch.first_chunk().copied().map(u64::from_le_bytes);
+        size.filter(|size| *size <= MAX_HEADER_SIZE).map(|size| size as usize)
+    };
+    let acquire_memory =
+        |size| node.0.limits.header_memory.acquire_amount(node.get_account(), size);
+    size.filter(|size| *size >= BATCH_SIZE).map(acquire_memory).transpose()
+}
+
+/// An upload holds its space for as long as its client takes.
 fn reserve_disk_space(node: &Node, size: u64) -> Result<Permit, ApiError> {
     let free_size = node.get_disk_space().map_or(u64::MAX, |(free_size, _)| free_size);
     node.0.limits.upload_space.acquire_space(node.get_account(), size, free_size)
 }
 
 /// Receives the rest of `body` while another thread writes it, starting with `first_batch`.
-async fn write_batches(
+async fn write_batches<W: BatchWriter>(
     node: &Node,
-    mut output: BatchWriter,
+    mut output: W,
     first_batch: Vec<u8>,
     mut body: impl Stream<Item = Result<Bytes, ApiError>> + Unpin,
-) -> Result<BatchWriter, ApiError> {
+) -> Result<W, ApiError> {
     let mut header_permit = reserve_header_memory(node, &first_batch)?;
     let (batch_sender, mut batches) = mpsc::unbounded_channel();
     let (mut buffer_sender, mut buffers) = mpsc::unbounded_channel();
@@ -176,42 +200,41 @@ async fn write_batches(
             let write_waiting_batches = move || {
                 let mut next = Some(first);
                 while let Some(batch) = next {
-                    output.write_batch(&batch).map_err(convert_ingest_error)?;
-                    output.report_chunks();
+                    output.write_batch(&batch, true).map_err(convert_ingest_error)?;
                     let _ = buffer_sender.send(batch);
                     next = if has_header_permit { None } else { batches.try_recv().ok() };
                 }
                 Ok::<_, ApiError>((output, batches, buffer_sender))
             };
             (output, batches, buffer_sender) = run_and_wait(write_waiting_batches).await?;
-            header_permit.take_if(|_| output.writer.get_layout().is_some());
+            header_permit.take_if(|_| output.has_layout());
         }
         Ok(output)
     };
     Ok(tokio::try_join!(write, receive)?.0)
 }
 
+/// The start of a request's body.
+struct FirstBatch {
+    bytes: Vec<u8>,
+    is_whole_body: bool,
+}
+
 async fn write_body(
     node: &Node,
-    ingest: Ingest,
-    body: impl Stream<Item = Result<Bytes, ApiError>>,
+    mut output: impl BatchWriter,
+    FirstBatch { bytes, is_whole_body }: FirstBatch,
+    body: impl Stream<Item = Result<Bytes, ApiError>> + Unpin,
 ) -> Result<UploadedFile, ApiError> {
-    let (disk, mut body, mut batch) = (&node.0.components.disk, pin!(body), Vec::new());
-    let spill = TemporarySpill::new(disk.directory.get_path("models"));
-    let mut output = BatchWriter {
-        node: node.clone(),
-        space_permit: None,
-        progress: Progress { node: node.clone(), upload_key: None, start_time: Instant::now() },
-        writer: PayloadWriter::new(ingest, spill),
-    };
-    let result = if read_batch(&mut body, &mut batch).await? {
+    let result = if is_whole_body {
         // A packed upload stays in memory, and takes less time than a thread switch.
-        let is_packed = disk.blobs.can_pack(batch.len() as u64);
+        let is_packed =
+            !is_encoded(&bytes) && node.0.components.disk.blobs.can_pack(bytes.len() as u64);
         // An upload of one batch reports no chunks, and is offered under its hash.
-        let finish = move || output.write_batch(&batch).and_then(|()| output.finish());
+        let finish = move || output.write_batch(&bytes, false).and_then(|()| output.finish());
         if is_packed { finish() } else { run_and_wait(finish).await }
     } else {
-        let output = write_batches(node, output, batch, body).await?;
+        let output = write_batches(node, output, bytes, body).await?;
         run_and_wait(|| output.finish()).await
     };
     result.map_err(convert_ingest_error)
@@ -233,13 +256,47 @@ impl Node {
         })
     }
 
+    /// Stores a safetensors file in its canonical form.
     pub(super) async fn receive_upload(
         &self,
         ingest: Ingest,
         body: impl Stream<Item = Result<Bytes, ApiError>>,
     ) -> Result<UploadedFile, ApiError> {
+        let (progress, mut body) = (Progress::new(self), pin!(body));
+        self.require_replicas(async {
+            let first = read_first_batch(&mut body).await?;
+            write_body(self, CanonicalWriter::new(progress, ingest), first, body).await
+        })
+        .await
+    }
+
+    /// Stores a delta, which is a safetensors file or encoded.
+    pub(super) async fn receive_delta(
+        &self,
+        rules: DeltaRules,
+        body: impl Stream<Item = Result<Bytes, ApiError>>,
+    ) -> Result<UploadedFile, ApiError> {
+        let (progress, mut body) = (Progress::new(self), pin!(body));
+        self.require_replicas(async {
+            let first = read_first_batch(&mut body).await?;
+            if is_encoded(&first.bytes) {
+                return write_body(self, EncodedWriter::new(progress, rules), first, body).await;
+            }
+            if first.is_whole_body {
+                let writer = CanonicalWriter::new(progress, rules.create_ingest());
+                return write_body(self, writer, first, body).await;
+            }
+            write_body(self, PlainWriter::new(progress, rules), first, body).await
+        })
+        .await
+    }
+
+    async fn require_replicas(
+        &self,
+        upload: impl Future<Output = Result<UploadedFile, ApiError>>,
+    ) -> Result<UploadedFile, ApiError> {
         tokio::select! {
-            result = write_body(self, ingest, body) => result,
+            result = upload => result,
             error = self.wait_for_replica_shortage() => Err(convert_write_error(error)),
         }
     }

@@ -1,0 +1,88 @@
+//! A push that names its payload by hash, so that a duplicate needs no second upload.
+//!
+//! A hash proves no possession: listings show it to every team. So it works only for a payload that
+//! the same team has pushed to the same pool, and any other team must upload the bytes.
+
+use std::time::Duration;
+
+use mergemesh_api::{ApiError, ErrorCode, Principal};
+use mergemesh_crdt::Tag;
+use mergemesh_protocol::{WriteAck, WriteRequest};
+use mergemesh_tensor::IngestError;
+use mergemesh_types::{BlobRef, Hash};
+
+use super::{
+    slots::validate_payload,
+    upload::{DeltaRules, convert_ingest_error},
+    writes::wait_for_ack,
+};
+use crate::{Node, threads::run_and_wait};
+
+/// Every cause gets this answer, so it tells nothing about other teams' payloads.
+fn describe_unknown_payload(payload_hash: Hash) -> ApiError {
+    let message = format!(
+        "this node holds no payload {payload_hash} that your team has pushed to this pool; push it without duplicate_of"
+    );
+    ApiError::new(ErrorCode::NotFound, message)
+}
+
+impl Node {
+    /// Returns the payload, if the team has pushed it and its values fit the weight of `rules`.
+    pub(super) async fn check_duplicate(
+        &self,
+        pool_id: Hash,
+        principal: &Principal,
+        payload_hash: Hash,
+        rules: &DeltaRules,
+    ) -> Result<BlobRef, ApiError> {
+        let find_own_push = || {
+            let state = self.read_state();
+            let set = &state.core.get_pools().get_pool(&pool_id)?.contributions;
+            let saved = set.get_saved(&payload_hash)?;
+            let adds = set
+                .get_tag(&saved.contribution.contribution_id)
+                .into_iter()
+                .flat_map(Tag::decode_adds);
+            let own_adds = adds.filter(|(_, add)| add.team == principal.team);
+            let weight = own_adds.map(|(_, add)| add.weight.to_f32()).reduce(f32::max)?;
+            Some((saved.get_payload(), weight))
+        };
+        let (payload, checked_weight) =
+            find_own_push().ok_or_else(|| describe_unknown_payload(payload_hash))?;
+        if checked_weight >= rules.max_weight.to_f32() {
+            return Ok(payload);
+        }
+        let blob = self
+            .open_payload(payload_hash)
+            .await
+            .map_err(|_| describe_unknown_payload(payload_hash))?;
+        let (node, ingest) = (self.clone(), rules.create_ingest());
+        let validate = move || match validate_payload(ingest, &blob) {
+            Err(IngestError::Io(error)) => {
+                blob.report_read_error(&*node.0.driver, &error);
+                Err(describe_unknown_payload(payload_hash))
+            }
+            result => result.map_err(convert_ingest_error),
+        };
+        run_and_wait(validate).await.map(|()| payload)
+    }
+
+    /// The write reads the payload back on 3 nodes, as that of any duplicate does.
+    pub(super) async fn write_duplicate(
+        &self,
+        payload: BlobRef,
+        request: WriteRequest,
+    ) -> Result<WriteAck, ApiError> {
+        let (storage, payload_id) = (self.0.components.storage.clone(), payload.get_payload_id());
+        // If this is the last copy and it is damaged, only an upload can repair it.
+        let is_intact = run_and_wait(move || storage.verify_held_file(&payload_id)).await;
+        let result = {
+            let write = self.0.driver.prepare_write();
+            if !is_intact || !write.is_held(&payload_id) {
+                return Err(describe_unknown_payload(payload.hash));
+            }
+            write.start_write(request, Duration::ZERO)
+        };
+        wait_for_ack(result).await
+    }
+}

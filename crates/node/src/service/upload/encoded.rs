@@ -1,0 +1,112 @@
+//! Stores a delta that the client has encoded, as it is. It is decoded only to verify it.
+
+use std::{
+    io::{self, Write},
+    sync::Arc,
+};
+
+use mergemesh_codec::{CanonicalSource, Decoder, Header, compute_max_size};
+use mergemesh_store::MAX_PACKED_SIZE;
+use mergemesh_tensor::{ChunkSource, IngestError, IngestLimits, PayloadError};
+
+use super::{
+    BatchWriter, CanonicalWriter, DeltaRules, Progress, UploadedFile, growing::GrowingUpload,
+};
+use crate::{Node, blob::is_caused_by_base};
+
+pub(super) struct EncodedWriter {
+    rules: DeltaRules,
+    /// Until the header is complete.
+    start: Option<(Progress, Vec<u8>)>,
+    upload: Option<GrowingUpload>,
+}
+
+/// Recovers the refusal that a [`Write`] has wrapped.
+fn classify_error(error: io::Error) -> IngestError {
+    error.downcast().map_or_else(IngestError::Io, IngestError::Payload)
+}
+
+impl EncodedWriter {
+    pub fn new(progress: Progress, rules: DeltaRules) -> Self {
+        Self { rules, start: Some((progress, Vec::new())), upload: None }
+    }
+
+    /// Bounds the stored and the decoded size by the base's layout, before anything is stored.
+    fn check_header(&self, Header { layout, .. }: &Header) -> Result<(), PayloadError> {
+        let (size, limit) = (layout.get_size(), IngestLimits::default().max_payload_size);
+        if size > limit {
+            return Err(PayloadError::TooLarge { size, limit });
+        }
+        let base_layout = &self.rules.base_layout;
+        layout
+            .get_tensors()
+            .iter()
+            .try_for_each(|tensor| base_layout.match_delta_tensor(tensor).map(drop))
+    }
+
+    fn write_header(&mut self, batch: &[u8]) -> Result<(), IngestError> {
+        let Some((progress, mut prefix)) = self.start.take() else { return Ok(()) };
+        prefix.extend_from_slice(batch);
+        let Some(header) = Header::parse_prefix(&prefix)? else {
+            self.start = Some((progress, prefix));
+            return Ok(());
+        };
+        self.check_header(&header)?;
+        let upload = GrowingUpload::create(progress, compute_max_size(&header.layout))?;
+        self.upload.insert(upload).write_all(&prefix).map_err(classify_error)
+    }
+}
+
+/// Decodes the finished upload, matches its hash and validates its values.
+pub(super) fn verify_upload(
+    upload: GrowingUpload,
+    rules: &DeltaRules,
+) -> Result<(UploadedFile, Decoder), IngestError> {
+    let node = upload.get_node().clone();
+    let verify = || {
+        let (uploaded, decoder) = upload.finish(rules)?;
+        let delta = (rules.base_layout.clone(), rules.max_weight);
+        decoder.verify_payload(Some(delta), node.0.components.storage.get_thread_count())?;
+        Ok((uploaded, decoder))
+    };
+    verify().inspect_err(|error| report_base_error(&node, rules, error))
+}
+
+/// Starts the repair of the base, if that is the cause of `error`.
+pub(super) fn report_base_error(node: &Node, rules: &DeltaRules, error: &IngestError) {
+    if matches!(error, IngestError::Io(error) if is_caused_by_base(error)) {
+        node.0.components.storage.report_unreadable_blob(&rules.base.get_payload_id());
+    }
+}
+
+impl BatchWriter for EncodedWriter {
+    fn write_batch(&mut self, batch: &[u8], should_spread: bool) -> Result<(), IngestError> {
+        match &mut self.upload {
+            Some(upload) => upload.write_all(batch).map_err(classify_error)?,
+            None => self.write_header(batch)?,
+        }
+        self.upload.iter_mut().filter(|_| should_spread).for_each(GrowingUpload::report_chunks);
+        Ok(())
+    }
+
+    fn has_layout(&self) -> bool {
+        self.upload.is_some()
+    }
+
+    fn finish(self) -> Result<UploadedFile, IngestError> {
+        let describe_truncation =
+            || PayloadError::MalformedEncoding("it ends within its header".to_owned());
+        let upload = self.upload.ok_or_else(describe_truncation)?;
+        let (uploaded, decoder) = verify_upload(upload, &self.rules)?;
+        if uploaded.file.blob.get_payload().size > MAX_PACKED_SIZE {
+            return Ok(uploaded);
+        }
+        // A slot of the pack is smaller than any file, and shares its fsync.
+        let mut writer = CanonicalWriter::new(uploaded.progress, self.rules.create_ingest());
+        writer.write_batch(
+            CanonicalSource(Arc::new(decoder)).read_chunk(0, &mut Vec::new())?,
+            false,
+        )?;
+        writer.finish()
+    }
+}

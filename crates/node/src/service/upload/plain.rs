@@ -1,0 +1,160 @@
+//! Stores a safetensors delta in an encoded form if a sample of it shrinks, and otherwise as it is.
+
+use std::{
+    io,
+    sync::{Arc, Mutex, PoisonError},
+};
+
+use mergemesh_codec::{Base, EncodeOptions, FRAME_LENGTH, StreamEncoder, compute_max_size};
+use mergemesh_tensor::{
+    ChunkAssembler, ChunkSink, ChunkSource, Ingest, IngestError, Layout, TemporarySpill,
+};
+use mergemesh_types::{CHUNK_SIZE, Hash};
+
+use super::{
+    BatchWriter, CanonicalWriter, DeltaRules, Progress, UploadedFile,
+    encoded::{report_base_error, verify_upload},
+    growing::GrowingUpload,
+};
+
+/// Every node must decode the payload once and then for each merge. That costs more than it saves
+/// for dense F32 values, which shrink to about 0.85; a checkpoint's difference is below 0.3.
+const MAX_SIZE_RATIO: f64 = 0.6;
+
+pub(super) struct PlainWriter {
+    rules: DeltaRules,
+    /// Until the first batch has selected one of the writers.
+    progress: Option<Progress>,
+    canonical: Option<CanonicalWriter>,
+    encoding: Option<EncodingWriter>,
+}
+
+struct EncodingWriter {
+    ingest: Ingest,
+    /// It only computes the payload hash.
+    assembler: ChunkAssembler<TemporarySpill>,
+    encoder: StreamEncoder<GrowingUpload>,
+}
+
+struct DiscardingSink;
+
+impl ChunkSink for DiscardingSink {
+    fn write_chunk(&self, _: u32, _: &[u8], _: &Hash) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Verifies every read of the base. A difference from a damaged base would decode on this node only.
+struct VerifiedSource {
+    source: Arc<dyn ChunkSource>,
+    /// The index and the bytes of the last chunk, which consecutive frames share.
+    last_chunk: Mutex<(Option<u32>, Vec<u8>)>,
+}
+
+impl ChunkSource for VerifiedSource {
+    fn get_size(&self) -> u64 {
+        self.source.get_size()
+    }
+
+    fn read_chunk<'a>(&'a self, index: u32, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
+        self.source.read_chunk(index, buffer)
+    }
+
+    fn read_unverified(&self, mut offset: u64, mut target: &mut [u8]) -> io::Result<()> {
+        let (last_index, bytes) =
+            &mut *self.last_chunk.lock().unwrap_or_else(PoisonError::into_inner);
+        while !target.is_empty() {
+            let (index, start) =
+                ((offset / CHUNK_SIZE as u64) as u32, offset as usize % CHUNK_SIZE);
+            if last_index.take() != Some(index) {
+                // The sources of stored files read into the buffer.
+                self.source.read_chunk(index, bytes)?;
+            }
+            *last_index = Some(index);
+            let piece =
+                target.split_off_mut(..target.len().min(CHUNK_SIZE - start)).unwrap_or_default();
+            piece.copy_from_slice(
+                bytes.get(start..start + piece.len()).ok_or(io::ErrorKind::UnexpectedEof)?,
+            );
+            offset += piece.len() as u64;
+        }
+        Ok(())
+    }
+}
+
+impl PlainWriter {
+    pub fn new(progress: Progress, rules: DeltaRules) -> Self {
+        Self { rules, progress: Some(progress), canonical: None, encoding: None }
+    }
+
+    fn create_options(&self, progress: &Progress) -> io::Result<EncodeOptions> {
+        let (storage, base) = (&progress.node.0.components.storage, self.rules.base);
+        let source = storage.open_base_source(&base.get_payload_id())?.1;
+        let source = Arc::new(VerifiedSource { source, last_chunk: Mutex::default() });
+        let base = Base::new(base.hash, self.rules.base_layout.clone(), source);
+        Ok(EncodeOptions { base: Some(base), ..EncodeOptions::default() })
+    }
+
+    /// Returns the layout and the options if the data of `first_batch` shrinks enough. The canonical
+    /// writer reports an invalid upload, and needs no base.
+    fn sample_upload(
+        &self,
+        progress: &Progress,
+        first_batch: &[u8],
+    ) -> Option<(Arc<Layout>, EncodeOptions)> {
+        let mut ingest = self.rules.create_ingest();
+        let data = ingest.feed_header(first_batch).ok()?;
+        let (layout, options) = (ingest.get_layout()?.clone(), self.create_options(progress).ok()?);
+        let mut encoder = StreamEncoder::new(layout.clone(), &options, Vec::new()).ok()?;
+        let header_size = encoder.get_output().len();
+        ingest.feed(data, &mut |offset, bytes| encoder.write_at(offset, bytes)).ok()?;
+        // The encoder still holds the last frame, which is incomplete.
+        let size = data.len().saturating_sub(FRAME_LENGTH as usize * size_of::<f32>());
+        let encoded_size = encoder.get_output().len() - header_size;
+        ((encoded_size as f64) < MAX_SIZE_RATIO * size as f64).then_some((layout, options))
+    }
+
+    fn select_writer(&mut self, progress: Progress, first_batch: &[u8]) -> io::Result<()> {
+        let ingest = self.rules.create_ingest();
+        let Some((layout, options)) = self.sample_upload(&progress, first_batch) else {
+            self.canonical = Some(CanonicalWriter::new(progress, ingest));
+            return Ok(());
+        };
+        let assembler = ChunkAssembler::new(layout.get_size(), progress.create_spill());
+        let upload = GrowingUpload::create(progress, compute_max_size(&layout))?;
+        let encoder = StreamEncoder::new(layout, &options, upload)?;
+        self.encoding = Some(EncodingWriter { ingest, assembler, encoder });
+        Ok(())
+    }
+}
+
+impl BatchWriter for PlainWriter {
+    fn write_batch(&mut self, batch: &[u8], should_spread: bool) -> Result<(), IngestError> {
+        if let Some(progress) = self.progress.take() {
+            self.select_writer(progress, batch)?;
+        }
+        if let Some(EncodingWriter { ingest, assembler, encoder }) = &mut self.encoding {
+            let result = ingest.feed(batch, &mut |offset, bytes| {
+                assembler.write_at(offset, bytes, &DiscardingSink)?;
+                encoder.write_at(offset, bytes)
+            });
+            let upload = encoder.get_output();
+            result.inspect_err(|error| report_base_error(upload.get_node(), &self.rules, error))?;
+            upload.report_chunks();
+        }
+        self.canonical.iter_mut().try_for_each(|writer| writer.write_batch(batch, should_spread))
+    }
+
+    fn has_layout(&self) -> bool {
+        self.encoding.is_some() || self.canonical.as_ref().is_some_and(BatchWriter::has_layout)
+    }
+
+    fn finish(self) -> Result<UploadedFile, IngestError> {
+        let Some(EncodingWriter { ingest, assembler, encoder }) = self.encoding else {
+            return self.canonical.expect("the first batch has selected a writer").finish();
+        };
+        ingest.finish()?;
+        let upload = encoder.finish(assembler.finish()?.0.hash)?;
+        verify_upload(upload, &self.rules).map(|(uploaded, _)| uploaded)
+    }
+}

@@ -1,0 +1,212 @@
+//! Opens stored payloads, and verifies encoded ones.
+
+use std::{
+    collections::HashMap,
+    io,
+    sync::{Arc, Mutex, MutexGuard, PoisonError, Weak},
+};
+
+use mergemesh_codec::{Base, Container, Decoder};
+use mergemesh_protocol::{DecodeFailure, Event};
+use mergemesh_store::{BlobReader, BlobStore};
+use mergemesh_tensor::{ChunkSource, IngestError, Layout, PayloadError};
+use mergemesh_types::{BlobFile, PayloadId};
+
+use super::Storage;
+use crate::{
+    blob::{OpenPayload, PayloadContent, UnreadableBase, find_damaged_payload},
+    threads::run_and_wait,
+};
+
+/// The metadata of about 400 encoded deltas of 2 GB. A merge of many deltas opens each for every tile.
+const MAX_CACHE_SIZE: u64 = 128 << 20;
+/// Each decoding uses every merge thread. A second one lets a small payload pass a large one.
+pub(super) const MAX_DECODING_COUNT: usize = 2;
+
+/// Opens a blob's file, with or without a check of its chunk hashes.
+pub(crate) type OpenFile = fn(&BlobStore, BlobFile) -> io::Result<BlobReader>;
+
+/// What has been parsed of stored files, by file id. It holds no descriptor, and so no disk space.
+#[derive(Default)]
+pub(super) struct MetadataCache(Mutex<Metadata>);
+
+#[derive(Default)]
+struct Metadata {
+    containers: HashMap<u64, Arc<Container>>,
+    container_size: u64,
+    bases: HashMap<u64, (Arc<Layout>, Weak<Base>)>,
+}
+
+/// A layout takes about three times its header, and the index has 8 bytes for each 64 KiB.
+fn estimate_memory_size(container: &Container) -> u64 {
+    let layout = container.get_layout();
+    3 * layout.get_header().len() as u64 + layout.get_size() / 8192
+}
+
+impl Metadata {
+    fn remove_container(&mut self, file_id: u64) {
+        self.container_size -=
+            self.containers.remove(&file_id).map_or(0, |old| estimate_memory_size(&old));
+    }
+}
+
+impl MetadataCache {
+    fn lock_metadata(&self) -> MutexGuard<'_, Metadata> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn insert_container(&self, file_id: u64, container: Arc<Container>) {
+        let mut metadata = self.lock_metadata();
+        metadata.remove_container(file_id);
+        // Merges read in cycles, for which an arbitrary victim is better than the oldest.
+        while metadata.container_size > MAX_CACHE_SIZE
+            && let Some(&victim) = metadata.containers.keys().next()
+        {
+            metadata.remove_container(victim);
+        }
+        metadata.container_size += estimate_memory_size(&container);
+        metadata.containers.insert(file_id, container);
+    }
+
+    pub fn remove_file(&self, file_id: u64) {
+        let mut metadata = self.lock_metadata();
+        metadata.remove_container(file_id);
+        metadata.bases.remove(&file_id);
+    }
+}
+
+fn convert_to_io_error(error: IngestError) -> io::Error {
+    match error {
+        IngestError::Io(error) => error,
+        IngestError::Payload(error) => io::Error::new(io::ErrorKind::InvalidData, error),
+    }
+}
+
+impl Storage {
+    /// Opens a held payload, and follows a duplicate upload that replaces its file meanwhile.
+    pub fn open_held_payload(
+        &self,
+        payload_id: &PayloadId,
+        open: OpenFile,
+    ) -> Option<io::Result<OpenPayload>> {
+        loop {
+            let file = self.host.get_file(payload_id)?;
+            let payload = self.open_payload(file, open).map_err(convert_to_io_error);
+            if payload.is_ok() || self.host.get_file(payload_id) == Some(file) {
+                return Some(payload);
+            }
+        }
+    }
+
+    fn open_payload(&self, file: BlobFile, open: OpenFile) -> Result<OpenPayload, IngestError> {
+        let reader = Arc::new(open(&self.disk.blobs, file)?);
+        if file.blob.is_canonical() {
+            let content = PayloadContent::Canonical(reader);
+            return Ok(OpenPayload { file, base_file: None, content });
+        }
+        let cached = self.metadata.lock_metadata().containers.get(&file.file_id).cloned();
+        let container = match cached {
+            Some(container) => container,
+            None => {
+                let container = Arc::new(Container::read(&*reader)?);
+                self.metadata.insert_container(file.file_id, container.clone());
+                container
+            }
+        };
+        let base = file.blob.get_base_id().map(|base_id| self.open_base(&base_id)).transpose()?;
+        let (base_file, base) = base.unzip();
+        let decoder = Decoder::new(reader, container, base)?;
+        Ok(OpenPayload { file, base_file, content: PayloadContent::Encoded(Arc::new(decoder)) })
+    }
+
+    /// Returns the canonical bytes of a held payload.
+    pub fn open_base_source(
+        &self,
+        base_id: &PayloadId,
+    ) -> io::Result<(BlobFile, Arc<dyn ChunkSource>)> {
+        let payload = self.open_held_payload(base_id, BlobStore::open_lazy_reader);
+        let OpenPayload { file, content, .. } = payload.ok_or(io::ErrorKind::NotFound)??;
+        Ok((file, content.into_source()))
+    }
+
+    /// Opens a held payload as the base of encodings. An error has the cause [`UnreadableBase`].
+    pub fn open_base(&self, base_id: &PayloadId) -> io::Result<(BlobFile, Arc<Base>)> {
+        let find_cached =
+            |file: BlobFile| self.metadata.lock_metadata().bases.get(&file.file_id).cloned();
+        let open_base = || {
+            let file = self.host.get_file(base_id).ok_or(io::ErrorKind::NotFound)?;
+            if let Some(base) = find_cached(file).and_then(|(_, base)| base.upgrade()) {
+                return Ok((file, base));
+            }
+            let (file, source) = self.open_base_source(base_id)?;
+            let layout = match find_cached(file) {
+                Some((layout, _)) => layout,
+                None => Arc::new(Layout::read(&*source).map_err(convert_to_io_error)?),
+            };
+            let base = Base::new(base_id.0, layout.clone(), source);
+            self.metadata
+                .lock_metadata()
+                .bases
+                .insert(file.file_id, (layout, Arc::downgrade(&base)));
+            Ok((file, base))
+        };
+        open_base().map_err(|error: io::Error| io::Error::new(error.kind(), UnreadableBase(error)))
+    }
+
+    /// Returns the payload whose file explains `error`, from opening or reading `payload_id`.
+    pub fn find_damaged_payload(&self, payload_id: PayloadId, error: &io::Error) -> PayloadId {
+        self.host.get_file(&payload_id).map_or(payload_id, |file| find_damaged_payload(file, error))
+    }
+
+    /// Starts the repair of the held file that explains `error`, from opening or reading `payload_id`.
+    pub fn report_read_error(&self, payload_id: PayloadId, error: &io::Error) {
+        self.report_unreadable_blob(&self.find_damaged_payload(payload_id, error));
+    }
+
+    /// Starts the repair of the blob, if it is held.
+    pub fn report_unreadable_blob(&self, payload_id: &PayloadId) {
+        if let Some(file) = self.host.get_file(payload_id) {
+            self.host.send_event(Event::FileUnreadable(file));
+        }
+    }
+
+    /// Returns whether the payload's held file matches its stored hash, and repairs it if not. It blocks.
+    pub fn verify_held_file(&self, payload_id: &PayloadId) -> bool {
+        let Some(file) = self.host.get_file(payload_id) else { return false };
+        let result = self.disk.blobs.open_reader(file).and_then(|reader| reader.verify());
+        result.inspect_err(|_| self.host.send_event(Event::FileUnreadable(file))).is_ok()
+    }
+
+    pub fn decode_file(self: &Arc<Self>, file: BlobFile) {
+        let storage = self.clone();
+        self.tasks.spawn_task(async move {
+            let _permit = storage.decoding_permits.acquire().await;
+            let verifier = storage.clone();
+            let result = run_and_wait(move || verifier.verify_encoding(file)).await;
+            let result = result.map_err(|error| {
+                tracing::warn!(%error, payload_hash = %file.get_payload_id(), "cannot decode a payload file");
+                match error {
+                    IngestError::Io(error) => {
+                        DecodeFailure::UnreadableBlob(find_damaged_payload(file, &error))
+                    }
+                    IngestError::Payload(_) => DecodeFailure::Malformed,
+                }
+            });
+            storage.host.send_event(Event::FileDecoded { file, result });
+        });
+    }
+
+    fn verify_encoding(&self, file: BlobFile) -> Result<(), IngestError> {
+        let PayloadContent::Encoded(decoder) =
+            self.open_payload(file, BlobStore::open_reader)?.content
+        else {
+            return Ok(());
+        };
+        let (named, claimed) = (file.blob.get_payload(), decoder.get_container().get_payload());
+        if claimed != named {
+            let cause = format!("it has payload {}, not {}", claimed.hash, named.hash);
+            return Err(PayloadError::MalformedEncoding(cause).into());
+        }
+        decoder.verify_payload(None, self.thread_count)
+    }
+}

@@ -1,0 +1,120 @@
+//! Routes encoded files through their decoding, and ties them to their bases.
+//!
+//! An encoded file is held only while its base is. Without the base it waits as a transfer that has
+//! every chunk, so it is neither blamed nor fetched again.
+
+use mergemesh_types::{BlobFile, PayloadId};
+
+use super::Core;
+use crate::DecodeFailure;
+
+impl Core {
+    /// A final name proves that a file was decoded, so a start repeats that only for partial files.
+    pub(super) fn restore_files(&mut self, mut durable: Vec<BlobFile>, partial: Vec<BlobFile>) {
+        // Bases come before their dependents, and files without a base before other forms.
+        loop {
+            let ready: Vec<_> =
+                durable.extract_if(.., |file| self.blobs.check_base(&file.blob).is_ok()).collect();
+            if ready.is_empty() {
+                break;
+            }
+            ready.into_iter().for_each(|file| self.restore_file(file, true));
+        }
+        for file in durable {
+            self.restore_file(file, true);
+            self.suspend_file(file);
+        }
+        partial.into_iter().for_each(|file| self.restore_file(file, false));
+    }
+
+    fn restore_file(&mut self, file: BlobFile, is_durable: bool) {
+        let payload_id = file.get_payload_id();
+        match self.blobs.get_file(&payload_id).or(self.transfers.get_partial_file(&payload_id)) {
+            Some(other) if other.blob != file.blob => return self.transfers.add_spare_file(file),
+            Some(_) => return self.blobs.restore_duplicate(&mut self.context, file, is_durable),
+            None if is_durable => self.blobs.restore_file(file),
+            None => self.transfers.restore_file(&mut self.context, file),
+        }
+        self.collector.add_restored_blob(payload_id, self.context.now);
+    }
+
+    /// Takes the next step of an intact, encoded file: fetches its base, decodes it or holds it.
+    pub(super) fn advance_decoding(&mut self, file: BlobFile) {
+        if let Some(base) = file.blob.get_base()
+            && !self.blobs.is_held(&base.get_payload_id())
+        {
+            return self.transfers.fetch_blob(&self.context, transfer_view!(self), base);
+        }
+        let output = self.transfers.start_decoding(&mut self.context, file);
+        self.route_transfer_output(output);
+    }
+
+    pub(super) fn handle_file_decoded(
+        &mut self,
+        file: BlobFile,
+        result: Result<(), DecodeFailure>,
+    ) {
+        let output = self.transfers.handle_file_decoded(&mut self.context, file, result);
+        self.route_transfer_output(output);
+        match result {
+            Err(DecodeFailure::UnreadableBlob(payload_id))
+                if payload_id == file.get_payload_id() =>
+            {
+                self.handle_file_unreadable(file)
+            }
+            Err(DecodeFailure::UnreadableBlob(base_id)) => {
+                self.blobs.get_file(&base_id).inspect(|base| self.handle_file_unreadable(*base));
+            }
+            _ => {}
+        }
+    }
+
+    /// Continues the files that have waited for the base `base_id`, which is now held.
+    pub(super) fn advance_dependents(&mut self, base_id: &PayloadId) {
+        let dependents = self.transfers.iter_dependents(base_id);
+        let files: Vec<_> =
+            dependents.filter_map(|id| self.transfers.get_waiting_file(&id)).collect();
+        for file in files {
+            self.advance_decoding(file);
+            // Its last scan may be long ago, and a write must not count on that.
+            self.blobs.require_scan(file);
+        }
+        // No record may name a base that was fetched for its dependents.
+        self.release_unreferenced_base(base_id);
+    }
+
+    fn release_unreferenced_base(&mut self, base_id: &PayloadId) {
+        if self
+            .blobs
+            .iter_dependents(base_id)
+            .chain(self.transfers.iter_dependents(base_id))
+            .next()
+            .is_some()
+        {
+            self.release_blobs([*base_id]);
+        }
+    }
+
+    /// Stops holding the files that depend on the base `base_id`, which is no longer held.
+    pub(super) fn suspend_dependents(&mut self, base_id: &PayloadId) {
+        let dependents = self.blobs.iter_dependents(base_id);
+        for file in dependents.filter_map(|id| self.blobs.get_file(&id)).collect::<Vec<_>>() {
+            self.suspend_file(file);
+        }
+    }
+
+    fn suspend_file(&mut self, file: BlobFile) {
+        if self.blobs.get_file(&file.get_payload_id()) == Some(file) {
+            self.demote_file(file);
+            self.transfers.wait_for_base(file);
+        }
+    }
+
+    pub(super) fn maintain_encodings(&mut self) {
+        for file in self.transfers.list_waiting_files() {
+            self.advance_decoding(file);
+            file.blob.get_base_id().inspect(|base_id| self.release_unreferenced_base(base_id));
+        }
+        self.transfers.maintain_spare_files(&mut self.context, transfer_view!(self));
+    }
+}

@@ -1,0 +1,104 @@
+//! An encoded file counts as its payload only once it has been decoded and matched the payload's hash.
+
+use mergemesh_types::{BlobFile, PayloadId, StoredBlob};
+
+use super::{
+    TransferOutput, Transfers,
+    state::{Phase, Transfer},
+};
+use crate::{DecodeFailure, Effect, blobs::select_dependents, context::Context};
+
+impl Transfer {
+    /// Continues after `file`, the transfer's own, has matched its stored hash.
+    pub(super) fn accept_intact_file(&mut self, file: BlobFile) -> TransferOutput {
+        if file.blob.is_canonical() {
+            return TransferOutput::Complete(file);
+        }
+        (self.phase, self.present) = (Phase::Waiting, self.get_all_chunks());
+        self.has_growing_file = false;
+        TransferOutput::NeedsDecoding(file)
+    }
+}
+
+impl Transfers {
+    /// Iterates over the payloads whose transfer or spare file has the base `base_id`.
+    pub fn iter_dependents(
+        &self,
+        base_id: &PayloadId,
+    ) -> impl Iterator<Item = PayloadId> + use<'_> {
+        let base_id = *base_id;
+        let spare_files = self.spare_files.values().flatten();
+        let spare_files = spare_files.filter(move |file| file.blob.get_base_id() == Some(base_id));
+        select_dependents(&self.dependents, base_id)
+            .chain(spare_files.map(BlobFile::get_payload_id))
+    }
+
+    /// Returns the transfer of the payload, or that of its base if it waits only for that.
+    pub(super) fn get_blocking_transfer(&self, payload_id: &PayloadId) -> Option<&Transfer> {
+        let transfer = self.transfers.get(payload_id)?;
+        let base_id = transfer.blob.get_base_id().filter(|_| transfer.phase == Phase::Waiting);
+        base_id.and_then(|base_id| self.transfers.get(&base_id)).or(Some(transfer))
+    }
+
+    pub fn get_waiting_file(&self, payload_id: &PayloadId) -> Option<BlobFile> {
+        self.transfers
+            .get(payload_id)
+            .filter(|transfer| transfer.phase == Phase::Waiting)?
+            .get_file()
+    }
+
+    pub fn list_waiting_files(&self) -> Vec<BlobFile> {
+        let waiting = self.transfers.values().filter(|transfer| transfer.phase == Phase::Waiting);
+        waiting.filter_map(Transfer::get_file).collect()
+    }
+
+    /// Notes that `file` has stopped being held only because its base has.
+    pub fn wait_for_base(&mut self, file: BlobFile) {
+        if let Some(transfer) = self.get_transfer(file) {
+            (transfer.phase, transfer.is_decoded) = (Phase::Waiting, true);
+        }
+    }
+
+    /// The base of `file` must be held.
+    pub fn start_decoding(
+        &mut self,
+        context: &mut Context,
+        file: BlobFile,
+    ) -> Option<TransferOutput> {
+        let transfer =
+            self.get_transfer(file).filter(|transfer| transfer.phase == Phase::Waiting)?;
+        if transfer.is_decoded {
+            return Some(TransferOutput::Complete(file));
+        } else if context.now >= transfer.suspended_until {
+            transfer.phase = Phase::Verifying;
+            context.emit_effect(Effect::DecodeFile(file));
+        }
+        None
+    }
+
+    pub fn handle_file_decoded(
+        &mut self,
+        context: &mut Context,
+        file: BlobFile,
+        result: Result<(), DecodeFailure>,
+    ) -> Option<TransferOutput> {
+        let (payload_id, transfer) = (file.get_payload_id(), self.get_transfer(file)?);
+        transfer.is_decoded |= result.is_ok();
+        // A failed fsync or scan may have found damage meanwhile.
+        if transfer.phase != Phase::Verifying || transfer.present != transfer.get_all_chunks() {
+            return None;
+        }
+        transfer.phase = Phase::Waiting;
+        match result {
+            // The base may have been lost meanwhile.
+            Ok(()) => return Some(TransferOutput::NeedsDecoding(file)),
+            Err(DecodeFailure::UnreadableBlob(_)) => {}
+            Err(DecodeFailure::Malformed) => {
+                tracing::error!(payload_hash = %payload_id, "a peer's encoding does not decode to its payload");
+                self.select_form(context, StoredBlob::for_payload(file.blob.get_payload()), None);
+            }
+        }
+        self.pause_transfer(context, payload_id);
+        None
+    }
+}
