@@ -34,8 +34,11 @@ fn list_files(directory: &Path) -> BTreeSet<PathBuf> {
 
 fn take_snapshots(cluster: &TestCluster) -> [NodeSnapshot; NODE_COUNT] {
     let marker = MARKER_VALUE.to_le_bytes().repeat(8);
+    // Only the marked uploads can be encoded, since a base never is.
     let has_marker = |path: &&PathBuf| {
-        fs::read(path).unwrap_or_default().windows(marker.len()).any(|window| window == marker)
+        let bytes = fs::read(path).unwrap_or_default();
+        mergemesh_codec::is_encoded(&bytes)
+            || bytes.windows(marker.len()).any(|window| window == marker)
     };
     std::array::from_fn(|index| {
         let files = list_files(&cluster.get_path(&format!("data/node-{index}")));
