@@ -11,6 +11,7 @@ use mergemesh_harness::{
     fleet::{Fleet, Tokens},
     load::wait_until,
 };
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
 
@@ -46,11 +47,40 @@ impl Reply {
 
 /// Returns a safetensors file with the named vectors, whose elements all equal `value`.
 pub fn encode_tensors(value: f32, element_counts: &[(&str, usize)]) -> Bytes {
+    encode_elements(element_counts, || value)
+}
+
+/// How a node stores a plain upload of random values.
+#[derive(Clone, Copy, Debug)]
+pub enum Entropy {
+    /// In its canonical form, at its full size.
+    High,
+    /// Encoded, at about a third of its size.
+    Low,
+}
+
+/// Returns a safetensors file of one-dimensional F32 tensors, whose elements are between -1 and 1.
+pub fn encode_random_tensors(
+    seed: u64,
+    entropy: Entropy,
+    element_counts: &[(&str, usize)],
+) -> Bytes {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+    let mask = match entropy {
+        Entropy::High => u32::MAX,
+        Entropy::Low => 0xffff_0000,
+    };
+    encode_elements(element_counts, || {
+        f32::from_bits(rng.random_range(-1f32..1.0).to_bits() & mask)
+    })
+}
+
+fn encode_elements(element_counts: &[(&str, usize)], mut get_value: impl FnMut() -> f32) -> Bytes {
     let (mut header, mut data) = (json!({}), Vec::new());
     for &(name, element_count) in element_counts {
         let offsets = [data.len(), data.len() + size_of::<f32>() * element_count];
         header[name] = json!({"dtype": "F32", "shape": [element_count], "data_offsets": offsets});
-        data.extend(value.to_le_bytes().repeat(element_count));
+        data.extend((0..element_count).flat_map(|_| get_value().to_le_bytes()));
     }
     let header = header.to_string().into_bytes();
     [(header.len() as u64).to_le_bytes().into(), header, data].concat().into()

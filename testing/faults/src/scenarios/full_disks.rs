@@ -9,7 +9,9 @@ use reqwest::Method;
 
 use super::Setup;
 use crate::{
-    api::{Reply, encode_tensors, get_reply, read_reply, send_request},
+    api::{
+        Entropy, Reply, encode_random_tensors, encode_tensors, get_reply, read_reply, send_request,
+    },
     context::{Context, sleep_seconds},
 };
 
@@ -29,9 +31,10 @@ pub fn configure_four_nodes(setup: &mut Setup) {
     setup.cluster.node_count = 4;
 }
 
-fn encode_large_tensors(value: usize) -> Bytes {
+/// As a delta, it takes `MODEL_MIB` on every disk.
+fn encode_large_tensors(seed: usize) -> Bytes {
     let element_count = (MODEL_MIB * MIB) as usize / size_of::<f32>();
-    encode_tensors(value as f32, &[("weight", element_count), ("bias", 1)])
+    encode_random_tensors(seed as u64, Entropy::High, &[("weight", element_count), ("bias", 1)])
 }
 
 fn encode_small_tensor(value: usize) -> Bytes {

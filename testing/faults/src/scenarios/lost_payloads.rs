@@ -10,7 +10,7 @@ use reqwest::Method;
 
 use super::Setup;
 use crate::{
-    api::{Reply, encode_constant_tensor, encode_tensors, get_reply},
+    api::{Entropy, Reply, encode_constant_tensor, encode_random_tensors, get_reply},
     context::{Context, sleep_seconds},
     requests::PROGRESS_TIMEOUT,
     storage::{flip_bit, list_files},
@@ -85,15 +85,22 @@ pub async fn publish_without_unavailable_payload(context: &Context) -> Result<()
 /// and a large one spreads under its upload's key.
 pub async fn restart_without_replicas(context: &Context) -> Result<()> {
     context.stop_load().await?;
-    for element_count in [16, 2_500_000] {
-        restart_after_publication(context, element_count).await?;
+    for (element_count, entropy) in
+        [(16, Entropy::High), (2_500_000, Entropy::High), (2_400_000, Entropy::Low)]
+    {
+        restart_after_publication(context, element_count, entropy).await?;
     }
     Ok(())
 }
 
-async fn restart_after_publication(context: &Context, element_count: usize) -> Result<()> {
+async fn restart_after_publication(
+    context: &Context,
+    element_count: usize,
+    entropy: Entropy,
+) -> Result<()> {
     let pool_path = format!("/v1/pools/size-{element_count}");
-    let [base, delta] = [0.0, 1.0].map(|value| encode_tensors(value, &[("weight", element_count)]));
+    let [base, delta] =
+        [0, 1].map(|seed| encode_random_tensors(seed, entropy, &[("weight", element_count)]));
     context.save_request(0, Method::PUT, &format!("{pool_path}?strategy=average"), base).await?;
     let path = format!("{pool_path}/version");
     context.wait_for_replies(&context.list_nodes(), &path, Reply::is_success).await?;
