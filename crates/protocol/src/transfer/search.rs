@@ -75,7 +75,7 @@ impl Transfers {
         self.search = Search { next_round: now + MAX_RETRY_DELAY, cursor: Some(**last_id) };
         self.scheduler.new_wants.extend(selected.iter().map(|(payload_id, _)| **payload_id));
         // A new link costs a `Want` of every blob, so on average one opens in each full rotation.
-        dormant.iter().any(|(_, transfer)| transfer.holders.is_empty())
+        dormant.iter().any(|(_, transfer)| !transfer.are_missing_chunks_announced())
             && context.rng.random_range(0..dormant.len()) < selected.len()
     }
 }
