@@ -95,7 +95,7 @@ pub async fn exhaust_reserve_with_records(context: &Context) -> Result<()> {
     for (round, path) in paths.iter().enumerate() {
         limit_disk(context, 0, 0).await?;
         let push_delta = |index: usize| async move {
-            let delta = encode_small_tensor(index);
+            let delta = encode_small_tensor(1 + index);
             send_request(fleet, 1 + index % 3, Method::POST, push_path, delta).await.map(drop)
         };
         // 5.5 MB of records.
