@@ -159,6 +159,7 @@ fn a_write_prepares_the_replicas_that_its_offer_names() {
         let indexes =
             (1..12 - remote_count).chain(FIRST_REMOTE_INDEX..FIRST_REMOTE_INDEX + remote_count);
         let mut node = Node::new(&Vec::from_iter(indexes));
+        node.blobs.restore_file(create_file(2, 1));
         let links = node.peers.get_links();
         let intended_keys = select_intended_replicas(context, links);
         let view =
