@@ -98,7 +98,11 @@ fn downloads_the_base_only_for_its_values() {
     fs::write(cluster.get_path("adapter/adapter_config.json"), config).unwrap();
     write_file("delta/model.safetensors", &[(weight, &[32, 64], &[0.5; 2048])]);
     let pushed = cluster.run_json("push chat adapter");
-    assert_eq!(pushed["contribution_id"], cluster.run_json("push chat delta")["contribution_id"]);
+    let repeated = cluster.run_json("push chat delta");
+    assert_eq!(pushed["contribution_id"], repeated["contribution_id"]);
+    // The delta has 8,192 bytes of elements, and its factors 768.
+    assert!((1..768).contains(&pushed["uploaded_size"].as_u64().unwrap()), "{pushed}");
+    assert_eq!(repeated["uploaded_size"], 0);
 
     adapter.push(("base_model.model.layer.bias", &[1], &[3.0]));
     write_file("adapter/adapter_model.safetensors", &adapter);
