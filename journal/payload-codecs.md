@@ -32,6 +32,10 @@ Bit packing saves 0.055 s of decoding for each 34 MB that it adds. With three de
 and two-core machines carried 47 to 190 MB/s. That is a calculation; time to fleet was not compared here. The check in the
 encoder costs 30% of its time and stays, since a wrong frame would otherwise surface as a refused push.
 
+On 3 local nodes, `push` uploaded 57,529,124 bytes for the long fine-tune and 16,466,647 for a 19.6 MB adapter, and each took
+under 0.02% more on a node's disk. Pushing the fine-tune again uploaded nothing. Offline merges of an adapter, a BF16 and an F32
+checkpoint have the model hashes that fe223f3 gives.
+
 ## Other choices
 
 - **The encoder recovers the checkpoint from the delta**, as `round(base + delta)`, and does not take it from the client. One
