@@ -3,6 +3,7 @@
 //! encoded blob starts with its payload and its base.
 
 mod defects;
+mod reuse;
 
 use std::{
     fs::{self, File},

@@ -11,6 +11,7 @@ mod http_api;
 mod limits;
 mod many_pools;
 mod node;
+mod partial_deltas;
 mod pools;
 mod rights;
 mod shutdown;

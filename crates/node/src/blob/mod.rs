@@ -127,6 +127,9 @@ impl OpenBlob {
     /// Starts the repair of the file.
     pub(crate) fn report_read_error(&self, events: &dyn EventSink, error: &io::Error) {
         if !self.0.is_corrupt.swap(true, Ordering::Relaxed) {
+            if let Origin::Model { file, .. } = &self.0.origin {
+                file.forbid_reuse();
+            }
             tracing::warn!(%error, "a stored file failed verification; repairing it");
             events.send_event(match self.0.origin {
                 Origin::Payload { base_file: Some(ref base_file), .. }

@@ -11,6 +11,7 @@ use std::{
 };
 
 use mergemesh_store::{BlobWriter, TemporaryPath};
+use mergemesh_types::count_chunks;
 
 use super::{OpenBlob, WeakBlob};
 
@@ -54,20 +55,35 @@ pub(crate) struct SpareModel {
     /// At most one file of a pool's model size that nothing reads any more.
     file: Mutex<Option<Arc<CreatedFile>>>,
     last_file: Mutex<Weak<CreatedFile>>,
+    /// Whether the last merge left most chunks unchanged. A spare then saves their writes, which
+    /// outweighs the limits on its age and size.
+    is_mostly_unchanged: AtomicBool,
 }
 
 impl SpareModel {
     /// Deleting a large file takes longer than a merge, so an old one stays until the next
     /// publication replaces it.
     pub fn take_file(&self) -> Option<Arc<CreatedFile>> {
-        lock(&self.file).take_if(|file| file.creation_time.elapsed() < MAX_REUSED_AGE)
+        lock(&self.file).take_if(|file| {
+            self.is_mostly_unchanged() || file.creation_time.elapsed() < MAX_REUSED_AGE
+        })
+    }
+
+    pub fn is_mostly_unchanged(&self) -> bool {
+        self.is_mostly_unchanged.load(Ordering::Relaxed)
+    }
+
+    pub fn record_merge(&self, reused_chunk_count: usize, size: u64) {
+        let is_mostly_unchanged = 2 * reused_chunk_count > count_chunks(size) as usize;
+        self.is_mostly_unchanged.store(is_mostly_unchanged, Ordering::Relaxed);
     }
 
     /// Returns the owner of the pool's next model, which has `size` bytes in `file`.
     pub fn register_model(self: &Arc<Self>, file: Arc<CreatedFile>, size: u64) -> ModelFile {
         *lock(&self.last_file) = Arc::downgrade(&file);
-        let spare = if size <= MAX_REUSED_SIZE { Arc::downgrade(self) } else { Weak::new() };
-        ModelFile { file: Mutex::new(Some(file)), spare }
+        let is_reused = size <= MAX_REUSED_SIZE || self.is_mostly_unchanged();
+        let spare = if is_reused { Arc::downgrade(self) } else { Weak::new() };
+        ModelFile { file: Mutex::new(Some(file)), spare: Mutex::new(spare) }
     }
 
     pub fn has_model_file(&self) -> bool {
@@ -84,20 +100,27 @@ impl SpareModel {
 pub(crate) struct ModelFile {
     /// Shared with the next model only if that overwrites this one.
     file: Mutex<Option<Arc<CreatedFile>>>,
-    spare: Weak<SpareModel>,
+    spare: Mutex<Weak<SpareModel>>,
+}
+
+impl ModelFile {
+    /// For a corrupt file, whose chunks a later model would keep if their hashes are unchanged.
+    pub fn forbid_reuse(&self) {
+        *lock(&self.spare) = Weak::new();
+    }
 }
 
 /// A file that is never reused.
 impl From<TemporaryPath> for ModelFile {
     fn from(path: TemporaryPath) -> Self {
-        Self { file: Mutex::new(Some(CreatedFile::new(path))), spare: Weak::new() }
+        Self { file: Mutex::new(Some(CreatedFile::new(path))), spare: Mutex::default() }
     }
 }
 
 impl Drop for ModelFile {
     fn drop(&mut self) {
         let file = lock(&self.file).take().filter(|file| Arc::strong_count(file) == 1);
-        if let Some((file, spare)) = file.zip(self.spare.upgrade()) {
+        if let Some((file, spare)) = file.zip(lock(&self.spare).upgrade()) {
             let _replaced = lock(&spare.file).replace(file);
         }
     }

@@ -310,15 +310,25 @@ impl Merger {
             .create_model(job, &pool.spare_model, engine.get_model_size(), previous.as_deref())
             .map_err(describe_disk_failure)?;
         let cancellation = pool.lock_progress().cancellation.clone();
+        // The repair of a corrupt model computes every chunk.
+        let reuse_chunk = |index: u32, chunk_hash: &Hash| {
+            let model = previous
+                .as_ref()
+                .map(|previous| &previous.model)
+                .filter(|model| !model.is_corrupt());
+            let reader = model.and_then(OpenBlob::get_model_reader);
+            reader.is_some_and(|reader| writer.reuse_chunk(reader, index, chunk_hash).is_ok())
+        };
         let merged = engine
             .advance_to_set(
                 &job.contributions,
                 &|hash| self.open_payload(hash),
                 &writer,
-                &|_, _| false,
+                &reuse_chunk,
                 &cancellation,
             )
             .map_err(convert_error)?;
+        pool.spare_model.record_merge(merged.reused_chunk_count, merged.model.size);
         let is_snapshot_unusable = merged.has_lost_payload && engine.has_snapshot();
         if is_snapshot_unusable {
             engine.delete_snapshot();

@@ -142,7 +142,9 @@ impl Merger {
 
     fn write_snapshot(self: &Arc<Self>, pool: &PoolMerger) {
         let _guard = pool.snapshot_lock.lock().unwrap_or_else(PoisonError::into_inner);
-        pool.spare_model.delete_file();
+        if !pool.spare_model.is_mostly_unchanged() {
+            pool.spare_model.delete_file();
+        }
         let Some(engine) = pool.get_engine() else { return };
         // A cache must not take the last free space from payloads.
         let admit_size = |size: u64| self.disk.reserve.admit_payload(size.saturating_mul(2));
