@@ -228,7 +228,7 @@ def test_a_node_that_cannot_fetch_a_new_model_serves_the_old_one(tmp_path):
             assert pulled.model_hash == old.model_hash
             assert lagging.http.get("/v1/pools/chat").json()["pending_count"] == 2
             plan = lagging.http.get("/v1/pools/chat/rollback?version=production").json()
-            assert plan["set_digest"] == new["set_digest"]
+            assert plan["error"]["code"] == "refused"
         finally:
             for node in cluster.nodes:
                 os.kill(node.process_id, signal.SIGCONT)

@@ -6,6 +6,7 @@ use mergemesh_types::{Contribution, Hash};
 use super::Core;
 use crate::{
     Effect, LinkId, RequestId,
+    peers::MemberFilter,
     records::{CatchUpOutput, IsPresent, RefreshPurpose, SessionStatus, Urgency},
 };
 
@@ -154,6 +155,10 @@ impl Core {
         let now = self.context.now;
         self.anti_entropy.abort_late_sessions(now);
         self.advance_anti_entropy();
+        for _ in 0..self.refreshes.take_dial_count(now, self.peers.get_links(), &self.anti_entropy)
+        {
+            self.peers.dial_random_member(&mut self.context, &MemberFilter::Live);
+        }
         let record_count = self.records.get_stored().get_count();
         match self.catch_up.handle_tick(now, &self.peers, &self.anti_entropy, record_count) {
             Some(CatchUpOutput::Dial(filter)) => {

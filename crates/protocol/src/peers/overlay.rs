@@ -227,6 +227,7 @@ impl Overlay {
             *key != membership.own_key
                 && filter.matches_member(identity, *is_live)
                 && !linked.contains(&*identity.address)
+                && !self.dialing.contains_key(&identity.address)
         });
         if let Some((_, identity, _)) = candidates.choose(&mut context.rng) {
             self.dial_address(context, membership, links, &identity.address.clone());

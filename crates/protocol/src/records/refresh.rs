@@ -5,13 +5,17 @@ use std::time::Duration;
 
 use super::{
     anti_entropy::AntiEntropy,
-    tuning::{MAX_REFRESH_TIMEOUT, REFRESH_TIMEOUT},
+    tuning::{
+        MAX_REFRESH_TIMEOUT, REFRESH_DIAL_COUNT, REFRESH_DIAL_DELAY, REFRESH_DIAL_INTERVAL,
+        REFRESH_TIMEOUT,
+    },
 };
 use crate::{REPLICA_COUNT, RequestId, peers::Links};
 
 #[derive(Default)]
 pub(crate) struct Refreshes {
     pending: Vec<Refresh>,
+    next_dial: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +63,25 @@ impl Refreshes {
     ) {
         let previous_probe_number = links.get_last_probe_number();
         self.pending.push(Refresh { request_id, purpose, previous_probe_number, start_time: now });
+    }
+
+    /// Returns how many random members to dial now, because the linked peers do not answer.
+    pub fn take_dial_count(
+        &mut self,
+        now: Duration,
+        links: &Links,
+        anti_entropy: &AntiEntropy,
+    ) -> usize {
+        let lacks_quorum = |refresh: &Refresh| {
+            now >= refresh.start_time + REFRESH_DIAL_DELAY
+                && anti_entropy.count_answers(links, refresh.previous_probe_number) + 1
+                    < REPLICA_COUNT
+        };
+        if now < self.next_dial || !self.pending.iter().any(lacks_quorum) {
+            return 0;
+        }
+        self.next_dial = now + REFRESH_DIAL_INTERVAL;
+        REFRESH_DIAL_COUNT
     }
 
     /// Removes the refreshes that every peer has answered, or that have timed out.

@@ -185,3 +185,14 @@ fn a_refresh_counts_only_later_answers_and_a_write_waits_longer_for_a_quorum() {
     assert_eq!(take_finished(REFRESH_TIMEOUT), [(1, 1)]);
     assert_eq!(take_finished(MAX_REFRESH_TIMEOUT), [(2, 1)]);
 }
+
+#[test]
+fn a_refresh_whose_peers_are_silent_dials_other_members() {
+    let (peers, mut refreshes) = (create_peers(&[1, 2]), Refreshes::default());
+    refreshes.start_refresh(Duration::ZERO, peers.get_links(), 1, RefreshPurpose::Read);
+    let dial_counts = [0, 500, 1000, 1500].map(|time_ms| {
+        let now = Duration::from_millis(time_ms);
+        refreshes.take_dial_count(now, peers.get_links(), &AntiEntropy::default())
+    });
+    assert_eq!(dial_counts, [0, 4, 0, 4]);
+}

@@ -61,3 +61,10 @@ pub const MAX_CAUGHT_UP_AGE: Duration = Duration::from_secs(10);
 pub const REFRESH_TIMEOUT: Duration = Duration::from_millis(1500);
 /// For a write that lacks a quorum of answers. Its refusal is still due within 5 s.
 pub const MAX_REFRESH_TIMEOUT: Duration = Duration::from_millis(3500);
+/// A refresh without a quorum of answers dials other members after this, which exceeds any round
+/// trip. A partition can cut all of a node's links, which close only seconds later.
+pub const REFRESH_DIAL_DELAY: Duration = Duration::from_millis(500);
+/// Four dials miss a side with half of the members once in 16 times. At one round a second, those
+/// that hang until their timeout leave most of the outbound links to the overlay.
+pub const REFRESH_DIAL_COUNT: usize = 4;
+pub const REFRESH_DIAL_INTERVAL: Duration = Duration::from_secs(1);
