@@ -44,7 +44,7 @@ pub fn check_delta_content(delta: &dyn ChunkSource, base: &Layout) -> Result<()>
     let mut buffer = Vec::new();
     let check_chunks = move || {
         for index in 0..count_chunks(delta.get_size()) {
-            ingest.feed(delta.read_chunk(index, &mut buffer)?, &mut |_, _| Ok(()))?;
+            ingest.consume_bytes(delta.read_chunk(index, &mut buffer)?, &mut |_, _| Ok(()))?;
             if ingest.has_change() && !is_quantized {
                 return Ok(());
             }

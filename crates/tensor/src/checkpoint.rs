@@ -116,7 +116,7 @@ fn read_file_header(file: &File) -> Result<FileHeader, IngestError> {
         if piece_size == 0 {
             return Err(buffer.describe_truncation().into());
         }
-        if let Some(bytes) = buffer.feed(&mut piece)? {
+        if let Some(bytes) = buffer.consume_bytes(&mut piece)? {
             let header = parse_header(&bytes)?;
             header.check_file_size(metadata.len())?;
             return Ok(header);

@@ -50,7 +50,7 @@ pub(crate) struct HeaderBuffer {
 impl HeaderBuffer {
     /// Consumes header bytes from the front of `input`. Returns the length prefix and the JSON text
     /// once both are complete.
-    pub fn feed(&mut self, input: &mut &[u8]) -> Result<Option<Vec<u8>>, PayloadError> {
+    pub fn consume_bytes(&mut self, input: &mut &[u8]) -> Result<Option<Vec<u8>>, PayloadError> {
         // One byte past the length prefix tells another file format from an oversized header.
         if !self.fill_to(LENGTH_SIZE + 1, input) {
             return Ok(None);
@@ -165,7 +165,7 @@ fn parse_entries(json: &[u8]) -> Result<Vec<(String, Entry)>, PayloadError> {
     })
 }
 
-/// Parses the result of [`HeaderBuffer::feed`].
+/// Parses the result of [`HeaderBuffer::consume_bytes`].
 pub(crate) fn parse_header(bytes: &[u8]) -> Result<FileHeader, PayloadError> {
     let mut entries = parse_entries(&bytes[LENGTH_SIZE..])?;
     entries.sort_unstable_by(|left, right| left.0.cmp(&right.0));

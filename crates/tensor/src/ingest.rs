@@ -61,12 +61,12 @@ impl Ingest {
     }
 
     /// Consumes only the header bytes at the front of `bytes`, and returns the rest for
-    /// [`Self::feed`]. It emits nothing, so a caller can size its output from
+    /// [`Self::consume_bytes`]. It emits nothing, so a caller can size its output from
     /// [`Self::get_layout`] first. Calling it is optional.
     pub fn feed_header<'a>(&mut self, mut bytes: &'a [u8]) -> Result<&'a [u8], PayloadError> {
         if self.body.is_none() && !self.has_failed {
             self.has_failed = true;
-            if let Some(header) = self.header.feed(&mut bytes)? {
+            if let Some(header) = self.header.consume_bytes(&mut bytes)? {
                 self.body = Some(self.accept_header(&header)?);
             }
             self.has_failed = false;
@@ -76,7 +76,7 @@ impl Ingest {
 
     /// Consumes the next piece of input, and calls `write(canonical_offset, bytes)`. The calls for
     /// a complete input cover the canonical form exactly once.
-    pub fn feed(
+    pub fn consume_bytes(
         &mut self,
         bytes: &[u8],
         write: &mut impl FnMut(u64, &[u8]) -> io::Result<()>,
@@ -84,7 +84,7 @@ impl Ingest {
         self.check_not_failed()?;
         let bytes = self.feed_header(bytes)?;
         let Some(body) = &mut self.body else { return Ok(()) };
-        body.feed(bytes, write).inspect_err(|_| self.has_failed = true)
+        body.consume_bytes(bytes, write).inspect_err(|_| self.has_failed = true)
     }
 
     /// Returns whether a delta has had a merged element that is not zero.
@@ -139,7 +139,7 @@ impl Ingest {
 }
 
 impl Body {
-    fn feed(
+    fn consume_bytes(
         &mut self,
         mut bytes: &[u8],
         write: &mut impl FnMut(u64, &[u8]) -> io::Result<()>,

@@ -170,7 +170,7 @@ impl Layout {
             } else {
                 read_whole_chunk(source, index, &mut buffer)?
             };
-            if let Some(bytes) = header.feed(&mut chunk)? {
+            if let Some(bytes) = header.consume_bytes(&mut chunk)? {
                 return Ok(bytes);
             }
         }

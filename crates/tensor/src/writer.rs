@@ -13,7 +13,7 @@ use crate::{ChunkAssembler, ChunkSink, Ingest, IngestError, Layout, MemorySink, 
 /// let ingest = Ingest::for_base(IngestLimits::default());
 /// let mut writer = PayloadWriter::new(ingest, TemporarySpill::new(std::env::temp_dir()));
 /// for piece in upload.chunks(10) {
-///     writer.feed(piece, |_layout| Ok(MemorySink::default()))?;
+///     writer.consume_bytes(piece, |_layout| Ok(MemorySink::default()))?;
 /// }
 /// let stored = writer.finish()?;
 /// assert_eq!(stored.sink.into_bytes().len() as u64, stored.blob.size);
@@ -41,7 +41,7 @@ impl<K: ChunkSink, S: SpillStore> PayloadWriter<K, S> {
 
     /// Consumes the next piece of the upload. `create_sink` runs in the one call that completes an
     /// acceptable header, before any chunk is written. After an error, drop the writer.
-    pub fn feed(
+    pub fn consume_bytes(
         &mut self,
         bytes: &[u8],
         create_sink: impl FnOnce(&Layout) -> io::Result<K>,
@@ -53,7 +53,7 @@ impl<K: ChunkSink, S: SpillStore> PayloadWriter<K, S> {
             self.output =
                 Some((create_sink(layout)?, ChunkAssembler::new(layout.get_size(), spill)));
         }
-        self.ingest.feed(bytes, &mut |offset, piece| {
+        self.ingest.consume_bytes(bytes, &mut |offset, piece| {
             let (sink, assembler) = self.output.as_mut().ok_or_else(describe_missing_sink)?;
             assembler.write_at(offset, piece, sink)
         })
@@ -83,6 +83,6 @@ fn describe_missing_sink() -> io::Error {
 /// Returns the canonical form of the in-memory safetensors file `bytes`.
 pub fn canonicalize(ingest: Ingest, bytes: &[u8]) -> Result<Vec<u8>, IngestError> {
     let mut writer = PayloadWriter::new(ingest, Vec::new());
-    writer.feed(bytes, |_| Ok(MemorySink::default()))?;
+    writer.consume_bytes(bytes, |_| Ok(MemorySink::default()))?;
     Ok(writer.finish()?.sink.into_bytes())
 }

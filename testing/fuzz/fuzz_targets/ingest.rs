@@ -61,7 +61,7 @@ fn create_file(tensors: &[TensorInput], header_edits: &[(u16, u8, bool)]) -> Vec
 fn ingest_pieces(ingest: Ingest, file: &[u8], piece_size: usize) -> Result<Vec<u8>, IngestError> {
     let mut writer = PayloadWriter::new(ingest, Vec::new());
     for piece in file.chunks(piece_size) {
-        writer.feed(piece, |_| Ok(MemorySink::default()))?;
+        writer.consume_bytes(piece, |_| Ok(MemorySink::default()))?;
     }
     let stored = writer.finish()?;
     let bytes = stored.sink.into_bytes();

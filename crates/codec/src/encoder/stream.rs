@@ -11,7 +11,7 @@ use mergemesh_types::Hash;
 use super::{Batch, EncodeOptions, Planner};
 use crate::{container::ContainerWriter, frame::FrameEncoder};
 
-/// Takes the writes of [`mergemesh_tensor::Ingest::feed`]: tensors in any order, each from its first
+/// Takes the writes of [`mergemesh_tensor::Ingest::consume_bytes`]: tensors in any order, each from its first
 /// byte to its last. It holds at most one frame.
 pub struct StreamEncoder<W> {
     planner: Planner,

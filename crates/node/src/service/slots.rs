@@ -68,7 +68,7 @@ pub(super) fn validate_payload(mut ingest: Ingest, payload: &OpenBlob) -> Result
     let mut buffer = Vec::new();
     for index in 0..count_chunks(payload.get_blob().size) {
         let chunk = payload.get_reader().read_chunk(index, &mut buffer)?;
-        ingest.feed(chunk, &mut |_, _| io::Result::Ok(()))?;
+        ingest.consume_bytes(chunk, &mut |_, _| io::Result::Ok(()))?;
     }
     ingest.finish().map(drop)
 }

@@ -83,7 +83,7 @@ fn maps_a_file_from_the_safetensors_library_to_sequential_writes() {
         next_offset += bytes.len() as u64;
         Ok(())
     };
-    ingest.feed(data, &mut write).unwrap();
+    ingest.consume_bytes(data, &mut write).unwrap();
     ingest.finish().unwrap();
     assert_eq!(next_offset, size);
 }
@@ -102,7 +102,7 @@ fn spills_shuffled_tiny_tensors_to_an_unnamed_file() {
         let mut writer =
             PayloadWriter::new(create_base_ingest(), TemporarySpill::new(spill_directory));
         for piece in file.chunks(65_536) {
-            writer.feed(piece, |_| Ok(MemorySink::default()))?;
+            writer.consume_bytes(piece, |_| Ok(MemorySink::default()))?;
         }
         Ok(writer.finish()?.sink.into_bytes())
     };

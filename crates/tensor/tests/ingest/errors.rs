@@ -177,8 +177,8 @@ fn stays_failed_after_an_error() {
     let mut ingest = create_delta_ingest(&file, 1.0);
     file.truncate(file.len() - 4);
     let write = &mut |_, _: &[u8]| Ok(());
-    ingest.feed(&file, write).unwrap();
-    assert!(ingest.feed(&f32::NAN.to_le_bytes(), write).is_err());
-    assert!(ingest.feed(&[0; 4], write).is_err());
+    ingest.consume_bytes(&file, write).unwrap();
+    assert!(ingest.consume_bytes(&f32::NAN.to_le_bytes(), write).is_err());
+    assert!(ingest.consume_bytes(&[0; 4], write).is_err());
     assert!(ingest.finish().is_err());
 }

@@ -59,7 +59,7 @@ pub fn ingest_file(
     };
     let mut writer = PayloadWriter::new(ingest, Vec::new());
     for piece in file.chunks(piece_size) {
-        writer.feed(piece, |_| Ok(MemorySink::default())).map_err(get_payload_error)?;
+        writer.consume_bytes(piece, |_| Ok(MemorySink::default())).map_err(get_payload_error)?;
     }
     let stored = writer.finish().map_err(get_payload_error)?;
     let canonical = stored.sink.into_bytes();

@@ -25,7 +25,7 @@ impl CanonicalWriter {
 impl BatchWriter for CanonicalWriter {
     fn write_batch(&mut self, batch: &[u8], should_spread: bool) -> Result<(), IngestError> {
         let node = &self.progress.node;
-        self.writer.feed(batch, |layout| {
+        self.writer.consume_bytes(batch, |layout| {
             let size = layout.get_size();
             if size > BATCH_SIZE as u64 {
                 self.space_permit = Some(reserve_disk_space(node, size).map_err(io::Error::other)?);

@@ -107,7 +107,7 @@ impl PlainWriter {
         let (layout, options) = (ingest.get_layout()?.clone(), self.create_options(progress).ok()?);
         let mut encoder = StreamEncoder::new(layout.clone(), &options, Vec::new()).ok()?;
         let header_size = encoder.get_output().len();
-        ingest.feed(data, &mut |offset, bytes| encoder.write_at(offset, bytes)).ok()?;
+        ingest.consume_bytes(data, &mut |offset, bytes| encoder.write_at(offset, bytes)).ok()?;
         // The encoder still holds the last frame, which is incomplete.
         let size = data.len().saturating_sub(FRAME_LENGTH as usize * size_of::<f32>());
         let encoded_size = encoder.get_output().len() - header_size;
@@ -134,7 +134,7 @@ impl BatchWriter for PlainWriter {
             self.select_writer(progress, batch)?;
         }
         if let Some(EncodingWriter { ingest, assembler, encoder }) = &mut self.encoding {
-            let result = ingest.feed(batch, &mut |offset, bytes| {
+            let result = ingest.consume_bytes(batch, &mut |offset, bytes| {
                 assembler.write_at(offset, bytes, &DiscardingSink)?;
                 encoder.write_at(offset, bytes)
             });
