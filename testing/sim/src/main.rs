@@ -73,7 +73,7 @@ impl Overrides {
     fn create_scenario(&self, seed: u64) -> Scenario {
         let scenario = match self.scale {
             Some(node_count) => Scenario::create_scale_test(seed, node_count as usize),
-            None => Scenario::draw(seed),
+            None => Scenario::generate_from_seed(seed),
         };
         let faults = self.faults.clone().unwrap_or(scenario.faults);
         Scenario { faults, defect: self.defect, ..scenario }

@@ -130,9 +130,9 @@ pub enum Defect {
 }
 
 impl Scenario {
-    /// Draws a cluster, a workload and a fault mix. Most mixes are a small subset of the faults,
+    /// Generates a cluster, a workload and a fault mix. Most mixes are a small subset of the faults,
     /// since a fault that is always present hides the bugs that need its absence.
-    pub fn draw(seed: u64) -> Self {
+    pub fn generate_from_seed(seed: u64) -> Self {
         let rng = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
         let node_count = match rng.random_range(0..100) {
             0..45 => rng.random_range(3..=5),

@@ -30,7 +30,7 @@ fn create_small_scenario(seed: u64, faults: Vec<Fault>) -> Scenario {
         max_payload_size: 1_000_000,
         mean_fault_gap: Duration::from_secs(2),
         faults,
-        ..Scenario::draw(seed)
+        ..Scenario::generate_from_seed(seed)
     }
 }
 
@@ -48,7 +48,7 @@ fn record_trace(seed: u64) -> Vec<u8> {
 #[test]
 fn the_first_seeds_keep_every_promise() {
     let run_seed = |seed| {
-        run_scenario(Scenario::draw(seed), None)
+        run_scenario(Scenario::generate_from_seed(seed), None)
             .unwrap_or_else(|violation| panic!("seed {seed}: {violation}"))
     };
     let reports: Vec<_> = (0..60).into_par_iter().map(run_seed).collect();

@@ -215,12 +215,17 @@ impl World {
     }
 
     /// A sole survivor must not have a second pool of the name whose deletion the entry node knew.
-    pub(super) fn check_namesakes(&mut self, pool_id: Hash, start: &StartState, ack: &WriteAck) {
+    pub(super) fn check_same_name_deletions(
+        &mut self,
+        pool_id: Hash,
+        start: &StartState,
+        ack: &WriteAck,
+    ) {
         let get_name = |pool_id| self.oracle.ledger.get_definition(pool_id).map(|it| &it.name);
-        let mut namesakes = (start.deleted_pools.iter()).filter(|(other_id, _)| {
+        let mut same_name_pools = (start.deleted_pools.iter()).filter(|(other_id, _)| {
             *other_id != pool_id && get_name(other_id) == get_name(&pool_id)
         });
-        let revived = namesakes.find(|(other_id, revision)| {
+        let revived = same_name_pools.find(|(other_id, revision)| {
             ack.replicas.iter().any(|node_id| {
                 let mut disks = self.iter_recent_disks(*node_id, start.time).peekable();
                 disks.peek().is_some()

@@ -326,7 +326,7 @@ impl World {
         if let Some(pool_id) = subject.get_pool_id()
             && !matches!(subject, Subject::Deletion { .. } | Subject::Purge(_))
         {
-            self.check_namesakes(pool_id, &write.start_state, ack);
+            self.check_same_name_deletions(pool_id, &write.start_state, ack);
         }
         let replicas = self.hosts.iter().filter(|host| ack.replicas.contains(&host.disk.node_id));
         let region_count = replicas.map(|host| &host.region).collect::<BTreeSet<_>>().len();
