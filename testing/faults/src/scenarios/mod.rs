@@ -112,6 +112,13 @@ impl Setup {
         (workload.delta_size, workload.live_count) = (workload.delta_size.min(600_000), 100);
     }
 
+    /// The other scenarios name a mask, and only some seeds give them a strategy that has one.
+    fn use_default_mask(&mut self) {
+        let recipe = &mut self.options.workload.recipe;
+        let strategy = ["dare_linear", "dare_ties"][self.options.workload.seed as usize % 2];
+        (recipe.strategy, recipe.mask) = (strategy.into(), None);
+    }
+
     fn scrub_often(&mut self) {
         self.cluster.node_arguments.extend(["--scrub-interval".into(), "2".into()]);
     }
@@ -176,6 +183,7 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("retraction-stream", publishing::retract_faster_than_merges, loads: &[Load::Normal], configure: publishing::configure_slow_merges),
     define_scenario!("random-kills", processes::kill_at_random_instants, quick_load: HEAVY, configure: Setup::use_large_set),
     define_scenario!("random-power-loss", disks::cut_power_at_random_instants, configure: Setup::use_simulated_disks),
+    define_scenario!("default-mask-kills", processes::kill_at_random_instants, configure: Setup::use_default_mask),
     define_scenario!("slots-random-kills", processes::kill_at_random_instants, configure: slots::configure_mixed_load),
     define_scenario!("slots-power-loss", disks::cut_power_at_random_instants, quick_load: HEAVY, configure: slots::configure_mixed_load_on_simulated_disks),
     define_scenario!("power-loss", disks::cut_power_after_acknowledgement, quick_load: HEAVY, configure: Setup::use_simulated_disks),
