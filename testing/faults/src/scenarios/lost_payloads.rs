@@ -68,6 +68,12 @@ pub async fn publish_without_unavailable_payload(context: &Context) -> Result<()
     let summary = get_reply(&context.get_client().fleet, 0, POOL_PATH).await?;
     context.require(!names_payload(&summary), || "the retraction waited for the alarm".into());
     context.wait_for_replies(&nodes, POOL_PATH, names_payload).await?;
+    let metrics = context.send_read(0, "/metrics").await?.error_for_status()?.text().await?;
+    let is_alarm =
+        |line: &str| line.starts_with("mergemesh_unavailable_payload{") && line.contains(&hash);
+    context.require(metrics.lines().any(is_alarm), || {
+        format!("node 0 has no series of mergemesh_unavailable_payload for {hash}")
+    });
 
     push_value(context, 2.0).await?;
     context.wait_for_model(&nodes, "sum", 6.0).await?;
