@@ -105,8 +105,10 @@ impl Oracle {
             let SlotWrite { slot, contribution_id, observed_head, action, .. } = write;
             let is_stale = client_slots.is_some_and(|it| it.get_head_id(slot) != *observed_head);
             let is_repeated = is_headless_push && slots.list_slots(contribution_id).contains(slot);
-            // A push also gives its weight to the other slots that select its contribution.
+            // A push also gives a new weight to the other slots that select its contribution.
             let is_reweighting = index > 0
+                && *action == SlotAction::Select
+                && slots.get_weight(*contribution_id) != Some(write.weight)
                 && matches!(request, WriteRequest::SlotPush(_))
                 && slots.get_head(slot).and_then(Write::get_selected_id) == Some(*contribution_id);
             let is_permitted = requester.is_none_or(|requester| {
