@@ -107,10 +107,11 @@ impl<'a> Checker<'a> {
                 });
             }
             let old_id = previous.and_then(SlotChange::get_value);
-            // The node holds what it has served, unless its disk is faulty.
+            // The node holds what it has served, unless its disk is faulty. It must then fetch it again.
             let may_lack_payload = |write: &RegisterWrite| match previous {
                 Some(previous) if write.value == old_id => {
                     self.faults.has_disk_errors(node, previous.time, time)
+                        && self.may_be_unavailable(write, node, time)
                 }
                 _ => self.may_be_unavailable(write, node, time),
             };

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{builder::insert_in_order, *};
 use crate::{
     slots::{GuardedAction::*, *},
-    versions::{Pull, PulledModel, Selector},
+    versions::{Pull, PulledModel, Selector, TRUNCATED_MODEL},
 };
 
 const PARTITION: [&[usize]; 2] = [&[0, 1, 2], &[3]];
@@ -156,6 +156,32 @@ fn detects_two_contributions_of_a_slot() {
         builder.publish(2, 40.2, &[1, 4, 5, 7]);
         builder.publish_everywhere(40.5, &[1, 5, 7]);
     });
+}
+
+#[test]
+fn disk_errors_excuse_a_gap_only_if_no_replica_supplies_the_payload() {
+    for (faulty_nodes, expected) in [(3..4, &[NoGap][..]), (0..4, &[])] {
+        assert_slot_failures(expected, |builder| {
+            for node in faulty_nodes {
+                builder.add_fault(40.0, 40.1, FaultKind::Degraded(node, Degradation::DiskErrors));
+            }
+            builder.publish(3, 65.0, &[1, 7]);
+            builder.publish(3, 70.0, &[1, 4, 7]);
+        });
+    }
+}
+
+#[test]
+fn detects_a_truncated_pull_unless_its_node_has_had_disk_errors() {
+    for (faulty_node, expected) in [(2, &[DocumentedResponse][..]), (3, &[])] {
+        assert_slot_failures(expected, |builder| {
+            let fault = FaultKind::Degraded(faulty_node, Degradation::DiskErrors);
+            builder.add_fault(40.0, 40.1, fault);
+            let selector = Selector::Digest(builder.compute_hashes(&[1, 4, 7]).0);
+            let response = Response::Interrupted(TRUNCATED_MODEL.into());
+            builder.add_slot_pull(3, 50.0, selector, Err(response));
+        });
+    }
 }
 
 #[test]
