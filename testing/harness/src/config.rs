@@ -95,6 +95,10 @@ pub struct Workload {
     pub tensor_count: usize,
     #[arg(long, default_value = "f32")]
     pub dtype: Dtype,
+    /// Clear the low 16 bits of F32 elements, so that nodes store the deltas encoded.
+    #[arg(long = "compressible")]
+    #[serde(default)]
+    pub is_compressible: bool,
     #[arg(long, default_value_t = 40)]
     pub team_count: u32,
     /// Length of the timed load, such as 2m.

@@ -43,6 +43,8 @@ pub(crate) fn create_rng(seed: u64, purpose: &str, index: u32) -> Xoshiro256Plus
 pub struct DeltaGenerator {
     seed: u64,
     dtype: Dtype,
+    /// The bits of an F32 element that may be set.
+    f32_mask: u32,
     /// Names and shapes, the smallest tensor first.
     tensors: Vec<(String, Vec<usize>)>,
 }
@@ -79,7 +81,8 @@ impl DeltaGenerator {
                 (format!("layers.{}.weight", index / 2), shape)
             }
         });
-        Ok(Self { seed, dtype, tensors: tensors.collect() })
+        let f32_mask = if workload.is_compressible { 0xffff_0000 } else { u32::MAX };
+        Ok(Self { seed, dtype, f32_mask, tensors: tensors.collect() })
     }
 
     pub fn generate_base(&self) -> Bytes {
@@ -109,7 +112,8 @@ impl DeltaGenerator {
             let mut draw = || convert_to_heavy_tailed(rng.next_u32()) * scale;
             match self.dtype {
                 Dtype::F32 => {
-                    (safetensors::Dtype::F32, generate_elements(count, || draw().to_le_bytes()))
+                    let generate_element = || (draw().to_bits() & self.f32_mask).to_le_bytes();
+                    (safetensors::Dtype::F32, generate_elements(count, generate_element))
                 }
                 Dtype::F16 => (
                     safetensors::Dtype::F16,

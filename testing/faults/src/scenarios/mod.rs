@@ -119,6 +119,11 @@ impl Setup {
         (recipe.strategy, recipe.mask) = (strategy.into(), None);
     }
 
+    /// Nodes store the deltas of the other loads, and any as small as the heavy load's, canonically.
+    fn use_encoded_deltas(&mut self) {
+        self.options.workload.is_compressible = true;
+    }
+
     fn scrub_often(&mut self) {
         self.cluster.node_arguments.extend(["--scrub-interval".into(), "2".into()]);
     }
@@ -183,6 +188,8 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("retraction-stream", publishing::retract_faster_than_merges, loads: &[Load::Normal], configure: publishing::configure_slow_merges),
     define_scenario!("random-kills", processes::kill_at_random_instants, quick_load: HEAVY, configure: Setup::use_large_set),
     define_scenario!("random-power-loss", disks::cut_power_at_random_instants, configure: Setup::use_simulated_disks),
+    define_scenario!("encoded-power-loss", disks::cut_power_at_random_instants, loads: &[Load::Normal], configure: |setup| { setup.use_simulated_disks(); setup.use_encoded_deltas() }),
+    define_scenario!("encoded-random-mix", mix::apply_random_faults, loads: &[Load::Normal], configure: |setup| { mix::configure_setup(setup); setup.use_encoded_deltas() }),
     define_scenario!("default-mask-kills", processes::kill_at_random_instants, configure: Setup::use_default_mask),
     define_scenario!("slots-random-kills", processes::kill_at_random_instants, configure: slots::configure_mixed_load),
     define_scenario!("slots-power-loss", disks::cut_power_at_random_instants, quick_load: HEAVY, configure: slots::configure_mixed_load_on_simulated_disks),
