@@ -273,3 +273,32 @@ It also compared the names of all tests, and the text of all one-line assertions
 | The simulation's defects get 100 seeds instead of 10 | Accepted: each must still fail its own check |
 | The simulation excuses blobs that were evicted or damaged everywhere, and omissions of unavailable payloads | The design's new rules. Each excuse names one blob, and new checks require the alarm |
 | Other regression seeds for the catch-up; Hub commits of 40 characters; nested config files; deltas of zeros; a mask and a spec version named explicitly; `checkpoint` renamed | They follow changes of the design, with assertions as strict |
+
+## Fifth independent review
+
+A model that wrote none of these changes read those made to existing tests, checks and scenarios from the history checker's slots to the
+encoded payloads, and the fourth reviewer's own. It judged them by reading, and ran only what it tightened.
+
+| Change | Verdict |
+|---|---|
+| `no-gap` replaces `removal-needs-retraction` for a slot's contributions | **Looser**: any disk error of a node excused a gap. Now no replica may be able to supply the payload either. Still looser in one case: a restart after a power loss resets the slot's order also on a named replica, which the old check never excused. Open |
+| In pulls and after restarts, a slot's contribution counts as dropped only at the named replicas of its retraction | Accepted: elsewhere a removal may be a replacement. Each node's own versions are still checked for its return |
+| A promoted digest counts as pinned | **Looser** than promises 46 and 56: it counts forever, not until 3 later moves. A node that serves a released version with a retracted contribution would pass. The simulation's `NoLeak` covers only the files. Open |
+| `documented-response` accepts a truncated pull from a node that was down or has had disk errors | Right, since a flip stays until it is read. It had no test, and has one now |
+| `atomic-rollback` skips the slots that a rollback leaves unchanged; only an outage after a write's start excuses its payload | Right: such a slot is not in the batch. The second is stricter |
+| Listings are required only with mixed writes; `--skip-reference-fold`; samples count missing files | Accepted. Only mixed writes make inactive contributions, and no fault scenario skips the fold |
+| The simulation lets a push give its weight to the contribution's other slots | **Hides a product fault**: the client has not named those heads, so a delayed push can undo a later `activate --weight`, against promise 52. Open. The excuse now needs a selection with a new weight |
+| The simulation expects no acknowledgement in a pool without a copy of its base | The excuse is narrow, but it **hides a limit**: such a pool refuses even a retraction, and no user documentation says so. Open |
+| The simulation counts a replica as reached when its answer arrives after a heal | Right: it is the limit of promise 6, for a node that was polled |
+| The simulation takes an unstored restriction for a retraction, allows 1 ms in a retention period after a start, and takes an unverified file for unsaved | Right. Each names one record or file, and `NoLostWrite` still covers the replicas |
+| The simulation infers a slot's values in their order of arrival | Right: a node cannot have shown a push that arrived after its successor |
+| The simulation accepts `DiskFull` only after a full disk, until the backlog is stored | Stricter than before the fourth review. Any node's disk counts, not only one that the write used |
+| The simulation's own-disk omissions, evictions, withdrawals, long merges and idle traffic; `SafeEviction`; 20 seeds for a defect; a unit test for the pinned seeds | Stricter |
+| The fourth review's upper median, busy connection, finished upload and defect test; `replace-without-gap` | Stricter, as recorded |
+| Every fault scenario names `mask=auto` | A **gap**: none ran the default mask, and the default seed selects a strategy without one. `default-mask-kills` does |
+| Scenarios use random deltas, since a node encodes constant ones; the simulation has only canonical payloads | Right for the full disks, but a **gap**: no load under faults had encoded payloads. `encoded-power-loss` and `encoded-random-mix` do, for plain uploads that the node encodes. Factors and differences from a base, and the simulation, remain open |
+| `full-disk-pushes` gives each client a team | Right: exactly 4 pushes must still be saved, and any other error than `disk_full` fails. |
+| Two metrics are found in the source instead of a response | **Looser** for `mergemesh_unavailable_payload`, which no test read. `unavailable-payload` now requires its series |
+| The bad uploads' baseline waits for the history, and encoded files count as remains; the cache's entries are named; no zero delta fills a disk | As strict, or stricter |
+| The Python test of a lagging node expects `refused` for a rollback's plan | Right for an isolated node, but it was the only test that a write resolves a pending channel to its new version. Open |
+| The engine's tests of layouts, direct limits and 128-bit sums; the codec's and the transfers' new signatures | They follow the design. Every merge is still compared with the reference fold, and the layouts are asserted exactly |
