@@ -53,3 +53,9 @@ client holds its whole declared size from the start; the per-team limits bound t
 Promise 12 is stronger: it has a time, and the rules for readiness. Promise 15 gets a limit that it did not have. If
 downloads hold every model file and the disk has no other space, either one of them ends or the next version waits for a
 client, without bound. Retractions and convergence outrank a download, which can start again.
+
+## Two pools after a restart
+
+`full-disk-models` failed in about 1 of 4 runs. After a restart with room for one model of each pool, the pool that merged first
+got the remaining space reserved for its next model, and the other never got its first. A pool that the node has published before
+may now take that reserve. The first pool still serves retractions, by overwriting its served model.

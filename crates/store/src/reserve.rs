@@ -32,9 +32,9 @@ pub enum Purpose {
     Record,
     /// A record that frees space or ends access.
     Removal,
-    /// A model that replaces none, and so keeps its space.
+    /// The first model of a pool on this node, which keeps its space.
     FirstModel,
-    /// A model whose space returns when its predecessor is deleted.
+    /// A model whose space returns when its predecessor is deleted, or did at the start.
     NextModel,
 }
 

@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// The canonical form of a checkpoint: one safetensors file, or its shards in any order. Headers
-/// and file sizes are validated; to validate elements, feed the chunks to an [`crate::Ingest`].
+/// and file sizes are validated; to validate elements, pass the chunks to an [`crate::Ingest`].
 #[derive(Debug)]
 pub struct CheckpointReader {
     shards: Vec<File>,

@@ -91,7 +91,9 @@ impl Merger {
     ) -> io::Result<(BlobWriter, Arc<CreatedFile>)> {
         let number = self.model_count.fetch_add(1, Ordering::Relaxed) + 1;
         let path = self.disk.directory.get_path(&format!("models/{}.{number}", job.pool_id));
-        let purpose = if previous.is_some() { Purpose::NextModel } else { Purpose::FirstModel };
+        // After a start, a pool that was served must not yield to another pool's spare space.
+        let was_served = previous.is_some() || self.host.read_last_sequence(job.pool_id) > 0;
+        let purpose = if was_served { Purpose::NextModel } else { Purpose::FirstModel };
         let create_file = || {
             let (writer, path) = self.disk.reserve.create_blob_file(purpose, &path, size)?;
             Ok((writer, CreatedFile::new(path)))
