@@ -85,6 +85,12 @@ pub fn measure_slot_writes(history: &History, faults: &FaultIndex) -> Vec<WriteT
             let changes = slots.get_changes(node, slot);
             let first_index =
                 changes.partition_point(|change| change.time <= start).saturating_sub(1);
+            // A push that the node serves next was not superseded by a concurrent write.
+            let next_change = changes.iter().find(|change| change.time > start);
+            if let Some(change) = next_change.filter(|change| change.get_value() == Some(id.into()))
+            {
+                return Some(change.time);
+            }
             (first_index..changes.len()).find_map(|index| {
                 let end = changes.get(index + 1).map_or(FOREVER, |next| next.time);
                 let matches = values

@@ -158,3 +158,16 @@ fn times_a_replacement_until_it_or_its_successor_is_served_and_a_rollback_until_
         (0.5, 1)
     );
 }
+
+#[test]
+fn times_a_push_that_beats_a_concurrent_rollback_until_it_is_served() {
+    let report = build_changed_report(|builder| {
+        builder.add_replacements();
+        builder.add_guarded(40.0, builder.build_push(5));
+        builder.add_guarded(40.05, GuardedAction::Rollback(builder.build_version(&[1, 4, 6])));
+        builder.publish_everywhere(41.0, &[1, 4, 6]);
+        builder.publish_everywhere(45.0, &[1, 5, 6]);
+    });
+    let push = &report.writes[7];
+    assert_eq!((push.kind, push.slowest.seconds), (TimedKind::Replacement, 5.0));
+}
