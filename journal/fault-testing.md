@@ -302,3 +302,4 @@ encoded payloads, and the fourth reviewer's own. It judged them by reading, and 
 | The bad uploads' baseline waits for the history, and encoded files count as remains; the cache's entries are named; no zero delta fills a disk | As strict, or stricter |
 | The Python test of a lagging node expects `refused` for a rollback's plan | Right for an isolated node, but it was the only test that a write resolves a pending channel to its new version. Open |
 | The engine's tests of layouts, direct limits and 128-bit sums; the codec's and the transfers' new signatures | They follow the design. Every merge is still compared with the reference fold, and the layouts are asserted exactly |
+| The report times a push that beats a concurrent rollback until it is served | Stricter: the rollback's value no longer ends its time early |
