@@ -68,3 +68,9 @@ slots 3.3 s. An index of the live set would shorten that, at a cost to every wri
 
 Promises 2 and 45 gain the eviction of replaced payloads. Before, `--replaces` retracted them, so they were lost at once. Promise 29 loses
 its limit to reachable nodes. Promise 8 gains a limit for the new requests without a head, which the design allows.
+
+## A weight for bytes that another slot selects
+
+Such a push first reported a weight that the other slot overrode. Writing the weight to both slots fixed that, but the push had not named
+the other slot's head, so a delayed one could undo a later `activate --weight`. It now gets `conflict`, as a push without a slot does, and
+the simulation no longer excuses a write to an unnamed slot.

@@ -101,16 +101,10 @@ impl Oracle {
             if push.guard == SlotGuard::default());
         let Some(slots) = ledger.get_slots(&pool_id) else { return Ok(()) };
         let client_slots = request_id.and_then(|id| views.get(&id)?.get_slots(&pool_id));
-        for (index, write) in part.writes.iter().enumerate() {
+        for write in &part.writes {
             let SlotWrite { slot, contribution_id, observed_head, action, .. } = write;
             let is_stale = client_slots.is_some_and(|it| it.get_head_id(slot) != *observed_head);
             let is_repeated = is_headless_push && slots.list_slots(contribution_id).contains(slot);
-            // A push also gives a new weight to the other slots that select its contribution.
-            let is_reweighting = index > 0
-                && *action == SlotAction::Select
-                && slots.get_weight(*contribution_id) != Some(write.weight)
-                && matches!(request, WriteRequest::SlotPush(_))
-                && slots.get_head(slot).and_then(Write::get_selected_id) == Some(*contribution_id);
             let is_permitted = requester.is_none_or(|requester| {
                 let tag = self.get_tag(pool_id, contribution_id);
                 requester.is_admin
@@ -119,8 +113,7 @@ impl Oracle {
             });
             if *observed_head != slots.get_head_id(slot) {
                 return Err((Check::SlotOrder, "its entry node has another head"));
-            } else if (is_stale || is_repeated) && *action != SlotAction::Vacate && !is_reweighting
-            {
+            } else if (is_stale || is_repeated) && *action != SlotAction::Vacate {
                 return Err((Check::DelayedRequest, "it undoes a write after the client's read"));
             } else if self.is_removed(ledger, pool_id, contribution_id) {
                 return Err((Check::RetractionIsFinal, "its contribution is retracted"));

@@ -59,7 +59,7 @@ impl SlotPlanner<'_> {
             guard.check_head(current_head)?;
         }
         self.check_shared_weight(id, weight, requester)?;
-        slots.extend(self.list_reweighted_slots(id, weight, &slots));
+        self.check_other_slots(id, weight, &slots)?;
         let is_selected = |slot| {
             let selection = self.set.get_head_write(slot).and_then(|head| head.get_selection());
             selection
@@ -76,16 +76,26 @@ impl SlotPlanner<'_> {
         Ok(self.select_contribution(write_id, id, weight, slots))
     }
 
-    /// Lists the other slots that select the contribution, if `weight` is new. Their orders are
-    /// unrelated to those of `slots`, so any of them could keep the old weight in the model.
-    fn list_reweighted_slots(&self, id: Hash, weight: Weight, slots: &[SlotKey]) -> Vec<SlotKey> {
-        let is_changed = self.set.select_weight(id, |_| None) != Some(weight);
+    /// Fails if another slot selects the contribution with another weight. That slot could keep its
+    /// weight in the model, and the push may not write to it, since it has not named its head.
+    fn check_other_slots(
+        &self,
+        id: Hash,
+        weight: Weight,
+        slots: &[SlotKey],
+    ) -> Result<(), WriteError> {
         let is_absorbed = |slot: &SlotKey| slot.get_name().is_none() && slot.team == slots[0].team;
-        (self.set.list_memberships(&id).into_iter())
-            .filter(|membership| is_changed && membership.is_live())
-            .map(|membership| membership.slot)
-            .filter(|slot| !slots.contains(slot) && !is_absorbed(slot))
-            .collect()
+        let is_selected_elsewhere = self.set.list_memberships(&id).iter().any(|membership| {
+            membership.is_live()
+                && !slots.contains(&membership.slot)
+                && !is_absorbed(&membership.slot)
+        });
+        match self.set.select_weight(id, |_| None) {
+            Some(current) if is_selected_elsewhere && current != weight => {
+                Err(WriteError::WeightConflict { contribution_id: id, weight: current })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// An earlier attempt's write may have arrived without its add, which each replica needs.

@@ -299,12 +299,14 @@ fn nothing_brings_back_a_retracted_contribution() {
 }
 
 #[test]
-fn a_push_sets_the_weight_of_a_contribution_that_a_higher_ordered_slot_selects() {
+fn a_push_cannot_change_the_weight_that_another_slot_gives_its_contribution() {
     let mut node = Node::new();
     [1, 2].into_iter().for_each(|payload| _ = node.push(create_run_push(payload)).unwrap());
     let push = create_push(2, "a", SlotTarget::Named("other".into()));
-    node.push(SlotPush { weight: create_weight(3.0), ..push }).unwrap();
-    assert_eq!(node.get_weight(2), create_weight(3.0));
+    let result = node.push(SlotPush { weight: create_weight(3.0), ..push });
+    let error = WriteError::WeightConflict { contribution_id: get_id(2), weight: Weight::ONE };
+    assert_eq!(result.err(), Some(error));
+    assert_eq!(node.get_weight(2), Some(Weight::ONE));
 }
 
 #[test]
