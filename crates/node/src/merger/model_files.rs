@@ -71,7 +71,10 @@ impl Merger {
         size: u64,
         previous: Option<&PublishedVersion>,
     ) -> io::Result<(BlobWriter, ModelFile)> {
-        let (writer, file) = match spare.take_file().and_then(|file| file.overwrite_file(size)) {
+        // The spare may share blocks with the served model, or the file system may copy on write.
+        // Overwriting it then takes free space, so on a full disk a new file is allocated instead.
+        let spare_file = spare.take_file().filter(|_| self.disk.reserve.read_shortfall(size) == 0);
+        let (writer, file) = match spare_file.and_then(|file| file.overwrite_file(size)) {
             Some(reused) => reused,
             None => self.allocate_model(job, size, previous)?,
         };
