@@ -119,7 +119,7 @@ fn run_upgraded_node(current_count: u64, running_count: u64, duration: Duration)
     let create_local_identity =
         |index| Identity { region: create_identity(0).region, ..create_identity(index) };
     let create_member = |index| {
-        let wire_version = if index <= current_count { 2 } else { 1 };
+        let wire_version = crate::MIN_PROTOCOL_VERSION - u32::from(index > current_count);
         Arc::new(Member { wire_version, ..Member::new(create_local_identity(index), 1) })
     };
     let members = (0..MEMBER_COUNT).map(create_member).collect();
