@@ -108,6 +108,29 @@ def write_pools(cluster: Cluster) -> list[str]:
     return ["/v1/pools", *(f"/v1/pools/{path}" for path in paths)]
 
 
+def write_slot_pool(cluster: Cluster) -> list[str]:
+    """Writes the record kinds and encodings of format 2, and returns the paths that show them."""
+    cluster.create_pool("slots", LARGE_ELEMENT_COUNT, "ties --density 0.2")
+    for seed in (1, 2):
+        cluster.write_tensor("trained/model.safetensors", LARGE_ELEMENT_COUNT, seed)
+        cluster.run_command("push slots trained --checkpoint --force --slot run --wait fleet")
+        cluster.run_command("promote slots production")
+    first_digest = cluster.run_command("log slots")["versions"][1]["set_digest"]
+    cluster.write_tensor("delta.safetensors", LARGE_ELEMENT_COUNT, 3)
+    cluster.run_command("push slots delta.safetensors --force --stage")
+    inactive_id = cluster.push_delta("slots", LARGE_ELEMENT_COUNT, 4)
+    cluster.run_command(f"deactivate slots {inactive_id} --wait fleet")
+    cluster.run_command(f"rollback slots {first_digest} --wait fleet")
+
+    cluster.create_pool("restored", SMALL_ELEMENT_COUNT, "average")
+    cluster.push_delta("restored", SMALL_ELEMENT_COUNT, 6)
+    cluster.run_command("pool delete restored")
+    cluster.run_command("pool restore restored")
+    suffixes = ["/manifest", "/model", "/contributions"]
+    paths = [f"{pool}{suffix}" for pool in ("slots", "restored") for suffix in suffixes]
+    return [f"/v1/pools/{path}" for path in (*paths, "slots/model?version=production")]
+
+
 def write_half_pool(cluster: Cluster) -> None:
     """Writes a pool whose bytes depend on the rounding, the tie groups and the statistics."""
     (cluster.directory / "inputs").mkdir()
@@ -158,6 +181,8 @@ def start_cluster(binary: Path, directory: Path) -> Iterator[Cluster]:
 def record_responses(cluster: Cluster) -> list[dict[str, Any]]:
     write_half_pool(cluster)
     paths = [*write_pools(cluster), "/v1/revocations"]
+    if not (cluster.directory / "data/node-0/format").read_text().endswith("format 1\n"):
+        paths += write_slot_pool(cluster)
     tokens = [cluster.create_token(team)["token"] for team in ("valid", "leaked", "former")]
     cluster.run_command(f"token revoke {tokens[1]}")
     cluster.run_command("token revoke --team former")

@@ -35,22 +35,43 @@ fn assert_same_response(cluster: &TestCluster, node_index: usize, expected: &Val
     }
 }
 
-/// Node 0 has the old directory, and restores two empty nodes.
 #[test]
 fn a_directory_of_format_1_gives_the_responses_of_the_release_that_wrote_it() {
+    let cluster = check_archived_directory(1, " --spec-version 1");
+    let recipe = "--base inputs/base --strategy dare_ties --density 0.5";
+    for flags in ["--rounding stochastic", "--mask rotate"] {
+        let mut command = cluster.build_command(&format!("pool create half {recipe} {flags}"));
+        assert_command_fails(&mut command, "another recipe");
+    }
+    cluster.run_json(&format!("pool create new {recipe}"));
+    assert_eq!(cluster.run_json("pool show new")["recipe"]["spec_version"], 2);
+}
+
+#[test]
+fn a_directory_of_format_2_gives_the_responses_of_the_release_that_wrote_it() {
+    check_archived_directory(2, "");
+}
+
+/// Node 0 has the old directory, and restores two empty nodes. `merge_flags` select the old release's
+/// defaults for an offline merge.
+fn check_archived_directory(format_version: u32, merge_flags: &str) -> TestCluster {
     let directory = tempfile::tempdir().unwrap();
-    let archive_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1.tar.gz");
-    let arguments = ["--no-same-owner", "-xzf", archive_path];
+    let archive_path =
+        format!("{}/tests/fixtures/format-{format_version}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let arguments = ["--no-same-owner", "-xzf", &archive_path];
     run_command(Command::new("tar").args(arguments).current_dir(&directory));
     let read_file = |name: &str| fs::read(directory.path().join(name)).unwrap();
     let responses: Vec<Value> = serde_json::from_slice(&read_file("responses.json")).unwrap();
     let commands: Vec<Value> = serde_json::from_slice(&read_file("commands.json")).unwrap();
-    assert_eq!(read_file("data/node-0/format"), b"mergemesh data directory, format 1\n");
+    assert_eq!(
+        read_file("data/node-0/format"),
+        format!("mergemesh data directory, format {format_version}\n").as_bytes()
+    );
     let node_id = Hash(*read_file("data/node-0/node-id").first_chunk().unwrap());
 
     let cluster = TestCluster::start_in(directory);
     let format = fs::read_to_string(cluster.get_path("data/node-0/format")).unwrap();
-    assert_eq!(format, "mergemesh data directory, format 2\n");
+    assert_eq!(format, "mergemesh data directory, format 3\n");
     assert_eq!(cluster.get_json(0, "/v1/status")["node_id"], node_id.to_string());
     for expected in &responses {
         // Each node has its own log.
@@ -62,7 +83,7 @@ fn a_directory_of_format_1_gives_the_responses_of_the_release_that_wrote_it() {
     for command in &commands {
         let arguments = get_text(&command["arguments"]);
         let flag = if arguments.starts_with("merge") && !arguments.contains("--lockfile") {
-            " --spec-version 1"
+            merge_flags
         } else {
             ""
         };
@@ -70,11 +91,5 @@ fn a_directory_of_format_1_gives_the_responses_of_the_release_that_wrote_it() {
             (cluster.run_json(&format!("{arguments}{flag}")), &command["json"]);
         assert!(contains_json(&actual, expected), "{arguments}: got {actual}, expected {expected}");
     }
-    let recipe = "--base inputs/base --strategy dare_ties --density 0.5";
-    for flags in ["--rounding stochastic", "--mask rotate"] {
-        let mut command = cluster.build_command(&format!("pool create half {recipe} {flags}"));
-        assert_command_fails(&mut command, "another recipe");
-    }
-    cluster.run_json(&format!("pool create new {recipe}"));
-    assert_eq!(cluster.run_json("pool show new")["recipe"]["spec_version"], 2);
+    cluster
 }
