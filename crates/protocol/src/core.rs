@@ -185,7 +185,7 @@ impl Core {
                 self.start_background_syncs();
             }
 
-            Event::UploadStarted { file, fingerprint } => {
+            Event::UploadStarted { file, fingerprint, team_id } => {
                 let select_replicas =
                     |context: &mut Context| select_intended_replicas(context, links);
                 self.transfers.handle_upload_started(
@@ -193,6 +193,7 @@ impl Core {
                     view,
                     file,
                     fingerprint,
+                    team_id,
                     select_replicas,
                 );
             }

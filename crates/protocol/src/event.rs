@@ -83,6 +83,7 @@ pub enum Event {
     UploadStarted {
         file: BlobFile,
         fingerprint: u64,
+        team_id: u64,
     },
     UploadProgress {
         upload_key: UploadKey,

@@ -59,7 +59,7 @@ pub use self::{
     wire::{
         Identity, LinkId, MAX_MESSAGE_SIZE, MIN_PROTOCOL_VERSION, Member, Message,
         PROTOCOL_VERSION, QueryId, QueryRequest, QueryResult, QueryRow, QueryScope, REPLICA_COUNT,
-        Summary,
+        Summary, compute_team_id,
     },
     write::{
         BlobOwner, ChannelError, GONE_TIMEOUT, GoneBlobs, PinError, PoolError, PromoteRequest,

@@ -2,6 +2,7 @@
 
 use std::{
     collections::HashMap,
+    hash::Hash,
     sync::{Arc, Mutex, PoisonError, Weak},
 };
 
@@ -11,18 +12,18 @@ use crate::Account;
 
 /// Each account has one entry in a FIFO queue, and its other requests wait for that entry. The
 /// callers bound the number of waiters.
-pub struct FairQueue {
+pub struct FairQueue<A = Account> {
     running: Arc<Semaphore>,
-    entries: Mutex<HashMap<Account, Weak<Semaphore>>>,
+    entries: Mutex<HashMap<A, Weak<Semaphore>>>,
 }
 
-impl FairQueue {
+impl<A: Clone + Eq + Hash> FairQueue<A> {
     pub fn new(max_running_count: usize) -> Self {
         Self { running: Arc::new(Semaphore::new(max_running_count)), entries: Mutex::default() }
     }
 
     /// Waits until a request of `account` may run, which it may until it drops the result.
-    pub async fn wait_for_permit(&self, account: &Account) -> impl Send + use<> {
+    pub async fn wait_for_permit(&self, account: &A) -> impl Send + use<A> {
         let entry = {
             let mut entries = self.entries.lock().unwrap_or_else(PoisonError::into_inner);
             entries.retain(|_, entry| entry.strong_count() > 0);

@@ -127,7 +127,7 @@ impl World {
             let key = *upload.key.insert(UploadKey(Hash(self.rng.random())));
             let fingerprint = file.blob.hash.get_prefix() ^ u64::from(indexes[0]);
             let file = BlobFile { blob: StoredBlob::for_upload(key, file.blob.size), ..file };
-            self.deliver_event(node, Event::UploadStarted { file, fingerprint });
+            self.deliver_event(node, Event::UploadStarted { file, fingerprint, team_id: 0 });
         }
         if let Some(upload_key) = upload.key {
             self.deliver_event(node, Event::UploadProgress { upload_key, indexes });

@@ -5,6 +5,7 @@ mod channels;
 mod checkpoints;
 mod cluster;
 mod commands;
+mod decode_queue;
 mod downloads;
 mod encodings;
 mod http_api;

@@ -34,7 +34,9 @@ impl Driver {
             Effect::SaveMembers(members) => storage.save_members(members),
             Effect::CreateFile(file) => state.immediate_events.extend(storage.create_file(file)),
             Effect::CheckFile(file) => state.immediate_events.extend(storage.check_file(file)),
-            Effect::DecodeFile(file) => storage.decode_file(file),
+            Effect::DecodeFile(file) => {
+                storage.decode_file(file, state.core.find_team_id(&file.get_payload_id()))
+            }
             Effect::ScrubFile(file) => storage.scrub_file(file),
             Effect::ScanFile(file) => storage.scan_file(file),
             Effect::SyncFile(file) => storage.sync_file(file),

@@ -95,7 +95,10 @@ impl Merger {
         let niceness = if is_urgent { 0 } else { LONG_MERGE_NICENESS };
         spawn_thread(&self.tasks.runtime, "merge", niceness, move || {
             drop(discarded);
+            let decode_queue = &merger.storage.decode_queue;
+            let priority = job.has_removal.then(|| decode_queue.prioritize_retraction());
             let result = catch_unwind(AssertUnwindSafe(|| merger.run_merge(&job, &pool, previous)));
+            drop(priority);
             let next = merger.lock_queue().release_slot(slot);
             if let Some((task, slot)) = next.filter(|_| !merger.tasks.is_shut_down()) {
                 merger.spawn_merge(task, slot);

@@ -64,7 +64,7 @@ impl Node {
             }
             result => result.map_err(convert_ingest_error),
         };
-        run_and_wait(validate).await.map(|()| payload)
+        self.run_decoding(payload.size, validate).await.map(|()| payload)
     }
 
     /// The write reads the payload back on 3 nodes, as that of any duplicate does.

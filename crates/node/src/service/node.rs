@@ -87,6 +87,20 @@ impl Node {
         &self.1
     }
 
+    pub(super) fn compute_team_id(&self) -> u64 {
+        mergemesh_protocol::compute_team_id(&self.1.team)
+    }
+
+    /// Runs `decode` in this account's turn in the decode queue. `payload_size` is the canonical size.
+    pub(super) async fn run_decoding<T: Send + 'static>(
+        &self,
+        payload_size: u64,
+        decode: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let queue = &self.0.components.storage.decode_queue;
+        queue.run_decoding(self.compute_team_id(), payload_size, decode).await
+    }
+
     /// Closes all links and event streams. Acknowledged writes are durable already.
     pub async fn shutdown(&self) {
         self.0.driver.shut_down().await;

@@ -16,7 +16,7 @@ use super::{
     convert_write_error, describe_missing_pool,
     writes::{create_requester, wait_for_result},
 };
-use crate::{Node, OpenBlob, VersionDescription, threads::run_and_wait};
+use crate::{Node, OpenBlob, VersionDescription};
 
 /// Slow peers get as long as for a write, and the refusal still comes within 5 s.
 const HEAD_REFRESH_ATTEMPTS: usize = 2;
@@ -157,12 +157,14 @@ impl Node {
             .map_err(|error| convert_read_error(&error.message))?;
         let (node, ingest) =
             (self.clone(), Ingest::for_delta(base_layout, weight, IngestLimits::default()));
-        run_and_wait(move || match validate_payload(ingest, &payload) {
-            Err(IngestError::Io(error)) => {
-                payload.report_read_error(&*node.0.driver, &error);
-                Err(convert_read_error(&error))
+        self.run_decoding(saved.get_payload().size, move || {
+            match validate_payload(ingest, &payload) {
+                Err(IngestError::Io(error)) => {
+                    payload.report_read_error(&*node.0.driver, &error);
+                    Err(convert_read_error(&error))
+                }
+                result => result.map_err(|error| ApiError::new(ErrorCode::InvalidParameter, error)),
             }
-            result => result.map_err(|error| ApiError::new(ErrorCode::InvalidParameter, error)),
         })
         .await
     }

@@ -1,5 +1,6 @@
 //! Executes the state machine's disk effects, on threads that may block.
 
+mod decode_queue;
 mod payloads;
 mod records;
 
@@ -17,9 +18,8 @@ use mergemesh_crdt::Record;
 use mergemesh_protocol::{ChunkSet, Event, MAX_SPACE_WAIT, Member};
 use mergemesh_store::{MAX_PACKED_SIZE, TemporaryPath, Upload};
 use mergemesh_types::{BlobFile, CHUNK_SIZE, PayloadId};
-use tokio::sync::Semaphore;
 
-use self::payloads::{MAX_DECODING_COUNT, MetadataCache};
+use self::{decode_queue::DecodeQueue, payloads::MetadataCache};
 use crate::{
     disk::{Disk, MEMBERS_FILE},
     events::EventSink,
@@ -56,7 +56,7 @@ pub(crate) struct Storage {
     is_writing_back: AtomicBool,
     metadata: MetadataCache,
     thread_count: usize,
-    decoding_permits: Semaphore,
+    pub decode_queue: DecodeQueue,
 }
 
 #[derive(Default)]
@@ -102,7 +102,6 @@ impl Storage {
         host: Box<dyn StorageHost>,
     ) -> Arc<Self> {
         let (pack_queue, is_writing_back, metadata) = Default::default();
-        let decoding_permits = Semaphore::new(MAX_DECODING_COUNT);
         Arc::new(Self {
             disk,
             space,
@@ -113,7 +112,7 @@ impl Storage {
             is_writing_back,
             metadata,
             thread_count,
-            decoding_permits,
+            decode_queue: DecodeQueue::default(),
         })
     }
 

@@ -13,15 +13,10 @@ use mergemesh_tensor::{ChunkSource, IngestError, Layout, PayloadError};
 use mergemesh_types::{BlobFile, PayloadId};
 
 use super::Storage;
-use crate::{
-    blob::{OpenPayload, PayloadContent, UnreadableBase, find_damaged_payload},
-    threads::run_and_wait,
-};
+use crate::blob::{OpenPayload, PayloadContent, UnreadableBase, find_damaged_payload};
 
 /// The metadata of about 400 encoded deltas of 2 GB. A merge of many deltas opens each for every tile.
 const MAX_CACHE_SIZE: u64 = 128 << 20;
-/// Each decoding uses every merge thread. A second one lets a small payload pass a large one.
-pub(super) const MAX_DECODING_COUNT: usize = 2;
 
 /// Opens a blob's file, with or without a check of its chunk hashes.
 pub(crate) type OpenFile = fn(&BlobStore, BlobFile) -> io::Result<BlobReader>;
@@ -177,12 +172,12 @@ impl Storage {
         result.inspect_err(|_| self.host.send_event(Event::FileUnreadable(file))).is_ok()
     }
 
-    pub fn decode_file(self: &Arc<Self>, file: BlobFile) {
+    pub fn decode_file(self: &Arc<Self>, file: BlobFile, team_id: u64) {
         let storage = self.clone();
         self.tasks.spawn_task(async move {
-            let _permit = storage.decoding_permits.acquire().await;
-            let verifier = storage.clone();
-            let result = run_and_wait(move || verifier.verify_encoding(file)).await;
+            let (verifier, size) = (storage.clone(), file.blob.get_payload().size);
+            let verify = move || verifier.verify_encoding(file);
+            let result = storage.decode_queue.run_decoding(team_id, size, verify).await;
             let result = result.map_err(|error| {
                 tracing::warn!(%error, payload_hash = %file.get_payload_id(), "cannot decode a payload file");
                 match error {

@@ -227,6 +227,12 @@ impl Core {
         check_upload(&self.peers, self.context.now, upload_time)
     }
 
+    /// Returns the team for which a received blob is decoded. That of a blob without a recent offer
+    /// is 0, so a catch-up has the share of one team.
+    pub fn find_team_id(&self, payload_id: &PayloadId) -> u64 {
+        self.transfers.find_team_id(payload_id).unwrap_or(0)
+    }
+
     /// Returns whether a write is likely to wait for this node's fsync of the blob.
     pub fn is_likely_replica(&self, payload_id: &PayloadId) -> bool {
         self.transfers.is_intended_replica(payload_id, self.peers.get_own_key())

@@ -16,8 +16,8 @@ impl Core {
     pub(super) fn route_write_output(&mut self, write_id: RequestId, output: Option<WriteOutput>) {
         match output {
             Some(WriteOutput::NeedsRefresh) => self.start_refresh(write_id, RefreshPurpose::Write),
-            Some(WriteOutput::Planned { uploads }) => {
-                uploads.into_iter().for_each(|blob| self.offer_upload(blob));
+            Some(WriteOutput::Planned { uploads, team_id }) => {
+                uploads.into_iter().for_each(|blob| self.offer_upload(blob, team_id));
                 self.advance_write(write_id);
             }
             Some(WriteOutput::Running { dial }) => {
@@ -65,13 +65,19 @@ impl Core {
     }
 
     /// A blob that has a record spreads without an offer.
-    fn offer_upload(&mut self, blob: BlobRef) {
+    fn offer_upload(&mut self, blob: BlobRef, team_id: u64) {
         if !self.records.get_pools().is_referenced(&blob.get_payload_id()) {
             let view = transfer_view!(self);
             let select_replicas =
                 |context: &mut Context| select_intended_replicas(context, view.links);
             let payload_id = blob.get_payload_id();
-            self.transfers.offer_blob(&mut self.context, view, payload_id, select_replicas);
+            self.transfers.offer_blob(
+                &mut self.context,
+                view,
+                payload_id,
+                team_id,
+                select_replicas,
+            );
         }
     }
 

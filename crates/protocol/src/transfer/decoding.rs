@@ -40,6 +40,15 @@ impl Transfers {
         base_id.and_then(|base_id| self.transfers.get(&base_id)).or(Some(transfer))
     }
 
+    /// Returns whether the payload's encoded file has every chunk, and is being checked or decoded.
+    pub fn is_decoding(&self, payload_id: &PayloadId) -> bool {
+        self.transfers.get(payload_id).is_some_and(|transfer| {
+            transfer.phase == Phase::Verifying
+                && !transfer.blob.is_canonical()
+                && transfer.present == transfer.get_all_chunks()
+        })
+    }
+
     pub fn get_waiting_file(&self, payload_id: &PayloadId) -> Option<BlobFile> {
         self.transfers
             .get(payload_id)

@@ -91,6 +91,12 @@ impl Transfers {
         entry.is_some_and(|entry| entry.offer.replica_keys.contains(&Some(member_key)))
     }
 
+    /// Returns the team that has offered the blob within [`OFFER_TIMEOUT`].
+    pub fn find_team_id(&self, payload_id: &PayloadId) -> Option<u64> {
+        let mut entries = self.offers.entries.values();
+        entries.find(|entry| entry.get_payload_id() == *payload_id).map(|entry| entry.offer.team_id)
+    }
+
     /// Ends the protection of a blob whose record has arrived, so that a retraction stops it.
     pub fn end_offer_protection(&mut self, payload_id: &PayloadId) {
         self.offers.protected.remove(payload_id);
@@ -103,6 +109,7 @@ impl Transfers {
         view: TransferView,
         file: BlobFile,
         fingerprint: u64,
+        team_id: u64,
         select_replicas: impl FnOnce(&mut Context) -> ReplicaKeys,
     ) {
         // A retry of bytes that the fleet already has must not spread them again.
@@ -117,7 +124,7 @@ impl Transfers {
                 context,
                 view,
                 file.blob,
-                fingerprint,
+                (fingerprint, team_id),
                 replica_keys,
                 OfferState::Uploading,
             );
@@ -129,7 +136,7 @@ impl Transfers {
         context: &mut Context,
         view: TransferView,
         blob: StoredBlob,
-        fingerprint: u64,
+        (fingerprint, team_id): (u64, u64),
         replica_keys: ReplicaKeys,
         state: OfferState,
     ) {
@@ -139,6 +146,7 @@ impl Transfers {
             size: blob.size,
             is_growing: blob.is_growing(),
             fingerprint,
+            team_id,
             region,
             replica_keys,
             sequence: 0,
@@ -167,6 +175,7 @@ impl Transfers {
         context: &mut Context,
         view: TransferView,
         payload_id: PayloadId,
+        team_id: u64,
         select_replicas: impl FnOnce(&mut Context) -> ReplicaKeys,
     ) {
         let Some(BlobFile { blob, .. }) = view.blobs.get_file(&payload_id) else { return };
@@ -177,7 +186,7 @@ impl Transfers {
                 context,
                 view,
                 StoredBlob::for_upload(key, blob.size),
-                0,
+                (0, team_id),
                 replica_keys,
                 OfferState::Sealed(blob),
             );

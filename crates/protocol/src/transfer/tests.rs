@@ -135,6 +135,7 @@ fn an_offered_upload_is_checked_under_its_hash_once_sealed_and_released_if_withd
         size: blob.size,
         is_growing: false,
         fingerprint: 0,
+        team_id: 0,
         region: create_identity(1).region,
         replica_keys: [None; 2],
         sequence,
@@ -171,6 +172,7 @@ fn the_entry_node_tells_only_one_neighbor_of_each_chunk() {
         context,
         create_view(&peers, &blobs),
         file.get_payload_id(),
+        0,
         |_| [None; 2],
     );
     let mut messages = take_messages(context);

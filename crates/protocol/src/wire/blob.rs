@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use mergemesh_types::{BlobRef, StoredBlob, UploadKey};
+use mergemesh_types::{BlobRef, Hash, StoredBlob, UploadKey};
 use serde::{Deserialize, Serialize};
 
 use crate::ChunkSet;
@@ -37,6 +37,11 @@ pub struct LeasedBlob {
     pub must_reverify: bool,
 }
 
+/// Returns the id under which every node queues the decoding of the team's payloads.
+pub fn compute_team_id(team: &str) -> u64 {
+    Hash::hash_bytes(team.as_bytes()).get_prefix()
+}
+
 /// A payload that a client is writing. It is flooded, and a higher `sequence` replaces a lower.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offer {
@@ -47,6 +52,8 @@ pub struct Offer {
     pub is_growing: bool,
     /// A hash of the first chunk, by which a node recognizes a retry of this upload.
     pub fingerprint: u64,
+    /// The result of [`compute_team_id`] for the team that uploads it.
+    pub team_id: u64,
     /// Where the upload arrives.
     pub region: Arc<str>,
     /// The member keys of the intended replicas, which start writeback early.

@@ -42,6 +42,15 @@ pub enum ReplicaStatus {
     Deferred,
     /// The same as `Failed`, with its cause.
     DiskFull,
+    /// The replica has every chunk of an encoded payload, which is in its decode queue.
+    Decoding,
+}
+
+impl ReplicaStatus {
+    /// Returns whether the replica waits only for its own processor.
+    pub(crate) fn is_queued(self) -> bool {
+        matches!(self, Self::Deferred | Self::Decoding)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ mod query;
 mod tests;
 
 pub use self::{
-    blob::{Availability, LeasedBlob, Offer, OfferState, ReplicaKeys},
+    blob::{Availability, LeasedBlob, Offer, OfferState, ReplicaKeys, compute_team_id},
     member::{Identity, Member, hash_address},
     message::{Message, ReplicaStatus, Summary},
     query::{QueryId, QueryRequest, QueryResult, QueryRow, QueryScope},

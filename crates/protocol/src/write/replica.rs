@@ -62,6 +62,9 @@ impl Lease {
             Some(records) if self.is_prepared => get_commit_status(view.records, records),
             Some(_) => ReplicaStatus::Failed,
             None if self.is_prepared => ReplicaStatus::Prepared,
+            None if self.pending_payload_ids.iter().any(|id| view.transfers.is_decoding(id)) => {
+                ReplicaStatus::Decoding
+            }
             None => {
                 let chunk_counts = self
                     .blobs

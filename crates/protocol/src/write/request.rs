@@ -167,6 +167,16 @@ impl PromoteRequest {
 }
 
 impl WriteRequest {
+    /// Returns the team id of a push, and 0 for any other write, whose uploads need no decoding.
+    pub(super) fn compute_pusher_id(&self) -> u64 {
+        match self {
+            Self::Push { requester, .. } | Self::SlotPush(SlotPush { requester, .. }) => {
+                crate::compute_team_id(&requester.team)
+            }
+            _ => 0,
+        }
+    }
+
     pub(super) fn list_uploaded_blobs(&self) -> Vec<BlobRef> {
         match self {
             Self::CreatePool { base: blob, .. } | Self::Push { payload: blob, .. } => vec![*blob],

@@ -142,6 +142,22 @@ fn a_lost_quorum_is_a_refusal_in_phase_one_and_an_unknown_outcome_in_phase_two()
 }
 
 #[test]
+fn a_write_waits_for_a_decode_queue_but_not_for_a_stuck_or_hung_replica() {
+    let cases = [(ReplicaStatus::Preparing { progress: 1 }, 30), (ReplicaStatus::Decoding, 630)];
+    for (status, expected_seconds) in cases {
+        let (context, node) = (&mut create_context(), Node::new(&[1, 2]));
+        let coordinator = &mut node.start_push(context);
+        let finished = (0..10_000).find_map(|_| {
+            advance_time(context, 250);
+            node.advance_write(coordinator, context, &[0, 1], ReplicaStatus::Prepared)
+                .or_else(|| node.advance_write(coordinator, context, &[2], status))
+        });
+        assert!(finished.unwrap().is_refused);
+        assert!(context.now.as_secs().abs_diff(expected_seconds) <= 1, "{:?}", context.now);
+    }
+}
+
+#[test]
 fn selects_a_replica_in_another_region_and_replaces_one_that_fails() {
     let (context, node) = (&mut create_context(), Node::new(&[1, 2, FIRST_REMOTE_INDEX]));
     let coordinator = &mut node.start_push(context);
@@ -165,7 +181,7 @@ fn a_write_prepares_the_replicas_that_its_offer_names() {
         let view =
             TransferView { peers: &node.peers, links, blobs: &node.blobs, is_caught_up: true };
         node.transfers
-            .offer_blob(context, view, create_payload(2).get_payload_id(), |_| intended_keys);
+            .offer_blob(context, view, create_payload(2).get_payload_id(), 0, |_| intended_keys);
         node.start_push(context);
         let get_key = |link| links.get_link(LinkId(link)).map(Link::get_peer_key);
         let prepared_keys: BTreeSet<_> =

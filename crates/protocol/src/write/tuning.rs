@@ -15,8 +15,9 @@ pub const REPLACEMENT_TIMEOUT: Duration = Duration::from_millis(750);
 /// The write fails after this long, plus disk time, in which no replica made progress. It ends a
 /// write whose replicas answer but are stuck.
 pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
-/// A replica that defers a retraction makes progress, unless its merge takes this long and is hung.
-pub const MAX_DEFERRAL_TIME: Duration = Duration::from_secs(600);
+/// A replica that waits for its merge or its decode queue makes progress, unless that takes this
+/// long and is hung.
+pub const MAX_QUEUE_TIME: Duration = Duration::from_secs(600);
 
 // Refusals
 

@@ -42,6 +42,10 @@ impl BatchWriter for CanonicalWriter {
         self.writer.get_layout().is_some()
     }
 
+    fn get_decoded_size(&self) -> Option<u64> {
+        None
+    }
+
     fn finish(self) -> Result<UploadedFile, IngestError> {
         let stored = self.writer.finish()?;
         let (file, path) = stored.sink.finish(StoredBlob::for_payload(stored.blob))?;

@@ -19,6 +19,7 @@ pub(super) struct EncodedWriter {
     /// Until the header is complete.
     start: Option<(Progress, Vec<u8>)>,
     upload: Option<GrowingUpload>,
+    canonical_size: Option<u64>,
 }
 
 /// Recovers the refusal that a [`Write`] has wrapped.
@@ -28,7 +29,7 @@ fn classify_error(error: io::Error) -> IngestError {
 
 impl EncodedWriter {
     pub fn new(progress: Progress, rules: DeltaRules) -> Self {
-        Self { rules, start: Some((progress, Vec::new())), upload: None }
+        Self { rules, start: Some((progress, Vec::new())), upload: None, canonical_size: None }
     }
 
     /// Bounds the stored and the decoded size by the base's layout, before anything is stored.
@@ -52,6 +53,7 @@ impl EncodedWriter {
             return Ok(());
         };
         self.check_header(&header)?;
+        self.canonical_size = Some(header.layout.get_size());
         let upload = GrowingUpload::create(progress, compute_max_size(&header.layout))?;
         self.upload.insert(upload).write_all(&prefix).map_err(classify_error)
     }
@@ -91,6 +93,10 @@ impl BatchWriter for EncodedWriter {
 
     fn has_layout(&self) -> bool {
         self.upload.is_some()
+    }
+
+    fn get_decoded_size(&self) -> Option<u64> {
+        self.canonical_size
     }
 
     fn finish(self) -> Result<UploadedFile, IngestError> {

@@ -64,7 +64,8 @@ impl Progress {
         let upload_key = *self.upload_key.get_or_insert_with(|| {
             let key = UploadKey(Hash(rand::random()));
             let (file, fingerprint) = (get_file(key), first_hash.get_prefix());
-            self.node.0.driver.send_event(Event::UploadStarted { file, fingerprint });
+            let team_id = self.node.compute_team_id();
+            self.node.0.driver.send_event(Event::UploadStarted { file, fingerprint, team_id });
             key
         });
         if chunks.iter().any(|(index, _)| storage::is_writeback_due(*index)) {
@@ -113,6 +114,8 @@ trait BatchWriter: Send + 'static {
     fn write_batch(&mut self, batch: &[u8], should_spread: bool) -> Result<(), IngestError>;
     /// Returns whether the header is complete, and no longer in memory.
     fn has_layout(&self) -> bool;
+    /// Returns the canonical size of the payload, if [`Self::finish`] will decode it.
+    fn get_decoded_size(&self) -> Option<u64>;
     fn finish(self) -> Result<UploadedFile, IngestError>;
 }
 
@@ -226,16 +229,24 @@ async fn write_body(
     FirstBatch { bytes, is_whole_body }: FirstBatch,
     body: impl Stream<Item = Result<Bytes, ApiError>> + Unpin,
 ) -> Result<UploadedFile, ApiError> {
-    let result = if is_whole_body {
-        // A packed upload stays in memory, and takes less time than a thread switch.
-        let is_packed =
-            !is_encoded(&bytes) && node.0.components.disk.blobs.can_pack(bytes.len() as u64);
-        // An upload of one batch reports no chunks, and is offered under its hash.
-        let finish = move || output.write_batch(&bytes, false).and_then(|()| output.finish());
-        if is_packed { finish() } else { run_and_wait(finish).await }
+    // A packed upload stays in memory, and takes less time than a thread switch.
+    let is_packed = is_whole_body
+        && !is_encoded(&bytes)
+        && node.0.components.disk.blobs.can_pack(bytes.len() as u64);
+    // An upload of one batch reports no chunks, and is offered under its hash.
+    let output = if is_packed {
+        output.write_batch(&bytes, false).map_err(convert_ingest_error)?;
+        output
+    } else if is_whole_body {
+        let write_batch = move || output.write_batch(&bytes, false).map(|()| output);
+        run_and_wait(write_batch).await.map_err(convert_ingest_error)?
     } else {
-        let output = write_batches(node, output, bytes, body).await?;
-        run_and_wait(|| output.finish()).await
+        write_batches(node, output, bytes, body).await?
+    };
+    let result = match output.get_decoded_size() {
+        Some(size) => node.run_decoding(size, || output.finish()).await,
+        None if is_packed => output.finish(),
+        None => run_and_wait(|| output.finish()).await,
     };
     result.map_err(convert_ingest_error)
 }

@@ -149,6 +149,10 @@ impl BatchWriter for PlainWriter {
         self.encoding.is_some() || self.canonical.as_ref().is_some_and(BatchWriter::has_layout)
     }
 
+    fn get_decoded_size(&self) -> Option<u64> {
+        Some(self.encoding.as_ref()?.ingest.get_layout()?.get_size())
+    }
+
     fn finish(self) -> Result<UploadedFile, IngestError> {
         let Some(EncodingWriter { ingest, assembler, encoder }) = self.encoding else {
             return self.canonical.expect("the first batch has selected a writer").finish();

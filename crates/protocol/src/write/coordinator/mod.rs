@@ -43,6 +43,7 @@ pub(crate) enum WriteOutput {
     /// Offer `uploads` to the fleet, and then call [`Coordinator::advance_write`].
     Planned {
         uploads: Vec<BlobRef>,
+        team_id: u64,
     },
     /// Dial a member that matches `dial`, and then call [`Coordinator::poll_replicas`].
     Running {
@@ -224,9 +225,10 @@ impl Coordinator {
     ) -> WriteOutput {
         match plan {
             Ok(plan) => {
-                let uploads = write.request.list_uploaded_blobs();
+                let (uploads, team_id) =
+                    (write.request.list_uploaded_blobs(), write.request.compute_pusher_id());
                 self.writes.insert(write.id, Write { phase: Phase::Preparing, plan, ..write });
-                WriteOutput::Planned { uploads }
+                WriteOutput::Planned { uploads, team_id }
             }
             Err(error) => write.finish_write(context, view.links, Err(error)),
         }

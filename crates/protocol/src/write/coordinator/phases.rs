@@ -16,7 +16,7 @@ use crate::{
         plan::{Plan, Planner},
         request::{WriteAck, WriteRequest},
         tuning::{
-            MAX_DEFERRAL_TIME, POLL_INTERVAL, PROGRESS_TIMEOUT, QUORUM_TIMEOUT, REPLACEMENT_TIMEOUT,
+            MAX_QUEUE_TIME, POLL_INTERVAL, PROGRESS_TIMEOUT, QUORUM_TIMEOUT, REPLACEMENT_TIMEOUT,
         },
     },
 };
@@ -47,9 +47,7 @@ impl Write {
         if is_progress {
             replica.last_progress = now;
         }
-        if is_progress
-            || status == ReplicaStatus::Deferred && now < replica.selected_at + MAX_DEFERRAL_TIME
-        {
+        if is_progress || status.is_queued() && now < replica.selected_at + MAX_QUEUE_TIME {
             self.last_progress = now;
         }
         true
@@ -265,6 +263,9 @@ pub(super) fn send_prepare(
 fn is_progress(before: ReplicaStatus, after: ReplicaStatus, has_answered_before: bool) -> bool {
     match (before, after) {
         (_, ReplicaStatus::Failed) => false,
+        // A file that fails to decode is fetched again, which may repeat without an end.
+        (ReplicaStatus::Decoding, ReplicaStatus::Preparing { .. })
+        | (_, ReplicaStatus::Decoding) => false,
         (ReplicaStatus::Preparing { progress: before }, ReplicaStatus::Preparing { progress }) => {
             progress > before && has_answered_before
         }

@@ -13,7 +13,7 @@ use crate::{
     write::{
         WriteView,
         tuning::{
-            DIAL_INTERVAL, HEDGE_DELAY, MAX_DEFERRAL_TIME, MAX_REPLICAS, POLL_INTERVAL,
+            DIAL_INTERVAL, HEDGE_DELAY, MAX_QUEUE_TIME, MAX_REPLICAS, POLL_INTERVAL,
             QUORUM_TIMEOUT, ROUND_TRIP_RESOLUTION_MS, SECOND_REGION_TIMEOUT,
         },
     },
@@ -32,7 +32,7 @@ impl Write {
         let others = || self.replicas.iter().filter(|replica| replica.region != *region);
         let is_working = others().any(|replica| {
             let progress_timeout = match replica.status {
-                ReplicaStatus::Deferred => MAX_DEFERRAL_TIME,
+                status if status.is_queued() => MAX_QUEUE_TIME,
                 _ => QUORUM_TIMEOUT + 4 * self.get_disk_time(),
             };
             replica.status != ReplicaStatus::Failed
