@@ -19,7 +19,14 @@ const PANEL_WIDTH: usize = 16;
 #[derive(Clone, Debug, PartialEq)]
 pub struct Factors {
     left: Vec<f32>,
-    /// The right factor by panel, then by row, so that the inner loop reads it in order.
+    right: RightFactor,
+}
+
+/// The right factor and the scale. Every row of the product needs all of it, but only one row of
+/// the left factor.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct RightFactor {
+    /// The elements by panel, then by row, so that the inner loop reads them in order.
     panels: Vec<[f32; PANEL_WIDTH]>,
     column_count: usize,
     rank: usize,
@@ -40,50 +47,63 @@ pub(crate) fn count_factor_elements(tensor: &Tensor, rank: usize) -> Option<u64>
 impl Factors {
     /// `left` has `rank` columns and `right` has `rank` rows, which is at least 1.
     pub fn new(left: Vec<f32>, right: &[f32], rank: usize, scale: f64) -> Self {
-        let column_count = right.len() / rank;
-        let mut panels = vec![[0.0; PANEL_WIDTH]; column_count.div_ceil(PANEL_WIDTH) * rank];
-        for (row_index, row) in right.chunks(column_count.max(1)).enumerate() {
-            for (panel, values) in panels.chunks_mut(rank).zip(row.chunks(PANEL_WIDTH)) {
-                panel[row_index][..values.len()].copy_from_slice(values);
-            }
-        }
-        Self { left, panels, column_count, rank, scale }
+        Self { left, right: RightFactor::new(right, rank, scale) }
     }
 
     pub(crate) fn get_scale(&self) -> f64 {
-        self.scale
+        self.right.scale
     }
 
     /// Returns the elements of the left factor, followed by those of the right one.
     pub(crate) fn list_elements(&self) -> Vec<f32> {
+        let RightFactor { ref panels, column_count, rank, .. } = self.right;
         let mut elements = self.left.clone();
-        for row_index in 0..self.rank {
-            let row = self.panels.chunks(self.rank).flat_map(|panel| panel[row_index]);
-            elements.extend(row.take(self.column_count));
+        for row_index in 0..rank {
+            let row = panels.chunks(rank).flat_map(|panel| panel[row_index]);
+            elements.extend(row.take(column_count));
         }
         elements
     }
 
     /// Returns the elements in `range` before their rounding to f32.
     pub fn multiply_range(&self, range: Range<u64>) -> Vec<f64> {
+        let RightFactor { ref panels, column_count, rank, scale } = self.right;
         let compute_element = |index: u64| {
-            let (row, column) =
-                (index as usize / self.column_count, index as usize % self.column_count);
-            let panel = &self.panels[column / PANEL_WIDTH * self.rank..][..self.rank];
+            let (row, column) = (index as usize / column_count, index as usize % column_count);
+            let panel = &panels[column / PANEL_WIDTH * rank..][..rank];
             let add_product = |sum: f64, (&left, right): (&f32, &[f32; PANEL_WIDTH])| {
                 sum + f64::from(left) * f64::from(right[column % PANEL_WIDTH])
             };
-            self.left[row * self.rank..].iter().zip(panel).fold(0.0, add_product) * self.scale
+            self.left[row * rank..].iter().zip(panel).fold(0.0, add_product) * scale
         };
         range.map(compute_element).collect()
     }
 
     /// Fills `output` with little-endian F32 elements from index `start` on.
     pub fn expand_elements(&self, start: u64, output: &mut [u8]) {
-        self.expand_range(Level::new(), start, output);
+        self.right.expand_range(Level::new(), &self.left, start, output);
+    }
+}
+
+impl RightFactor {
+    /// `values` has `rank` rows, which is at least 1.
+    pub fn new(values: &[f32], rank: usize, scale: f64) -> Self {
+        let column_count = values.len() / rank;
+        let mut panels = vec![[0.0; PANEL_WIDTH]; column_count.div_ceil(PANEL_WIDTH) * rank];
+        for (row_index, row) in values.chunks(column_count.max(1)).enumerate() {
+            for (panel, values) in panels.chunks_mut(rank).zip(row.chunks(PANEL_WIDTH)) {
+                panel[row_index][..values.len()].copy_from_slice(values);
+            }
+        }
+        Self { panels, column_count, rank, scale }
     }
 
-    pub(crate) fn expand_range(&self, level: Level, start: u64, output: &mut [u8]) {
+    pub fn get_memory_size(&self) -> usize {
+        size_of_val(&*self.panels)
+    }
+
+    /// Fills `output` with the product of the rows `left` and this factor, from index `start` on.
+    pub fn expand_range(&self, level: Level, left: &[f32], start: u64, output: &mut [u8]) {
         let (mut index, mut output) = (start as usize, output.as_chunks_mut::<4>().0);
         let mut widened = vec![0.0; 4 * self.rank];
         while !output.is_empty() {
@@ -93,7 +113,7 @@ impl Factors {
             let row_count = [4, 2].into_iter().find(|&count| count <= whole_count).unwrap_or(1);
             let block = output.split_off_mut(..row_count * columns.len()).expect("the rows fit");
             index += block.len();
-            let left = &self.left[row * self.rank..][..row_count * self.rank];
+            let left = &left[row * self.rank..][..row_count * self.rank];
             dispatch!(level, simd => match row_count {
                 4 => self.expand_rows::<_, 4>(simd, left, &mut widened, columns, block),
                 2 => self.expand_rows::<_, 2>(simd, left, &mut widened, columns, block),

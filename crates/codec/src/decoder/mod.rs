@@ -2,6 +2,7 @@
 //! read gives what [`Decoder::verify_payload`] once accepted, or an error.
 
 mod canonical;
+mod factors;
 mod reader;
 
 use std::{
@@ -19,11 +20,12 @@ use mergemesh_merge::AlignedBuffer;
 use mergemesh_tensor::{ChunkSource, IngestError, Layout, PayloadError};
 
 pub use self::canonical::CanonicalSource;
+use self::factors::{FactorParts, FactorTensor};
 use crate::{
-    Base, Container, FactorCache, Factors,
+    Base, Container,
     base::verify_range,
-    container::{Content, Section},
-    error::{add_context, describe_malformed},
+    container::Content,
+    error::add_context,
     frame::{Frame, FrameDecoder},
 };
 
@@ -61,7 +63,7 @@ pub struct Decoder {
     source: Arc<dyn ChunkSource>,
     container: Arc<Container>,
     base: Option<Arc<Base>>,
-    factors: FactorCache,
+    factor_parts: Arc<FactorParts>,
 }
 
 impl Decoder {
@@ -85,7 +87,7 @@ impl Decoder {
             source,
             container,
             base,
-            factors: FactorCache::default(),
+            factor_parts: FactorParts::open_shared(),
         })
     }
 
@@ -111,9 +113,9 @@ impl Decoder {
     ) -> io::Result<()> {
         let Some(section) = self.container.get_section(tensor_index) else { return Ok(()) };
         if let Content::Factors { rank, scale } = section.content {
-            let load = || self.load_factors(tensor_index, section, rank as usize, scale);
-            self.factors.get_or_load(tensor_index, load)?.expand_range(self.level, start, output);
-            return Ok(());
+            let rank = rank as usize;
+            let factors = FactorTensor { decoder: self, tensor_index, section, rank, scale };
+            return factors.expand_elements(start, output);
         }
         let tensor = &self.get_layout().get_tensors()[tensor_index];
         let base = self.base.as_ref().and_then(|base| base.find_tensor(tensor));
@@ -166,31 +168,5 @@ impl Decoder {
                 &format!("the frame of tensor {name:?} at offset {}", range.start),
             ))
         })
-    }
-
-    fn load_factors(
-        &self,
-        tensor_index: usize,
-        section: &Section,
-        rank: usize,
-        scale: f64,
-    ) -> io::Result<Factors> {
-        let tensor = &self.get_layout().get_tensors()[tensor_index];
-        let mut values = vec![0f32; section.grid.element_count as usize];
-        for frame_index in 0..section.grid.count_frames() {
-            let elements = section.grid.get_elements(frame_index);
-            let output = &mut values[elements.start as usize..elements.end as usize];
-            let frame = Frame { tensor_index, dtype: tensor.dtype, elements, base: None };
-            let (range, output) =
-                (section.get_frame_range(frame_index), bytemuck::cast_slice_mut(output));
-            with_scratch(|scratch, _| self.decode_frame(&frame, range, scratch, output))?;
-        }
-        if let Some(value) = values.iter().find(|value| !value.is_finite()) {
-            let cause =
-                format!("a factor of tensor {:?} holds {value}; it must be finite", tensor.name);
-            return Err(describe_malformed(cause));
-        }
-        let (left, right) = values.split_at(tensor.shape[0] as usize * rank);
-        Ok(Factors::new(left.to_vec(), right, rank, scale))
     }
 }

@@ -1,3 +1,4 @@
+mod factors;
 mod fixture;
 mod lossless;
 mod malformed;
