@@ -251,9 +251,9 @@ Those about client authentication, resumption, early data, header limits and tim
 | Assumption | Fact | State |
 |---|---|---|
 | A chunk of a request body costs its length, plus 256 bytes | It retains hyper's read buffer of 8 KiB or more. 128 uploads of 2,000 one-byte chunks took a node from 17 to 1,043 MiB. `slow-clients` sends too few chunks to show it | Fixed: chunks under 8 KiB are copied, which gives 33 MiB |
-| Blocking threads have the process's priority | tokio creates one from the calling thread, whose niceness it inherits. Under load, 21 of 70 threads of the main runtimes had niceness 5 | Open; the effect was not measured |
-| An fsync reports every failed write of its file | Chunks are written through other descriptors. Linux forgets the error if it evicts the inode while none is open | Open; not reproduced |
-| A timeout ends a dial | It does not end the name lookup, which holds one of the 512 blocking threads that fsyncs use | Open; not reproduced |
+| Blocking threads have the process's priority | tokio creates one from the calling thread, whose niceness it inherits. Under load, 21 of 70 threads of the main runtimes had niceness 5 | Fixed in `9263470`: a low-priority thread starts others through the runtime, which a unit test checks |
+| An fsync reports every failed write of its file | Chunks are written through other descriptors. Linux forgets the error if it evicts the inode while none is open | Fixed in `2475d57`: a descriptor stays open until the fsync, or the file is read back |
+| A timeout ends a dial | It does not end the name lookup, which holds one of the 512 blocking threads that fsyncs use | Fixed in `9263470`: at most 32 lookups run at once |
 
 ## Fourth independent review
 
