@@ -10,6 +10,7 @@ mod corruption;
 mod deletion;
 mod disks;
 mod divergence;
+mod encodings;
 mod full_disks;
 mod lost_payloads;
 mod mix;
@@ -190,6 +191,9 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("random-power-loss", disks::cut_power_at_random_instants, configure: Setup::use_simulated_disks),
     define_scenario!("encoded-power-loss", disks::cut_power_at_random_instants, loads: &[Load::Normal], configure: |setup| { setup.use_simulated_disks(); setup.use_encoded_deltas() }),
     define_scenario!("encoded-random-mix", mix::apply_random_faults, loads: &[Load::Normal], configure: |setup| { mix::configure_setup(setup); setup.use_encoded_deltas() }),
+    define_scenario!("adapters-power-loss", disks::cut_power_at_random_instants, loads: &[Load::Normal], configure: |setup| { setup.use_simulated_disks(); encodings::use_adapters_and_checkpoints(setup) }),
+    define_scenario!("adapters-random-mix", mix::apply_random_faults, loads: &[Load::Normal], configure: |setup| { mix::configure_setup(setup); encodings::use_adapters_and_checkpoints(setup) }),
+    define_scenario!("two-encodings", encodings::push_two_encodings, loads: &[Load::Normal], quick_load: NORMAL, configure: encodings::configure_two_encodings),
     define_scenario!("default-mask-kills", processes::kill_at_random_instants, configure: Setup::use_default_mask),
     define_scenario!("slots-random-kills", processes::kill_at_random_instants, configure: slots::configure_mixed_load),
     define_scenario!("slots-power-loss", disks::cut_power_at_random_instants, quick_load: HEAVY, configure: slots::configure_mixed_load_on_simulated_disks),
