@@ -1,5 +1,5 @@
-//! Writes to slots. Each fixes its head and its request id before the first attempt, so that a
-//! retry or a delayed attempt cannot undo a later write.
+//! Writes to slots. Each fixes its head before the first attempt, so that a retry or a delayed
+//! attempt cannot undo a later write.
 
 use mergemesh_api::{
     ActivationParameters, ActivationResponse, DeactivationParameters, HeadParameters, HeadResponse,
@@ -29,17 +29,17 @@ impl Client {
         Ok(Some(response.head))
     }
 
-    /// Returns `parameters` with a head and a request id, if the push writes to a slot.
+    /// Returns `parameters` with a head, if the push writes to a slot. It draws no request id, so
+    /// that equal pushes with the same head, as from the ranks of one run, are one write.
     pub(crate) async fn guard_push(
         &self,
         pool: &PoolAddress,
         parameters: &PushParameters,
     ) -> Result<PushParameters, ClientError> {
         let mut parameters = parameters.clone();
-        let PushParameters { slot, replaces, stage, head, request_id, .. } = &mut parameters;
+        let PushParameters { slot, replaces, stage, head, .. } = &mut parameters;
         if (slot.is_some() || replaces.is_some()) && !*stage && head.is_none() {
             *head = self.get_head(pool, slot.clone(), *replaces).await?;
-            *request_id = request_id.take().or_else(generate_request_id);
         }
         Ok(parameters)
     }

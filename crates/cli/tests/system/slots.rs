@@ -320,3 +320,31 @@ fn a_variant_ignores_the_slot_for_which_another_team_staged_the_same_bytes() {
     push_delta(&cluster, 2.0, "--slot run");
     assert_eq!(read_model_value(&cluster, &format!("latest&with={first_id}")), 2.0);
 }
+
+#[test]
+fn the_ranks_of_a_run_push_the_same_bytes_concurrently() {
+    let cluster = TestCluster::start_with_pool();
+    for step in 1..=4 {
+        cluster.write_checkpoint("delta.safetensors", step as f32);
+        let start_rank = |_| {
+            let mut command = cluster.build_command("push chat delta.safetensors --slot run");
+            command.stdout(Stdio::null()).spawn().unwrap()
+        };
+        let statuses = [(); 8].map(start_rank).map(|mut rank| rank.wait().unwrap());
+        assert!(statuses.iter().all(|status| status.success()), "{statuses:?}");
+    }
+    let entries = cluster.run_json("list chat");
+    let entries = entries["contributions"].as_array().unwrap();
+    assert!(entries.iter().all(|entry| entry["conflict"] == false), "{entries:?}");
+    assert_eq!(entries.iter().filter(|entry| entry["state"] == "replaced").count(), 3);
+}
+
+#[test]
+fn a_push_does_not_keep_another_weight_than_the_requested_one() {
+    let cluster = TestCluster::start_with_pool();
+    let id = push_delta(&cluster, 2.0, "--weight 1");
+    cluster.run_json(&format!("activate chat {id} --weight 3"));
+    let mut command = cluster.build_command("push chat delta.safetensors --weight 1");
+    assert_command_fails(&mut command, "exists with weight 3");
+    assert_eq!(cluster.run_json("push chat delta.safetensors")["duplicate"], true);
+}

@@ -57,13 +57,23 @@ fn list_additions(
     Ok(additions)
 }
 
-/// Returns whether an addition takes the contribution's slot, and no other slot selects it.
-fn is_displaced(set: &OrSet, additions: &Additions, id: &Hash) -> bool {
-    let (taken, others): (Vec<_>, Vec<_>) = (set.list_memberships(id).into_iter())
-        .partition(|membership| additions.contains_key(&membership.slot));
-    !taken.is_empty()
-        && taken.iter().all(|membership| additions[&membership.slot].contribution_id != *id)
-        && !others.iter().any(|membership| membership.is_live())
+/// Returns what remains of `entry` once the additions have taken their slots. If it loses one slot
+/// and is live in another, it gets the weight of that one.
+fn apply_additions(
+    set: &OrSet,
+    additions: &Additions,
+    entry: Contribution,
+) -> Option<Contribution> {
+    let id = entry.contribution_id;
+    let memberships = set.list_memberships(&id);
+    let mut successors = memberships.iter().filter_map(|own| additions.get(&own.slot)).peekable();
+    if successors.peek().is_none() || successors.any(|other| other.contribution_id == id) {
+        return Some(entry);
+    }
+    let weight = set.select_weight(id, |slot| additions.contains_key(slot).then_some(None))?;
+    // An older version keeps the weight that it had.
+    let has_live_weight = set.select_weight(id, |_| None) == Some(entry.weight);
+    Some(if has_live_weight { Contribution { weight, ..entry } } else { entry })
 }
 
 impl Node {
@@ -81,10 +91,11 @@ impl Node {
         let additions = self.look_up_with_refresh(look_up).await?;
         let remaining = self
             .map_in_batches(origin.pool_id, &origin.contributions.to_vec(), |_, set, entry| {
-                let id = &entry.contribution_id;
-                let is_removed = without.contains(id)
-                    || !additions.is_empty() && is_displaced(set, &additions, id);
-                (!is_removed).then_some(*entry)
+                match without.contains(&entry.contribution_id) {
+                    true => None,
+                    false if additions.is_empty() => Some(*entry),
+                    false => apply_additions(set, &additions, *entry),
+                }
             })
             .await;
         let is_new =
@@ -106,5 +117,51 @@ impl Node {
             self.derive_unpublished(variant).await?;
         }
         Ok(set_digest)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mergemesh_crdt::{Add, Operation, Pools, Record, SlotName, Stage, split_batch};
+    use mergemesh_types::{BlobRef, Weight, derive_contribution_id};
+
+    use super::*;
+
+    const POOL_ID: Hash = Hash([1; 32]);
+
+    fn get_set(pools: &Pools) -> &OrSet {
+        &pools.get_pool(&POOL_ID).unwrap().contributions
+    }
+
+    /// Stores a push without the entry node's checks, as gossip from a partition's other side does.
+    fn store_push(pools: &mut Pools, payload: u8, slot_name: &str, weight: f32) -> Hash {
+        let payload = BlobRef { hash: Hash([payload; 32]), size: 8 };
+        let (id, weight) =
+            (derive_contribution_id(&payload.hash, 0), Weight::try_from(weight).unwrap());
+        let slot = SlotKey { team: "a".into(), name: SlotName::Named(slot_name.into()) };
+        let add =
+            Add { pool_id: POOL_ID, payload, revision: 0, weight, team: "a".into(), label: None };
+        pools.apply(&Record::new(0, &Operation::Stage(Stage { add, slot: slot.name.clone() })));
+        let write = get_set(pools).create_major_write(slot, id, weight);
+        let part = split_batch(POOL_ID, id, vec![write]).remove(0);
+        pools.apply(&Record::new(0, &Operation::WriteSlots(part)));
+        id
+    }
+
+    #[test]
+    fn a_displaced_contribution_gets_the_weight_of_its_other_slot() {
+        let mut pools = Pools::default();
+        let replaced_id = store_push(&mut pools, 1, "math", 1.0);
+        store_push(&mut pools, 2, "math", 2.0);
+        store_push(&mut pools, 2, "code", 3.0);
+        let get_shared =
+            |pools: &Pools| get_set(pools).get_live(&Hash([2; 32])).unwrap().contribution;
+        let shared = get_shared(&pools);
+        let additions = list_additions(get_set(&pools), "a", &[replaced_id], &[]).unwrap();
+        let derived = apply_additions(get_set(&pools), &additions, shared);
+
+        store_push(&mut pools, 1, "math", 1.0);
+        assert_ne!(get_shared(&pools), shared);
+        assert_eq!(derived, Some(get_shared(&pools)));
     }
 }

@@ -176,14 +176,7 @@ impl Node {
         };
         let requester = create_requester(principal);
         let request = match target.or(stage.then_some(SlotTarget::Implicit)) {
-            None => WriteRequest::Push {
-                pool_id,
-                payload,
-                revision,
-                weight: max_weight,
-                label,
-                requester,
-            },
+            None => WriteRequest::Push { pool_id, payload, revision, weight, label, requester },
             Some(target) => {
                 // A staged push without a slot inherits no weight.
                 let weight = weight.or((target == SlotTarget::Implicit).then_some(max_weight));

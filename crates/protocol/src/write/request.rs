@@ -91,7 +91,8 @@ pub enum WriteRequest {
         payload: BlobRef,
         /// `None` selects the lowest revision that has not been retracted.
         revision: Option<u32>,
-        weight: Weight,
+        /// `None` selects 1, and lets a duplicate keep a weight that has been changed since.
+        weight: Option<Weight>,
         label: Option<String>,
         requester: Requester,
     },

@@ -1,6 +1,6 @@
 use std::{collections::BTreeSet, time::Duration};
 
-use mergemesh_types::{Hash, Weight};
+use mergemesh_types::Hash;
 
 use super::{
     WriteView,
@@ -53,7 +53,7 @@ impl Node {
             pool_id: self.pool_id,
             payload: create_payload(2),
             revision: Some(0),
-            weight: Weight::ONE,
+            weight: None,
             label: None,
             requester: Requester { team: "t".into(), is_admin: false },
         };

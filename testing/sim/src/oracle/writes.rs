@@ -84,7 +84,7 @@ fn is_origin(request: &WriteRequest, operation: &Operation) -> bool {
             Operation::Add(add),
         ) => {
             (pool_id, payload, weight, label)
-                == (&add.pool_id, &add.payload, &add.weight, &add.label)
+                == (&add.pool_id, &add.payload, &Some(add.weight), &add.label)
                 && revision.is_none_or(|revision| revision == add.revision)
         }
         (
@@ -112,6 +112,10 @@ fn is_origin(request: &WriteRequest, operation: &Operation) -> bool {
                 && push.revision.is_none_or(|revision| revision == add.revision)
         }
         (_, Operation::WriteSlots(part)) => is_batch_origin(request, part),
+        (WriteRequest::SlotPush(push), Operation::Keep(keep)) => {
+            let id = push.revision.map(|it| derive_contribution_id(&push.payload.hash, it));
+            push.is_staged && (push.pool_id, id) == (keep.pool_id, Some(keep.contribution_id))
+        }
         (&WriteRequest::Deactivate { pool_id, contribution_id, .. }, Operation::Keep(keep)) => {
             (pool_id, contribution_id) == (keep.pool_id, keep.contribution_id)
         }

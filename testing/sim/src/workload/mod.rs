@@ -61,7 +61,14 @@ impl Push {
     pub fn create_request(&self, revision: Option<u32>) -> WriteRequest {
         let (Self { pool_id, payload, weight, .. }, requester) =
             (*self, create_requester(self.team));
-        WriteRequest::Push { pool_id, payload, revision, weight, label: None, requester }
+        WriteRequest::Push {
+            pool_id,
+            payload,
+            revision,
+            weight: Some(weight),
+            label: None,
+            requester,
+        }
     }
 
     fn get_contribution_id(&self) -> Hash {

@@ -4,7 +4,7 @@
 //! every stored record stays valid.
 
 use mergemesh_crdt::{Add, Membership, Operation, OrSet, Record, SlotKey, SlotOrder, Status, Tag};
-use mergemesh_types::{Hash, derive_contribution_id};
+use mergemesh_types::{Hash, Weight, derive_contribution_id};
 
 use super::{Plan, Planner, slots::SlotPlanner};
 use crate::write::{error::WriteError, request::Requester};
@@ -25,6 +25,19 @@ fn is_retracted_by_admin(set: &OrSet, payload_hash: &Hash, revision: u32) -> boo
     let teams: Vec<_> =
         tag.into_iter().flat_map(Tag::decode_adds).map(|(_, add)| add.team).collect();
     !teams.is_empty() && !teams.contains(&team)
+}
+
+/// Fails if the plan of a push leaves the contribution with another weight than `requested_weight`.
+pub(super) fn check_weight(
+    plan: Plan,
+    requested_weight: Option<Weight>,
+) -> Result<Plan, WriteError> {
+    match (&plan.slots.membership, requested_weight) {
+        (&Some(Membership { weight, .. }), Some(requested)) if weight != requested => {
+            Err(WriteError::WeightConflict { contribution_id: plan.subject_id, weight })
+        }
+        _ => Ok(plan),
+    }
 }
 
 impl SlotPlanner<'_> {
@@ -69,7 +82,7 @@ impl SlotPlanner<'_> {
         let adds: Vec<_> =
             set.get_tag(&contribution_id).into_iter().flat_map(Tag::decode_adds).collect();
         let current = set.get_deciding_membership(&contribution_id);
-        // The retry of a push stays a duplicate after a change of the weight.
+        // The retry of a push with the default weight stays a duplicate after a change of the weight.
         if let Some((current, (_, prevailing))) = current.as_ref().zip(adds.first())
             && ![prevailing.weight, current.weight].contains(&weight)
         {

@@ -13,9 +13,9 @@ mod slots;
 mod tests;
 
 use mergemesh_crdt::{Add, Operation, Pools, Record};
-use mergemesh_types::Hash;
+use mergemesh_types::{Hash, Weight};
 
-use self::slots::SlotPlanner;
+use self::{contributions::check_weight, slots::SlotPlanner};
 use super::{
     error::WriteError,
     request::{SlotAck, WriteRequest},
@@ -78,11 +78,11 @@ impl<'a> Planner<'a> {
                         pool_id: *pool_id,
                         payload: *payload,
                         revision,
-                        weight: *weight,
+                        weight: weight.unwrap_or(Weight::ONE),
                         team,
                         label,
                     };
-                    planner.plan_push(add, requester)
+                    check_weight(planner.plan_push(add, requester)?, *weight)
                 })?,
             WriteRequest::SlotPush(push) => {
                 self.plan_slots(push.pool_id, |planner| planner.plan_slot_push(push))?

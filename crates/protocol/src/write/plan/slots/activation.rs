@@ -1,16 +1,14 @@
 //! `activate` and `deactivate`.
 
-use mergemesh_crdt::{Keep, Membership, Operation, SlotAction, Status};
+use mergemesh_crdt::{Keep, Membership, Operation, SlotAction};
 use mergemesh_types::{Hash, Weight};
 
-use super::{SlotPlanner, compute_write_id};
+use super::{INACTIVE, SlotPlanner, compute_write_id};
 use crate::write::{
     error::WriteError,
     plan::Plan,
     request::{Requester, SlotGuard},
 };
-
-const INACTIVE: Status = Status::Inactive { is_conflict: false };
 
 impl SlotPlanner<'_> {
     pub(in crate::write) fn plan_activation(
@@ -97,7 +95,7 @@ impl SlotPlanner<'_> {
     }
 
     /// Ends the retention period of a replaced contribution, and the report of a lost conflict.
-    fn plan_keeping(self, contribution_id: Hash, memberships: &[Membership]) -> Plan {
+    pub(super) fn plan_keeping(self, contribution_id: Hash, memberships: &[Membership]) -> Plan {
         let changed = memberships.iter().filter(|membership| membership.status != INACTIVE);
         let heads: Vec<_> = changed.map(Membership::compute_own_head).collect();
         let (is_duplicate, changed_count) = (heads.is_empty(), heads.len());

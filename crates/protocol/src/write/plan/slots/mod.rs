@@ -23,6 +23,8 @@ use crate::write::{
     request::{Requester, SlotAck, SlotGuard},
 };
 
+const INACTIVE: Status = Status::Inactive { is_conflict: false };
+
 /// Extends the plan that copies a pool with one write to its slots.
 pub(super) struct SlotPlanner<'a> {
     pub pool_id: Hash,

@@ -5,10 +5,10 @@ use mergemesh_crdt::{
 };
 use mergemesh_types::{Hash, Weight, defects::Defect, derive_contribution_id};
 
-use super::{SlotPlanner, compute_write_id};
+use super::{INACTIVE, SlotPlanner, compute_write_id};
 use crate::write::{
     error::{SlotError, WriteError},
-    plan::Plan,
+    plan::{Plan, contributions::check_weight},
     request::{SlotPush, SlotTarget},
 };
 
@@ -33,13 +33,27 @@ impl SlotPlanner<'_> {
         let request = ("push", &requester.team, id, target, push.weight);
         let write_id = compute_write_id(&(request, guard.request_id.or(guard.head)));
         let batch = self.set.find_batch(write_id).filter(|_| !push.is_staged);
-        let is_known = (push.is_staged || guard.head.is_none())
+        let is_known = !push.is_staged
+            && guard.head.is_none()
             && slots.iter().any(|slot| self.set.has_slot_write(&id, slot));
         if (batch.is_some() || is_known) && !Defect::RepeatSlotPush.is_active() {
             let weight = self.set.select_weight(id, |_| None).or(push.weight);
             let add =
                 Add { team: slots[0].team.clone(), weight: weight.unwrap_or(Weight::ONE), ..add };
-            return Ok(self.confirm_push(add, slots.swap_remove(0), batch));
+            // A later write may have changed the weight that an earlier attempt has set.
+            let requested_weight = push.weight.filter(|_| batch.is_none());
+            return check_weight(
+                self.confirm_push(add, slots.swap_remove(0), batch),
+                requested_weight,
+            );
+        }
+        if push.is_staged
+            && !Defect::SelectStaged.is_active()
+            && let Some(slot) = slots.iter().find(|slot| self.set.has_slot_write(&id, slot))
+        {
+            let add =
+                Add { team: slot.team.clone(), weight: self.select_push_weight(push, slot), ..add };
+            return self.plan_staging(add, slot.clone(), push.weight);
         }
         let current_head = match *target {
             SlotTarget::Replaces(replaced_id) => {
@@ -48,24 +62,27 @@ impl SlotPlanner<'_> {
             }
             _ => self.set.get_slot_head(&slots[0]),
         };
-        let weight = (push.weight.or_else(|| Some(self.set.get_occupant(&slots[0])?.1)))
-            .or_else(|| self.set.select_weight(id, |_| None))
-            .unwrap_or(Weight::ONE);
+        let weight = self.select_push_weight(push, &slots[0]);
         let add = Add { team: slots[0].team.clone(), weight, ..add };
         if push.is_staged && !Defect::SelectStaged.is_active() {
             return self.plan_staging(add, slots.swap_remove(0), push.weight);
         }
-        if !Defect::RepeatSlotPush.is_active() {
-            guard.check_head(current_head)?;
-        }
-        self.check_shared_weight(id, weight, requester)?;
-        self.check_other_slots(id, weight, &slots)?;
         let is_selected = |slot| {
             let selection = self.set.get_head_write(slot).and_then(|head| head.get_selection());
             selection
                 .is_some_and(|selected| (selected.contribution_id, selected.weight) == (id, weight))
         };
-        if slots.iter().all(is_selected) {
+        let is_redundant = slots.iter().all(is_selected);
+        // An equal push that named the same head has already made this push's change.
+        let has_equal_push = is_redundant
+            && (self.set.get_head_write(&slots[0]))
+                .is_some_and(|head| Some(head.write.observed_head) == guard.head);
+        if !has_equal_push && !Defect::RepeatSlotPush.is_active() {
+            guard.check_head(current_head)?;
+        }
+        self.check_shared_weight(id, weight, requester)?;
+        self.check_other_slots(id, weight, &slots)?;
+        if is_redundant {
             return Ok(self.confirm_push(add, slots.swap_remove(0), None));
         }
         self.plan.records.extend(self.list_add_records(&id));
@@ -74,6 +91,13 @@ impl SlotPlanner<'_> {
             self.plan.records.push(self.create_stage(add, slots[0].name.clone()));
         }
         Ok(self.select_contribution(write_id, id, weight, slots))
+    }
+
+    /// Returns the requested weight, or else that of the slot, or else that of the contribution.
+    fn select_push_weight(&self, push: &SlotPush, slot: &SlotKey) -> Weight {
+        (push.weight.or_else(|| Some(self.set.get_occupant(slot)?.1)))
+            .or_else(|| self.set.select_weight(self.plan.subject_id, |_| None))
+            .unwrap_or(Weight::ONE)
     }
 
     /// Fails if another slot selects the contribution with another weight. That slot could keep its
@@ -168,6 +192,7 @@ impl SlotPlanner<'_> {
         if selected.is_empty() { Err(error) } else { Ok(selected) }
     }
 
+    /// Makes the contribution inactive, unless it is live.
     fn plan_staging(
         self,
         add: Add,
@@ -179,23 +204,28 @@ impl SlotPlanner<'_> {
         let is_implicit = slot.name == SlotName::Implicit(contribution_id);
         let existing = (memberships.iter())
             .find(|other| other.slot == slot || is_implicit && other.slot.team == slot.team);
-        if let Some(&Membership { weight, .. }) = existing {
-            return match requested_weight {
-                Some(requested) if requested != weight => {
-                    Err(WriteError::WeightConflict { contribution_id, weight })
-                }
-                _ => Ok(self.confirm_contribution(contribution_id, None)),
-            };
+        let has_add = !self.list_add_records(&contribution_id).is_empty();
+        let own = existing.cloned().unwrap_or_else(|| Membership {
+            slot: slot.clone(),
+            status: INACTIVE,
+            weight: add.weight,
+            order: None,
+        });
+        let is_vacated = existing.is_none() && self.set.has_slot_write(&contribution_id, &slot);
+        let stage = (!has_add || existing.is_none() && !is_vacated)
+            .then(|| self.create_stage(add, slot.name));
+        let is_replaced = |own: &&Membership| matches!(own.status, Status::Replaced { .. });
+        let replaced: Vec<_> = memberships.iter().filter(is_replaced).cloned().collect();
+        let is_required = memberships.iter().any(|other| !is_replaced(&other));
+        let mut plan =
+            self.plan_keeping(contribution_id, if is_required { &[] } else { &replaced });
+        if stage.is_some() {
+            (plan.is_duplicate, plan.slots.write_id, plan.slots.replaced_id) = (false, None, None);
         }
-        let status = Status::Inactive { is_conflict: false };
-        let membership = Membership { slot: slot.clone(), status, weight: add.weight, order: None };
-        let record = self.create_stage(add, slot.name);
-        let mut plan = self.confirm_contribution(contribution_id, None);
-        plan.records.push(record);
-        plan.slots.membership =
-            plan.slots.membership.filter(Membership::is_live).or(Some(membership));
-        (plan.is_duplicate, plan.slots.write_id, plan.slots.replaced_id) = (false, None, None);
-        Ok(plan)
+        plan.records.extend(stage);
+        let live = plan.slots.membership.take().filter(Membership::is_live);
+        plan.slots.membership = live.or(Some(Membership { status: INACTIVE, ..own }));
+        check_weight(plan, requested_weight)
     }
 
     fn create_stage(&self, add: Add, slot: SlotName) -> Record {

@@ -5,10 +5,9 @@ use mergemesh_crdt::{
 };
 use mergemesh_types::{BlobRef, ContributionSet, Hash, Weight, derive_contribution_id};
 
-use super::SlotPlanner;
+use super::{INACTIVE, SlotPlanner};
 use crate::{Requester, SlotError, SlotGuard, SlotPush, SlotTarget, WriteError, write::plan::Plan};
 
-const INACTIVE: Status = Status::Inactive { is_conflict: false };
 const REPLACED: Status = Status::Replaced { replaced_at_ms: 0 };
 
 fn create_blob(payload: u8) -> BlobRef {
@@ -355,4 +354,58 @@ fn a_rollback_without_changes_awaits_no_retracted_contribution() {
     let plan =
         node.write(|planner| planner.plan_rollback(&version, &BTreeSet::new(), Hash::default()));
     assert_eq!(plan.unwrap().slots.write_id, None);
+}
+
+#[test]
+fn equal_pushes_that_name_the_same_head_all_succeed() {
+    let mut node = Node::new();
+    let [first, second, delayed] =
+        [1, 2, 3].map(|number| node.guard_push(create_run_push(1), number));
+    let reweighted = SlotPush { weight: create_weight(2.0), ..second.clone() };
+    assert!(!node.push(first).unwrap().is_duplicate);
+    assert!(node.push(second).unwrap().is_duplicate);
+    assert!(matches!(node.push(reweighted), Err(WriteError::Slot(SlotError::HeadMismatch { .. }))));
+
+    // A node that lacks the write which the client has observed must not confirm its own selection.
+    let mut stale_node = node.clone();
+    node.push(create_run_push(2)).unwrap();
+    for result in [stale_node.push(node.guard_push(create_run_push(1), 4)), node.push(delayed)] {
+        assert!(matches!(result, Err(WriteError::Slot(SlotError::HeadMismatch { .. }))));
+    }
+}
+
+#[test]
+fn a_push_with_a_weight_gets_that_weight_or_a_conflict() {
+    let mut node = Node::new();
+    let first = node.guard_push(SlotPush { weight: create_weight(2.0), ..create_run_push(1) }, 1);
+    node.push(first.clone()).unwrap();
+    node.activate(1, "a", create_weight(3.0)).unwrap();
+    let error =
+        WriteError::WeightConflict { contribution_id: get_id(1), weight: 3.0.try_into().unwrap() };
+    for push in [
+        create_run_push(1),
+        SlotPush { is_staged: true, ..create_run_push(1) },
+        SlotPush { is_staged: true, ..create_push(1, "a", SlotTarget::Named("other".into())) },
+        SlotPush { is_staged: true, ..create_push(1, "b", SlotTarget::Implicit) },
+    ] {
+        let result = node.push(SlotPush { weight: create_weight(2.0), ..push.clone() });
+        assert_eq!(result.err().as_ref(), Some(&error), "{push:?}");
+        node.clone().push(SlotPush { weight: create_weight(3.0), ..push }).unwrap();
+    }
+    assert!(node.push(first).unwrap().is_duplicate);
+}
+
+#[test]
+fn staging_makes_a_replaced_contribution_inactive() {
+    for target in
+        [SlotTarget::Implicit, SlotTarget::Named("run".into()), SlotTarget::Named("other".into())]
+    {
+        let mut node = Node::new();
+        [1, 2].into_iter().for_each(|payload| _ = node.push(create_run_push(payload)).unwrap());
+        let staging = SlotPush { is_staged: true, ..create_push(1, "a", target) };
+        let plan = node.push(staging.clone()).unwrap();
+        assert_eq!((plan.is_duplicate, plan.slots.membership.unwrap().status), (false, INACTIVE));
+        assert_eq!(node.list_statuses([1, 2]), [INACTIVE, Status::Live]);
+        assert!(node.push(staging).unwrap().is_duplicate);
+    }
 }
