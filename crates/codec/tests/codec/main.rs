@@ -1,5 +1,6 @@
 mod factors;
 mod fixture;
+mod format_1;
 mod lossless;
 mod malformed;
 mod sizes;

@@ -1,0 +1,73 @@
+//! The start of a container, which a node checks before it stores any frame.
+
+use std::sync::Arc;
+
+use mergemesh_tensor::{Layout, MAX_HEADER_SIZE, PayloadError};
+use mergemesh_types::Hash;
+
+/// The count of bytes that [`is_encoded`] needs.
+pub const MAGIC_SIZE: usize = 8;
+
+/// As a safetensors file's header length, this is far past the limit.
+pub(super) const MAGIC: [u8; MAGIC_SIZE] = *b"\x89MMESH\r\n";
+const VERSION: u32 = 1;
+/// The magic, the version, the canonical header's size, the canonical size and the base's hash.
+pub(super) const PREFIX_SIZE: usize = 56;
+
+/// Returns whether the bytes that start with `prefix` are an encoded payload.
+pub fn is_encoded(prefix: &[u8]) -> bool {
+    prefix.starts_with(&MAGIC)
+}
+
+/// What the first bytes of an encoded payload say.
+#[derive(Clone, Debug)]
+pub struct Header {
+    /// Of the canonical form.
+    pub layout: Arc<Layout>,
+    /// The base that the encoder had. [`crate::Container::get_base_hash`] says whether it was used.
+    pub base_hash: Option<Hash>,
+}
+
+impl Header {
+    /// Returns the size of the header that starts with `prefix`, or `None` if that is too short.
+    pub fn parse_size(prefix: &[u8]) -> Result<Option<usize>, PayloadError> {
+        let Some(prefix) = prefix.first_chunk::<16>() else { return Ok(None) };
+        let [version, size] = [2, 3].map(|index| u32::from_le_bytes(prefix.as_chunks().0[index]));
+        let cause = if !is_encoded(prefix) {
+            "it does not start with the magic number".to_owned()
+        } else if version != VERSION {
+            format!("its format version is {version}; this program reads version {VERSION}")
+        } else if u64::from(size) > MAX_HEADER_SIZE + 8 {
+            return Err(PayloadError::HeaderTooLarge { size: size.into() });
+        } else {
+            return Ok(Some(PREFIX_SIZE + size as usize));
+        };
+        Err(PayloadError::MalformedEncoding(cause))
+    }
+
+    /// Parses the first bytes of an encoded payload, or returns `None` if it needs more of them.
+    pub fn parse_prefix(prefix: &[u8]) -> Result<Option<Self>, PayloadError> {
+        let Some(header) = Self::parse_size(prefix)?.and_then(|size| prefix.get(..size)) else {
+            return Ok(None);
+        };
+        let canonical_size = u64::from_le_bytes(header.as_chunks().0[2]);
+        let base_hash = Hash(header[24..].as_chunks().0[0]);
+        Ok(Some(Self {
+            layout: Arc::new(Layout::parse(&header[PREFIX_SIZE..], canonical_size)?),
+            base_hash: (base_hash != Hash::default()).then_some(base_hash),
+        }))
+    }
+
+    pub(super) fn serialize_header(&self) -> Vec<u8> {
+        let canonical_header = self.layout.get_header();
+        let fields: [&[u8]; _] = [
+            &MAGIC,
+            &VERSION.to_le_bytes(),
+            &(canonical_header.len() as u32).to_le_bytes(),
+            &self.layout.get_size().to_le_bytes(),
+            &self.base_hash.unwrap_or_default().0,
+            canonical_header,
+        ];
+        fields.concat()
+    }
+}
