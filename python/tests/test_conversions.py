@@ -11,6 +11,8 @@ import transformers
 from huggingface_hub import HfApi, hf_hub_download, snapshot_download
 from huggingface_hub.errors import RevisionNotFoundError
 from safetensors.torch import load_file, save_file
+from torch.distributed.tensor import DTensor, Shard
+from torch.testing._internal.distributed.fake_pg import FakeStore
 
 import mergemesh
 from product import create_client, run_command
@@ -142,6 +144,73 @@ def test_pushes_the_active_adapter_of_a_peft_model_once_it_is_trained(client, tm
     merged = load_file(client.pull("peft", tmp_path / "merged.safetensors").path)
     expected = model.merge_and_unload().state_dict()
     torch.testing.assert_close(merged, {name: expected[name] for name in merged})
+
+
+@pytest.mark.parametrize("layout", ["tied-once", "untied"])
+def test_pushes_the_unfrozen_parameters_of_a_peft_model(layout, client, tmp_path):
+    model, pool = save_base(tmp_path / "base", layout), f"unfrozen-{layout}"
+    client.create_pool(pool, tmp_path / "base", strategy="average")
+    model = peft.get_peft_model(model, peft.LoraConfig(r=2, target_modules=["q_proj"]))
+    for name, parameter in model.named_parameters():
+        if any(fragment in name for fragment in ["norm", "embed_tokens", "q_proj"]):
+            parameter.requires_grad_(True)
+    client.push(pool, perturb_parameters(model, 0.05), wait="node")
+    merged = load_file(client.pull(pool, tmp_path / "merged.safetensors").path)
+    expected = model.merge_and_unload().state_dict()
+    torch.testing.assert_close(merged, {name: expected[name] for name in merged})
+
+
+def test_refuses_trained_weights_beside_an_adapter(client, tmp_path):
+    model, directory = save_base(tmp_path / "base", "untied"), tmp_path / "adapter"
+    client.create_pool("sidecar", tmp_path / "base", strategy="average")
+    model = peft.get_peft_model(model, peft.LoraConfig(r=2, target_modules=["q_proj"]))
+    perturb_parameters(model).save_pretrained(directory)
+    tensors = {"model.norm.weight": torch.zeros(16)}
+    torch.save(tensors, directory / "optimizer.pt")
+    torch.save({}, directory / "non_lora_trainables.bin")
+    assert client.push("sidecar", directory).file_differences == []
+
+    torch.save(tensors, directory / "non_lora_trainables.bin")
+    save_file(tensors, directory / "head.safetensors")
+    with pytest.raises(
+        mergemesh.InvalidInputError, match=r"head\.safetensors.*non_lora_trainables"
+    ):
+        client.push("sidecar", directory)
+    assert len(client.push("sidecar", directory, force=True).file_differences) == 2
+
+
+def test_reports_missing_tensors_and_ignores_other_state(client, tmp_path):
+    model = save_base(tmp_path / "base", "untied")
+    client.create_pool("partial", tmp_path / "base", strategy="average")
+    tensors = perturb_parameters(model).state_dict()
+    del tensors["model.norm.weight"]
+    tensors |= {"step": torch.tensor(7), "lm_head._extra_state": torch.ones(8, dtype=torch.uint8)}
+    state_dict = tensors | {"epoch": 3, "model._extra_state": None}
+    with pytest.warns(UserWarning, match=r"model\.norm\.weight"):
+        pushed = client.push("partial", state_dict, checkpoint=True)
+    assert pushed.missing_tensors == ["model.norm.weight"]
+
+    path = tmp_path / "tuned.safetensors"
+    save_file(tensors, path)
+    flags = (f"--base={tmp_path / 'base'}", f"--output={tmp_path / 'merged'}")
+    result = run_command("merge", *flags, "--strategy=average", "--checkpoint", path)
+    assert result["missing_tensors"] == {str(path): ["model.norm.weight"]}
+    assert result["ignored_tensors"] == {str(path): ["lm_head._extra_state", "step"]}
+
+
+def test_pushes_a_dtensor_only_if_this_rank_has_all_of_it(client):
+    client.create_pool("dtensor", {"weight": torch.ones(4, 4)}, strategy="average")
+    tensor = torch.full((4, 4), 1.5)
+    torch.distributed.init_process_group("fake", store=FakeStore(), rank=0, world_size=2)
+    try:
+        mesh = torch.distributed.init_device_mesh("cpu", (2,))
+        sharded = DTensor.from_local(tensor[:2], mesh, [Shard(0)])
+        with pytest.raises(mergemesh.InvalidInputError, match="'weight' is a DTensor"):
+            client.push("dtensor", {"weight": sharded}, checkpoint=True)
+        client.push("dtensor", {"weight": DTensor.from_local(tensor, mesh)}, checkpoint=True)
+    finally:
+        torch.distributed.destroy_process_group()
+    assert client.push("dtensor", {"weight": tensor}, checkpoint=True).duplicate
 
 
 def test_refuses_changed_quantized_weights(client):

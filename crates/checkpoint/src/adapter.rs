@@ -100,6 +100,9 @@ impl<'a> LowRankUpdate<FloatTensor<'a>> {
             }
             _ => fits_transposed,
         };
+        // The config's patterns see the prefix of a DDP wrapper that is inside the PEFT model.
+        let is_in_ddp = a.tensor.name.contains("base_model.model.module.");
+        let module = if is_in_ddp { &format!("module.{module}") } else { module };
         Ok(Self { a, b, scale: config.compute_scale(module, *rank)?, is_transposed })
     }
 

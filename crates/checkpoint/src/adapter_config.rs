@@ -2,12 +2,17 @@
 
 use std::{collections::BTreeMap, path::Path};
 
+use fancy_regex::Regex;
 use indexmap::IndexMap;
-use regex_lite::Regex;
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::{CheckpointError, error::Result, read_json_file};
+use crate::{
+    CheckpointError,
+    adapter_targets::{AdapterTargets, compile_pattern, match_pattern},
+    error::Result,
+    read_json_file,
+};
 
 /// Options that do not affect the saved adapter's update. Any other option must be off, so that a
 /// LoRA variant from a later PEFT release is refused and not misread.
@@ -66,19 +71,19 @@ struct ModuleSetting<T> {
 
 impl<T: Copy> ModuleSetting<T> {
     fn new(default: T, patterns: Option<IndexMap<String, T>>) -> Result<Self> {
-        let compile_pattern = |(pattern, value): (String, T)| {
-            let regex = Regex::new(&format!(r"^(.*\.)?({pattern})$")).map_err(|error| {
-                CheckpointError::UnsupportedAdapter(format!("pattern {pattern:?}: {error}"))
-            })?;
-            Ok((regex, value))
-        };
-        let overrides = patterns.into_iter().flatten().map(compile_pattern);
+        let compile_override =
+            |(pattern, value): (String, T)| Ok((compile_pattern(r"(.*\.)?", &pattern)?, value));
+        let overrides = patterns.into_iter().flatten().map(compile_override);
         Ok(Self { default, overrides: overrides.collect::<Result<_>>()? })
     }
 
-    fn get_value(&self, module: &str) -> T {
-        let found = self.overrides.iter().find(|(regex, _)| regex.is_match(module));
-        found.map_or(self.default, |(_, value)| *value)
+    fn get_value(&self, module: &str) -> Result<T> {
+        for (regex, value) in &self.overrides {
+            if match_pattern(regex, module)? {
+                return Ok(*value);
+            }
+        }
+        Ok(self.default)
     }
 }
 
@@ -86,6 +91,7 @@ pub(crate) struct AdapterConfig {
     rank: ModuleSetting<u64>,
     alpha: ModuleSetting<f64>,
     uses_rslora: bool,
+    pub targets: AdapterTargets,
     pub fan_in_fan_out: bool,
     /// False if the adapted model is known to have no language modeling head.
     pub has_lm_head: bool,
@@ -148,6 +154,7 @@ impl AdapterConfig {
             has_lm_head: has_lm_head(&options.other_options),
             rank: ModuleSetting::new(options.r, options.rank_pattern)?,
             alpha: ModuleSetting::new(options.lora_alpha, options.alpha_pattern)?,
+            targets: AdapterTargets::new(read_json_file(path)?)?,
             uses_rslora: options.use_rslora,
             fan_in_fan_out: options.fan_in_fan_out,
         })
@@ -155,7 +162,7 @@ impl AdapterConfig {
 
     /// Returns the multiplier of `B A` in `module`, whose factors have `rank`.
     pub fn compute_scale(&self, module: &str, rank: u64) -> Result<f64> {
-        let expected_rank = self.rank.get_value(module);
+        let expected_rank = self.rank.get_value(module)?;
         if rank != expected_rank || rank == 0 {
             return Err(CheckpointError::Mismatch(format!(
                 "module {module:?} has rank {rank}, but {expected_rank} in adapter_config.json"
@@ -163,6 +170,6 @@ impl AdapterConfig {
         }
         // IEEE 754 rounds a square root correctly, so it is the same on every machine.
         let divisor = if self.uses_rslora { (rank as f64).sqrt() } else { rank as f64 };
-        Ok(self.alpha.get_value(module) / divisor)
+        Ok(self.alpha.get_value(module)? / divisor)
     }
 }

@@ -11,7 +11,7 @@ use crate::{
     error::{Result, describe_unreadable},
 };
 
-const CONFIG_NAME: &str = "config.json";
+pub(crate) const CONFIG_NAME: &str = "config.json";
 const MAX_LISTED_KEYS: usize = 6;
 /// Longer values, such as a chat template or a vocabulary, are not quoted in a message.
 const MAX_QUOTED_LENGTH: usize = 40;
@@ -236,12 +236,21 @@ impl ModelFiles {
         paths.iter().map(read_file).collect::<Result<_>>().map(Self)
     }
 
+    /// Returns the value of `key` in `config.json` or in its `text_config`, or else null.
+    fn get_config_value(&self, key: &str) -> Option<Value> {
+        let config = parse_json(self.0.get(CONFIG_NAME)?)?;
+        let values = [&config[key], &config["text_config"][key]];
+        Some(values.into_iter().find(|value| !value.is_null()).cloned().unwrap_or_default())
+    }
+
+    pub(crate) fn get_layer_count(&self) -> Option<u64> {
+        self.get_config_value("num_hidden_layers")?.as_u64()
+    }
+
     /// Returns whether `config.json`, if there is one, ties the embeddings and the head.
     pub(crate) fn get_tying(&self) -> Option<bool> {
-        let config = parse_json(self.0.get(CONFIG_NAME)?)?;
-        let mut values = [&config, &config["text_config"]].into_iter();
         // `transformers` 4 omits the key if it is true.
-        Some(values.find_map(|config| config["tie_word_embeddings"].as_bool()).unwrap_or(true))
+        Some(self.get_config_value("tie_word_embeddings")?.as_bool().unwrap_or(true))
     }
 
     /// Lists the files that differ from `base`'s. A base without files gives nothing to compare.

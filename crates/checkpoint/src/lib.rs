@@ -6,6 +6,7 @@
 
 mod adapter;
 mod adapter_config;
+mod adapter_targets;
 mod config;
 mod content;
 mod conversion;
@@ -15,6 +16,8 @@ mod error;
 mod module_file;
 mod names;
 mod sample;
+mod shards;
+mod sidecar;
 mod source;
 mod tensors;
 

@@ -11,14 +11,15 @@ use crate::{
 };
 
 /// `torch.compile`, FSDP, activation checkpointing and PEFT insert these at any depth.
-const WRAPPER_SEGMENTS: [&str; 4] =
+pub(crate) const WRAPPER_SEGMENTS: [&str; 4] =
     ["_orig_mod", "_fsdp_wrapped_module", "_checkpoint_wrapped_module", "base_layer"];
 /// DDP and PEFT prepend these to every name.
 const WRAPPER_PREFIXES: [&str; 2] = ["module.", "base_model.model."];
 const MAX_PREFIX_SEGMENTS: usize = 3;
 
-/// Constants that some releases of `transformers` save and others do not.
-const BUFFER_SUFFIXES: [&str; 8] = [
+/// State that is not a weight, and that only some libraries or releases save.
+const BUFFER_SUFFIXES: [&str; 9] = [
+    "_extra_state",
     "attn.bias",
     "attention.bias",
     "masked_bias",
@@ -29,7 +30,7 @@ const BUFFER_SUFFIXES: [&str; 8] = [
     "num_batches_tracked",
 ];
 
-fn has_suffix(name: &str, suffix: &str) -> bool {
+pub(crate) fn has_suffix(name: &str, suffix: &str) -> bool {
     name.strip_suffix(suffix).is_some_and(|rest| rest.is_empty() || rest.ends_with('.'))
 }
 
@@ -82,12 +83,16 @@ pub(crate) fn may_be_vocabulary_matrix(name: &str) -> bool {
     })
 }
 
+pub(crate) fn remove_wrapper_segments(name: &str) -> String {
+    let segments = name.split('.').filter(|segment| !WRAPPER_SEGMENTS.contains(segment));
+    segments.collect::<Vec<_>>().join(".")
+}
+
 /// Removes what wrappers add to `names`, and renames the LayerNorm parameters of early BERT files.
 pub(crate) fn normalize_names<'a>(names: impl Iterator<Item = &'a str>) -> Vec<String> {
     let normalize_name = |name: &str| {
-        let segments = name.split('.').filter(|segment| !WRAPPER_SEGMENTS.contains(segment));
-        let name = segments.collect::<Vec<_>>().join(".");
-        name.replace("LayerNorm.gamma", "LayerNorm.weight")
+        remove_wrapper_segments(name)
+            .replace("LayerNorm.gamma", "LayerNorm.weight")
             .replace("LayerNorm.beta", "LayerNorm.bias")
     };
     let mut names: Vec<String> = names.map(normalize_name).collect();
@@ -107,9 +112,13 @@ fn split_prefixes(name: &str) -> impl Iterator<Item = (&str, &str)> {
     name.match_indices('.').take(MAX_PREFIX_SEGMENTS).map(|(index, _)| name.split_at(index + 1))
 }
 
-/// Returns the index in `base` of each of the normalized `names`. One prefix may be removed from,
-/// or added to, the names: the one that matches the most tensors.
-pub(crate) fn match_names(base: &Layout, names: &[&str]) -> Result<Vec<Option<usize>>> {
+/// Returns the index in `base` of each of the normalized `names`, and the name that the input would
+/// give to each tensor of `base`. One prefix may be removed from, or added to, the names: the one
+/// that matches the most tensors.
+pub(crate) fn match_names(
+    base: &Layout,
+    names: &[&str],
+) -> Result<(Vec<Option<usize>>, Vec<String>)> {
     let base_names = normalize_names(base.get_tensors().iter().map(|tensor| &*tensor.name));
     let base_indexes: BTreeMap<&str, usize> =
         base_names.iter().map(String::as_str).zip(0..).collect();
@@ -155,5 +164,9 @@ pub(crate) fn match_names(base: &Layout, names: &[&str]) -> Result<Vec<Option<us
         let renamed_index = renamed.and_then(|renamed| base_indexes.get(&*renamed));
         renamed_index.or_else(|| base_indexes.get(name)).copied()
     };
-    Ok(names.iter().map(find_index).collect())
+    let format_input_name = |name: &String| {
+        name.strip_prefix(added_prefix)
+            .map_or(String::new(), |rest| format!("{removed_prefix}{rest}"))
+    };
+    Ok((names.iter().map(find_index).collect(), base_names.iter().map(format_input_name).collect()))
 }

@@ -1,7 +1,6 @@
 //! Finds the files of a checkpoint from the path that a user gives.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
     fs::File,
     io::{self, Read, Write},
     path::{Path, PathBuf},
@@ -10,7 +9,7 @@ use std::{
 
 use mergemesh_tensor::{CheckpointReader, ChunkSource};
 use mergemesh_types::count_chunks;
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::de::DeserializeOwned;
 
 use crate::{
     ModelFiles,
@@ -18,6 +17,8 @@ use crate::{
     directory::{FilePaths, list_file_names, list_model_files, list_module_directories},
     error::{Result, describe_invalid, describe_unreadable, list_names},
     module_file::format_tensor_prefix,
+    shards::{is_numbered_shard, open_index, open_shards},
+    sidecar::list_sidecar_files,
 };
 
 const WEIGHTS_NAME: &str = "model.safetensors";
@@ -34,16 +35,12 @@ pub struct Source {
     /// Each file, with the prefix that its tensors' names get.
     shards: Vec<(PathBuf, String)>,
     pub(crate) adapter_config_path: Option<PathBuf>,
+    /// The files beside an adapter that hold other trained weights.
+    pub(crate) sidecar_files: Vec<String>,
     /// The directory whose config describes the weights, if there is one.
     directory: Option<PathBuf>,
     /// False if the path named one safetensors file.
     is_whole_directory: bool,
-}
-
-#[derive(Deserialize)]
-struct ShardIndex {
-    /// The shard's file name by tensor name.
-    weight_map: BTreeMap<String, String>,
 }
 
 /// Parses a UTF-8 JSON file, with or without a byte order mark.
@@ -100,41 +97,6 @@ fn find_weights(directory: &Path) -> Result<PathBuf> {
     Err(describe_invalid(directory, cause))
 }
 
-/// Recognizes names such as `model-00001-of-00003.safetensors`.
-fn is_numbered_shard(name: &str) -> bool {
-    let parts = name.strip_suffix(".safetensors").and_then(|stem| stem.rsplit_once("-of-"));
-    parts.is_some_and(|(head, count)| {
-        head.ends_with(|last: char| last.is_ascii_digit())
-            && count.len() >= 5
-            && count.parse::<u32>().is_ok_and(|count| count > 1)
-    })
-}
-
-fn open_shards(path: &Path, shard_paths: &[PathBuf]) -> Result<CheckpointReader> {
-    CheckpointReader::open(shard_paths).map_err(|cause| {
-        let is_damaged = |shard: &&PathBuf| CheckpointReader::open(&[shard]).is_err();
-        describe_unreadable(shard_paths.iter().find(is_damaged).map_or(path, |shard| shard), cause)
-    })
-}
-
-fn open_index(path: &Path) -> Result<(CheckpointReader, Vec<PathBuf>)> {
-    let ShardIndex { weight_map } = read_json_file(path)?;
-    let shard_names: BTreeSet<&String> = weight_map.values().collect();
-    let is_file_name = |name: &str| Path::new(name).file_name().is_some_and(|last| last == name);
-    if let Some(name) = shard_names.iter().find(|name| !is_file_name(name)) {
-        return Err(describe_invalid(path, format!("shard {name:?} is not a plain file name")));
-    }
-    let shard_paths: Vec<_> = shard_names.iter().map(|name| path.with_file_name(name)).collect();
-    let reader = open_shards(path, &shard_paths)?;
-    let absent_names: Vec<_> =
-        weight_map.keys().filter(|name| reader.get_layout().find_tensor(name).is_none()).collect();
-    if !absent_names.is_empty() {
-        let names = list_names(&absent_names);
-        return Err(describe_invalid(path, format!("no shard has the listed tensors {names}")));
-    }
-    Ok((reader, shard_paths))
-}
-
 /// Opens a safetensors file or a shard index.
 fn open_weights(path: &Path) -> Result<(CheckpointReader, Vec<PathBuf>)> {
     let file_name = path.file_name().unwrap_or_default().to_string_lossy();
@@ -182,13 +144,15 @@ impl Source {
             None => CheckpointReader::open_with_prefixes(&shards)
                 .map_err(|cause| describe_unreadable(path, cause))?,
         };
-        let is_adapter = shards.iter().any(|(path, _)| path.ends_with(ADAPTER_WEIGHTS_NAME))
+        let is_peft_directory = shards.iter().any(|(path, _)| path.ends_with(ADAPTER_WEIGHTS_NAME));
+        let is_adapter = is_peft_directory
             || reader.get_layout().get_tensors().iter().any(|t| is_adapter_tensor(&t.name));
         let has_config = is_whole_directory || is_adapter || path.ends_with(WEIGHTS_NAME);
         Ok(Self {
             reader: Arc::new(reader),
             shards,
             adapter_config_path: is_adapter.then(|| root.join(ADAPTER_CONFIG_NAME)),
+            sidecar_files: if is_peft_directory { list_sidecar_files(&root)? } else { Vec::new() },
             directory: has_config.then_some(root),
             is_whole_directory,
         })

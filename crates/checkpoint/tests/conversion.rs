@@ -5,6 +5,7 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     path::Path,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use mergemesh_checkpoint::{Conversion, ConversionReport, Source, check_delta, sample_base};
@@ -284,4 +285,107 @@ fn reads_shards_only_through_a_consistent_index() {
 
     write_tensors(&directory.path().join("model.safetensors"), FloatDtype::F32, base);
     assert_refusal(Source::open(directory.path()), "several models");
+}
+
+fn create_shards(numbers: &[u32], listed_count: usize) -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let mut weight_map = BTreeMap::new();
+    for number in numbers {
+        let (name, file_name) = (format!("w{number}"), format_shard_name(*number));
+        write_tensors(&directory.path().join(&file_name), FloatDtype::F32, &[(&name, ONE, &[1.0])]);
+        if weight_map.len() < listed_count {
+            weight_map.insert(name, file_name);
+        }
+    }
+    let index = json!({"weight_map": weight_map}).to_string();
+    fs::write(directory.path().join("model.safetensors.index.json"), index).unwrap();
+    directory
+}
+
+fn format_shard_name(number: u32) -> String {
+    format!("model-{number:05}-of-00002.safetensors")
+}
+
+#[test]
+fn refuses_an_index_that_omits_shards() {
+    let open_shards =
+        |numbers, listed_count| Source::open(create_shards(numbers, listed_count).path());
+    assert_refusal(open_shards(&[1, 2], 1), r#"omits the shards "model-00002"#);
+    assert_refusal(open_shards(&[1], 1), "only 1 of the 2 shards");
+    assert_refusal(open_shards(&[0, 1, 2], 2), r#"omits the shards "model-00002"#);
+    assert!(open_shards(&[0, 1, 2], 3).is_ok());
+}
+
+#[test]
+fn tells_a_partly_overwritten_checkpoint_from_a_copy() {
+    // The modification times, in milliseconds, of the config, the two shards and the index.
+    for (times, is_mixed) in [
+        ([0, 10, 20, 30], false),
+        ([60_000, 10, 20, 30], false),
+        ([60_000, 60_010, 20, 30], true),
+        ([0, 10, 60_000, 30], true),
+        ([60_000, 60_010, 60_020, 30], false),
+        ([20, 60_000, 0, 10], false),
+        ([0, 60_000, 90_000, 10], false),
+    ] {
+        let directory = create_shards(&[1, 2], 2);
+        fs::write(directory.path().join("config.json"), "{}").unwrap();
+        let [first, second] = [1, 2].map(format_shard_name);
+        let names = ["config.json", &first, &second, "model.safetensors.index.json"];
+        for (name, time) in names.into_iter().zip(times) {
+            let file = File::open(directory.path().join(name)).unwrap();
+            file.set_modified(UNIX_EPOCH + Duration::from_millis(time)).unwrap();
+        }
+        match Source::open(directory.path()) {
+            result if is_mixed => assert_refusal(result, "a save may be overwriting"),
+            result => assert!(result.is_ok(), "{times:?}"),
+        }
+    }
+}
+
+#[test]
+fn names_a_file_that_changes_while_it_is_read() {
+    for is_truncated in [false, true] {
+        let directory = create_f32_model(&[("w", ONE, &[1.0])]);
+        let path = directory.path().join("model.safetensors");
+        File::open(&path).unwrap().set_modified(UNIX_EPOCH).unwrap();
+        let source = Source::open(&path).unwrap();
+        match is_truncated {
+            true => fs::write(&path, "").unwrap(),
+            false => write_tensors(&path, FloatDtype::F32, &[("w", ONE, &[2.0])]),
+        }
+        assert_refusal(source.write_canonical(&mut Vec::new()), "model.safetensors\" changed");
+    }
+}
+
+#[test]
+fn matches_the_patterns_of_a_wrapped_model() {
+    for pattern in ["_orig_mod.h.proj", r"^_orig_mod\.h\.proj", "(?!other)h.proj"] {
+        let delta = convert_adapter(LINEAR_BASE, FACTORS, json!({"alpha_pattern": {pattern: 1}}));
+        assert_eq!(delta, create_delta(&[("h.proj.weight", &[3.0, 6.0, 5.0, 10.0])]), "{pattern}");
+    }
+}
+
+#[test]
+fn refuses_an_adapter_that_lacks_a_selected_module() {
+    let base = ["m.h.0.q.weight", "m.h.0.v.weight", "m.h.1.q.weight", "m.tower.0.q.weight"];
+    let base = base.map(|name| (name, SQUARE, &[9.0; 4][..]));
+    let factors: Tensors = &[
+        ("m.h.0.q.lora_A.weight", &[1, 2], &[1.0, 2.0]),
+        ("m.h.0.q.lora_B.weight", &[2, 1], &[3.0, 5.0]),
+    ];
+    for (options, missing_name) in [
+        (json!({"target_modules": ["q"]}), Some("m.h.1.q.weight")),
+        (json!({"target_modules": r".*\.0\.[qv]"}), Some("m.h.0.v.weight")),
+        (json!({"target_modules": ["0.q"], "modules_to_save": ["tower"]}), Some("tower.0.q")),
+        (json!({"target_modules": ["q", "absent"], "layers_to_transform": 0}), None),
+        (json!({"target_modules": ["q"], "layers_to_transform": [0], "layers_pattern": "h"}), None),
+        (json!({"target_modules": ["q", "v"], "exclude_modules": ["1.q", "v"]}), None),
+        (json!({"target_modules": r"(?!.*\.1\.).*q", "modules_to_save": ["score"]}), None),
+    ] {
+        match (convert_adapter(&base, factors, options.clone()), missing_name) {
+            (result, Some(name)) => assert_refusal(result, name),
+            (result, None) => assert!(result.is_ok(), "{options}: {result:?}"),
+        }
+    }
 }

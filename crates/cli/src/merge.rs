@@ -20,7 +20,7 @@ use serde_json::json;
 use crate::{
     module_files::write_module_files,
     output::{Output, format_fields},
-    prepare::{InputArguments, PayloadFile},
+    prepare::{InputArguments, PayloadFile, format_omissions},
     recipe::RecipeArguments,
 };
 
@@ -114,24 +114,24 @@ pub fn run_merge(arguments: MergeArguments, output: Output) -> Result<()> {
             format_fields!("skipped" => format!("{path} (duplicate, or not in the lockfile)")),
         );
     }
-    let mut file_differences = serde_json::Map::new();
-    for MergeInput { path, generated_file, .. } in &inputs {
-        let report = generated_file.as_ref().and_then(|file| file.report.as_ref());
-        let Some(report) = report.filter(|report| !report.file_differences.is_empty()) else {
-            continue;
-        };
-        for difference in &report.file_differences {
-            rows.extend(
-                format_fields!("not adopted" => format!("{}: {difference}", path.display())),
-            );
-        }
-        file_differences.insert(path.display().to_string(), json!(report.file_differences));
-    }
     // The JSON is itself a lockfile.
     let mut value = json!(manifest);
     value["skipped_deltas"] = skipped_deltas.into();
-    if !file_differences.is_empty() {
-        value["file_differences"] = file_differences.into();
+    for MergeInput { path, generated_file, .. } in &inputs {
+        let Some(report) = generated_file.as_ref().and_then(|file| file.report.as_ref()) else {
+            continue;
+        };
+        let path = path.display().to_string();
+        rows.extend(format_omissions(report, &format!("{path}: ")));
+        for (key, entries) in [
+            ("missing_tensors", json!(report.missing_tensors)),
+            ("ignored_tensors", json!(report.ignored_tensors)),
+            ("file_differences", json!(report.file_differences)),
+        ] {
+            if entries != json!([]) {
+                value[key][&path] = entries;
+            }
+        }
     }
     output.print_result(&value, rows)
 }

@@ -20,8 +20,8 @@ pub struct InputArguments {
     /// The input is a fine-tuned checkpoint: subtract the base. An adapter needs no flag
     #[arg(long)]
     pub checkpoint: bool,
-    /// Accept a delta that looks like a checkpoint, a checkpoint that is far from the base, and an
-    /// input with another architecture or with embeddings that the base ties and it does not
+    /// Accept a delta that looks like a checkpoint, a checkpoint that is far from the base, an
+    /// incomplete adapter, and an input with another architecture or with embeddings that the base ties and it does not
     #[arg(long)]
     pub force: bool,
 }
@@ -47,6 +47,23 @@ pub fn create_cache_directory() -> Result<PathBuf> {
     fs::create_dir_all(&directory)
         .with_context(|| format!("cannot create {directory:?}; set MERGEMESH_CACHE_DIR"))?;
     Ok(directory)
+}
+
+/// Returns a row for each part of an input that the merge lacks. Each value starts with `prefix`.
+pub fn format_omissions(report: &ConversionReport, prefix: &str) -> Vec<Vec<String>> {
+    let describe_names = |names: &[String]| match names {
+        [] => None,
+        [name] => Some(name.clone()),
+        [name, others @ ..] => Some(format!("{name} and {} more", others.len())),
+    };
+    let tensors = [
+        ("missing (zero delta)", describe_names(&report.missing_tensors)),
+        ("ignored", describe_names(&report.ignored_tensors)),
+    ];
+    let files = report.file_differences.iter().map(|file| ("not adopted", Some(file.to_string())));
+    (tensors.into_iter().chain(files))
+        .filter_map(|(label, text)| Some(vec![format!("{label}:"), format!("{prefix}{}", text?)]))
+        .collect()
 }
 
 impl PayloadFile {

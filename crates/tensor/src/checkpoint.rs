@@ -1,10 +1,10 @@
 //! Reads safetensors files on disk as one canonical payload, without copying them.
 
 use std::{
-    fs::File,
+    fs::{self, File, Metadata},
     io::{self, BufRead, BufReader},
-    os::unix::fs::FileExt,
-    path::Path,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
@@ -16,6 +16,9 @@ use crate::{
 
 /// The canonical form of a checkpoint: one safetensors file, or its shards in any order. Headers
 /// and file sizes are validated; to validate elements, pass the chunks to an [`crate::Ingest`].
+///
+/// A read fails if its file has changed since its header was parsed, so that the bytes of two saves
+/// are never mixed.
 #[derive(Debug)]
 pub struct CheckpointReader {
     shards: Vec<File>,
@@ -28,6 +31,23 @@ pub struct CheckpointLayout {
     canonical: Layout,
     /// The shard index and file offset of each tensor of `canonical`.
     locations: Vec<(usize, u64)>,
+    /// The path of each shard, and its version when its header was parsed.
+    versions: Vec<(PathBuf, FileVersion)>,
+}
+
+/// A file's size and modification time. A write updates that time before it changes any byte.
+type FileVersion = (u64, i64, i64);
+
+fn get_version(metadata: &Metadata) -> FileVersion {
+    (metadata.len(), metadata.mtime(), metadata.mtime_nsec())
+}
+
+fn check_version((path, version): &(PathBuf, FileVersion), current: &Metadata) -> io::Result<()> {
+    if get_version(current) == *version {
+        return Ok(());
+    }
+    let message = format!("{path:?} changed while it was read; try again once it is fully written");
+    Err(io::Error::other(message))
 }
 
 impl CheckpointReader {
@@ -42,6 +62,9 @@ impl CheckpointReader {
     ) -> Result<Self, IngestError> {
         let shards =
             files.iter().map(|(path, _)| File::open(path)).collect::<io::Result<Vec<_>>>()?;
+        let versions = (files.iter().zip(&shards))
+            .map(|((path, _), file)| Ok((path.as_ref().to_owned(), get_version(&file.metadata()?))))
+            .collect::<io::Result<_>>()?;
         let mut headers = shards.iter().map(read_file_header).collect::<Result<Vec<_>, _>>()?;
         let iter_prefixes = || files.iter().map(|(_, prefix)| prefix.as_ref());
         let prefixes: Vec<_> = iter_prefixes().filter(|prefix| !prefix.is_empty()).collect();
@@ -61,18 +84,30 @@ impl CheckpointReader {
                 locations[index] = (shard_index, range.start);
             }
         }
-        Ok(Self { shards, layout: Arc::new(CheckpointLayout { canonical: layout, locations }) })
+        let layout = CheckpointLayout { canonical: layout, locations, versions };
+        Ok(Self { shards, layout: Arc::new(layout) })
     }
 
     /// Returns a reader without files. Reading a tensor fails with [`io::ErrorKind::Unsupported`].
     pub fn for_layout(canonical: Layout) -> Self {
         let locations = vec![(0, 0); canonical.get_tensors().len()];
-        Self { shards: Vec::new(), layout: Arc::new(CheckpointLayout { canonical, locations }) }
+        let layout = CheckpointLayout { canonical, locations, versions: Vec::new() };
+        Self { shards: Vec::new(), layout: Arc::new(layout) }
     }
 
-    fn get_shard(&self, index: usize) -> io::Result<&File> {
-        let message = "only the layout of this checkpoint is loaded";
-        self.shards.get(index).ok_or_else(|| io::Error::new(io::ErrorKind::Unsupported, message))
+    fn read_shard(&self, index: usize, offset: u64, target: &mut [u8]) -> io::Result<()> {
+        let Some(file) = self.shards.get(index) else {
+            let message = "only the layout of this checkpoint is loaded";
+            return Err(io::Error::new(io::ErrorKind::Unsupported, message));
+        };
+        let result = file.read_exact_at(target, offset);
+        check_version(&self.layout.versions[index], &file.metadata()?).and(result)
+    }
+
+    /// Fails if a path no longer has the file that was opened, because a writer has replaced it.
+    pub fn check_paths(&self) -> io::Result<()> {
+        let mut versions = self.layout.versions.iter();
+        versions.try_for_each(|version| check_version(version, &fs::metadata(&version.0)?))
     }
 
     /// Closes the files, and returns what [`Self::reopen`] needs.
@@ -80,7 +115,7 @@ impl CheckpointReader {
         self.layout
     }
 
-    /// Opens the same `shard_paths` again without parsing them. It does not detect changed files.
+    /// Opens the same `shard_paths` again without parsing them.
     pub fn reopen(
         shard_paths: &[impl AsRef<Path>],
         layout: Arc<CheckpointLayout>,
@@ -100,7 +135,7 @@ impl CheckpointReader {
         target: &mut [u8],
     ) -> io::Result<()> {
         let (shard_index, file_offset) = self.layout.locations[tensor_index];
-        self.get_shard(shard_index)?.read_exact_at(target, file_offset + offset)
+        self.read_shard(shard_index, file_offset + offset, target)
     }
 }
 
@@ -135,7 +170,7 @@ impl ChunkSource for CheckpointReader {
     }
 
     fn read_unverified(&self, offset: u64, target: &mut [u8]) -> io::Result<()> {
-        let CheckpointLayout { canonical, locations } = &*self.layout;
+        let CheckpointLayout { canonical, locations, .. } = &*self.layout;
         canonical.copy_header(offset, target);
         let overlaps = canonical.find_overlaps(offset..offset + target.len() as u64);
         let pieces: Vec<_> = overlaps
@@ -153,7 +188,7 @@ impl ChunkSource for CheckpointReader {
         for run in runs {
             let (shard_index, file_offset, first_range) = &run[0];
             let range = first_range.start..run[run.len() - 1].2.end;
-            self.get_shard(*shard_index)?.read_exact_at(&mut target[range], *file_offset)?;
+            self.read_shard(*shard_index, *file_offset, &mut target[range])?;
         }
         Ok(())
     }

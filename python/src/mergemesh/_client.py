@@ -159,6 +159,9 @@ class Client:
         for difference in pushed.file_differences:
             message = f"the pool does not adopt {difference.file}: {difference.description}"
             warnings.warn(message, stacklevel=2)
+        if names := pushed.missing_tensors:
+            message = f"the input lacks {len(names)} tensors, whose delta is zero: {names[:8]}"
+            warnings.warn(message, stacklevel=2)
         return pushed
 
     def retract(

@@ -91,12 +91,14 @@ class PushResult(_Result):
     duplicate: bool
     replicas: list[str]
     file_differences: list[FileDifference]
+    missing_tensors: list[str]
 
     @classmethod
     def from_json(cls, values: Mapping[str, Any]) -> Self:
-        entries = (values["conversion"] or {}).get("file_differences", [])
+        report = {"file_differences": [], "missing_tensors": [], **(values["conversion"] or {})}
+        entries = report["file_differences"]
         differences = [FileDifference.from_json(entry) for entry in entries]
-        return super().from_json({**values, "file_differences": differences})
+        return super().from_json({**values, **report, "file_differences": differences})
 
 
 @dataclass(frozen=True)

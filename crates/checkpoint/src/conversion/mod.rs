@@ -1,5 +1,6 @@
 //! Decides which tensors of a checkpoint or an adapter update each tensor of the base.
 
+mod completeness;
 mod ties;
 
 use std::{
@@ -10,7 +11,7 @@ use std::{
 use mergemesh_tensor::{CheckpointReader, PayloadError, Tensor};
 use serde::Serialize;
 
-use self::ties::UNTYING_HINT;
+use self::{completeness::MissingTensor, ties::UNTYING_HINT};
 use crate::{
     CheckpointError, Delta, FileDifference, ModelFiles, Source,
     adapter::{LowRankUpdate, parse_factor_name},
@@ -43,7 +44,8 @@ pub struct ConversionReport {
     pub changed_count: usize,
     /// Tensors of the input that equal the base's.
     pub unchanged_count: usize,
-    /// Parameters of the base that a checkpoint lacks. They get a zero delta.
+    /// Parameters of the base that a checkpoint lacks, or that an adapter's config selects and its
+    /// weights lack. They get a zero delta.
     pub missing_tensors: Vec<String>,
     /// Tensors of the input that are not merged: buffers, integers and copies of tied weights.
     pub ignored_tensors: Vec<String>,
@@ -64,6 +66,7 @@ pub struct Conversion<'a> {
     /// By index in the base's layout.
     updates: BTreeMap<usize, Update<'a>>,
     ignored_tensors: Vec<String>,
+    missing_tensors: Vec<MissingTensor>,
 }
 
 /// The indexes of the input's tensors that have one target name.
@@ -112,7 +115,7 @@ impl<'a> Conversion<'a> {
             source.adapter_config_path.as_deref().map(AdapterConfig::read).transpose()?;
         let entries = group_by_target(source.reader.get_layout().get_tensors())?;
         let names: Vec<&str> = entries.keys().map(String::as_str).collect();
-        let base_indexes = match_names(base.get_layout(), &names)?;
+        let (base_indexes, input_names) = match_names(base.get_layout(), &names)?;
 
         let mut conversion = Self {
             base,
@@ -123,6 +126,7 @@ impl<'a> Conversion<'a> {
             file_differences: files.list_differences(base_files),
             updates: BTreeMap::new(),
             ignored_tensors: Vec::new(),
+            missing_tensors: Vec::new(),
         };
         let (mut matched_names, mut unmatched) = (BTreeMap::new(), Vec::new());
         for ((name, entry), base_index) in entries.iter().zip(base_indexes) {
@@ -140,6 +144,14 @@ impl<'a> Conversion<'a> {
         }
         conversion.resolve_unmatched(&unmatched)?;
         conversion.extend_to_tied_tensors(files.get_tying())?;
+        conversion.missing_tensors =
+            conversion.list_missing_tensors(&input_names, base_files.get_layer_count())?;
+        let describe_sidecar = |file: &String| FileDifference {
+            file: file.clone(),
+            description: "its weights are not merged".to_owned(),
+            changes_architecture: false,
+        };
+        conversion.file_differences.extend(source.sidecar_files.iter().map(describe_sidecar));
         Ok(conversion)
     }
 
@@ -203,7 +215,9 @@ impl<'a> Conversion<'a> {
             let extra = FloatTensor::new(&self.source.reader, index);
             // The search for a copy is skipped once the conversion is certain to fail.
             let may_be_copy = extra.filter(|_| unknown_names.len() < 64);
-            if is_buffer(name) || may_be_copy.map_or(Ok(false), |e| self.is_tied_copy(&e))? {
+            // `check_quantization` has refused integer matrices; a counter or a seed is not trained.
+            let is_state = is_buffer(name) || extra.is_none() && !name.ends_with("weight");
+            if is_state || may_be_copy.map_or(Ok(false), |e| self.is_tied_copy(&e))? {
                 self.ignored_tensors.push(name.clone());
                 continue;
             }
@@ -238,10 +252,12 @@ impl<'a> Conversion<'a> {
         Err(CheckpointError::Mismatch(format!("the base model has no tensors for {names}{hint}")))
     }
 
-    /// Fails if the base's config and ties would make the delta another model than the input.
+    /// Fails if the base plus the delta would not be the trained model, because of the base's config,
+    /// its ties, or weights that the input lacks.
     pub fn check_compatibility(&self) -> Result<()> {
         check_architecture(&self.file_differences)?;
-        self.check_ties()
+        self.check_ties()?;
+        self.check_completeness()
     }
 
     /// Fails if the input looks like a delta, or like a checkpoint of another base.
@@ -270,17 +286,10 @@ impl<'a> Conversion<'a> {
             let message = "no tensor of the input differs from the base's, so the delta is empty";
             return Err(CheckpointError::Mismatch(message.to_owned()));
         }
-        let is_missing = |(index, tensor): &(usize, &Tensor)| {
-            !self.source.is_adapter()
-                && !self.updates.contains_key(index)
-                && tensor.dtype.to_float().is_some()
-                && !is_buffer(&tensor.name)
-        };
-        let missing = self.base.get_layout().get_tensors().iter().enumerate().filter(is_missing);
         let report = ConversionReport {
             changed_count: changes.len(),
             unchanged_count: self.updates.len() - changes.len(),
-            missing_tensors: missing.map(|(_, tensor)| tensor.name.clone()).collect(),
+            missing_tensors: self.missing_tensors.iter().map(|t| t.name.clone()).collect(),
             ignored_tensors: self.ignored_tensors.clone(),
             file_differences: self.file_differences.clone(),
         };

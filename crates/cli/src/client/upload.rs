@@ -15,7 +15,7 @@ use mergemesh_tensor::{CheckpointReader, ChunkSource, Dtype};
 
 use crate::{
     output::format_fields,
-    prepare::{InputArguments, create_cache_directory, find_cache_directory},
+    prepare::{InputArguments, create_cache_directory, find_cache_directory, format_omissions},
 };
 
 const BASE_DIRECTORY: &str = "bases";
@@ -101,19 +101,6 @@ pub async fn prepare_upload(
 pub fn format_report(report: &ConversionReport) -> Vec<Vec<String>> {
     let counts = format!("{} changed, {} unchanged", report.changed_count, report.unchanged_count);
     let mut rows = format_fields!("tensors" => counts);
-    let describe_names = |names: &[String]| match names {
-        [] => None,
-        [name] => Some(name.clone()),
-        [name, others @ ..] => Some(format!("{name} and {} more", others.len())),
-    };
-    if let Some(names) = describe_names(&report.missing_tensors) {
-        rows.extend(format_fields!("missing (zero delta)" => names));
-    }
-    if let Some(names) = describe_names(&report.ignored_tensors) {
-        rows.extend(format_fields!("ignored" => names));
-    }
-    for difference in &report.file_differences {
-        rows.extend(format_fields!("not adopted" => difference));
-    }
+    rows.extend(format_omissions(report, ""));
     rows
 }

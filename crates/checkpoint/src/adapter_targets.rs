@@ -1,0 +1,134 @@
+//! The modules that an adapter's config selects, by the rules of PEFT.
+
+use fancy_regex::Regex;
+use serde::Deserialize;
+
+use crate::{
+    CheckpointError,
+    error::Result,
+    names::{WRAPPER_SEGMENTS, has_suffix},
+};
+
+/// Compiles a regex that must match a whole module name. Wrappers such as `torch.compile` are
+/// removed from `pattern`, as they are from the names.
+pub(crate) fn compile_pattern(prefix: &str, pattern: &str) -> Result<Regex> {
+    let remove_segment = |pattern: String, segment: &&str| {
+        pattern.replace(&format!("{segment}."), "").replace(&format!(r"{segment}\."), "")
+    };
+    let unwrapped = WRAPPER_SEGMENTS.iter().fold(pattern.to_owned(), remove_segment);
+    Regex::new(&format!("^{prefix}(?:{unwrapped})$")).map_err(|error| {
+        CheckpointError::UnsupportedAdapter(format!("pattern {pattern:?}: {error}"))
+    })
+}
+
+pub(crate) fn match_pattern(regex: &Regex, module: &str) -> Result<bool> {
+    regex.is_match(module).map_err(|error| {
+        CheckpointError::UnsupportedAdapter(format!("pattern {:?}: {error}", regex.as_str()))
+    })
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "expected a string or a list in a selection of modules or layers")]
+enum OneOrMany<T> {
+    One(T),
+    Many(Vec<T>),
+}
+
+fn list_items<T>(value: Option<OneOrMany<T>>) -> Vec<T> {
+    match value {
+        None => Vec::new(),
+        Some(OneOrMany::One(item)) => vec![item],
+        Some(OneOrMany::Many(items)) => items,
+    }
+}
+
+#[derive(Deserialize)]
+pub(crate) struct TargetOptions {
+    target_modules: Option<OneOrMany<String>>,
+    exclude_modules: Option<OneOrMany<String>>,
+    modules_to_save: Option<OneOrMany<String>>,
+    layers_to_transform: Option<OneOrMany<i64>>,
+    layers_pattern: Option<OneOrMany<String>>,
+}
+
+/// PEFT reads a string as a regex, and a list as suffixes.
+enum Selector {
+    Pattern(Regex),
+    Suffixes(Vec<String>),
+}
+
+fn remove_wrappers(names: Vec<String>) -> Vec<String> {
+    names.iter().map(|name| crate::names::remove_wrapper_segments(name)).collect()
+}
+
+impl Selector {
+    fn new(value: Option<OneOrMany<String>>) -> Result<Self> {
+        match value {
+            Some(OneOrMany::One(pattern)) => compile_pattern("", &pattern).map(Self::Pattern),
+            value => Ok(Self::Suffixes(remove_wrappers(list_items(value)))),
+        }
+    }
+
+    /// Returns the regex or the suffix that selects `module`.
+    fn find_entry(&self, module: &str) -> Result<Option<&str>> {
+        Ok(match self {
+            Self::Pattern(regex) => match_pattern(regex, module)?.then(|| regex.as_str()),
+            Self::Suffixes(suffixes) => {
+                suffixes.iter().map(String::as_str).find(|suffix| has_suffix(module, suffix))
+            }
+        })
+    }
+}
+
+pub(crate) struct AdapterTargets {
+    targets: Selector,
+    exclusions: Selector,
+    saved_modules: Vec<String>,
+    layer_indexes: Vec<i64>,
+    /// Matches the name of the list that holds the layers.
+    layer_list: Regex,
+}
+
+impl AdapterTargets {
+    pub fn new(options: TargetOptions) -> Result<Self> {
+        let layer_lists = list_items(options.layers_pattern).join("|");
+        let layer_lists = if layer_lists.is_empty() { ".*" } else { &layer_lists };
+        Ok(Self {
+            targets: Selector::new(options.target_modules)?,
+            exclusions: Selector::new(options.exclude_modules)?,
+            saved_modules: remove_wrappers(list_items(options.modules_to_save)),
+            layer_indexes: list_items(options.layers_to_transform),
+            layer_list: compile_pattern(r"(.*\.)?", layer_lists)?,
+        })
+    }
+
+    fn is_in_selected_layer(&self, module: &str) -> Result<bool> {
+        if self.layer_indexes.is_empty() || matches!(self.targets, Selector::Pattern(_)) {
+            return Ok(true);
+        }
+        for (position, _) in module.match_indices('.') {
+            let segment = module[position + 1..].split('.').next().unwrap_or_default();
+            if let Ok(layer_index) = segment.parse()
+                && match_pattern(&self.layer_list, &module[..position])?
+            {
+                return Ok(self.layer_indexes.contains(&layer_index));
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns the entry of `target_modules` because of which `module` has LoRA factors.
+    pub fn find_target_entry(&self, module: &str) -> Result<Option<&str>> {
+        let is_selected =
+            self.exclusions.find_entry(module)?.is_none() && self.is_in_selected_layer(module)?;
+        Ok(self.targets.find_entry(module)?.filter(|_| is_selected))
+    }
+
+    /// Returns the entry of `modules_to_save` that names a module which has the tensor `name`.
+    pub fn find_saved_entry(&self, name: &str) -> Option<&str> {
+        let has_tensor = |entry: &&str| {
+            name.match_indices('.').any(|(position, _)| has_suffix(&name[..position], entry))
+        };
+        self.saved_modules.iter().map(String::as_str).find(has_tensor)
+    }
+}
