@@ -43,3 +43,21 @@ chunk hashes combine into its hash (32 bytes for each 256 KiB), and the scrub's 
 - Promise 32 holds with deferred retractions: a replica answers `Committed` only after it has stored the record. But the guarantee's
   limit, "until it has received the retraction and merged its next version", was false for a node that defers it and is not a
   named replica. That node publishes the one merge that was running. The limit now says so.
+
+## Queued is not unavailable
+
+A new node on an 8 Mbit/s link published 0, 2 and 8 of 22 payloads while it received at the link's full rate. The 20 s counted from a
+transfer's last chunk, and one late request cancelled the exemption for queued transfers. A lost link had the same effect on a transfer
+that had waited for its turn.
+
+| Option | Why not |
+|---|---|
+| Never unavailable while a holder is known | A holder that cannot read its file would block the pool forever |
+| Stop the clock while any chunk arrives | So would that holder, at 50 writes a minute |
+| Count only while a request is outstanding | Withdrawn requests are still answered, so a slow link has 15 s and more of them in its queue |
+| Stop the clock while a holder is known and either no request has failed, or chunks arrive for transfers that began before the failure or the deadline | Kept. Those transfers are finite, and they are the only ones that can be ahead in a queue |
+
+Holders were also sorted by latency alone, so two that supplied nothing were asked in turn, and a third never.
+
+**A lost base.** Every write leased the base, so that one survivor can merge. A retraction then failed exactly when the node could not
+replace its version. Removals now lease nothing.

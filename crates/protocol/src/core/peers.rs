@@ -25,7 +25,7 @@ impl Core {
     pub(super) fn remove_link(&mut self, link: LinkId) {
         if self.peers.remove_link(&mut self.context, link) {
             self.anti_entropy.remove_link(link);
-            self.transfers.remove_link(link);
+            self.transfers.remove_link(link, self.context.now);
             self.remove_link_from_writes(link);
         }
     }

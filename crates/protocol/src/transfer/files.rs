@@ -51,10 +51,12 @@ impl Transfers {
 
         if transfer.phase == Phase::Receiving && transfer.present.insert(index) {
             transfer.record_progress(now);
+            let selected_at = transfer.selected_at;
             if let Some(stripe) = transfer.route.get_stripe(index) {
                 stripe.blocked_since = None;
             }
             let check = transfer.start_check();
+            self.scheduler.record_delivery(selected_at);
             self.scheduler.is_dirty = true;
             self.announce_chunks(context, view, file.get_payload_id(), &[index]);
             context.emit_effects(check);
@@ -77,7 +79,7 @@ impl Transfers {
             Message::CorruptChunk { payload_id: file.get_payload_id() },
         );
         let Some(transfer) = self.get_transfer(file) else { return };
-        transfer.has_failed = true;
+        transfer.record_failure(context.now);
         // The holder's other chunks may be the only valid copies.
         let mut chunks = match transfer.holders.remove(&link) {
             Some(Availability::Complete) => transfer.get_all_chunks(),

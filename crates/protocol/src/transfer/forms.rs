@@ -41,7 +41,7 @@ impl Transfers {
             {
                 false
             }
-            _ if blocking.has_holder() => blocking.has_failed && idle_time > STALL_TIMEOUT,
+            _ if blocking.has_holder() => blocking.has_failed() && idle_time > STALL_TIMEOUT,
             _ => idle_time > timeout,
         }
     }
@@ -88,6 +88,8 @@ impl Transfers {
             .saturating_sub(get_nominal_duration(&previous.blob));
         // A change is no progress, or two holders that supply nothing would prevent the alarm.
         transfer.last_progress = previous.last_progress;
+        transfer.last_queued = previous.last_queued;
+        transfer.failed_since = previous.failed_since.filter(|_| previous.has_holder());
         transfer.is_unavailable = previous.is_unavailable;
         transfer.is_urgent = previous.is_urgent;
         if let Some(file) = self.take_spare_file(blob) {

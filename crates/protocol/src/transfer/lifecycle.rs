@@ -212,7 +212,7 @@ impl Transfers {
     pub(super) fn delay_transfer(&mut self, context: &Context, payload_id: PayloadId) {
         if let Some(transfer) = self.transfers.get_mut(&payload_id) {
             transfer.suspended_until = context.now + SUSPENSION;
-            transfer.has_failed = true;
+            transfer.record_failure(context.now);
             if transfer.are_missing_chunks_announced() {
                 transfer.refused_at = Some(context.now);
             }
@@ -230,8 +230,22 @@ impl Transfers {
 
     /// Must be called only after the catch-up.
     pub fn report_unavailable_blobs(&mut self, now: Duration, blobs: &Blobs, pools: &Pools) {
+        let oldest_served = self.scheduler.oldest_served.take();
         for transfer in self.transfers.values_mut() {
             transfer.refused_at.take_if(|time| now > *time + UNAVAILABLE_TIMEOUT);
+            // A late chunk is probably behind those of earlier transfers. Transfers that start later
+            // explain no delay, so a stream of new writes cannot postpone the alarm forever.
+            let is_behind_others = transfer.failed_since.is_none_or(|failure_time| {
+                oldest_served.is_some_and(|start| start <= failure_time.max(transfer.deadline))
+            });
+            let is_being_decoded = transfer.phase == Phase::Verifying
+                && !transfer.was_held
+                && transfer.present == transfer.get_all_chunks();
+            if is_behind_others && self.scheduler.is_queued(transfer) && transfer.has_holder()
+                || is_being_decoded
+            {
+                transfer.last_queued = now;
+            }
         }
         let transfers = self.transfers.iter().filter(|(payload_id, transfer)| {
             !transfer.is_unavailable

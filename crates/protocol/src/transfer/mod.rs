@@ -122,7 +122,7 @@ impl Transfers {
         self.get_blocking_transfer(payload_id).is_some_and(Transfer::has_holder)
     }
 
-    /// Returns whether no peer has supplied a chunk of the blob for `timeout`, and none is about to.
+    /// Returns whether, for `timeout`, no peer has had a missing chunk or supplied it when asked.
     /// The time before the catch-up does not count: a resumed transfer may have had no peer to ask.
     pub fn is_idle(
         &self,
@@ -134,8 +134,8 @@ impl Transfers {
         let Some(transfer) = self.get_blocking_transfer(payload_id) else {
             return !blobs.is_held(payload_id);
         };
-        let has_usable_holder = self.scheduler.is_queued(transfer) && !transfer.has_failed;
-        now > transfer.last_progress.max(blobs.get_recovery_start()) + timeout
+        let has_usable_holder = self.scheduler.is_queued(transfer) && !transfer.has_failed();
+        now > transfer.get_idle_start().max(blobs.get_recovery_start()) + timeout
             && !has_usable_holder
             && transfer.phase != Phase::Verifying
     }

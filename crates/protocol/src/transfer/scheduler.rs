@@ -12,7 +12,10 @@ use super::{
     TransferView, Transfers,
     space::Shortage,
     state::Transfer,
-    tuning::{MAX_SILENCE, MAX_TIMEOUT_DOUBLINGS, MIN_REQUEST_COST, MIN_REQUEST_TIMEOUT},
+    tuning::{
+        FAILED_SOURCE_TIMEOUT_COUNT, MAX_SILENCE, MAX_TIMEOUT_DOUBLINGS, MIN_REQUEST_COST,
+        MIN_REQUEST_TIMEOUT,
+    },
 };
 use crate::{LinkId, context::Context};
 
@@ -27,6 +30,8 @@ pub(super) struct Scheduler {
     pub damaged_blobs: Vec<PayloadId>,
     pub is_dirty: bool,
     pub shortage: Shortage,
+    /// The start of the oldest transfer that has received a chunk since the last check for alarms.
+    pub oldest_served: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -35,7 +40,8 @@ pub(super) struct Source {
     pub bytes_in_flight: u64,
     /// The smoothed time from a request to its chunk.
     pub latency: Duration,
-    timeout_count: u32,
+    /// How often its requests have timed out since it last answered one in time.
+    pub timeout_count: u32,
     pub last_delivery: Duration,
     pub avoided_until: Duration,
 }
@@ -46,6 +52,10 @@ struct Request {
 }
 
 impl Source {
+    pub fn has_failed(&self) -> bool {
+        self.timeout_count >= FAILED_SOURCE_TIMEOUT_COUNT
+    }
+
     fn get_timeout(&self, round_trip: Duration) -> Duration {
         let timeout = (4 * self.latency).max(MIN_REQUEST_TIMEOUT + 4 * round_trip);
         timeout * (1 << self.timeout_count.min(MAX_TIMEOUT_DOUBLINGS))
@@ -69,6 +79,10 @@ impl Source {
 impl Scheduler {
     pub fn is_busy(&self) -> bool {
         !self.queue.is_empty()
+    }
+
+    pub fn record_delivery(&mut self, transfer_start: Duration) {
+        self.oldest_served = self.oldest_served.into_iter().chain([transfer_start]).min();
     }
 
     pub fn enqueue_transfer(&mut self, transfer: &Transfer) {
@@ -114,13 +128,20 @@ impl Scheduler {
 }
 
 impl Transfers {
-    pub fn remove_link(&mut self, link: LinkId) {
+    pub fn remove_link(&mut self, link: LinkId, now: Duration) {
         let source = self.scheduler.sources.remove(&link).unwrap_or_default();
         for (payload_id, index) in source.requests.into_keys() {
             self.reopen_chunk(&payload_id, index);
         }
         for transfer in self.transfers.values_mut() {
-            transfer.holders.remove(&link);
+            // The next holder gets the whole timeout, unless the disk is what has failed.
+            if transfer.holders.remove(&link).is_some()
+                && transfer.holders.is_empty()
+                && transfer.refused_at.is_none()
+                && now >= transfer.suspended_until
+            {
+                transfer.failed_since = None;
+            }
             for stripe in &mut transfer.route.stripes {
                 stripe.upstream.take_if(|upstream| *upstream == link);
             }
@@ -171,7 +192,7 @@ impl Transfers {
         for (payload_id, index) in late_requests {
             context.counters.hedged_chunks += 1;
             if let Some(transfer) = self.reopen_chunk(&payload_id, index) {
-                transfer.has_failed = true;
+                transfer.record_failure(context.now);
             }
         }
         self.scheduler.is_dirty = true;

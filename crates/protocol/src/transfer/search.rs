@@ -26,7 +26,7 @@ pub(super) struct Search {
 impl Transfers {
     fn lacks_useful_holder(&self, transfer: &Transfer) -> bool {
         transfer.phase != Phase::Uploading
-            && (transfer.has_failed || !self.scheduler.is_queued(transfer))
+            && (transfer.has_failed() || !self.scheduler.is_queued(transfer))
     }
 
     /// Returns whom to dial if the neighbors lack a blob.
@@ -37,10 +37,11 @@ impl Transfers {
         for transfer in
             self.transfers.values_mut().filter(|transfer| transfer.phase != Phase::Uploading)
         {
-            if transfer.has_failed && now >= transfer.suspended_until {
+            if transfer.has_failed() && now >= transfer.suspended_until {
                 scheduler.enqueue_transfer(transfer);
             }
-            if now >= transfer.next_retry && (transfer.has_failed || !scheduler.is_queued(transfer))
+            if now >= transfer.next_retry
+                && (transfer.has_failed() || !scheduler.is_queued(transfer))
             {
                 transfer.retry_delay = (transfer.retry_delay * 2).min(MAX_RETRY_DELAY);
                 transfer.next_retry = now + transfer.retry_delay;

@@ -175,8 +175,10 @@ impl Transfers {
         candidates.retain(|candidate| {
             context.now >= sources.entry(candidate.link).or_default().avoided_until
         });
+        // Holders that supply nothing must not keep the others from being asked.
         candidates.sort_by_key(|candidate| {
-            (candidate.is_remote_region, sources[&candidate.link].latency)
+            let source = &sources[&candidate.link];
+            (source.has_failed(), candidate.is_remote_region, source.timeout_count, source.latency)
         });
         let mut in_region = ChunkSet::new();
         for candidate in &mut candidates {

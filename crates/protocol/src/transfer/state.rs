@@ -49,8 +49,10 @@ pub(super) struct Transfer {
     /// Transfers are served in ascending order of this time.
     pub deadline: Duration,
     pub last_progress: Duration,
-    /// Whether a request or the disk has failed since the last progress.
-    pub has_failed: bool,
+    /// When a request or the disk first failed since the last progress.
+    pub failed_since: Option<Duration>,
+    /// When the transfer last waited only for this node: behind other transfers, or to be decoded.
+    pub last_queued: Duration,
     pub suspended_until: Duration,
     /// Whether it has no file because the disk is full.
     pub lacks_space: bool,
@@ -104,7 +106,8 @@ impl Transfer {
             is_urgent: false,
             deadline: now + LEASE_PRIORITY + get_nominal_duration(&blob),
             last_progress: now,
-            has_failed: false,
+            failed_since: None,
+            last_queued: now,
             suspended_until: now,
             lacks_space: false,
             refused_at: None,
@@ -159,7 +162,20 @@ impl Transfer {
 
     /// Returns whether the transfer has had no progress for so long that its searches are rationed.
     pub fn is_dormant(&self, now: Duration) -> bool {
-        now > self.last_progress + UNAVAILABLE_TIMEOUT
+        now > self.get_idle_start() + UNAVAILABLE_TIMEOUT
+    }
+
+    /// Returns the time since which no peer has had a missing chunk, or supplied it when asked.
+    pub fn get_idle_start(&self) -> Duration {
+        self.last_progress.max(self.last_queued)
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.failed_since.is_some()
+    }
+
+    pub fn record_failure(&mut self, now: Duration) {
+        self.failed_since.get_or_insert(now);
     }
 
     /// Returns whether only a short check remains until the blob is held.
@@ -180,7 +196,7 @@ impl Transfer {
     pub fn record_progress(&mut self, now: Duration) {
         self.was_resumed |= self.present.len() > 1 && now > self.last_progress + STALL_TIMEOUT;
         self.last_progress = now;
-        self.has_failed = false;
+        self.failed_since = None;
         self.is_unavailable = false;
         self.retry_delay = MIN_RETRY_DELAY;
         self.next_retry = now + MIN_RETRY_DELAY;

@@ -12,6 +12,7 @@ use crate::{
     blobs::Blobs,
     context::Context,
     peers::{MemberFilter, Peers},
+    records::Records,
     test_support::{
         FIRST_REMOTE_INDEX, advance_time, create_blobs, create_context, create_file,
         create_identity, create_payload, create_peers, create_pool_record, create_records,
@@ -272,4 +273,103 @@ fn a_full_disk_pauses_a_transfer_unless_a_write_waits_for_it() {
     transfers.fetch_leased_blob(context, view, file.blob.get_payload());
     transfers.schedule_transfers(context, view, |_| true);
     assert_effects!(context, [Effect::CreateFile(_)]);
+}
+
+/// A node that fetches its pool's base and other blobs from one neighbor.
+struct Backlog {
+    context: Context,
+    peers: Peers,
+    blobs: Blobs,
+    records: Records,
+    transfers: Transfers,
+    base: BlobRef,
+}
+
+impl Backlog {
+    fn new(base_chunk_count: u64) -> Self {
+        let base = create_file(1, base_chunk_count).blob.get_payload();
+        Self {
+            context: create_context(),
+            peers: create_peers(&[1]),
+            blobs: create_blobs(),
+            records: create_records(&[create_pool_record(base).1]),
+            transfers: Transfers::default(),
+            base,
+        }
+    }
+
+    /// Starts the transfer of a payload that the neighbor has.
+    fn start_transfer(&mut self, payload: BlobRef) -> BlobFile {
+        let (context, view) = (&mut self.context, create_view(&self.peers, &self.blobs));
+        self.transfers.fetch_blob(context, view, payload);
+        let entries = vec![(StoredBlob::for_payload(payload), Availability::Complete)];
+        self.transfers.handle_have(context, view, LinkId(1), entries);
+        self.transfers.schedule_transfers(context, view, |_| false);
+        let file = self.transfers.get_partial_file(&payload.get_payload_id()).unwrap();
+        self.transfers.handle_file_created(context, file);
+        self.transfers.schedule_transfers(context, view, |_| false);
+        file
+    }
+
+    /// Advances by a second, in which `chunk` arrives. Returns whether the base is then unavailable.
+    fn advance_second(&mut self, chunk: Option<(BlobFile, u32)>) -> bool {
+        let (context, view) = (&mut self.context, create_view(&self.peers, &self.blobs));
+        advance_time(context, 1000);
+        self.transfers.handle_tick(context, view);
+        if let Some((file, index)) = chunk {
+            self.transfers.handle_chunk_stored(context, view, LinkId(1), file, index);
+        }
+        self.transfers.report_unavailable_blobs(context.now, &self.blobs, self.records.get_pools());
+        self.transfers.retry_idle_transfers(context);
+        self.transfers.schedule_transfers(context, view, |_| false);
+        self.transfers.is_unavailable(&self.blobs, &self.base.get_payload_id())
+    }
+}
+
+#[test]
+fn a_blob_whose_late_request_is_behind_other_chunks_is_not_unavailable() {
+    let mut node = Backlog::new(1);
+    node.start_transfer(node.base);
+    let other = node.start_transfer(create_file(2, 100).blob.get_payload());
+    assert!((0..60).all(|index| !node.advance_second(Some((other, index)))));
+    assert!(node.context.counters.hedged_chunks > 0);
+    let seconds = (1..60).find(|_| node.advance_second(None));
+    assert_eq!(seconds, Some(UNAVAILABLE_TIMEOUT.as_secs() + 1));
+}
+
+#[test]
+fn a_queued_blob_is_unavailable_only_a_whole_timeout_after_its_holder_has_left() {
+    let mut node = Backlog::new(200);
+    let other = node.start_transfer(create_file(2, 100).blob.get_payload());
+    node.start_transfer(node.base);
+    assert!((0..60).all(|index| !node.advance_second(Some((other, index)))));
+    node.transfers.remove_link(LinkId(1), node.context.now);
+    let seconds = (1..60).find(|_| node.advance_second(None));
+    assert_eq!(seconds, Some(UNAVAILABLE_TIMEOUT.as_secs() + 1));
+}
+
+#[test]
+fn later_writes_do_not_postpone_the_alarm_for_a_blob_that_its_holder_never_supplies() {
+    let mut node = Backlog::new(1);
+    node.start_transfer(node.base);
+    let seconds = (1..60).find(|number| {
+        let file = node.start_transfer(create_payload(number + 1));
+        node.advance_second(Some((file, 0)))
+    });
+    assert!(matches!(seconds, Some(21..=25)), "{seconds:?}");
+}
+
+#[test]
+fn every_holder_is_asked_if_the_first_ones_supply_nothing() {
+    let holders = [1, 2, 3, FIRST_REMOTE_INDEX];
+    let (context, peers, blobs) = (&mut create_context(), create_peers(&holders), create_blobs());
+    let view = create_view(&peers, &blobs);
+    let (mut transfers, _) = start_fetch(context, view, create_payload(1), &holders);
+    let mut asked = BTreeSet::new();
+    while context.now < UNAVAILABLE_TIMEOUT {
+        asked.extend(take_requests(&mut transfers, context, view).iter().map(|(link, _)| *link));
+        advance_time(context, 50);
+        transfers.handle_tick(context, view);
+    }
+    assert_eq!(asked, holders.into());
 }

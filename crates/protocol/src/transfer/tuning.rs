@@ -116,6 +116,8 @@ pub const MIN_REQUEST_COST: u64 = 32 * 1024;
 pub const MIN_REQUEST_TIMEOUT: Duration = Duration::from_millis(250);
 /// Reaches 16 s, in which a very slow link still delivers its window.
 pub const MAX_TIMEOUT_DOUBLINGS: u32 = 6;
+/// After this many timeouts in a row, about 4 s, a neighbor's chunks may be imported instead.
+pub const FAILED_SOURCE_TIMEOUT_COUNT: u32 = 4;
 /// Bounds the timeout of a link that delivers nothing, since a partition inflates its latency.
 pub const MAX_SILENCE: Duration = Duration::from_secs(8);
 

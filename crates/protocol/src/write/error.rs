@@ -18,6 +18,10 @@ pub enum WriteError {
     )]
     Refused { available_count: usize },
     #[error(
+        "no reachable node supplies the pool's base, which the write's replicas need; create the pool again with the same file to restore it. Nothing was changed"
+    )]
+    BaseUnavailable,
+    #[error(
         "the disk is full on {full_count} of the nodes that were asked, so fewer than {REPLICA_COUNT} nodes can store the write; nothing was changed"
     )]
     DiskFull { full_count: usize },

@@ -143,7 +143,7 @@ impl Subject {
             Self::Pool(_) => [None; 2],
             Self::Push(tag) if ledger.is_removed(&tag) => [None; 2],
             Self::Push(tag) if ledger.is_saved(&tag) => [Some(tag.payload_hash), None],
-            Self::Retraction(tag) if ledger.is_retracted(&tag) => [None; 2],
+            Self::Retraction(tag) if ledger.is_retracted(&tag) => return Ok([None; 3]),
             Self::Files { bundle_hash, .. }
                 if ledger.iter_bundles(&pool_id).any(|hash| hash == bundle_hash) =>
             {
@@ -161,7 +161,8 @@ impl Subject {
                 let version = index.and_then(|index| channel.get_pinned(id, index));
                 version.map_or([None; 2], |version| version.get_blobs().map(|blob| Some(blob.hash)))
             }
-            Self::Pin(tag) | Self::Unpin(tag) if ledger.pins.is_removed(tag) => [None; 2],
+            Self::Unpin(tag) if ledger.pins.is_removed(tag) => return Ok([None; 3]),
+            Self::Pin(tag) if ledger.pins.is_removed(tag) => [None; 2],
             Self::Pin(tag) => ledger.pins.get_blobs(tag).ok_or("the record")?.map(Some),
             _ => return Err("the record"),
         };

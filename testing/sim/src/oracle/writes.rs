@@ -343,16 +343,14 @@ impl World {
         }
     }
 
-    /// Returns whether the request's pool was restored although every node had evicted its base.
-    fn lacks_base(&self, request: &WriteRequest) -> bool {
+    /// Returns whether the request adds to a pool whose base no disk has. A removal needs no base.
+    fn needs_lost_base(&self, request: &WriteRequest) -> bool {
         let pool_id = match request {
             WriteRequest::Push { pool_id, .. }
             | WriteRequest::SlotPush(SlotPush { pool_id, .. })
             | WriteRequest::Activate { pool_id, .. }
             | WriteRequest::Deactivate { pool_id, .. }
-            | WriteRequest::Rollback { pool_id, .. }
-            | WriteRequest::Retract { pool_id, .. }
-            | WriteRequest::Unpin { pool_id, .. } => pool_id,
+            | WriteRequest::Rollback { pool_id, .. } => pool_id,
             WriteRequest::Pin { pin, .. } => &pin.pool_id,
             WriteRequest::Promote(request) => &request.pool_id,
             WriteRequest::SetFiles(files) => &files.pool_id,
@@ -376,18 +374,37 @@ impl World {
                 | WriteError::OutcomeUnknown { .. }
                 | WriteError::CatchingUp,
                 _,
-            ) if self.is_fault_free_since(write.start_time) && !self.lacks_base(request) => {
+            ) if self.is_fault_free_since(write.start_time) => {
                 self.report_violation(Check::Availability, message);
+            }
+            (
+                WriteError::BaseUnavailable,
+                WriteRequest::Retract { .. } | WriteRequest::Unpin { .. },
+            ) => {
+                self.report_violation(Check::CorrectResponse, message);
+            }
+            (WriteError::BaseUnavailable, _)
+                if self.is_fault_free_since(write.start_time) && !self.needs_lost_base(request) =>
+            {
+                self.report_violation(Check::CorrectResponse, message);
             }
             (WriteError::DiskFull { .. }, _) if !write.has_met_full_disk => {
                 self.report_violation(Check::CorrectResponse, message);
             }
-            (WriteError::Refused { .. } | WriteError::DiskFull { .. }, _)
-                if write.is_refusal_overdue =>
-            {
+            (
+                WriteError::Refused { .. }
+                | WriteError::BaseUnavailable
+                | WriteError::DiskFull { .. },
+                _,
+            ) if write.is_refusal_overdue => {
                 self.report_violation(Check::PromptRefusal, message);
             }
-            (WriteError::Refused { .. } | WriteError::DiskFull { .. }, _) => {
+            (
+                WriteError::Refused { .. }
+                | WriteError::BaseUnavailable
+                | WriteError::DiskFull { .. },
+                _,
+            ) => {
                 self.report.refusal_count += 1;
                 self.report.late_refusal_count += u64::from(duration > REFUSAL_TIMEOUT);
             }

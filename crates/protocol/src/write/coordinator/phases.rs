@@ -16,7 +16,8 @@ use crate::{
         plan::{Plan, Planner},
         request::{WriteAck, WriteRequest},
         tuning::{
-            MAX_QUEUE_TIME, POLL_INTERVAL, PROGRESS_TIMEOUT, QUORUM_TIMEOUT, REPLACEMENT_TIMEOUT,
+            GONE_TIMEOUT, MAX_QUEUE_TIME, POLL_INTERVAL, PROGRESS_TIMEOUT, QUORUM_TIMEOUT,
+            REPLACEMENT_TIMEOUT,
         },
     },
 };
@@ -119,8 +120,17 @@ impl Write {
             _ if self.is_space_the_cause() => {
                 WriteError::DiskFull { full_count: self.full_node_ids.len() }
             }
+            _ if self.is_base_unavailable(context, view) => WriteError::BaseUnavailable,
             _ => WriteError::Refused { available_count: node_ids.len() },
         }))
+    }
+
+    fn is_base_unavailable(&self, context: &Context, view: WriteView) -> bool {
+        self.plan.base.map(|base| base.get_payload_id()).is_some_and(|base_id| {
+            view.transfers.get_blob(&base_id).is_some()
+                && view.transfers.is_idle(view.blobs, context.now, &base_id, GONE_TIMEOUT)
+                && !view.transfers.is_disk_the_cause(&base_id)
+        })
     }
 
     /// A write that cannot succeed ends at once, since other writes may be waiting for its space.

@@ -119,6 +119,7 @@ impl Planner<'_> {
         requester: &Requester,
     ) -> Result<Plan, WriteError> {
         let (mut plan, set) = self.plan_pool_copy(&pool_id)?;
+        plan.omit_base();
         let tag =
             set.get_tag(&contribution_id).ok_or(WriteError::NotObserved { contribution_id })?;
         let (add_record, add) = tag.decode_adds().next().unzip();

@@ -13,7 +13,7 @@ mod slots;
 mod tests;
 
 use mergemesh_crdt::{Add, Operation, Pools, Record};
-use mergemesh_types::{Hash, Weight};
+use mergemesh_types::{BlobRef, Hash, Weight};
 
 use self::{contributions::check_weight, slots::SlotPlanner};
 use super::{
@@ -25,6 +25,8 @@ use crate::{records::Records, wire::LeasedBlob};
 #[derive(Clone, Default)]
 pub(super) struct Plan {
     pub blobs: Vec<LeasedBlob>,
+    /// The base of an existing pool, if `blobs` has it.
+    pub base: Option<BlobRef>,
     /// Those of `blobs` that no client has uploaded, and that every node may have evicted.
     pub recalled: recall::RecalledBlobs,
     /// The write's records, and those that it depends on, so that each replica is whole by itself.
@@ -34,6 +36,14 @@ pub(super) struct Plan {
     pub revision: u32,
     pub is_duplicate: bool,
     pub slots: SlotAck,
+}
+
+impl Plan {
+    /// A removal is valid without the pool's base, and must get through when that is lost.
+    fn omit_base(&mut self) {
+        let base = self.base.take();
+        self.blobs.retain(|leased| Some(leased.blob) != base);
+    }
 }
 
 pub(super) struct Planner<'a> {

@@ -58,7 +58,10 @@ impl Planner<'_> {
         records.extend(pool.lifecycle.get_deciding_record().into_iter().chain([creation]).cloned());
         // Every merge verifies the base.
         let blobs = vec![LeasedBlob { blob: definition.base, must_reverify: false }];
-        Ok((Plan { blobs, records, ..Plan::default() }, &pool.contributions))
+        Ok((
+            Plan { blobs, base: Some(definition.base), records, ..Plan::default() },
+            &pool.contributions,
+        ))
     }
 
     pub(super) fn plan_creation(

@@ -101,6 +101,14 @@ fn a_replica_of_a_retraction_learns_of_the_restore_and_of_the_owner() {
 }
 
 #[test]
+fn a_retraction_needs_no_payload_and_no_base() {
+    let mut node = create_node(&[]);
+    let (pool_id, _) = create_pool(&mut node, 0);
+    let (id, _) = commit_write(&mut node, create_push(pool_id, 0, "vision"));
+    assert_eq!(node.plan_write(&create_retraction(pool_id, id, "vision")).unwrap().blobs, []);
+}
+
+#[test]
 fn a_duplicate_through_a_node_with_an_earlier_clock_does_not_take_the_contribution() {
     let mut node = create_node(&[]);
     node.unix_ms = 5000;
