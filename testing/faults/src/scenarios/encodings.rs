@@ -84,8 +84,13 @@ pub async fn push_two_encodings(context: &Context) -> Result<()> {
     for &node in element_side {
         wait_until(PROGRESS_TIMEOUT, || download_payload(context, node, &push.payload_hash))
             .await?;
-        let (path, size) = find_file(context, node, &push).await?;
-        context.require(size == factor_size, || format!("{path:?} has {size} bytes"));
+        // The damaged file is deleted only once the other form is durable.
+        wait_until(PROGRESS_TIMEOUT, || async {
+            let (path, size) = find_file(context, node, &push).await?;
+            ensure!(size == factor_size, "{path:?} has {size} bytes, expected {factor_size}");
+            Ok(())
+        })
+        .await?;
     }
     context.publish_write(&push.to_retraction(), &nodes).await?;
     context.wait_until_recovered().await
