@@ -17,10 +17,13 @@ pub use crate::{addresses::NodeAddresses, memory::compute_merge_memory};
 /// A node catches up with 2 others, so each seed needs 2 other seeds.
 const MIN_SEED_COUNT: usize = 3;
 
-/// Node `index` is in the region `index % region_count`. The addresses stay reserved until the drop.
+/// By default, node `index` is in the region `index % region_count`. The addresses stay
+/// reserved until the drop.
 pub struct ClusterLayout {
     directory: PathBuf,
     region_count: usize,
+    /// The regions of consecutive nodes, which repeat.
+    region_cycle: Vec<usize>,
     addresses: Vec<NodeAddresses>,
     /// In MiB, for each node.
     merge_memory: u32,
@@ -39,7 +42,15 @@ impl ClusterLayout {
         raise_open_file_limit();
         let (addresses, _address_locks) = allocate_addresses(node_count, previous_addresses)?;
         let merge_memory = compute_merge_memory(node_count);
-        Ok(Self { directory, region_count, addresses, merge_memory, _address_locks })
+        let region_cycle = (0..region_count).collect();
+        Ok(Self { directory, region_count, region_cycle, addresses, merge_memory, _address_locks })
+    }
+
+    /// Gives region `r` a share of the nodes that is proportional to `region_count - r`. The first
+    /// nodes are still in different regions.
+    pub fn use_uneven_regions(&mut self) {
+        let rounds = (1..=self.region_count).rev();
+        self.region_cycle = rounds.flat_map(|region_count| 0..region_count).collect();
     }
 
     pub fn get_addresses(&self) -> &[NodeAddresses] {
@@ -55,7 +66,7 @@ impl ClusterLayout {
     }
 
     pub fn get_region(&self, index: usize) -> String {
-        format!("region-{}", index % self.region_count)
+        format!("region-{}", self.region_cycle[index % self.region_cycle.len()])
     }
 
     pub fn get_url(&self, index: usize) -> String {

@@ -50,7 +50,7 @@ pub struct ClientOptions {
     /// timeout, which the fault scenarios need.
     #[arg(long, value_parser = humantime::parse_duration)]
     pub health_timeout: Option<Duration>,
-    /// The product, whose `push` command sends checkpoints and adapters.
+    /// The product, whose commands push checkpoints and adapters, pull and promote.
     #[arg(skip)]
     pub binary: PathBuf,
 }
@@ -125,7 +125,7 @@ pub struct Client {
     pub fleet: Arc<Fleet>,
     pub recorder: Recorder,
     pub workload: Workload,
-    options: ClientOptions,
+    pub(crate) options: ClientOptions,
     generator: Arc<DeltaGenerator>,
     /// Present if the workload has a model shape.
     pub(crate) inputs: Option<Arc<InputStore>>,
@@ -146,7 +146,7 @@ impl Client {
     ) -> Result<Self> {
         let generator = Arc::new(DeltaGenerator::new(&workload)?);
         let model = LlamaModel::generate(&workload)?;
-        let inputs = model.map(|model| InputStore::create(model, &options.binary)).transpose()?;
+        let inputs = model.map(InputStore::create).transpose()?;
         let (node_by_id, states, slot_by_id, last_write_ids) = Default::default();
         Ok(Self {
             fleet,

@@ -36,9 +36,12 @@ pub struct ClusterOptions {
     /// Node processes to start, at most 1,000.
     #[arg(long = "nodes", default_value_t = 8)]
     pub node_count: usize,
-    /// Node i is in region `region-(i mod REGIONS)`.
+    /// Regions of uneven size: 4 of them have 40%, 30%, 20% and 10% of the nodes.
     #[arg(long = "regions", default_value_t = 4)]
     pub region_count: usize,
+    /// Put node i in region `region-(i mod REGIONS)` instead.
+    #[arg(long = "even-regions")]
+    pub has_even_regions: bool,
     /// Parent of the run's temporary data directory [default: the system's temporary directory].
     #[arg(long)]
     pub scratch_directory: Option<PathBuf>,
@@ -51,8 +54,9 @@ pub struct ClusterOptions {
 }
 
 impl Default for ClusterOptions {
+    /// Tests and fault scenarios select a region's nodes by their indexes, so the regions are even.
     fn default() -> Self {
-        parse_defaults()
+        Self { has_even_regions: true, ..parse_defaults() }
     }
 }
 
@@ -95,8 +99,11 @@ impl LocalCluster {
             Mutex::new(NodeProcess { child: None, open_faults: vec![fault] })
         });
         let processes = processes.collect();
-        let layout =
+        let mut layout =
             ClusterLayout::new(directory.path().to_owned(), node_count, region_count, &[])?;
+        if !options.has_even_regions {
+            layout.use_uneven_regions();
+        }
         let cluster =
             Self { binary: binary.to_owned(), options, recorder, processes, layout, directory };
         product::generate_cluster_key(binary, &cluster.get_key_path())?;

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use clap::{Args, FromArgMatches, ValueEnum};
+use clap::{Args, FromArgMatches, ValueEnum, builder::PossibleValuesParser};
 use serde::{Deserialize, Serialize};
 
-use crate::{deltas::DeltaKey, llama::ModelShape};
+use crate::{benchmarks::list_benchmark_names, deltas::DeltaKey, llama::ModelShape};
 
 /// Returns the command-line defaults of `T`, so that they are defined once.
 pub(crate) fn parse_defaults<T: Args + FromArgMatches>() -> T {
@@ -55,42 +55,36 @@ impl RecipeOptions {
     }
 }
 
-/// Returns the default of an argument in the benchmarks `lab-small`, `lab` and `lab-4gb`.
-fn list_benchmark_defaults(
-    values: [&'static str; 3],
-) -> impl Iterator<Item = (&'static str, &'static str, &'static str)> {
-    let pairs = BENCHMARK_NAMES.into_iter().zip(values);
-    pairs.map(|(name, value)| ("benchmark", name, value))
-}
-
-const BENCHMARK_NAMES: [&str; 3] = ["lab-small", "lab", "lab-4gb"];
-
 /// Determines every byte that a run sends and the time at which it is sent.
 #[derive(Args, Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Workload {
     /// Seed of the tensors and the schedule [default: random]. The pool is named `harness-SEED`.
     #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
     pub seed: u64,
+    /// Seed of the schedule alone [default: --seed], to play new loads on copies of one preload.
+    #[arg(long)]
+    pub schedule_seed: Option<u64>,
     /// Sets the defaults of the other arguments to those of a benchmark.
-    #[arg(long, value_parser = BENCHMARK_NAMES)]
+    #[arg(long, value_parser = PossibleValuesParser::new(list_benchmark_names()))]
     pub benchmark: Option<String>,
     /// Push LoRA adapters and checkpoints of a Llama-shaped BF16 model with `mergemesh push`,
     /// instead of deltas. HIDDENxLAYERS: 1280x22 has 1 GB.
-    #[arg(long, default_value_ifs = list_benchmark_defaults(["1280x22", "1280x22", "2048x36"]))]
+    #[arg(long)]
     pub model_shape: Option<ModelShape>,
     /// With --model-shape, the share of pushes, or of slots, that are checkpoints.
     #[arg(long, default_value_t = 0.4)]
-    #[arg(default_value_ifs = list_benchmark_defaults(["0.5", "0.4", "0.4"]))]
     pub checkpoint_fraction: f64,
     /// Instead of a timed load, send this many writes, each once the fleet serves the previous one.
     #[arg(long, default_value_t = 0)]
-    #[arg(default_value_ifs = list_benchmark_defaults(["6", "0", "12"]))]
     pub serial_write_count: u32,
     #[command(flatten)]
     pub recipe: RecipeOptions,
     /// Size of the tensor data in the base and in each delta, such as 10MB or 256KiB.
     #[arg(long, default_value = "10MB", value_parser = |text: &str| parse_size::parse_size(text))]
     pub delta_size: u64,
+    /// Give each delta a random subset of the tensors, with a size from this up to --delta-size.
+    #[arg(long, value_parser = |text: &str| parse_size::parse_size(text))]
+    pub min_delta_size: Option<u64>,
     #[arg(long, default_value_t = 200)]
     pub tensor_count: usize,
     #[arg(long, default_value = "f32")]
@@ -106,19 +100,22 @@ pub struct Workload {
     pub duration: Duration,
     /// New pushes and retractions. Repeated requests are sent in addition.
     #[arg(long, default_value_t = 50.0)]
-    #[arg(default_value_ifs = list_benchmark_defaults(["0", "4", "0"]))]
     pub writes_per_minute: f64,
+    /// Each whole interval of this length has a sweep: 15 to 25 more pushes within 3 to 5 s. With
+    /// 0s there is none.
+    #[arg(long, default_value = "3m", value_parser = humantime::parse_duration)]
+    pub sweep_interval: Duration,
+    /// Pushes that are sent within one second, 15 s after --duration, as the peak for a failure.
+    #[arg(long, default_value_t = 0)]
+    pub final_burst_size: u32,
     /// Model downloads, each hashed by the harness.
     #[arg(long, default_value_t = 30.0)]
-    #[arg(default_value_ifs = list_benchmark_defaults(["0"; 3]))]
     pub reads_per_minute: f64,
     /// Share of pushes that are sent again through another node; a fifth of it for retractions.
     #[arg(long, default_value_t = 0.3)]
-    #[arg(default_value_ifs = list_benchmark_defaults(["0"; 3]))]
     pub repeat_fraction: f64,
     /// Contributions pushed before the timed load, and the count that the load stays near.
     #[arg(long, default_value_t = 80)]
-    #[arg(default_value_ifs = list_benchmark_defaults(["0"; 3]))]
     pub live_count: u32,
     /// Records written before the timed load, as small pushes and their retractions.
     #[arg(long, default_value_t = 0)]
@@ -128,15 +125,12 @@ pub struct Workload {
     pub min_lifetime: Duration,
     /// Slots that are preloaded instead of --live-count, and whose contributions the writes replace.
     #[arg(long, default_value_t = 0)]
-    #[arg(default_value_ifs = list_benchmark_defaults(["0", "40", "8"]))]
     pub slot_count: u32,
     /// With slots, the share of writes that are rollbacks.
     #[arg(long, default_value_t = 0.05)]
-    #[arg(default_value_ifs = list_benchmark_defaults(["0", "0.1", "0.1"]))]
     pub rollback_fraction: f64,
     /// With slots, the share of writes that are retractions.
     #[arg(long, default_value_t = 0.05)]
-    #[arg(default_value_ifs = list_benchmark_defaults(["0", "0.1", "0.1"]))]
     pub retraction_fraction: f64,
     /// With slots, also stage, activate, deactivate, promote and pull earlier versions. Writes to a
     /// slot then overlap, and some are delayed or name no head.
@@ -166,13 +160,21 @@ impl Workload {
     /// Spreads `checkpoint_fraction` evenly over the pushes, or over the slots.
     pub fn is_checkpoint(&self, key: DeltaKey) -> bool {
         let (DeltaKey::Full(index) | DeltaKey::Small(index) | DeltaKey::Slot(index, _)) = key;
-        let count_checkpoints = |end: u32| (f64::from(end) * self.checkpoint_fraction) as u32;
-        count_checkpoints(index + 1) > count_checkpoints(index)
+        is_selected(index, self.checkpoint_fraction)
+    }
+
+    pub fn get_schedule_seed(&self) -> u64 {
+        self.schedule_seed.unwrap_or(self.seed)
     }
 
     pub fn validate(&self) -> Result<()> {
         ensure!(self.team_count > 0, "--team-count must be at least 1");
         ensure!(self.tensor_count > 0, "--tensor-count must be at least 1");
+        ensure!(
+            self.min_delta_size.is_none_or(|size| size <= self.delta_size),
+            "--min-delta-size must be at most --delta-size {}",
+            self.delta_size
+        );
         for (name, rate) in [("writes", self.writes_per_minute), ("reads", self.reads_per_minute)] {
             ensure!(
                 (0.0..=1e6).contains(&rate),
@@ -204,4 +206,10 @@ impl Workload {
 
 pub fn format_pool_name(seed: u64) -> String {
     format!("harness-{seed}")
+}
+
+/// Returns true for `fraction` of the indexes, which are spread evenly.
+pub(crate) fn is_selected(index: u32, fraction: f64) -> bool {
+    let count_selected = |end: u32| (f64::from(end) * fraction) as u32;
+    count_selected(index + 1) > count_selected(index)
 }

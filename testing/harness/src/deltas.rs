@@ -5,7 +5,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use half::{bf16, f16};
 use mergemesh_types::{Hash, Weight};
-use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
 use safetensors::tensor::TensorView;
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +17,7 @@ const MIN_ELEMENT_COUNT: usize = 16;
 /// Identifies a delta of a workload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DeltaKey {
-    /// Has every tensor of the base.
+    /// Has every tensor of the base, unless the workload has a `min_delta_size`.
     Full(u32),
     /// Has only the smallest tensor of the base.
     Small(u32),
@@ -45,6 +45,8 @@ pub struct DeltaGenerator {
     dtype: Dtype,
     /// The bits of an F32 element that may be set.
     f32_mask: u32,
+    /// The least share of the base's elements that a delta has, if deltas are partial.
+    min_fraction: Option<f64>,
     /// Names and shapes, the smallest tensor first.
     tensors: Vec<(String, Vec<usize>)>,
 }
@@ -82,7 +84,8 @@ impl DeltaGenerator {
             }
         });
         let f32_mask = if workload.is_compressible { 0xffff_0000 } else { u32::MAX };
-        Ok(Self { seed, dtype, f32_mask, tensors: tensors.collect() })
+        let min_fraction = workload.min_delta_size.map(|size| size as f64 / delta_size as f64);
+        Ok(Self { seed, dtype, f32_mask, min_fraction, tensors: tensors.collect() })
     }
 
     pub fn generate_base(&self) -> Bytes {
@@ -90,14 +93,26 @@ impl DeltaGenerator {
     }
 
     pub fn generate_delta(&self, key: DeltaKey) -> Bytes {
-        let (rng, tensors) = match key {
+        let (mut rng, tensors) = match key {
             DeltaKey::Full(index) => (create_rng(self.seed, "full", index), &self.tensors[..]),
             DeltaKey::Small(index) => (create_rng(self.seed, "small", index), &self.tensors[..1]),
             DeltaKey::Slot(slot, index) => {
                 (create_rng(self.seed, &format!("slot {slot}"), index), &self.tensors[..])
             }
         };
-        self.generate_file(rng, tensors, 0.001)
+        let mut tensors = tensors.to_vec();
+        if let Some(min_fraction) = self.min_fraction {
+            let count_elements = |shape: &[usize]| shape.iter().product::<usize>() as f64;
+            let total_count: f64 = tensors.iter().map(|(_, shape)| count_elements(shape)).sum();
+            let mut missing_count = total_count * rng.random_range(min_fraction..=1.0);
+            tensors.shuffle(&mut rng);
+            tensors.retain(|(_, shape)| {
+                let is_needed = missing_count > 0.0;
+                missing_count -= count_elements(shape);
+                is_needed
+            });
+        }
+        self.generate_file(rng, &tensors, 0.001)
     }
 
     fn generate_file(
@@ -148,6 +163,20 @@ mod tests {
     use safetensors::SafeTensors;
 
     use super::*;
+
+    #[test]
+    fn partial_deltas_have_sizes_between_the_limits() {
+        let workload = Workload {
+            delta_size: 1_000_000,
+            min_delta_size: Some(200_000),
+            ..Workload::default()
+        };
+        let generator = DeltaGenerator::new(&Workload { seed: 1, ..workload }).unwrap();
+        let sizes = (0..40).map(|index| generator.generate_delta(DeltaKey::Full(index)).len());
+        let (min_size, max_size) = (sizes.clone().min().unwrap(), sizes.max().unwrap());
+        assert!((200_000..350_000).contains(&min_size), "{min_size}");
+        assert!((850_000..1_020_000).contains(&max_size), "{max_size}");
+    }
 
     #[test]
     fn generates_uneven_heavy_tailed_deltas_that_depend_only_on_seed_and_key() {

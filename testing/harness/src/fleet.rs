@@ -1,6 +1,7 @@
 //! The nodes under test and the calls of the public HTTP API.
 
 use std::{
+    collections::HashSet,
     io,
     net::Ipv4Addr,
     path::Path,
@@ -21,6 +22,7 @@ use serde::{Deserialize, de::DeserializeOwned};
 use crate::{
     clock::{Micros, get_time},
     record::Download,
+    slots::ListedState,
 };
 
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
@@ -99,6 +101,38 @@ pub struct Status {
 }
 
 #[derive(Debug, Deserialize)]
+pub struct PoolCounts {
+    pub live_count: u64,
+    pub pending_count: u64,
+    #[serde(default)]
+    pub inactive_count: u64,
+    #[serde(default)]
+    pub replaced_count: u64,
+    pub retracted_count: u64,
+}
+
+#[derive(Debug, Deserialize)]
+pub(crate) struct ChannelEntry {
+    pub name: String,
+    pub state: String,
+    pub model_hash: Hash,
+}
+
+#[derive(Deserialize)]
+struct ListingPage {
+    contributions: Vec<ListingEntry>,
+    next_cursor: Option<String>,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct ListingEntry {
+    pub contribution_id: Hash,
+    pub payload_hash: Option<Hash>,
+    pub state: ListedState,
+    pub conflict: bool,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
 pub struct ServedVersion {
     pub set_digest: Hash,
     pub model_hash: Hash,
@@ -145,22 +179,64 @@ impl Fleet {
         team.and_then(|team| self.tokens.teams.get(team)).unwrap_or(&self.tokens.admin)
     }
 
-    /// Returns the set digest that every node serves, if each knows all members and lacks no payload.
-    pub async fn find_complete_version(&self) -> Result<Hash> {
-        let expected = self.get_version(0).await?.set_digest;
-        let check_node = |node| async move {
+    pub fn list_nodes(&self) -> Vec<usize> {
+        (0..self.nodes.len()).collect()
+    }
+
+    /// Lists the nodes that answer a request.
+    pub async fn list_running_nodes(&self) -> Vec<usize> {
+        let probe = async |node| self.get_status(node).await.ok().map(|_| node);
+        let answers: Vec<_> =
+            stream::iter(self.list_nodes()).map(probe).buffered(64).collect().await;
+        answers.into_iter().flatten().collect()
+    }
+
+    /// Returns the version that all of `nodes` serve. Fails unless they know each other, have the
+    /// same records and lack no payload, and the version has exactly the live contributions.
+    pub async fn find_complete_version(&self, nodes: &[usize]) -> Result<ServedVersion> {
+        let first = *nodes.first().context("no node is running")?;
+        let (first_status, expected) =
+            &tokio::try_join!(self.get_status(first), self.get_version(first))?;
+        let check_node = |&node: &usize| async move {
             let (status, version) =
                 tokio::try_join!(self.get_status(node), self.get_version(node))?;
-            let is_complete = version.set_digest == expected && version.pending_count == 0;
             ensure!(
-                is_complete && status.member_count >= self.nodes.len(),
-                "node {node} knows {} members and serves {version:?}; node 0 serves {expected:?}",
-                status.member_count
+                version.set_digest == expected.set_digest
+                    && version.pending_count == 0
+                    && status.member_count >= nodes.len()
+                    && status.record_root == first_status.record_root,
+                "node {node} has {status:?} and {version:?}; node {first} serves {expected:?}"
             );
             Ok(())
         };
-        stream::iter(0..self.nodes.len()).map(Ok).try_for_each_concurrent(64, check_node).await?;
-        Ok(expected)
+        stream::iter(nodes).map(Ok).try_for_each_concurrent(64, check_node).await?;
+        let (manifest, entries) =
+            tokio::try_join!(self.get_manifest(first), self.list_contributions(first))?;
+        let live = entries.iter().filter(|entry| entry.state == ListedState::Live);
+        let live: HashSet<_> = live.map(|entry| entry.contribution_id).collect();
+        ensure!(
+            manifest.set_digest == expected.set_digest
+                && live == manifest.contributions.iter().map(|c| c.contribution_id).collect(),
+            "node {first} does not serve its live contributions yet"
+        );
+        Ok(*expected)
+    }
+
+    pub(crate) async fn list_contributions(&self, node: usize) -> Result<Vec<ListingEntry>> {
+        let (mut entries, mut cursor) = (Vec::new(), Some(String::new()));
+        while let Some(start) = cursor {
+            let path = self.format_pool_path(&format!("/contributions?cursor={start}"));
+            let page: ListingPage = self.get_json(node, &path).await?;
+            entries.extend(page.contributions);
+            cursor = page.next_cursor;
+        }
+        Ok(entries)
+    }
+
+    pub(crate) async fn list_channels(&self, node: usize) -> Result<Vec<ChannelEntry>> {
+        let path = self.format_pool_path("/channels");
+        let mut body: serde_json::Value = self.get_json(node, &path).await?;
+        Ok(serde_json::from_value(body["channels"].take())?)
     }
 
     pub fn format_pool_path(&self, suffix: &str) -> String {
@@ -181,9 +257,13 @@ impl Fleet {
         Ok(u32::deserialize(&summary["recipe"]["spec_version"])?)
     }
 
-    pub async fn count_missing_files(&self, node: usize) -> Result<u64> {
-        let summary: serde_json::Value = self.get_json(node, &self.format_pool_path("")).await?;
-        Ok(u64::deserialize(&summary["pending_count"])?)
+    pub async fn get_pool_counts(&self, node: usize) -> Result<PoolCounts> {
+        self.get_json(node, &self.format_pool_path("")).await
+    }
+
+    pub async fn get_metrics(&self, node: usize) -> Result<String> {
+        let request = self.build_request(Method::GET, node, "/metrics", None);
+        Ok(send_request(request.timeout(READ_TIMEOUT)).await?.text().await?)
     }
 
     pub async fn get_version(&self, node: usize) -> Result<ServedVersion> {
@@ -192,6 +272,14 @@ impl Fleet {
 
     pub async fn get_manifest(&self, node: usize) -> Result<Manifest> {
         self.get_json(node, &self.format_pool_path("/manifest")).await
+    }
+
+    pub async fn get_model_size(&self, node: usize) -> Result<u64> {
+        let request =
+            self.build_request(Method::HEAD, node, &self.format_pool_path("/model"), None);
+        let response = send_request(request.timeout(READ_TIMEOUT)).await?;
+        let size = response.headers().get(CONTENT_LENGTH).context("Content-Length is missing")?;
+        Ok(size.to_str()?.parse()?)
     }
 
     pub async fn has_payload(&self, node: usize, payload_hash: Hash) -> Result<bool> {

@@ -12,8 +12,11 @@ use walkdir::WalkDir;
 use crate::{
     clock::{FOREVER, Micros},
     faults::{Fault, FaultIndex},
+    post_load::{FollowMeasurement, PromotionMeasurement},
     probe::{LinkMeasurement, MachineRates},
-    record::{Download, PayloadProbe, Record, RunInfo, Sample, SequenceProbe, Version, Write},
+    record::{
+        Download, PayloadProbe, Progress, Record, RunInfo, Sample, SequenceProbe, Version, Write,
+    },
     recorder::{FILE_EXTENSION, read_records},
     slots::{GuardedWrite, Listing},
     versions::{PinWrite, Pull},
@@ -45,6 +48,7 @@ pub struct NodeHistory {
     pub versions: Vec<Timed<Version>>,
     pub disconnects: Vec<Micros>,
     pub samples: Vec<Timed<Sample>>,
+    pub progress: Vec<Timed<Progress>>,
     pub failed_downloads: Vec<Timed<String>>,
     pub unexpected_exits: Vec<String>,
 }
@@ -79,6 +83,10 @@ pub struct History {
     /// The merge spec version of the pool, which depends on the release that created it.
     pub spec_version: u32,
     pub load_start: Option<Micros>,
+    /// The start of the measurements that follow the load, or [`FOREVER`].
+    pub load_end: Micros,
+    pub follows: Vec<FollowMeasurement>,
+    pub promotions: Vec<PromotionMeasurement>,
     pub writes: Vec<Timed<Write>>,
     pub guarded_writes: Vec<Timed<GuardedWrite>>,
     pub listings: Vec<Timed<Listing>>,
@@ -102,6 +110,9 @@ impl History {
             run,
             spec_version: mergemesh_merge::SPEC_VERSION,
             load_start: None,
+            load_end: FOREVER,
+            follows: Vec::new(),
+            promotions: Vec::new(),
             writes: Vec::new(),
             guarded_writes: Vec::new(),
             listings: Vec::new(),
@@ -146,7 +157,7 @@ impl History {
             Record::Run(run) => Some(RunInfo::clone(run)),
             _ => None,
         });
-        let mut history = Self::new(run.context("no file of `run`, `setup` or `drive` was given")?);
+        let mut history = Self::new(run.context("no file of `run` or `drive` was given")?);
         history.clock_error = clock_error;
         let mut fault_indexes = HashMap::new();
         for (time, record) in records {
@@ -172,6 +183,12 @@ impl History {
             Record::Request(_, record) => self.insert_record(time, *record, fault_indexes)?,
             Record::SpecVersion(version) => self.spec_version = version,
             Record::LoadStart => self.load_start = self.load_start.or(Some(time)),
+            Record::LoadEnd => self.load_end = self.load_end.min(time),
+            Record::Follow(measurement) => self.follows.push(measurement),
+            Record::Promotion(measurement) => self.promotions.push(measurement),
+            Record::Progress(node, value) => {
+                self.get_node(node)?.progress.push(Timed { time, value })
+            }
             Record::Write(value) => self.writes.push(Timed { time, value }),
             Record::GuardedWrite(value) => self.guarded_writes.push(Timed { time, value }),
             Record::Listing(value) => self.listings.push(Timed { time, value }),

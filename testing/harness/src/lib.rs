@@ -5,6 +5,7 @@
 //! [`recorder::Recorder`]. [`history::History`] merges the files, [`check::check_history`] checks
 //! the promises, and [`report::build_report`] computes time to fleet.
 
+pub mod benchmarks;
 pub mod check;
 pub mod client;
 pub mod clock;
@@ -21,6 +22,7 @@ pub mod llama;
 pub mod load;
 pub mod observer;
 pub mod oracle;
+pub mod post_load;
 pub mod probe;
 pub mod product;
 mod push_command;

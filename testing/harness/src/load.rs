@@ -23,8 +23,8 @@ use crate::{
 
 /// Deltas up to this total size are generated before the load starts, and held in memory.
 const PREPARED_BYTE_LIMIT: u64 = 1 << 30;
-/// The same limit for checkpoints and adapters, which are files. Each counts as a whole model.
-const PREPARED_FILE_LIMIT: u64 = 40 << 30;
+/// The same limit for checkpoints, which are files. Adapters are small, and do not count.
+const PREPARED_FILE_LIMIT: u64 = 12 << 30;
 /// Commands that preload at once, so that one's generation and another's upload overlap.
 const PRELOAD_COMMAND_COUNT: usize = 4;
 /// Later deltas are generated this long before they are sent.
@@ -55,34 +55,48 @@ impl PreloadOptions {
     }
 }
 
-/// Creates the pool, and writes the workload's history and live contributions.
-pub async fn preload_pool(client: &Arc<Client>, options: &PreloadOptions) -> Result<()> {
-    let node_limit = options.get_node_limit(client.fleet.nodes.len())?;
+/// Creates the pool, and writes the workload's history and live contributions. With a `region`, it
+/// writes only that region's share, through its nodes, and only the region of node 0 creates the pool.
+pub async fn preload_pool(
+    client: &Arc<Client>,
+    options: &PreloadOptions,
+    region: Option<&str>,
+) -> Result<()> {
+    let (workload, nodes) = (&client.workload, &client.fleet.nodes);
+    let node_limit = options.get_node_limit(nodes.len())?;
+    // Regions get equal shares, since each has one client, whose link and cores are the limit.
+    let mut regions: Vec<_> = nodes[..node_limit].iter().map(|node| &node.region).collect();
+    regions.sort();
+    regions.dedup();
+    let is_own = |index: &u32| {
+        region.is_none_or(|region| regions[*index as usize % regions.len()] == region)
+    };
+    let entry_nodes: Vec<_> =
+        (0..node_limit).filter(|&node| region.is_none_or(|r| nodes[node].region == r)).collect();
+    let Some(&first_node) = entry_nodes.first() else { return Ok(()) };
+    let build_delivery = |index: usize| Delivery {
+        node_limit,
+        max_attempts: PRELOAD_ATTEMPT_LIMIT,
+        ..client.build_delivery(entry_nodes[index % entry_nodes.len()])
+    };
+
+    let create_pool = async { if first_node == 0 { client.create_pool(0).await } else { Ok(()) } };
+    tokio::try_join!(create_pool, client.cache_base(first_node))?;
     client.discover_node_ids(node_limit).await;
-    client.create_pool(0).await?;
-    if client.workload.live_count + client.workload.slot_count > 0 {
-        client.cache_base(0).await?;
-    }
-    let workload = &client.workload;
-    let history = (0..workload.history_records / 2).map(DeltaKey::Small);
-    preload_deltas(client, history, node_limit, options.preload_clients.max(1)).await?;
-    let live = (0..workload.live_count).map(DeltaKey::Full);
+    wait_until(SETUP_TIMEOUT, || client.fleet.get_version(first_node)).await?;
+    let history = (0..workload.history_records / 2).filter(is_own).map(DeltaKey::Small);
+    preload_deltas(client, history, build_delivery, options.preload_clients.max(1)).await?;
     let client_count = match workload.model_shape {
         Some(_) => PRELOAD_COMMAND_COUNT,
         None => (40_000_000 / workload.delta_size) as usize,
     };
     let client_count = client_count.min(options.preload_clients).max(1);
     if workload.slot_count == 0 {
-        return preload_deltas(client, live, node_limit, client_count).await;
+        let live = (0..workload.live_count).filter(is_own).map(DeltaKey::Full);
+        return preload_deltas(client, live, build_delivery, client_count).await;
     }
-    let preload_slot = |slot: u32| {
-        let delivery = client.build_delivery(slot as usize % node_limit);
-        client.preload_slot(
-            slot,
-            Delivery { node_limit, max_attempts: PRELOAD_ATTEMPT_LIMIT, ..delivery },
-        )
-    };
-    stream::iter(0..workload.slot_count)
+    let preload_slot = |(index, slot)| client.preload_slot(slot, build_delivery(index));
+    stream::iter((0..workload.slot_count).filter(is_own).enumerate())
         .map(Ok)
         .try_for_each_concurrent(client_count, preload_slot)
         .await
@@ -92,19 +106,17 @@ pub async fn preload_pool(client: &Arc<Client>, options: &PreloadOptions) -> Res
 async fn preload_deltas(
     client: &Arc<Client>,
     deltas: impl Iterator<Item = DeltaKey>,
-    node_limit: usize,
+    build_delivery: impl Fn(usize) -> Delivery,
     client_count: usize,
 ) -> Result<()> {
     let tasks = stream::iter(deltas.enumerate()).map(|(index, delta)| {
-        let client = client.clone();
+        let (client, delivery) = (client.clone(), build_delivery(index));
         tokio::spawn(async move {
             let push = client.prepare_push(delta).await?;
             let retraction = matches!(delta, DeltaKey::Small(_)).then(|| push.to_retraction());
             let should_probe = retraction.is_none() || index % 16 == 0;
             for write in [push].into_iter().chain(retraction) {
-                let delivery = client.build_delivery(index % node_limit);
-                let max_attempts = PRELOAD_ATTEMPT_LIMIT;
-                let delivery = Delivery { node_limit, max_attempts, should_probe, ..delivery };
+                let delivery = Delivery { should_probe, scheduled_time: get_time(), ..delivery };
                 match client.send_write(&write, delivery).await {
                     Response::Acknowledged { .. } => {}
                     response => bail!("preload {:?} of {delta:?} failed: {response:?}", write.kind),
@@ -137,12 +149,14 @@ impl PreparedLoad {
         let byte_limit =
             if client.inputs.is_some() { PREPARED_FILE_LIMIT } else { PREPARED_BYTE_LIMIT };
         let steps = stream::iter(operations).map(|operation| {
-            if matches!(operation.action, Action::Push(_) | Action::Slot(_))
-                && !operation.action.is_read()
-            {
-                byte_count += model_size;
-            }
-            let is_early = byte_count <= byte_limit || operation.offset < PREPARATION_LEAD;
+            let is_large = operation.action.get_upload().is_some_and(|delta| {
+                client.inputs.is_none() || client.workload.is_checkpoint(delta)
+            });
+            byte_count += u64::from(is_large) * model_size;
+            let is_small_file = client.inputs.is_some() && !is_large;
+            let is_imminent =
+                operation.offset < PREPARATION_LEAD && client.workload.serial_write_count == 0;
+            let is_early = byte_count <= byte_limit || is_small_file || is_imminent;
             async move {
                 let write =
                     if is_early { Some(prepare_operation(client, operation).await?) } else { None };
@@ -210,18 +224,17 @@ impl PreparedLoad {
                 None => prepare_operation(client, operation).await?,
             };
             send_prepared(client, write, client.build_delivery(operation.node), stop).await?;
-            let is_served = wait_until(SETUP_TIMEOUT, || async {
-                client.check_writes_are_served(0, &client.list_last_write_ids()).await?;
-                let manifest = client.fleet.get_manifest(0).await?;
-                ensure!(client.is_reflected_by(&manifest, get_time()), "node 0 lacks a write");
-                let digest = client.fleet.find_complete_version().await?;
-                ensure!(digest == manifest.set_digest, "the served version is changing");
-                Ok(())
-            });
-            is_served.await?;
+            let nodes = client.fleet.list_nodes();
+            wait_until(SETUP_TIMEOUT, || client.fleet.find_complete_version(&nodes)).await?;
         }
         Ok(())
     }
+}
+
+/// Generates and sends one operation now.
+pub(crate) async fn send_operation(client: &Client, action: Action, node: usize) -> Result<()> {
+    let write = prepare_operation(client, Operation { offset: 0, node, action }).await?;
+    send_prepared(client, write, client.build_delivery(node), &CancellationToken::new()).await
 }
 
 async fn send_prepared(

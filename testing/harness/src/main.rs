@@ -4,8 +4,9 @@ mod cli;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use cli::{evaluate, probes, roles, single};
+use mergemesh_harness::benchmarks::add_benchmark_defaults;
 
 /// Black-box load generator, history checker and benchmark for mergemesh.
 #[derive(Parser)]
@@ -27,6 +28,8 @@ enum Command {
     Observe(roles::ObserveArguments),
     /// Split mode: play one region's share of the schedule.
     Drive(roles::DriveArguments),
+    /// Split mode: after the load, time a reader's pulls, a promotion or the rejoin of a node.
+    Measure(roles::MeasureArguments),
     /// Print the busiest entry nodes and every write's time, to plan faults at peak traffic.
     Schedule(roles::ScheduleArguments),
     /// Split mode: answer link and clock probes.
@@ -41,12 +44,15 @@ enum Command {
 
 #[tokio::main]
 async fn main() -> ExitCode {
-    let result = match Arguments::parse().command {
+    let command = Arguments::command().mut_subcommands(|c| c.mut_args(add_benchmark_defaults));
+    let arguments = Arguments::from_arg_matches(&command.get_matches());
+    let result = match arguments.unwrap_or_else(|error| error.exit()).command {
         Command::Run(arguments) => single::run_workload(*arguments).await,
         Command::Setup(arguments) => roles::set_up_pool(arguments).await,
         Command::Wait(arguments) => roles::wait_for_fleet(arguments).await,
         Command::Observe(arguments) => roles::observe_node(arguments).await,
         Command::Drive(arguments) => roles::drive_region(arguments).await,
+        Command::Measure(arguments) => roles::measure_operations(arguments).await,
         Command::Schedule(arguments) => Ok(roles::print_schedule(&arguments)),
         Command::ProbeServer(arguments) => probes::run_server(arguments),
         Command::Probe(arguments) => probes::run_probes(arguments),

@@ -3,7 +3,7 @@
 use std::{os::unix::fs::MetadataExt, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
-use clap::Args;
+use clap::{Args, builder::ArgPredicate};
 use futures::TryStreamExt;
 use mergemesh_types::Hash;
 use parking_lot::Mutex;
@@ -21,12 +21,16 @@ use crate::{
     clock::get_time,
     config::parse_defaults,
     fleet::{Fleet, send_request},
-    record::{PayloadProbe, ProbeReason, ProcessUsage, Record, Sample, Version},
+    record::{
+        MERGE_SOURCES, PayloadProbe, ProbeReason, ProcessUsage, Progress, Record, Sample, Version,
+    },
     recorder::Recorder,
 };
 
 /// It bounds how late the first version after a restart is timed.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
+/// Fewer bytes between two polls are the handshake of a new link, not a payload.
+const MIN_RECEIVED_SIZE: u64 = 16 << 10;
 const FINAL_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(Args, Clone, Debug)]
@@ -38,6 +42,11 @@ pub struct ObserverOptions {
     /// Time between samples of a node's status, CPU time and memory.
     #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
     pub sample_interval: Duration,
+    /// Poll a node's progress this often, to report the stages of each write, and add its merge
+    /// metrics to the samples. In `run`, --benchmark sets it to 50ms.
+    #[arg(long, value_parser = humantime::parse_duration)]
+    #[arg(default_value_if("benchmark", ArgPredicate::IsPresent, "50ms"))]
+    pub trace_interval: Option<Duration>,
 }
 
 impl Default for ObserverOptions {
@@ -114,7 +123,41 @@ impl Observer {
                 let _ = timeout(self.options.sample_interval, self.connected.notified()).await;
             }
         };
-        tokio::join!(follow, probe, sample);
+        let trace = async {
+            let Some(interval) = self.options.trace_interval else { return };
+            loop {
+                let _ = self.trace_progress(interval).await;
+                sleep(RECONNECT_INTERVAL).await;
+            }
+        };
+        tokio::join!(follow, probe, sample, trace);
+    }
+
+    /// Records each change of the node's progress, until a request fails. An idle node gets one
+    /// request in each `interval`.
+    async fn trace_progress(&self, interval: Duration) -> Result<()> {
+        let (mut last, mut last_size) = (Progress::default(), u64::MAX);
+        loop {
+            let status = self.fleet.get_status(self.node).await?;
+            let size = status.bytes_received.payload;
+            let is_receiving = size.saturating_sub(last_size) >= MIN_RECEIVED_SIZE;
+            let mut progress = Progress { is_receiving, record_count: status.record_count, ..last };
+            if progress.record_count != last.record_count || last.pending_count > 0 {
+                let counts = self.fleet.get_pool_counts(self.node).await?;
+                progress.contribution_count = counts.live_count
+                    + counts.pending_count
+                    + counts.inactive_count
+                    + counts.replaced_count
+                    + counts.retracted_count;
+                progress.pending_count = counts.pending_count;
+                progress.retracted_count = counts.retracted_count;
+            }
+            if progress != last {
+                self.recorder.append(Record::Progress(self.node, progress));
+            }
+            (last, last_size) = (progress, size);
+            sleep(interval).await;
+        }
     }
 
     async fn follow_events(&self, probe_sender: &mpsc::Sender<Hash>) -> Result<()> {
@@ -173,11 +216,12 @@ impl Observer {
 
     async fn record_sample_with(&self, stored_size: Option<u64>) -> Result<()> {
         let status = self.fleet.get_status(self.node).await?;
-        // The pool may not exist yet.
-        let missing_count = self.fleet.count_missing_files(self.node).await.unwrap_or(0);
+        let metrics = match self.options.trace_interval {
+            Some(_) => self.fleet.get_metrics(self.node).await?,
+            None => String::new(),
+        };
         let sample = Sample {
-            record_count: status.record_count,
-            pending_count: missing_count,
+            merged_bytes: parse_merged_bytes(&metrics),
             stored_size,
             node_id: status.node_id.into(),
             control_bytes_sent: status.bytes_sent.control,
@@ -209,9 +253,37 @@ fn measure_stored_size(pid: u32) -> Option<u64> {
 
 fn read_process_usage(pid: u32) -> Option<ProcessUsage> {
     let process = procfs::process::Process::new(pid as i32).ok()?;
-    let stat = process.stat().ok()?;
+    // Some kernels have no I/O accounting.
+    let (stat, io) = (process.stat().ok()?, process.io().ok());
     Some(ProcessUsage {
         cpu_milliseconds: (stat.utime + stat.stime) * 1000 / procfs::ticks_per_second(),
         private_kibibytes: process.status().ok()?.rssanon?,
+        disk_read_bytes: io.map_or(0, |io| io.read_bytes),
+        disk_written_bytes: io.map_or(0, |io| io.write_bytes),
+        disk_canceled_bytes: io.map_or(0, |io| io.cancelled_write_bytes),
     })
+}
+
+/// Sums the series of `mergemesh_merged_bytes_total` by source. Returns `None` without any.
+fn parse_merged_bytes(metrics: &str) -> Option<[u64; 3]> {
+    let series = || metrics.lines().filter(|line| line.starts_with("mergemesh_merged_bytes_total"));
+    series().next()?;
+    Some(MERGE_SOURCES.map(|source| {
+        let lines = series().filter(|line| line.contains(&format!("source=\"{source}\"")));
+        lines.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).sum::<f64>() as u64
+    }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_the_merged_bytes_of_each_source_if_the_node_has_the_metric() {
+        let metrics = "# TYPE mergemesh_merged_bytes_total counter\n\
+            mergemesh_merged_bytes_total{source=\"received\"} 2e9\n\
+            mergemesh_merged_bytes_total{source=\"computed\"} 7\n";
+        assert_eq!(parse_merged_bytes(metrics), Some([7, 2_000_000_000, 0]));
+        assert_eq!(parse_merged_bytes("mergemesh_merges_total 3\n"), None);
+    }
 }

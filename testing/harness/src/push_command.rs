@@ -2,8 +2,9 @@
 
 use std::{
     collections::HashMap,
-    fs,
-    path::{Path, PathBuf},
+    fs::{self, File},
+    io::Write,
+    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicI64, Ordering},
@@ -24,27 +25,40 @@ use crate::{
     clock::get_time,
     deltas::DeltaKey,
     llama::{InputDescription, LlamaModel},
+    load::wait_until,
     product::build_command,
     record::Response,
+    run::SETUP_TIMEOUT,
 };
 
 /// The inputs of a client, in a directory that also has the command's cache.
 pub(crate) struct InputStore {
     pub model: LlamaModel,
-    binary: PathBuf,
     directory: TempDir,
     descriptions: Mutex<HashMap<DeltaKey, InputDescription>>,
 }
 
 impl InputStore {
-    pub fn create(model: LlamaModel, binary: &Path) -> Result<Arc<Self>> {
+    pub fn create(model: LlamaModel) -> Result<Arc<Self>> {
         let directory = TempDir::with_prefix("mergemesh-inputs-")?;
-        Ok(Arc::new(Self {
-            model,
-            binary: binary.into(),
-            directory,
-            descriptions: Mutex::default(),
-        }))
+        Ok(Arc::new(Self { model, directory, descriptions: Mutex::default() }))
+    }
+
+    fn get_cache_directory(&self) -> PathBuf {
+        self.directory.path().join("cache")
+    }
+
+    /// Puts the base into the command's cache, which saves the command its download.
+    fn write_base(&self) -> Result<()> {
+        let directory = self.get_cache_directory().join("bases");
+        if !directory.exists() {
+            fs::create_dir_all(&directory)?;
+            let hash = Hash::hash_bytes(&self.model.base);
+            let mut file = File::create(directory.join(format!("{hash}.safetensors")))?;
+            // Writeback would otherwise compete with a timed push.
+            file.write_all(&self.model.base).and_then(|()| file.sync_all())?;
+        }
+        Ok(())
     }
 
     fn get_path(&self, key: DeltaKey) -> PathBuf {
@@ -102,13 +116,24 @@ fn parse_output(output: &[u8], is_duplicate: bool, write: &PreparedWrite) -> Res
 }
 
 impl Client {
+    /// Returns `mergemesh SUBCOMMAND POOL` for the node at `url`, with the token of `team` or of an admin.
+    pub(crate) fn build_pool_command(
+        &self,
+        subcommand: &str,
+        url: &str,
+        team: Option<usize>,
+    ) -> Command {
+        let mut command = Command::from(build_command(&self.options.binary));
+        command.env("MERGEMESH_TOKEN", self.fleet.get_token(team)).kill_on_drop(true);
+        command.args([subcommand, "--json", "--url", url, &self.fleet.pool]);
+        command
+    }
+
     /// The command gets one node and no retry, so that the history has each attempt.
     fn build_push_command(&self, inputs: &InputStore, node: usize, team: usize) -> Command {
-        let mut command = Command::from(build_command(&inputs.binary));
-        command.env("MERGEMESH_TOKEN", self.fleet.get_token(Some(team)));
-        command.env("MERGEMESH_CACHE_DIR", inputs.directory.path().join("cache"));
-        command.args(["push", "--json", "--retry-timeout", "0s", "--checkpoint", "--url"]);
-        command.args([&self.fleet.nodes[node].url, &self.fleet.pool]).kill_on_drop(true);
+        let mut command = self.build_pool_command("push", &self.fleet.nodes[node].url, Some(team));
+        command.env("MERGEMESH_CACHE_DIR", inputs.get_cache_directory());
+        command.args(["--retry-timeout", "0s", "--checkpoint"]);
         command
     }
 
@@ -139,16 +164,19 @@ impl Client {
                 parse_output(&output.stdout, body["duplicate"] == true, write)
             }
             Ok(Err(error)) => {
-                Response::Malformed(format!("cannot run {:?}: {error}", inputs.binary))
+                Response::Malformed(format!("cannot run {:?}: {error}", self.options.binary))
             }
             Err(_) => Response::create_canceled(),
         }
     }
 
-    /// Makes the command download the base, which a team does once for all its pushes. It pushes
+    /// Caches the base for the command, which a team does once for all its pushes. It then pushes
     /// a tensor that the base lacks, which the command refuses only when it has the base.
     pub async fn cache_base(&self, node: usize) -> Result<()> {
         let Some(inputs) = &self.inputs else { return Ok(()) };
+        let store = inputs.clone();
+        tokio::task::spawn_blocking(move || store.write_base()).await??;
+        wait_until(SETUP_TIMEOUT, || self.fleet.get_version(node)).await?;
         let spec = TensorSpec { name: "absent_tensor".into(), dtype: Dtype::F32, shape: vec![1] };
         let path = inputs.directory.path().join("absent.safetensors");
         fs::write(&path, [Layout::new(vec![spec])?.get_header(), &[0; 4]].concat())?;

@@ -10,6 +10,7 @@ use crate::{
     config::Workload,
     deltas::DeltaKey,
     faults::FaultKind,
+    post_load::{FollowMeasurement, PromotionMeasurement},
     probe,
     slots::{GuardedWrite, Listing},
     versions::{PinWrite, Pull},
@@ -36,6 +37,7 @@ impl fmt::Debug for ShortHash {
 pub enum Record {
     /// The first record of a file: the machine whose clock the file's times come from.
     Machine(String),
+    /// A preload has none, so that one preload can precede several loads.
     Run(Box<RunInfo>),
     /// The start of the timed load.
     LoadStart,
@@ -63,6 +65,11 @@ pub enum Record {
     Listing(Listing),
     /// The merge spec version that the product gave the pool.
     SpecVersion(u32),
+    Progress(usize, Progress),
+    /// The start of the measurements that follow the load. Later writes are checked, but not timed.
+    LoadEnd,
+    Follow(FollowMeasurement),
+    Promotion(PromotionMeasurement),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -226,6 +233,21 @@ pub struct Version {
     pub removed: Vec<ShortHash>,
 }
 
+/// How far a node has come with the pool's writes. It is recorded when it changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    /// Whether payload bytes have arrived since the previous poll.
+    pub is_receiving: bool,
+    pub record_count: u64,
+    /// The contributions in any state.
+    pub contribution_count: u64,
+    /// Those of them whose payload the node has not received and verified.
+    pub pending_count: u64,
+    pub retracted_count: u64,
+}
+
+pub const MERGE_SOURCES: [&str; 3] = ["computed", "received", "fallback"];
+
 /// `/v1/status`, and the process's resource usage if its id is known.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sample {
@@ -233,9 +255,8 @@ pub struct Sample {
     pub control_bytes_sent: u64,
     pub payload_bytes_sent: u64,
     pub payload_bytes_received: u64,
-    pub record_count: u64,
-    /// The pool's payloads and other files that the node lacks.
-    pub pending_count: u64,
+    /// `mergemesh_merged_bytes_total` for each of [`MERGE_SOURCES`], if it was read and is present.
+    pub merged_bytes: Option<[u64; 3]>,
     /// The size of the data directory, in the last sample of a node on the observer's machine.
     pub stored_size: Option<u64>,
     pub usage: Option<ProcessUsage>,
@@ -246,4 +267,10 @@ pub struct ProcessUsage {
     pub cpu_milliseconds: u64,
     /// Resident anonymous memory.
     pub private_kibibytes: u64,
+    /// Read from the storage device, not from the page cache.
+    pub disk_read_bytes: u64,
+    /// Written to the page cache or to the device.
+    pub disk_written_bytes: u64,
+    /// The part of `disk_written_bytes` that was deleted before it reached the device.
+    pub disk_canceled_bytes: u64,
 }

@@ -23,10 +23,12 @@ use crate::{
     history::History,
     load::{PreloadOptions, PreparedLoad, preload_pool, wait_until},
     observer::{Observer, ObserverOptions},
-    oracle, probe, product,
+    oracle,
+    post_load::{NodeAction, PostLoadOptions, measure_operations},
+    probe, product,
     record::{Record, RunInfo},
     recorder::{Recorder, get_hostname},
-    schedule::{Operation, build_schedule, find_largest_burst, rank_entry_nodes},
+    schedule::{build_schedule, plan_peak_failure},
 };
 
 /// For nodes to join, and for the preload to reach all of them. No promise covers either.
@@ -43,18 +45,11 @@ pub struct RunOptions {
     #[command(flatten)]
     pub observer: ObserverOptions,
     #[command(flatten)]
-    pub failures: FailureOptions,
-}
-
-/// Faults of a local cluster.
-#[derive(Args, Clone, Debug, Default)]
-pub struct FailureOptions {
-    /// Kill this many nodes at the last write of the largest burst, its entry nodes first.
-    #[arg(long, default_value_t = 0, conflicts_with = "node_list")]
+    pub post_load: PostLoadOptions,
+    /// Kill this many nodes at the last write of the final or the largest burst, its entry nodes
+    /// first. It needs a local cluster.
+    #[arg(long, default_value_t = 0)]
     pub kill_at_burst: usize,
-    /// After the load, restart one node with an empty disk, to time how it rejoins.
-    #[arg(long, conflicts_with = "node_list")]
-    pub wipe_node: bool,
 }
 
 /// The steps are: `create_local` or `attach`, [`Run::set_up`], [`Run::play_load`] or calls of
@@ -111,6 +106,7 @@ impl Run {
         raise_open_file_limit();
         let (workload, client_options) = (options.workload.clone(), options.client.clone());
         let client = create_client(nodes, tokens, workload, client_options, recorder)?;
+        record_run_info(&client);
         Ok(Self {
             client,
             options,
@@ -145,7 +141,7 @@ impl Run {
         let node_count = self.client.fleet.nodes.len();
         let preload_limit = self.options.preload.get_node_limit(node_count)?;
         self.add_nodes(0..preload_limit).await?;
-        preload_pool(&self.client, &self.options.preload).await?;
+        preload_pool(&self.client, &self.options.preload, None).await?;
         self.add_nodes(preload_limit..node_count).await?;
         self.client.discover_node_ids(node_count).await;
         self.wait_until_converged(SETUP_TIMEOUT)
@@ -200,37 +196,37 @@ impl Run {
     /// Plays the workload's whole schedule.
     pub async fn play_load(&self) -> Result<()> {
         let schedule = build_schedule(&self.client.workload, self.client.fleet.nodes.len());
-        let burst = find_largest_burst(&schedule).to_vec();
         self.client.cache_base(0).await?;
         let load = PreparedLoad::prepare(&self.client, schedule).await?;
         self.record_samples().await;
         let start = get_time();
         let load = load.send_operations(&self.client, start);
-        tokio::try_join!(load, self.kill_at_burst(&burst, start)).map(drop)
+        tokio::try_join!(load, self.kill_at_burst(start)).map(drop)
     }
 
-    /// Kills the entry nodes of `burst` first, and then the busiest nodes.
-    async fn kill_at_burst(&self, burst: &[Operation], start: Micros) -> Result<()> {
-        let kill_count = self.options.failures.kill_at_burst;
-        let Some(last) = burst.last().filter(|_| kill_count > 0) else { return Ok(()) };
-        sleep_until(start + last.offset).await;
-        let busiest = rank_entry_nodes(&self.client.workload, self.observers.len());
-        let nodes = burst.iter().map(|operation| operation.node).chain(busiest);
-        let cluster = self.get_cluster();
-        let mut nodes = nodes.filter(|&node| cluster.is_up(node)).take(kill_count);
-        nodes.try_for_each(|node| cluster.kill_node(node))
+    async fn kill_at_burst(&self, start: Micros) -> Result<()> {
+        let (workload, kill_count) = (&self.client.workload, self.options.kill_at_burst);
+        let failure = plan_peak_failure(workload, self.observers.len(), kill_count);
+        let Some((offset, nodes)) = failure.filter(|_| kill_count > 0) else { return Ok(()) };
+        let cluster = self.cluster.as_ref().context("--kill-at-burst needs a local cluster")?;
+        sleep_until(start + offset).await;
+        nodes.into_iter().try_for_each(|node| cluster.kill_node(node))
     }
 
-    /// With `--wipe-node`, restarts a running node with an empty disk, and waits until it rejoins.
-    pub async fn wipe_node(&self) -> Result<()> {
-        let last_node = self.list_up_observers().last().map(|(node, _)| node);
-        let Some(node) = last_node.filter(|_| self.options.failures.wipe_node) else {
-            return Ok(());
+    /// Takes the measurements that `--measure` names. The last running node is the one that rejoins.
+    pub async fn measure_operations(&self) -> Result<()> {
+        let last_node = self.list_up_observers().last().context("no node is up")?.0;
+        let control_node = |action| {
+            let cluster = self.cluster.as_ref().context("a rejoin needs a local cluster")?;
+            match action {
+                NodeAction::Kill => cluster.kill_node(last_node),
+                NodeAction::Wipe => {
+                    cluster.change_disk(last_node, |path| Ok(std::fs::remove_dir_all(path)?))
+                }
+                NodeAction::Start => cluster.start_node(last_node),
+            }
         };
-        self.wait_until_converged(SETUP_TIMEOUT).await?;
-        self.get_cluster().change_disk(node, |path| Ok(std::fs::remove_dir_all(path)?))?;
-        self.get_cluster().start_node(node)?;
-        wait_until(SETUP_TIMEOUT, || self.client.fleet.get_version(node)).await.map(drop)
+        measure_operations(&self.client, &self.options.post_load, last_node, control_node).await
     }
 
     /// Records the status of each node that is up, which tells the checker its id.
@@ -318,7 +314,14 @@ impl Drop for Run {
     }
 }
 
-/// Records the run's description and returns a client for the workload's pool.
+pub fn record_run_info(client: &Client) {
+    let (workload, nodes) = (client.workload.clone(), &client.fleet.nodes);
+    let regions = nodes.iter().map(|node| node.region.clone()).collect();
+    let run = RunInfo { workload, regions, nodes_per_machine: count_nodes_per_machine(nodes) };
+    client.recorder.append(Record::Run(Box::new(run)));
+}
+
+/// Returns a client for the workload's pool.
 pub fn create_client(
     nodes: Vec<NodeAddress>,
     tokens: Tokens,
@@ -327,10 +330,6 @@ pub fn create_client(
     recorder: Recorder,
 ) -> Result<Arc<Client>> {
     oracle::convert_options(&workload.recipe, mergemesh_merge::SPEC_VERSION).validate()?;
-    let nodes_per_machine = count_nodes_per_machine(&nodes);
-    let regions = nodes.iter().map(|node| node.region.clone()).collect();
-    let run = RunInfo { workload: workload.clone(), regions, nodes_per_machine };
-    recorder.append(Record::Run(Box::new(run)));
     let fleet = Arc::new(Fleet::new(nodes, workload.get_pool_name(), tokens)?);
     Ok(Arc::new(Client::new(fleet, recorder, workload, options)?))
 }

@@ -1,5 +1,7 @@
 //! The seeded, open-loop schedule. Every driver computes all of it and sends its own share.
 
+use std::{collections::HashSet, ops::Range};
+
 use rand::{
     RngExt,
     distr::{Distribution, weighted::WeightedIndex},
@@ -11,10 +13,13 @@ use crate::{
     clock::{Micros, SECOND, to_micros},
     config::Workload,
     deltas::{DeltaKey, create_rng},
-    slots::schedule::{SlotScheduler, SlotStep},
+    slots::schedule::{SlotCommand, SlotScheduler, SlotStep},
 };
 
 const BURST_PROBABILITY: f64 = 0.1;
+const MAX_BURST_SIZE: usize = 8;
+/// From the end of the workload's duration to its final burst, so that earlier writes can finish.
+const FINAL_BURST_DELAY: Micros = 15 * SECOND;
 /// Serial writes without slots fill the pool up to this count, and then halve it. So each half of
 /// the pushes and of the retractions has one adapter and one checkpoint.
 const SERIAL_LIVE_LIMIT: u32 = 4;
@@ -28,6 +33,17 @@ pub enum Action {
 }
 
 impl Action {
+    /// Returns the delta that the action uploads.
+    pub fn get_upload(&self) -> Option<DeltaKey> {
+        match *self {
+            Self::Push(delta) => Some(delta),
+            Self::Slot(SlotStep { command: SlotCommand::Push { slot, index, .. }, .. }) => {
+                Some(DeltaKey::Slot(slot, index))
+            }
+            _ => None,
+        }
+    }
+
     pub fn is_read(&self) -> bool {
         match self {
             Self::Slot(step) => step.is_read(),
@@ -52,13 +68,13 @@ pub(crate) fn build_zipf(count: usize) -> WeightedIndex<f64> {
 /// Returns all node indexes, ordered from the one that receives the most requests.
 pub fn rank_entry_nodes(workload: &Workload, node_count: usize) -> Vec<usize> {
     let mut nodes: Vec<usize> = (0..node_count).collect();
-    nodes.shuffle(&mut create_rng(workload.seed, "entry nodes", 0));
+    nodes.shuffle(&mut create_rng(workload.get_schedule_seed(), "entry nodes", 0));
     nodes
 }
 
 /// Returns the operations in time order. Deltas below `workload.live_count` are preloaded.
 pub fn build_schedule(workload: &Workload, node_count: usize) -> Vec<Operation> {
-    let mut rng = create_rng(workload.seed, "schedule", 0);
+    let mut rng = create_rng(workload.get_schedule_seed(), "schedule", 0);
     let duration = to_micros(workload.duration).max(1);
     let minutes = workload.duration.as_secs_f64() / 60.0;
     let (ranked_nodes, zipf) = (rank_entry_nodes(workload, node_count), build_zipf(node_count));
@@ -77,7 +93,7 @@ pub fn build_schedule(workload: &Workload, node_count: usize) -> Vec<Operation> 
             is_filling =
                 live_count <= SERIAL_LIVE_LIMIT / 2 || is_filling && live_count < SERIAL_LIVE_LIMIT;
             let action = if workload.slot_count > 0 {
-                slot_scheduler.draw_write(&mut rng, offset)
+                slot_scheduler.draw_write(&mut rng, offset, false)
             } else if is_filling {
                 next_index += 1;
                 Action::Push(DeltaKey::Full(next_index - 1))
@@ -90,9 +106,13 @@ pub fn build_schedule(workload: &Workload, node_count: usize) -> Vec<Operation> 
         return operations.collect();
     }
     let write_count = (workload.writes_per_minute * minutes).round() as usize;
-    for offset in draw_arrivals(&mut rng, write_count, duration) {
+    let writes = draw_arrivals(&mut rng, write_count, duration).into_iter().map(|o| (o, false));
+    let pushes = list_sweeps(workload).into_iter().flatten().chain(list_final_burst(workload));
+    let mut arrivals: Vec<_> = writes.chain(pushes.map(|offset| (offset, true))).collect();
+    arrivals.sort_unstable();
+    for (offset, is_push) in arrivals {
         if workload.slot_count > 0 {
-            let action = slot_scheduler.draw_write(&mut rng, offset);
+            let action = slot_scheduler.draw_write(&mut rng, offset, is_push);
             operations.push(Operation {
                 offset,
                 node: ranked_nodes[zipf.sample(&mut rng)],
@@ -104,7 +124,7 @@ pub fn build_schedule(workload: &Workload, node_count: usize) -> Vec<Operation> 
         let retraction_probability = (0.5 * live.len() as f64 / target_count - 0.1).clamp(0.0, 0.8);
         let eligible_count = live.partition_point(|&(_, earliest)| earliest <= offset);
         let (action, repeat_probability) =
-            if rng.random_bool(retraction_probability) && eligible_count > 0 {
+            if !is_push && rng.random_bool(retraction_probability) && eligible_count > 0 {
                 let (index, _) = live.remove(rng.random_range(0..eligible_count));
                 (Action::Retract(DeltaKey::Full(index)), workload.repeat_fraction / 5.0)
             } else {
@@ -130,8 +150,36 @@ pub fn build_schedule(workload: &Workload, node_count: usize) -> Vec<Operation> 
     operations
 }
 
+/// Returns the sorted offsets of each sweep's pushes, which are runs that finish together.
+pub fn list_sweeps(workload: &Workload) -> Vec<Vec<Micros>> {
+    let (interval, duration) = (to_micros(workload.sweep_interval), to_micros(workload.duration));
+    if interval == 0 || workload.writes_per_minute == 0.0 || workload.serial_write_count > 0 {
+        return Vec::new();
+    }
+    let mut rng = create_rng(workload.get_schedule_seed(), "sweeps", 0);
+    let draw_sweep = |index| {
+        let length = rng.random_range(3 * SECOND..=5 * SECOND).min(interval);
+        let start = index * interval + rng.random_range(0..=interval - length);
+        let push_count = rng.random_range(15..=25);
+        draw_offsets(&mut rng, push_count, start..start + length)
+    };
+    (0..duration / interval).map(draw_sweep).collect()
+}
+
+fn list_final_burst(workload: &Workload) -> Vec<Micros> {
+    let start = to_micros(workload.duration) + FINAL_BURST_DELAY;
+    let mut rng = create_rng(workload.get_schedule_seed(), "final burst", 0);
+    draw_offsets(&mut rng, workload.final_burst_size as usize, start..start + SECOND)
+}
+
+fn draw_offsets(rng: &mut Xoshiro256PlusPlus, count: usize, range: Range<Micros>) -> Vec<Micros> {
+    let mut offsets: Vec<_> = (0..count).map(|_| rng.random_range(range.clone())).collect();
+    offsets.sort_unstable();
+    offsets
+}
+
 /// Returns the first of the longest runs of `operations` that start within one second.
-pub fn find_largest_burst(operations: &[Operation]) -> &[Operation] {
+fn find_largest_burst(operations: &[Operation]) -> &[Operation] {
     let bursts = (0..operations.len()).rev().map(|index| {
         let later = &operations[index..];
         &later[..later.partition_point(|other| other.offset <= later[0].offset + SECOND)]
@@ -139,17 +187,36 @@ pub fn find_largest_burst(operations: &[Operation]) -> &[Operation] {
     bursts.max_by_key(|burst| burst.len()).unwrap_or_default()
 }
 
+/// Returns the offset of the last write of the final burst, or else of the largest one, and the
+/// `failure_count` nodes to fail then: the burst's entry nodes, followed by the busiest nodes.
+pub fn plan_peak_failure(
+    workload: &Workload,
+    node_count: usize,
+    failure_count: usize,
+) -> Option<(Micros, Vec<usize>)> {
+    let schedule = build_schedule(workload, node_count);
+    let start = list_final_burst(workload).first().copied().unwrap_or(0);
+    let burst = find_largest_burst(&schedule[schedule.partition_point(|o| o.offset < start)..]);
+    let nodes = burst.iter().map(|o| o.node).chain(rank_entry_nodes(workload, node_count));
+    let mut selected = HashSet::new();
+    let nodes = nodes.filter(|&node| selected.insert(node)).take(failure_count);
+    Some((burst.last()?.offset, nodes.collect()))
+}
+
 /// Returns `count` sorted offsets: Poisson arrivals, of which a tenth are bursts of 3 to 8 writes
-/// within one second.
+/// within one second. A load of more than 8 writes is drawn again until it has a burst.
 fn draw_arrivals(rng: &mut Xoshiro256PlusPlus, count: usize, duration: Micros) -> Vec<Micros> {
-    let mut offsets = Vec::new();
+    let (mut offsets, mut has_burst) = (Vec::new(), false);
     while offsets.len() < count {
         let start = rng.random_range(0..duration);
-        let burst_size =
-            if rng.random_bool(BURST_PROBABILITY) { rng.random_range(3..=8) } else { 1 };
-        for _ in 0..burst_size.min(count - offsets.len()) {
-            offsets.push((start + rng.random_range(0..SECOND)) % duration);
-        }
+        let is_burst = rng.random_bool(BURST_PROBABILITY);
+        let burst_size = if is_burst { rng.random_range(3..=MAX_BURST_SIZE) } else { 1 };
+        let burst_size = burst_size.min(count - offsets.len());
+        has_burst |= burst_size >= 3;
+        offsets.extend((0..burst_size).map(|_| (start + rng.random_range(0..SECOND)) % duration));
+    }
+    if !has_burst && count > MAX_BURST_SIZE {
+        return draw_arrivals(rng, count, duration);
     }
     offsets.sort_unstable();
     offsets
@@ -162,9 +229,57 @@ mod tests {
     use super::*;
 
     #[test]
+    fn each_interval_has_a_sweep_of_additional_pushes() {
+        let duration = Duration::from_secs(600);
+        let workload = Workload { seed: 7, duration, repeat_fraction: 0.0, ..Default::default() };
+        let (schedule, sweeps) = (build_schedule(&workload, 100), list_sweeps(&workload));
+        assert_eq!(sweeps.len(), 3);
+        for sweep in &sweeps {
+            assert!((15..=25).contains(&sweep.len()));
+            assert!(sweep[sweep.len() - 1] - sweep[0] <= 5 * SECOND);
+            let is_push = |o: &&Operation| matches!(o.action, Action::Push(_));
+            let pushes = schedule.iter().filter(is_push).filter(|o| sweep.contains(&o.offset));
+            assert_eq!(pushes.count(), sweep.len());
+        }
+        let write_count = schedule.iter().filter(|o| !o.action.is_read()).count();
+        assert_eq!(write_count, 500 + sweeps.concat().len());
+    }
+
+    #[test]
+    fn a_short_load_of_a_model_has_every_kind_of_write_and_a_burst_with_any_seed() {
+        for seed in 0..50 {
+            let workload = Workload {
+                seed,
+                model_shape: Some("64x2".parse().unwrap()),
+                slot_count: 40,
+                writes_per_minute: 10.0,
+                reads_per_minute: 0.0,
+                retraction_fraction: 0.1,
+                rollback_fraction: 0.1,
+                final_burst_size: 4,
+                ..Default::default()
+            };
+            let schedule = build_schedule(&workload, 16);
+            let get_kind = |operation: &Operation| match operation.action.get_upload() {
+                Some(delta) => usize::from(workload.is_checkpoint(delta)),
+                None if matches!(operation.action, Action::Retract(_)) => 2,
+                None => 3,
+            };
+            let count_kind = |kind| schedule.iter().filter(|o| get_kind(o) == kind).count();
+            assert_eq!([0, 1, 2, 3].map(count_kind), [12, 8, 2, 2], "seed {seed}");
+            assert!(find_largest_burst(&schedule[..20]).len() >= 2, "seed {seed}");
+
+            let (offset, nodes) = plan_peak_failure(&workload, 16, 5).unwrap();
+            assert_eq!((offset, nodes.len()), (schedule[23].offset, 5));
+            assert!(schedule[20..].iter().all(|operation| nodes.contains(&operation.node)));
+        }
+    }
+
+    #[test]
     fn schedule_is_seeded_uneven_and_holds_the_live_count() {
         let workload =
             Workload { seed: 7, duration: Duration::from_secs(3600), ..Default::default() };
+        let workload = Workload { sweep_interval: Duration::ZERO, ..workload };
         let schedule = build_schedule(&workload, 100);
         assert_eq!(schedule, build_schedule(&workload, 100));
         assert_ne!(schedule, build_schedule(&Workload { seed: 8, ..workload.clone() }, 100));

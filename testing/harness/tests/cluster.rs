@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
+use clap::ValueEnum;
 use mergemesh_harness::{
     check::{Check, check_history},
     clock::{get_time, to_seconds},
@@ -16,6 +17,7 @@ use mergemesh_harness::{
     config::Workload,
     deltas::DeltaKey,
     load::wait_until,
+    post_load::Measurement,
     product::find_or_build_binary,
     record::Response,
     recorder::Recorder,
@@ -40,13 +42,14 @@ async fn the_push_command_gives_the_expected_ids_and_model_for_adapters_and_chec
         ..Workload::default()
     };
     let mut options = RunOptions { workload, ..RunOptions::default() };
-    options.failures.wipe_node = true;
+    options.post_load.measurements = Measurement::value_variants().to_vec();
+    options.observer.trace_interval = Some(Duration::from_millis(20));
     let cluster_options = ClusterOptions { node_count: 4, region_count: 2, ..Default::default() };
     let mut run =
         Run::create_local(&find_or_build_binary()?, cluster_options, options, directory.path())?;
     run.set_up().await?;
     run.play_load().await?;
-    run.wipe_node().await?;
+    run.measure_operations().await?;
     let history = run.finish().await?;
 
     let report = build_report(&history, check_history(&history)?);
@@ -54,7 +57,11 @@ async fn the_push_command_gives_the_expected_ids_and_model_for_adapters_and_chec
     assert_eq!(report.checks.count_cases(Check::ReferenceFold), 1);
     let kinds = [&report.adapters, &report.checkpoints, &report.retractions];
     assert_eq!(kinds.map(|kind| kind.time_to_fleet.count), [2, 2, 2], "\n{report}");
-    assert_eq!(report.rejoin.count, 1);
+    assert!(report.writes.iter().all(|write| write.stages.is_some()), "\n{report}");
+    let operations = &report.operations;
+    assert_eq!((operations.rejoin.count, operations.wiped_rejoin.count), (1, 1), "\n{report}");
+    assert_eq!((operations.follows.len(), operations.promotions.len()), (6, 1));
+    assert!(operations.follows[0].received_size > operations.follows[0].model_size / 2);
     Ok(())
 }
 

@@ -102,7 +102,11 @@ fn fleet_sized_history_fits_in_60_megabytes_and_passes() -> Result<()> {
                 control_bytes_sent: 1 << 24,
                 payload_bytes_sent: 1 << 32,
                 payload_bytes_received: 1 << 32,
-                usage: Some(ProcessUsage { cpu_milliseconds: 100_000, private_kibibytes: 100_000 }),
+                usage: Some(ProcessUsage {
+                    cpu_milliseconds: 100_000,
+                    private_kibibytes: 100_000,
+                    ..ProcessUsage::default()
+                }),
                 ..Sample::default()
             };
             observer.append_at(time, Record::Sample(node, sample));

@@ -67,6 +67,7 @@ impl Setup {
             // The scenario stops the load.
             duration: Duration::from_secs(1800),
             min_lifetime: Duration::from_secs(2),
+            sweep_interval: Duration::ZERO,
             reads_per_minute: 120.0,
             team_count: 8,
             ..Workload::default()

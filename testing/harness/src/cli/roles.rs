@@ -1,6 +1,11 @@
 //! The roles of split mode. Each is started by its own command line and writes its own file.
 
-use std::{path::PathBuf, process::ExitCode, sync::Arc, time::Duration};
+use std::{
+    path::PathBuf,
+    process::{Command, ExitCode},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
@@ -8,13 +13,18 @@ use mergemesh_harness::{
     client::{Client, ClientOptions},
     clock::{FOREVER, convert_seconds_to_micros, get_time, sleep_until, to_seconds},
     cluster::raise_open_file_limit,
+    command::run_command,
     config::{Workload, format_pool_name},
+    faults::{DownCause, FaultKind},
     fleet::{Fleet, read_node_list},
     load::{PreloadOptions, PreparedLoad, preload_pool, wait_until},
     observer::{Observer, ObserverOptions},
-    run::{create_client, wait_until_ready},
-    schedule::{Action, build_schedule, find_largest_burst, rank_entry_nodes},
+    post_load::{self, NodeAction, PostLoadOptions},
+    run::{create_client, record_run_info, wait_until_ready},
+    schedule::{Action, build_schedule, plan_peak_failure, rank_entry_nodes},
 };
+use parking_lot::Mutex;
+use tokio::io::{AsyncBufReadExt, BufReader};
 
 use super::{OutputArguments, ProductArguments, listen_for_termination};
 
@@ -36,6 +46,12 @@ impl FleetArguments {
             self.product.get_tokens(0)?,
         )
     }
+}
+
+fn check_node_index(fleet: &Fleet, node: usize) -> Result<()> {
+    let node_count = fleet.nodes.len();
+    ensure!(node < node_count, "--node-index {node} is not among {node_count} nodes");
+    Ok(())
 }
 
 #[derive(Args)]
@@ -68,13 +84,16 @@ pub struct SetupArguments {
     writer: WriterArguments,
     #[command(flatten)]
     preload: PreloadOptions,
+    /// Write only this region's share, through its nodes. Each region then needs one `setup`.
+    #[arg(long)]
+    region: Option<String>,
 }
 
 pub async fn set_up_pool(arguments: SetupArguments) -> Result<ExitCode> {
     let client = arguments.writer.create_client("setup")?;
     wait_until_ready(&client.fleet, arguments.preload.get_node_limit(client.fleet.nodes.len())?)
         .await?;
-    preload_pool(&client, &arguments.preload).await?;
+    preload_pool(&client, &arguments.preload, arguments.region.as_deref()).await?;
     client.recorder.finish().map(|_| ExitCode::SUCCESS)
 }
 
@@ -86,12 +105,18 @@ pub struct WaitArguments {
     seed: u64,
     #[arg(long, default_value = "9m", value_parser = humantime::parse_duration)]
     timeout: Duration,
+    /// Wait only for this node to serve all its live contributions. Repeatable.
+    #[arg(long)]
+    node_index: Vec<usize>,
 }
 
 pub async fn wait_for_fleet(arguments: WaitArguments) -> Result<ExitCode> {
     let fleet = &arguments.fleet.create_fleet(arguments.seed)?;
-    let digest = wait_until(arguments.timeout, || fleet.find_complete_version());
-    println!("{} nodes serve {}", fleet.nodes.len(), digest.await?);
+    arguments.node_index.iter().try_for_each(|&node| check_node_index(fleet, node))?;
+    let nodes =
+        if arguments.node_index.is_empty() { fleet.list_nodes() } else { arguments.node_index };
+    let version = wait_until(arguments.timeout, || fleet.find_complete_version(&nodes)).await?;
+    println!("{} nodes serve {}", nodes.len(), version.set_digest);
     Ok(ExitCode::SUCCESS)
 }
 
@@ -119,11 +144,7 @@ pub struct ObserveArguments {
 pub async fn observe_node(arguments: ObserveArguments) -> Result<ExitCode> {
     let termination = listen_for_termination()?;
     let (fleet, node) = (arguments.fleet.create_fleet(arguments.seed)?, arguments.node_index);
-    ensure!(
-        node < fleet.nodes.len(),
-        "--node-index {node} is not among {} nodes",
-        fleet.nodes.len()
-    );
+    check_node_index(&fleet, node)?;
     let recorder = arguments.output.create_recorder(&format!("observe-{node}"))?;
     let pid_file = arguments.pid_file;
     let get_pid =
@@ -157,6 +178,9 @@ pub struct DriveArguments {
     /// driver is ready].
     #[arg(long)]
     start_time: Option<f64>,
+    /// Print `ready` once the first writes are generated, and read the start time from standard input.
+    #[arg(long, conflicts_with = "start_time")]
+    read_start_time: bool,
     /// Play one kind of operation, so that downloads can use another machine's link.
     #[arg(long)]
     only: Option<OperationKind>,
@@ -168,12 +192,21 @@ pub struct DriveArguments {
 }
 
 pub async fn drive_region(arguments: DriveArguments) -> Result<ExitCode> {
-    let DriveArguments { writer, region, start_time, only, shard_count, shard_index } = arguments;
+    let DriveArguments {
+        writer,
+        region,
+        mut start_time,
+        read_start_time,
+        only,
+        shard_count,
+        shard_index,
+    } = arguments;
     ensure!(
         shard_index < shard_count,
         "--shard-index {shard_index} must be below --shard-count {shard_count}"
     );
     let client = writer.create_client(&format!("drive-{shard_index}"))?;
+    record_run_info(&client);
     let nodes = &client.fleet.nodes;
     let own_nodes: Vec<_> = (0..nodes.len()).filter(|&node| nodes[node].region == region).collect();
     ensure!(!own_nodes.is_empty(), "no node has --region {region:?}");
@@ -182,7 +215,6 @@ pub async fn drive_region(arguments: DriveArguments) -> Result<ExitCode> {
         // One driver sends all of them.
         schedule.iter_mut().for_each(|o| o.node = own_nodes[o.node % own_nodes.len()]);
     }
-    client.cache_base(own_nodes[0]).await?;
     let share = schedule.into_iter().filter(|operation| {
         let is_read = operation.action.is_read();
         nodes[operation.node].region == region
@@ -190,32 +222,79 @@ pub async fn drive_region(arguments: DriveArguments) -> Result<ExitCode> {
     });
     let share = share.skip(shard_index).step_by(shard_count).collect();
     let (load, ()) =
-        tokio::join!(PreparedLoad::prepare(&client, share), client.discover_node_ids(nodes.len()));
+        tokio::try_join!(PreparedLoad::prepare(&client, share), client.cache_base(own_nodes[0]))?;
+    client.discover_node_ids(nodes.len()).await;
+    if read_start_time {
+        println!("ready");
+        let line = BufReader::new(tokio::io::stdin()).lines().next_line().await?;
+        let line = line.context("standard input has no start time")?;
+        start_time = Some(line.parse().with_context(|| format!("{line:?} is no start time"))?);
+    }
     let now = get_time();
     let start = start_time.map_or(now, convert_seconds_to_micros);
     let delay = to_seconds(now - start);
     ensure!(delay <= 0.0, "the driver was ready {delay:.1} s after --start-time");
-    load?.send_operations(&client, start).await?;
+    load.send_operations(&client, start).await?;
+    client.recorder.finish().map(|_| ExitCode::SUCCESS)
+}
+
+#[derive(Args)]
+#[command(mut_arg("seed", |seed| seed.required(true).default_value(None).help("The seed of `setup`")))]
+pub struct MeasureArguments {
+    #[command(flatten)]
+    writer: WriterArguments,
+    #[command(flatten)]
+    options: PostLoadOptions,
+    /// The node that rejoins. Requests go to another node of its region.
+    #[arg(long)]
+    node_index: usize,
+    /// For a rejoin, a program that gets the argument `kill`, `wipe` or `start`, and does that to the node.
+    #[arg(long, required_if_eq("measurements", "rejoin"))]
+    control_program: Option<PathBuf>,
+}
+
+pub async fn measure_operations(arguments: MeasureArguments) -> Result<ExitCode> {
+    let (client, node) = (arguments.writer.create_client("measure")?, arguments.node_index);
+    check_node_index(&client.fleet, node)?;
+    client.discover_node_ids(client.fleet.nodes.len()).await;
+    let open_faults = Mutex::new(Vec::new());
+    let control_node = |action| {
+        let (name, cause) = match action {
+            NodeAction::Kill => ("kill", Some(DownCause::Killed)),
+            NodeAction::Wipe => ("wipe", Some(DownCause::DiskLost)),
+            NodeAction::Start => ("start", None),
+        };
+        let (recorder, mut faults) = (&client.recorder, open_faults.lock());
+        match cause {
+            Some(cause) => faults.push(recorder.start_fault(FaultKind::Down(node, cause))),
+            None => faults.drain(..).for_each(|fault| recorder.end_fault(fault)),
+        }
+        let program = arguments.control_program.as_ref().context("--control-program is missing")?;
+        run_command(Command::new(program).arg(name)).map(drop)
+    };
+    post_load::measure_operations(&client, &arguments.options, node, control_node).await?;
     client.recorder.finish().map(|_| ExitCode::SUCCESS)
 }
 
 #[derive(Args)]
 pub struct ScheduleArguments {
+    /// Also print the time and the nodes of `run --kill-at-burst` with this count.
+    #[arg(long, default_value_t = 0)]
+    kill_at_burst: usize,
     #[arg(long = "nodes")]
     node_count: usize,
     #[command(flatten)]
     workload: Workload,
 }
 
-pub fn print_schedule(ScheduleArguments { node_count, workload }: &ScheduleArguments) -> ExitCode {
+pub fn print_schedule(arguments: &ScheduleArguments) -> ExitCode {
+    let ScheduleArguments { kill_at_burst, node_count, workload } = arguments;
     let busiest: Vec<_> = rank_entry_nodes(workload, *node_count).into_iter().take(10).collect();
     println!("seed {}, busiest nodes {busiest:?}", workload.seed);
-    let schedule = build_schedule(workload, *node_count);
-    if let burst @ [first, ..] = find_largest_burst(&schedule) {
-        let nodes: Vec<_> = burst.iter().map(|operation| operation.node).collect();
-        println!("largest burst at {:.3}, through nodes {nodes:?}", to_seconds(first.offset));
+    if let Some((offset, nodes)) = plan_peak_failure(workload, *node_count, *kill_at_burst) {
+        println!("burst at {:.3}, nodes to kill {nodes:?}", to_seconds(offset));
     }
-    for operation in schedule {
+    for operation in build_schedule(workload, *node_count) {
         let kind = match operation.action {
             Action::Push(_) => "push",
             Action::Retract(_) => "retract",

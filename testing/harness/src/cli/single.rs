@@ -77,6 +77,6 @@ async fn record_history(arguments: &RunArguments, directory: &Path) -> Result<Hi
     run.set_up().await?;
     eprintln!("set up in {:.1?}; playing the load", start.elapsed());
     run.play_load().await?;
-    run.wipe_node().await?;
+    run.measure_operations().await?;
     run.finish().await
 }

@@ -8,7 +8,7 @@ use mergemesh_types::Hash;
 use rayon::prelude::*;
 use serde::Serialize;
 
-use super::Stages;
+use super::{Stages, Summary};
 use crate::{
     clock::{FOREVER, Micros, to_seconds},
     config::Workload,
@@ -39,6 +39,22 @@ impl TimedKind {
             None => self,
         }
     }
+
+    pub(super) fn has_payload(self) -> bool {
+        !matches!(self, Self::Retraction | Self::Rollback)
+    }
+}
+
+/// The conditions that a write met on its way to the fleet. A later variant takes precedence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    Steady,
+    /// The pushes of a sweep had not all reached the fleet.
+    Sweep,
+    /// A fault had just ended.
+    Recovery,
+    Fault,
 }
 
 /// Why a node's time ends.
@@ -85,9 +101,22 @@ pub struct WriteTiming {
     pub floor_seconds: Option<f64>,
     /// The floor at the receive rate of the slowest machine.
     pub bound_seconds: Option<f64>,
+    pub phase: Phase,
+    /// The other writes that were on their way to the fleet at some time during this one.
+    pub overlap_count: usize,
     pub stages: Option<Stages>,
+    /// Until half, and until 99%, of the reachable nodes serve the write.
+    pub median_node_seconds: f64,
+    pub p99_node_seconds: f64,
     pub slowest: NodeTiming,
     pub regions: BTreeMap<String, RegionTiming>,
+}
+
+impl WriteTiming {
+    /// Returns when the slowest node's time ends, in seconds since the start of the load.
+    pub fn get_end_seconds(&self) -> f64 {
+        self.start_seconds + self.slowest.seconds
+    }
 }
 
 /// An acknowledged write, over all its attempts.
@@ -156,15 +185,15 @@ pub fn measure_writes(
     requests.par_iter().filter_map(measure).collect()
 }
 
-/// `find_end` returns when a node's time ends, if it ever does. Returns `None` before the load.
+/// `find_end` returns when a node's time ends, if it ever does. Returns `None` outside the load.
 pub(super) fn measure_write(
     history: &History,
     faults: &FaultIndex,
     write: &TimedWrite,
     find_end: impl Fn(usize) -> Option<(Micros, Outcome)>,
 ) -> Option<WriteTiming> {
-    let (start, load_start) =
-        (write.start, history.load_start.filter(|&time| time <= write.first_start)?);
+    let is_in_load = |&start: &Micros| (start..history.load_end).contains(&write.first_start);
+    let (start, load_start) = (write.start, history.load_start.filter(is_in_load)?);
     let mut by_region: BTreeMap<&String, Vec<NodeTiming>> = BTreeMap::new();
     for (node, node_history) in history.nodes.iter().enumerate() {
         let reachable_until = faults.get_reachable_until(write.entry_node, node, start);
@@ -179,6 +208,7 @@ pub(super) fn measure_write(
         let timing = NodeTiming { node, seconds: to_seconds((end - start).max(0)), outcome };
         by_region.entry(&history.run.regions[node]).or_default().push(timing);
     }
+    let nodes: Summary = by_region.values().flatten().map(|timing| timing.seconds).collect();
     let regions =
         by_region.into_iter().map(|(region, timings)| (region.clone(), summarize_region(timings)));
     let regions: BTreeMap<_, _> = regions.collect();
@@ -193,7 +223,11 @@ pub(super) fn measure_write(
         acknowledgement_seconds: to_seconds(write.acknowledgement - start),
         floor_seconds: None,
         bound_seconds: None,
+        phase: Phase::Steady,
+        overlap_count: 0,
         stages: None,
+        median_node_seconds: nodes.p50,
+        p99_node_seconds: nodes.p99,
         slowest: regions
             .values()
             .map(|region| region.slowest)

@@ -2,6 +2,8 @@
 
 mod floor;
 mod latency;
+mod operations;
+mod phases;
 mod resources;
 mod slot_latency;
 mod stages;
@@ -9,11 +11,14 @@ mod summary;
 #[cfg(test)]
 mod tests;
 mod text;
+mod write_table;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use floor::FloorModel;
-pub use latency::{NodeTiming, Outcome, RegionTiming, TimedKind, WriteTiming};
+pub use latency::{NodeTiming, Outcome, Phase, RegionTiming, TimedKind, WriteTiming};
+use mergemesh_types::Hash;
+pub use operations::OperationReport;
 pub use resources::NodeResources;
 use serde::Serialize;
 pub use stages::Stages;
@@ -21,9 +26,9 @@ pub use summary::Summary;
 
 use crate::{
     check::Verdict,
-    clock::{FOREVER, Micros, convert_seconds_to_micros, to_micros, to_seconds},
+    clock::{FOREVER, convert_seconds_to_micros, to_micros, to_seconds},
     config::Workload,
-    faults::{DownCause, FaultIndex},
+    faults::FaultIndex,
     history::History,
     record::Response,
     timeline::{Timeline, build_timelines},
@@ -32,6 +37,9 @@ use crate::{
 #[derive(Debug, Serialize)]
 pub struct KindReport {
     pub time_to_fleet: Summary,
+    pub time_to_fleet_by_phase: BTreeMap<Phase, Summary>,
+    /// Until 99% of the reachable nodes serve a write.
+    pub time_to_p99_node: Summary,
     /// Includes the time that clients lost on entry nodes that were down.
     pub time_to_fleet_with_failover: Summary,
     pub floor: Summary,
@@ -49,9 +57,9 @@ pub struct Report {
     pub rollbacks: KindReport,
     pub adapters: KindReport,
     pub checkpoints: KindReport,
-    /// For each restart with an empty disk, the time until the node serves a version that a node
-    /// without a fault also has.
-    pub rejoin: Summary,
+    pub operations: OperationReport,
+    /// The hash of the last download, which `reference-fold` verifies.
+    pub final_model_hash: Option<Hash>,
     /// From the end of the last write or fault until the last surviving node's last version.
     pub convergence_seconds: f64,
     /// Present if a fault ends after the last write started.
@@ -89,13 +97,20 @@ pub fn build_report(history: &History, checks: Verdict) -> Report {
             (write.floor_seconds, write.bound_seconds) = (Some(floor), Some(bound));
         }
     }
+    phases::classify_writes(history, &mut writes);
     for index in 0..writes.len() {
-        writes[index].stages = stages::measure_stages(history, &writes, &writes[index]);
+        writes[index].stages = stages::measure_stages(history, &timelines, &writes, &writes[index]);
     }
     let summarize_kind = |kind| {
         let writes = || writes.iter().filter(move |write| write.kind == kind);
+        let summarize_phase = |phase| {
+            (phase, writes().filter(|w| w.phase == phase).map(|w| w.slowest.seconds).collect())
+        };
+        let phases: BTreeSet<_> = writes().map(|write| write.phase).collect();
         KindReport {
             time_to_fleet: writes().map(|write| write.slowest.seconds).collect(),
+            time_to_fleet_by_phase: phases.into_iter().map(summarize_phase).collect(),
+            time_to_p99_node: writes().map(|write| write.p99_node_seconds).collect(),
             time_to_fleet_with_failover: writes()
                 .map(|w| w.slowest.seconds + w.failover_seconds)
                 .collect(),
@@ -111,9 +126,11 @@ pub fn build_report(history: &History, checks: Verdict) -> Report {
     let last_change =
         survivors().map(|node| history.nodes[node].get_last_change_time()).max().unwrap_or(0);
     let load_end = last_change.max(load_start + to_micros(history.run.workload.duration));
-    let requests = || history.writes.iter().filter(|write| write.time >= load_start);
+    let load_end = load_end.min(history.load_end);
+    let is_in_load = |time| (load_start..history.load_end).contains(&time);
+    let requests = || history.writes.iter().filter(|write| is_in_load(write.time));
     let mut response_counts = BTreeMap::new();
-    let guarded_writes = history.guarded_writes.iter().filter(|write| write.time >= load_start);
+    let guarded_writes = history.guarded_writes.iter().filter(|write| is_in_load(write.time));
     for response in requests().map(|w| &w.response).chain(guarded_writes.map(|w| &w.response)) {
         *response_counts.entry(name_response(response).to_owned()).or_default() += 1;
     }
@@ -128,7 +145,8 @@ pub fn build_report(history: &History, checks: Verdict) -> Report {
         rollbacks: summarize_kind(TimedKind::Rollback),
         adapters: summarize_kind(TimedKind::Adapter),
         checkpoints: summarize_kind(TimedKind::Checkpoint),
-        rejoin: measure_rejoins(history, &faults, load_start),
+        operations: OperationReport::new(history, &faults),
+        final_model_hash: history.downloads.last().map(|download| download.computed_hash),
         convergence_seconds: to_seconds((last_change - quiet_start).max(0)),
         heal_floor_seconds: floor_model
             .as_ref()
@@ -148,22 +166,6 @@ pub fn build_report(history: &History, checks: Verdict) -> Report {
         nodes: resources::measure_resources(history, load_start, load_end),
         writes,
     }
-}
-
-fn measure_rejoins(history: &History, faults: &FaultIndex, load_start: Micros) -> Summary {
-    let nodes = || history.nodes.iter().enumerate();
-    let healthy = nodes().filter(|&(node, _)| !faults.is_down(node, load_start, FOREVER));
-    let digests: HashSet<_> =
-        healthy.flat_map(|(_, n)| &n.versions).map(|v| v.set_digest).collect();
-    let digests = &digests;
-    let rejoins = nodes().flat_map(|(node, node_history)| {
-        let outages = faults.get_outages(node, load_start, FOREVER);
-        outages.filter(|outage| outage.cause == DownCause::DiskLost).filter_map(move |outage| {
-            let mut versions = node_history.versions.iter().filter(|v| v.time > outage.end);
-            Some(to_seconds(versions.find(|v| digests.contains(&v.set_digest))?.time - outage.end))
-        })
-    });
-    rejoins.collect()
 }
 
 fn name_response(response: &Response) -> &str {

@@ -1,64 +1,134 @@
-//! Where the slowest node's time went, from its samples. Their interval is the resolution.
+//! Where a write's time went on its slowest node, from the node's progress and versions.
+//!
+//! The node's counts do not name a write, so writes are matched to them by order. The n-th
+//! acknowledged push is the n-th new contribution, and the n-th push that the node serves is the
+//! n-th payload that it verified. Two writes that arrive in the other order swap those times.
 
 use serde::Serialize;
 
-use super::{Outcome, WriteTiming};
+use super::{Outcome, TimedKind, WriteTiming};
 use crate::{
-    clock::{convert_seconds_to_micros, to_seconds},
-    history::History,
+    clock::{FOREVER, Micros, convert_seconds_to_micros, to_seconds},
+    history::{History, Timed},
+    record::Progress,
+    timeline::Timeline,
 };
 
 /// Consecutive durations that add up to a write's time to fleet.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Stages {
-    /// Until the node's first payload byte: the client reads, hashes and starts to encode.
+    /// Until the node receives payload bytes: the client reads, hashes and starts to encode.
     pub client: f64,
-    /// Until its last payload byte. The client's encoding and upload overlap with this.
+    /// Until the last payload byte before the node holds the payload. It includes the rest of the
+    /// client's upload, and the payloads of overlapping writes.
     pub transfer: f64,
-    /// Until it has the write's record and lacks no payload: verification and commit.
+    /// Until it has the write's record: the replicas verify, fsync and commit.
+    pub commit: f64,
+    /// Until it has verified the payload, if that ends after the record arrived.
     pub verification: f64,
+    /// Until it has published the last version without the write.
+    pub queue: f64,
     /// Until it serves the write.
     pub merge: f64,
-    /// The payload bytes that the node received.
-    pub received_size: u64,
 }
 
-/// Returns `None` if another of `writes` overlaps `write`, since counters do not tell them apart.
+impl Stages {
+    pub const NAMES: [&str; 6] = ["client", "transfer", "commit", "verification", "queue", "merge"];
+
+    pub fn list_durations(&self) -> [f64; 6] {
+        [self.client, self.transfer, self.commit, self.verification, self.queue, self.merge]
+    }
+}
+
+/// A node's progress during the load, and before it.
+struct Trace<'a> {
+    initial: Progress,
+    changes: &'a [Timed<Progress>],
+}
+
+impl Trace<'_> {
+    /// Returns when `count` had first grown by `increase`.
+    fn find_increase(&self, count: fn(&Progress) -> u64, increase: usize) -> Option<Micros> {
+        let expected = count(&self.initial) + increase as u64;
+        self.changes.iter().find(|progress| count(progress) >= expected).map(|change| change.time)
+    }
+
+    /// Returns the arrival of the first record after `start` that is no push and no retraction.
+    fn find_other_record(&self, start: Micros) -> Option<Micros> {
+        let previous = [&self.initial].into_iter().chain(self.changes.iter().map(|c| &c.value));
+        let get_counts = |p: &Progress| (p.contribution_count, p.retracted_count);
+        let mut pairs = previous.zip(self.changes).filter(|(_, change)| change.time > start);
+        let pair = pairs.find(|(old, new)| {
+            new.record_count > old.record_count && get_counts(old) == get_counts(new)
+        });
+        pair.map(|(_, change)| change.time)
+    }
+
+    /// Returns the first and the last time in `start..end` at which the node was receiving.
+    fn find_transfer(&self, start: Micros, end: Micros) -> Option<(Micros, Micros)> {
+        let ends = self.changes.iter().skip(1).map(|next| next.time).chain([FOREVER]);
+        let intervals = self.changes.iter().zip(ends).filter(|(change, _)| change.is_receiving);
+        let intervals = intervals.map(|(change, next)| (change.time.max(start), next.min(end)));
+        intervals.filter(|(first, last)| first <= last).reduce(|a, b| (a.0, b.1))
+    }
+}
+
+/// Returns `None` unless the slowest node of `write`, which is one of `writes`, was traced.
 pub fn measure_stages(
     history: &History,
+    timelines: &[Timeline],
     writes: &[WriteTiming],
     write: &WriteTiming,
 ) -> Option<Stages> {
-    let overlaps = |other: &&WriteTiming| {
-        other.start_seconds < write.start_seconds + write.slowest.seconds
-            && write.start_seconds < other.start_seconds + other.slowest.seconds
-    };
-    if write.slowest.outcome != Outcome::Served || writes.iter().filter(overlaps).count() > 1 {
+    let (node, load_start) = (write.slowest.node, history.load_start?);
+    let node_history = &history.nodes[node];
+    let index = node_history.progress.partition_point(|change| change.time <= load_start);
+    let (earlier, changes) = node_history.progress.split_at(index);
+    let trace = Trace { initial: earlier.last()?.value, changes };
+    if write.slowest.outcome != Outcome::Served {
         return None;
     }
-    let start = history.load_start? + convert_seconds_to_micros(write.start_seconds);
-    let end = start + convert_seconds_to_micros(write.slowest.seconds);
-    let samples = &history.nodes[write.slowest.node].samples;
-    let [first_index, end_index] =
-        [start, end].map(|time| samples.partition_point(|sample| sample.time <= time));
-    let (before, during) = (samples[..first_index].last()?, &samples[first_index..end_index]);
-    let total_size = during.last()?.payload_bytes_received;
-    let mut arrivals =
-        during.iter().filter(|s| s.payload_bytes_received > before.payload_bytes_received);
-    let first_byte = arrivals.clone().next().map_or(start, |sample| sample.time);
-    let last_byte =
-        arrivals.find(|s| s.payload_bytes_received == total_size).map_or(start, |s| s.time);
-    let ready = during.iter().find(|sample| {
-        sample.time >= last_byte
-            && sample.record_count > before.record_count
-            && sample.pending_count == 0
-    });
-    let ready = ready.map_or(end, |sample| sample.time);
+    let [start, end] = [write.start_seconds, write.get_end_seconds()]
+        .map(|seconds| load_start + convert_seconds_to_micros(seconds));
+
+    let has_payload = write.kind.has_payload();
+    let is_same_kind =
+        |w: &&WriteTiming| w.kind == write.kind || has_payload && w.kind.has_payload();
+    let count_up_to = |get_key: &dyn Fn(&WriteTiming) -> (Micros, f64)| {
+        writes.iter().filter(is_same_kind).filter(|w| get_key(w) <= get_key(write)).count()
+    };
+    let get_acknowledgement = |w: &WriteTiming| w.start_seconds + w.acknowledgement_seconds;
+    let record_number = count_up_to(&|w| (0, get_acknowledgement(w)));
+    let record = match write.kind {
+        TimedKind::Rollback => trace.find_other_record(start),
+        TimedKind::Retraction => trace.find_increase(|p| p.retracted_count, record_number),
+        _ => trace.find_increase(|p| p.contribution_count, record_number),
+    };
+    let record = record.unwrap_or(end).clamp(start, end);
+    let (mut held, mut transfer) = (record, None);
+    if has_payload {
+        let payload_number = count_up_to(&|w| {
+            let addition = timelines[node].get_changes(w.contribution_id.into()).first();
+            // A push that the node never served was removed soon after it arrived.
+            let acknowledgement = load_start + convert_seconds_to_micros(get_acknowledgement(w));
+            (addition.map_or(acknowledgement, |change| change.time), get_acknowledgement(w))
+        });
+        let time = trace.find_increase(|p| p.contribution_count - p.pending_count, payload_number);
+        held = time.unwrap_or(end).clamp(record, end);
+        // The entry node gets the payload from the client, which its counter leaves out.
+        transfer = trace.find_transfer(start, held).or(Some((record, record)));
+    }
+    let (first_byte, last_byte) = transfer.unwrap_or((start, start));
+    // `end` comes from seconds, so it may be 1 microsecond off the time of the write's own version.
+    let previous_version = node_history.versions.iter().rfind(|version| version.time < end - 2);
+    let merge_start = previous_version.map_or(held, |version| version.time.max(held));
+    let commit_end = record.max(last_byte);
     Some(Stages {
         client: to_seconds(first_byte - start),
         transfer: to_seconds(last_byte - first_byte),
-        verification: to_seconds(ready - last_byte),
-        merge: to_seconds(end - ready),
-        received_size: total_size.saturating_sub(before.payload_bytes_received),
+        commit: to_seconds(commit_end - last_byte),
+        verification: to_seconds(held - commit_end),
+        queue: to_seconds(merge_start - held),
+        merge: to_seconds(end - merge_start),
     })
 }

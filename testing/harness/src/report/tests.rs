@@ -5,7 +5,7 @@ use crate::{
     faults::{DownCause, FaultKind},
     history::Timed,
     probe::{LinkMeasurement, MachineRates},
-    record::{ProcessUsage, Sample, WriteKind},
+    record::{ProcessUsage, Progress, Sample, WriteKind},
     slots::GuardedAction,
 };
 
@@ -114,8 +114,13 @@ fn sums_counters_across_a_restart() {
     let report = build_changed_report(|builder| {
         let samples = [(-9, 1), (-1, 100), (5, 300), (9, 50), (130, 70), (140, 900)].map(
             |(seconds, count)| {
-                let usage =
-                    Some(ProcessUsage { cpu_milliseconds: count * 100, private_kibibytes: count });
+                let usage = Some(ProcessUsage {
+                    cpu_milliseconds: count * 100,
+                    private_kibibytes: count,
+                    disk_written_bytes: 3 * count,
+                    disk_canceled_bytes: count,
+                    ..ProcessUsage::default()
+                });
                 let value = Sample { payload_bytes_sent: count, usage, ..Sample::default() };
                 Timed { time: START + seconds * SECOND, value }
             },
@@ -127,6 +132,8 @@ fn sums_counters_across_a_restart() {
         (node.payload_bytes_sent, node.cpu_seconds, node.peak_private_bytes),
         (270, Some(27.0), Some(300 << 10))
     );
+    assert_eq!(node.disk_written_bytes, Some(540));
+    assert!(report.to_string().contains("per write and node, CPU (s): count 1 p50 9.000"));
 }
 
 #[test]
@@ -170,4 +177,78 @@ fn times_a_push_that_beats_a_concurrent_rollback_until_it_is_served() {
     });
     let push = &report.writes[7];
     assert_eq!((push.kind, push.slowest.seconds), (TimedKind::Replacement, 5.0));
+}
+
+#[test]
+fn splits_the_times_of_overlapping_writes_into_stages() {
+    let report = build_changed_report(|builder| {
+        // Delta 0 starts at 1 s and delta 1 at 2 s. Node 3 has the first record first, but verifies
+        // and serves the second payload first.
+        builder.history.nodes[3].versions.truncate(1);
+        builder.publish_snapshot(3, 0.0, &[]);
+        builder.publish(3, 7.0, &[1]);
+        builder.publish(3, 9.0, &[0, 1]);
+        builder.publish(3, 12.0, &[1]);
+        let changes = [
+            (0, false, 0, 0, 0),
+            (1500, true, 0, 0, 0),
+            (3000, true, 1, 1, 0),
+            (4000, false, 1, 1, 0),
+            (4500, false, 2, 2, 0),
+            (5000, false, 2, 1, 0),
+            (6000, false, 2, 0, 0),
+            (10_250, false, 2, 0, 1),
+        ];
+        let changes = changes.map(
+            |(milliseconds, is_receiving, contribution_count, pending_count, retracted_count)| {
+                let record_count = contribution_count + retracted_count;
+                let value = Progress {
+                    is_receiving,
+                    record_count,
+                    contribution_count,
+                    pending_count,
+                    retracted_count,
+                };
+                Timed { time: START + 1000 * milliseconds, value }
+            },
+        );
+        builder.history.nodes[3].progress = changes.to_vec();
+    });
+    let stages =
+        report.writes.iter().map(|w| (w.overlap_count, w.stages.unwrap().list_durations()));
+    let expected = [
+        (1, [0.5, 2.5, 0.0, 2.0, 1.0, 2.0]),
+        (1, [0.0, 2.0, 0.5, 0.5, 0.0, 2.0]),
+        (0, [0.0, 0.0, 0.25, 0.0, 0.0, 1.75]),
+    ];
+    assert_eq!(stages.collect::<Vec<_>>(), expected);
+    assert_eq!(
+        (report.writes[0].median_node_seconds, report.writes[0].p99_node_seconds),
+        (0.3, 8.0)
+    );
+}
+
+#[test]
+fn separates_the_writes_of_a_fault_and_leaves_out_those_after_the_load() {
+    let report = build_changed_report(|builder| {
+        builder.add_fault(2.4, 3.0, FaultKind::Down(0, DownCause::Paused));
+        builder.add_write(WriteKind::Push, 2, 60.0, build_acknowledgement(&[0, 1, 2]));
+        builder.history.load_end = START + 50 * SECOND;
+    });
+    let phases: Vec<_> = report.writes.iter().map(|write| write.phase).collect();
+    assert_eq!(phases, [Phase::Steady, Phase::Fault, Phase::Recovery]);
+}
+
+#[test]
+fn a_rejoin_ends_with_a_current_version() {
+    let report = build_changed_report(|builder| {
+        builder.add_fault(20.0, 30.0, FaultKind::Down(3, DownCause::Killed));
+        builder.publish_snapshot(3, 31.0, &[0, 1]);
+        builder.publish(3, 34.0, &[1]);
+        builder.add_fault(40.0, 50.0, FaultKind::Down(3, DownCause::Killed));
+        builder.add_fault(41.0, 50.0, FaultKind::Down(3, DownCause::DiskLost));
+        builder.publish_snapshot(3, 57.0, &[1]);
+    });
+    let OperationReport { rejoin, wiped_rejoin, .. } = report.operations;
+    assert_eq!([rejoin, wiped_rejoin].map(|times| (times.count, times.max)), [(1, 4.0), (1, 7.0)]);
 }

@@ -2,13 +2,17 @@
 
 use std::fmt::{self, Formatter};
 
-use super::{NodeResources, Outcome, Report, Stages, Summary, TimedKind};
+use super::{NodeResources, Outcome, Phase, Report, Stages, Summary, TimedKind, write_table};
+use crate::record::MERGE_SOURCES;
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         writeln!(formatter, "{}", self.checks)?;
         self.write_conditions(formatter)?;
         self.write_resources(formatter)?;
+        self.write_costs(formatter)?;
+        write_table::write_slowest_writes(formatter, &self.writes)?;
+        write_table::write_minutes(formatter, &self.writes)?;
         self.write_headline(formatter)
     }
 }
@@ -90,28 +94,51 @@ impl Report {
         Ok(())
     }
 
+    /// Divides each node's totals by the count of timed writes, so they include the idle node's share.
+    fn write_costs(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let mut write_cost = |name: &str, get: &dyn Fn(&NodeResources) -> Option<f64>| {
+            let costs = self.nodes.iter().filter_map(get).map(|sum| sum / self.writes.len() as f64);
+            match costs.filter(|cost| cost.is_finite()).collect() {
+                Summary { count: 0, .. } => Ok(()),
+                summary => writeln!(formatter, "per write and node, {name}: {summary}"),
+            }
+        };
+        write_cost("CPU (s)", &|node| node.cpu_seconds)?;
+        write_cost("disk reads (MB)", &|node| Some(node.disk_read_bytes? as f64 / 1e6))?;
+        write_cost("disk writes (MB)", &|node| Some(node.disk_written_bytes? as f64 / 1e6))?;
+        write_cost("network in (MB)", &|node| Some(node.payload_bytes_received as f64 / 1e6))?;
+        for (index, source) in MERGE_SOURCES.into_iter().enumerate() {
+            let name = format!("model bytes {source} (MB)");
+            write_cost(&name, &|node| Some(node.merged_bytes?[index] as f64 / 1e6))?;
+        }
+        Ok(())
+    }
+
     fn write_stages(
         &self,
         formatter: &mut Formatter<'_>,
         name: &str,
         kind: TimedKind,
     ) -> fmt::Result {
-        let stages = || self.writes.iter().filter(|w| w.kind == kind).filter_map(|w| w.stages);
-        let get_median = |get: fn(Stages) -> f64| stages().map(get).collect::<Summary>().p50;
-        if stages().next().is_none() {
-            return Ok(());
+        for (group, is_overlapping) in [("isolated", false), ("overlapping", true)] {
+            let writes = self.writes.iter().filter(|write| write.kind == kind);
+            let writes = writes.filter(|write| (write.overlap_count > 0) == is_overlapping);
+            let durations: Vec<_> =
+                writes.filter_map(|w| Some(w.stages?.list_durations())).collect();
+            if durations.is_empty() {
+                continue;
+            }
+            let means = Stages::NAMES.iter().enumerate().map(|(index, stage)| {
+                let sum: f64 = durations.iter().map(|stages| stages[index]).sum();
+                format!("{stage} {:.2}", sum / durations.len() as f64)
+            });
+            let (count, means) = (durations.len(), means.collect::<Vec<_>>().join(", "));
+            writeln!(
+                formatter,
+                "{name} on the slowest node, mean of {count} {group} (s): {means}"
+            )?;
         }
-        writeln!(
-            formatter,
-            "{name} slowest node, medians of {} writes that overlap no other (s): client {:.2}, \
-             transfer {:.2} ({:.1} MB), verification {:.2}, merge {:.2}",
-            stages().count(),
-            get_median(|stages| stages.client),
-            get_median(|stages| stages.transfer),
-            get_median(|stages| stages.received_size as f64 / 1e6),
-            get_median(|stages| stages.verification),
-            get_median(|stages| stages.merge)
-        )
+        Ok(())
     }
 
     fn write_headline(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
@@ -133,8 +160,16 @@ impl Report {
         };
         for &(name, kind, report) in kinds {
             writeln!(formatter, "{name} acknowledgement (s): {}", report.acknowledgement)?;
-            if self.workload.model_shape.is_some() {
-                self.write_stages(formatter, name, kind)?;
+            self.write_stages(formatter, name, kind)?;
+            writeln!(
+                formatter,
+                "{name} time to 99% of the nodes (s): {}",
+                report.time_to_p99_node
+            )?;
+            if self.writes.iter().any(|write| write.phase != Phase::Steady) {
+                for (phase, summary) in &report.time_to_fleet_by_phase {
+                    writeln!(formatter, "{name} in phase {phase:?} (s): {summary}")?;
+                }
             }
             if report.time_to_fleet_with_failover != report.time_to_fleet {
                 writeln!(
@@ -151,9 +186,7 @@ impl Report {
                 writeln!(formatter, "{name} times that are lower bounds: {count}")?;
             }
         }
-        if self.rejoin.count > 0 {
-            writeln!(formatter, "rejoin with an empty disk (s): {}", self.rejoin)?;
-        }
+        write!(formatter, "{}", self.operations)?;
         write!(formatter, "convergence (s): {:.3}", self.convergence_seconds)?;
         match self.heal_floor_seconds {
             Some(floor) => writeln!(formatter, "; floor {floor:.3}")?,

@@ -53,26 +53,6 @@ struct Acknowledgement {
     replicas: Vec<Hash>,
 }
 
-#[derive(Debug, Deserialize)]
-struct ChannelEntry {
-    name: String,
-    state: String,
-}
-
-#[derive(Deserialize)]
-struct ListingPage {
-    contributions: Vec<ListingEntry>,
-    next_cursor: Option<String>,
-}
-
-#[derive(Deserialize)]
-struct ListingEntry {
-    contribution_id: Hash,
-    payload_hash: Option<Hash>,
-    state: ListedState,
-    conflict: bool,
-}
-
 fn format_target(delta: &SlotDelta, target: PushTarget) -> Option<(&'static str, String)> {
     match target {
         PushTarget::Implicit => None,
@@ -324,7 +304,7 @@ impl Client {
             let listing = self.read_listing(node).await?;
             let missing = listing.contributions.iter().find(is_missing);
             ensure!(missing.is_none(), "node {node} lists {missing:?}");
-            let channels = self.list_channels(node).await?;
+            let channels = self.fleet.list_channels(node).await?;
             let pending = channels.iter().find(|channel| channel.state != "live");
             ensure!(pending.is_none(), "node {node} lists {pending:?}");
             Ok(())
@@ -336,38 +316,27 @@ impl Client {
     /// this of every survivor.
     pub async fn record_final_state(&self, node: usize) -> Result<()> {
         self.recorder.append(Record::Listing(self.read_listing(node).await?));
-        for channel in self.list_channels(node).await? {
+        for channel in self.fleet.list_channels(node).await? {
             let _ = self.pull_version(node, Selector::Channel(channel.name)).await;
         }
         Ok(())
     }
 
-    async fn list_channels(&self, node: usize) -> Result<Vec<ChannelEntry>> {
-        let path = self.fleet.format_pool_path("/channels");
-        let mut body: Value = self.fleet.get_json(node, &path).await?;
-        Ok(serde_json::from_value(body["channels"].take())?)
-    }
-
     pub async fn read_listing(&self, node: usize) -> Result<Listing> {
-        let (mut contributions, mut cursor) = (Vec::new(), Some(String::new()));
-        while let Some(start) = cursor {
-            let path = self.fleet.format_pool_path(&format!("/contributions?cursor={start}"));
-            let page: ListingPage = self.fleet.get_json(node, &path).await?;
-            for entry in page.contributions {
-                let has_payload = match (entry.state, entry.payload_hash) {
-                    (ListedState::Inactive, Some(hash)) => {
-                        Some(self.fleet.has_payload(node, hash).await?)
-                    }
-                    _ => None,
-                };
-                contributions.push(ListedContribution {
-                    contribution_id: entry.contribution_id.into(),
-                    state: entry.state,
-                    is_conflict: entry.conflict,
-                    has_payload,
-                });
-            }
-            cursor = page.next_cursor;
+        let mut contributions = Vec::new();
+        for entry in self.fleet.list_contributions(node).await? {
+            let has_payload = match (entry.state, entry.payload_hash) {
+                (ListedState::Inactive, Some(hash)) => {
+                    Some(self.fleet.has_payload(node, hash).await?)
+                }
+                _ => None,
+            };
+            contributions.push(ListedContribution {
+                contribution_id: entry.contribution_id.into(),
+                state: entry.state,
+                is_conflict: entry.conflict,
+                has_payload,
+            });
         }
         Ok(Listing { node, contributions })
     }

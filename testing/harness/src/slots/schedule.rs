@@ -1,11 +1,11 @@
 //! The seeded schedule of a workload with slots. An operation needs no state of its driver, so any
 //! driver can send it.
 
-use rand::{RngExt, distr::Distribution, rngs::Xoshiro256PlusPlus};
+use rand::{RngExt, distr::Distribution, rngs::Xoshiro256PlusPlus, seq::IteratorRandom};
 
 use crate::{
     clock::{Micros, to_micros},
-    config::Workload,
+    config::{Workload, is_selected},
     deltas::DeltaKey,
     schedule::{Action, build_zipf},
 };
@@ -15,6 +15,8 @@ const CHANNEL_COUNT: u32 = 2;
 const MAX_ROLLBACK_DEPTH: u32 = 3;
 /// Draws of a slot without a recent write. The last one is used in any case.
 const SLOT_DRAW_LIMIT: usize = 16;
+/// A version may have a whole burst, so a rollback may undo about this many pushes.
+const MAX_UNDONE_PUSH_COUNT: u32 = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum SlotCommand {
@@ -60,7 +62,7 @@ pub struct SlotStep {
 }
 
 impl SlotStep {
-    fn new(command: SlotCommand) -> Self {
+    pub fn new(command: SlotCommand) -> Self {
         Self { command, has_head: true, delay: 0, repeat: None }
     }
 
@@ -86,6 +88,10 @@ struct SlotState {
     last_index: u32,
     /// The earliest offset at which the slot's last push may be followed or retracted.
     busy_until: Micros,
+    /// The count of pushes to all slots up to this slot's last one, or 0 without one.
+    push_number: u32,
+    /// True if a retraction or a rollback may have removed delta `last_index` from the model.
+    may_be_removed: bool,
 }
 
 pub(crate) struct SlotScheduler<'a> {
@@ -94,13 +100,25 @@ pub(crate) struct SlotScheduler<'a> {
     slots: Vec<SlotState>,
     /// Pushes since the preload or the last retraction, less those that rollbacks have undone.
     reversible_count: u32,
+    write_count: u32,
+    push_count: u32,
+    is_rollback_due: bool,
 }
 
 impl<'a> SlotScheduler<'a> {
     /// Delta 0 of each slot is preloaded.
     pub fn new(workload: &'a Workload, node_count: usize) -> Self {
         let slots = vec![SlotState::default(); workload.slot_count as usize];
-        Self { workload, node_count, slots, reversible_count: 0 }
+        let (reversible_count, write_count, push_count, is_rollback_due) = Default::default();
+        Self {
+            workload,
+            node_count,
+            slots,
+            reversible_count,
+            write_count,
+            push_count,
+            is_rollback_due,
+        }
     }
 
     /// A mixed workload has busy slots, whose writes overlap. Otherwise a slot's writes are apart.
@@ -118,22 +136,90 @@ impl<'a> SlotScheduler<'a> {
         slot as u32
     }
 
-    pub fn draw_write(&mut self, rng: &mut Xoshiro256PlusPlus, offset: Micros) -> Action {
+    /// Draws a slot that satisfies `predicate` and is not busy, or the closest to that.
+    fn choose_slot(
+        &self,
+        rng: &mut Xoshiro256PlusPlus,
+        offset: Micros,
+        predicate: impl Fn(u32, &SlotState) -> bool,
+    ) -> u32 {
+        let slots = || (0..).zip(&self.slots);
+        let candidates = || slots().filter(|&(slot, state)| predicate(slot, state));
+        let idle = candidates().filter(|(_, state)| state.busy_until <= offset).choose(rng);
+        let slot = idle.or_else(|| candidates().choose(rng)).or_else(|| slots().choose(rng));
+        slot.expect("the workload has a slot").0
+    }
+
+    /// A load of adapters and checkpoints has few writes. Their kinds are spread evenly instead of
+    /// drawn, so that every run times each kind, and a retraction always changes the model.
+    fn draw_model_write(
+        &mut self,
+        rng: &mut Xoshiro256PlusPlus,
+        offset: Micros,
+        is_push: bool,
+    ) -> Action {
+        let (workload, write_index) = (self.workload, self.write_count);
+        if !is_push {
+            self.write_count += 1;
+            // The shift puts rollbacks between retractions.
+            self.is_rollback_due |= is_selected(write_index + 4, workload.rollback_fraction);
+            if is_selected(write_index, workload.retraction_fraction) {
+                let slot = self.choose_slot(rng, offset, |_, state| !state.may_be_removed);
+                let state = &mut self.slots[slot as usize];
+                (state.may_be_removed, self.reversible_count) = (true, 0);
+                return Action::Retract(DeltaKey::Slot(slot, state.last_index));
+            }
+            if self.is_rollback_due && self.reversible_count > MAX_ROLLBACK_DEPTH {
+                self.is_rollback_due = false;
+                self.reversible_count -= MAX_ROLLBACK_DEPTH;
+                let kept_count = self.push_count.saturating_sub(MAX_UNDONE_PUSH_COUNT);
+                self.slots.iter_mut().for_each(|s| s.may_be_removed |= s.push_number > kept_count);
+                let command = SlotCommand::Rollback { depth: MAX_ROLLBACK_DEPTH };
+                return Action::Slot(SlotStep::new(command));
+            }
+        }
+        // The shift gives a load of 8 pushes 2 checkpoints at a fraction of 0.2.
+        let is_checkpoint = is_selected(self.push_count + 2, workload.checkpoint_fraction);
+        let has_kind =
+            |slot, _: &_| workload.is_checkpoint(DeltaKey::Slot(slot, 0)) == is_checkpoint;
+        let slot = self.choose_slot(rng, offset, has_kind);
+        self.push_count += 1;
+        self.reversible_count += 1;
+        let state = &mut self.slots[slot as usize];
+        *state = SlotState {
+            last_index: state.last_index + 1,
+            busy_until: offset + to_micros(workload.min_lifetime),
+            push_number: self.push_count,
+            may_be_removed: false,
+        };
+        let index = state.last_index;
+        let command = SlotCommand::Push { slot, index, is_staged: false, uses_replaces: false };
+        Action::Slot(SlotStep::new(command))
+    }
+
+    /// With `is_push`, the write is a push, as in a sweep.
+    pub fn draw_write(
+        &mut self,
+        rng: &mut Xoshiro256PlusPlus,
+        offset: Micros,
+        is_push: bool,
+    ) -> Action {
+        if self.workload.model_shape.is_some() {
+            return self.draw_model_write(rng, offset, is_push);
+        }
         let (workload, slot) = (self.workload, self.draw_slot(rng, offset));
         let (state, is_mixed) = (&mut self.slots[slot as usize], workload.has_mixed_writes);
         let age = if is_mixed { rng.random_range(0..3) } else { 0 };
         let index = state.last_index.saturating_sub(age);
-        let (draw, kind) =
-            (rng.random::<f64>(), if is_mixed { rng.random_range(0..100) } else { 0 });
+        let (draw, kind) = match is_push {
+            true => (f64::INFINITY, 0),
+            false => (rng.random::<f64>(), if is_mixed { rng.random_range(0..100) } else { 0 }),
+        };
         // Only a mixed workload rolls back into the preload, or past a retraction.
         let can_roll_back = is_mixed || self.reversible_count > MAX_ROLLBACK_DEPTH;
         let command = match kind {
             _ if draw < workload.rollback_fraction && can_roll_back => {
-                // The benchmarks with a model shape time a rollback of 3 slots.
-                let depth = match workload.model_shape {
-                    Some(_) => MAX_ROLLBACK_DEPTH,
-                    None => rng.random_range(1..=MAX_ROLLBACK_DEPTH),
-                };
+                let depth = rng.random_range(1..=MAX_ROLLBACK_DEPTH);
                 self.reversible_count = self.reversible_count.saturating_sub(depth);
                 SlotCommand::Rollback { depth }
             }

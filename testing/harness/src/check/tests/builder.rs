@@ -132,7 +132,7 @@ impl Builder {
         (0..4).for_each(|node| self.publish(node, seconds, set));
     }
 
-    pub(super) fn publish_snapshot(&mut self, node: usize, seconds: f64, set: &[u32]) {
+    pub fn publish_snapshot(&mut self, node: usize, seconds: f64, set: &[u32]) {
         self.sets[node].clear();
         self.publish(node, seconds, set);
         self.get_last_version(node).is_snapshot = true;

@@ -1,0 +1,97 @@
+//! The benchmarks that `--benchmark` names. Each is a set of defaults for other arguments.
+
+use clap::Arg;
+
+/// The arguments of every benchmark that pushes adapters and checkpoints.
+const LLAMA: &str = "model-shape=1280x22 checkpoint-fraction=0.4 live-count=0 repeat-fraction=0 \
+    reads-per-minute=0 sweep-interval=0s rollback-fraction=0";
+const LAB_SHARED: &str = "slot-count=40 writes-per-minute=2 retraction-fraction=0.2 duration=8m";
+
+/// Each benchmark's arguments, as `NAME=VALUE`. A later value replaces an earlier one.
+const BENCHMARKS: [(&str, &[&str]); 8] = [
+    (
+        "lab",
+        &[
+            LLAMA,
+            "slot-count=40 writes-per-minute=4 retraction-fraction=0.1 rollback-fraction=0.1 \
+             duration=5m",
+        ],
+    ),
+    ("lab-small", &[LLAMA, "checkpoint-fraction=0.5 serial-write-count=10"]),
+    ("lab-shared", &[LLAMA, LAB_SHARED]),
+    (
+        "lab-4gb",
+        &[
+            LLAMA,
+            "model-shape=2048x36 slot-count=24 checkpoint-fraction=0.2 retraction-fraction=0.25 \
+             serial-write-count=12",
+        ],
+    ),
+    ("lab-600", &[LLAMA, LAB_SHARED, "final-burst-size=4"]),
+    ("fleet", &["history-records=50000 duration=6m health-timeout=750ms preload-nodes=4"]),
+    (
+        "mixed",
+        &["delta-size=200MB min-delta-size=38MB live-count=24 writes-per-minute=10 \
+           reads-per-minute=2 duration=4m sweep-interval=0s"],
+    ),
+    (
+        "mixed-local",
+        &["nodes=24 delta-size=50MB live-count=12 writes-per-minute=30 sweep-interval=0s"],
+    ),
+];
+
+pub fn list_benchmark_names() -> impl Iterator<Item = &'static str> {
+    BENCHMARKS.into_iter().map(|(name, _)| name)
+}
+
+/// Lists a benchmark's (argument name, value) pairs in order.
+fn list_values(parts: &[&'static str]) -> impl Iterator<Item = (&'static str, &'static str)> {
+    let pairs = parts.iter().flat_map(|part| part.split_whitespace());
+    pairs.map(|pair| pair.split_once('=').expect("each entry is NAME=VALUE"))
+}
+
+/// Gives `argument` the default that each benchmark has for it.
+pub fn add_benchmark_defaults(argument: Arg) -> Arg {
+    let defaults = BENCHMARKS.map(|(benchmark, parts)| {
+        let values = list_values(parts).filter(|&(name, _)| Some(name) == argument.get_long());
+        values.last().map(|(_, value)| ("benchmark", benchmark, value))
+    });
+    argument.default_value_ifs(defaults.into_iter().flatten())
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::*;
+    use crate::{cluster::ClusterOptions, config::Workload, run::RunOptions};
+
+    fn build_command() -> Command {
+        let command = ClusterOptions::augment_args(Command::new("run"));
+        RunOptions::augment_args(command).mut_args(add_benchmark_defaults)
+    }
+
+    fn parse_workload(arguments: &str) -> Workload {
+        let matches = build_command().get_matches_from(format!("run {arguments}").split(' '));
+        Workload::from_arg_matches(&matches).unwrap()
+    }
+
+    #[test]
+    fn every_benchmark_is_a_valid_workload_of_known_arguments() {
+        let command = build_command();
+        for (benchmark, parts) in BENCHMARKS {
+            for (name, _) in list_values(parts) {
+                assert!(command.get_arguments().any(|a| a.get_long() == Some(name)), "{name}");
+            }
+            parse_workload(&format!("--benchmark {benchmark}")).validate().unwrap();
+        }
+    }
+
+    #[test]
+    fn an_argument_replaces_the_value_of_a_benchmark() {
+        let workload = parse_workload("--benchmark lab-4gb --serial-write-count 3");
+        assert_eq!((workload.slot_count, workload.serial_write_count), (24, 3));
+        assert_eq!(workload.checkpoint_fraction, 0.2);
+        assert_eq!(workload.compute_model_size() / 100_000_000, 40);
+    }
+}

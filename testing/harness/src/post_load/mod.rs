@@ -1,0 +1,173 @@
+//! Measurements that follow the load: a reader's pulls, a promotion, and the rejoin of a node.
+
+mod follow;
+mod promotion;
+
+use std::{
+    io::Write,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, ValueEnum};
+pub use follow::FollowMeasurement;
+pub use promotion::PromotionMeasurement;
+use rand::Rng;
+use tokio::process::Command;
+
+use crate::{
+    client::Client,
+    clock::{Micros, get_time},
+    deltas::DeltaKey,
+    fleet::ServedVersion,
+    load::{send_operation, wait_until},
+    record::Record,
+    run::SETUP_TIMEOUT,
+    schedule::Action,
+    slots::schedule::{SlotCommand, SlotStep},
+};
+
+/// The pushes that a reader follows, and those that a node misses before it rejoins.
+const PUSH_COUNT: u32 = 5;
+/// Above every delta index of a load.
+const FIRST_DELTA_INDEX: u32 = 1 << 24;
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+pub enum Measurement {
+    /// `mergemesh pull` of each of 5 new versions, into the output of the previous one.
+    Follow,
+    /// `mergemesh promote` of the served version, until every node serves the channel.
+    Promote,
+    /// The restart of a node that was down for 5 pushes, and then one with an empty disk.
+    Rejoin,
+}
+
+#[derive(Args, Clone, Debug, Default)]
+pub struct PostLoadOptions {
+    /// What to measure after the load, comma-separated.
+    #[arg(long = "measure", value_delimiter = ',')]
+    pub measurements: Vec<Measurement>,
+    /// Where pulls write, and the time to write a model is probed [default: the system's temporary
+    /// directory].
+    #[arg(long)]
+    pub pull_directory: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum NodeAction {
+    Kill,
+    /// Deletes the data directory of the killed node.
+    Wipe,
+    Start,
+}
+
+/// Requests go to another node in the region of `node`. For a rejoin, `control_node` applies an
+/// action to `node`, and records it as a fault.
+pub async fn measure_operations(
+    client: &Client,
+    options: &PostLoadOptions,
+    node: usize,
+    control_node: impl Fn(NodeAction) -> Result<()>,
+) -> Result<()> {
+    if options.measurements.is_empty() {
+        return Ok(());
+    }
+    let nodes = client.fleet.list_running_nodes().await;
+    let is_remote =
+        |&other: &usize| client.fleet.nodes[other].region != client.fleet.nodes[node].region;
+    let entry_node = nodes.iter().copied().filter(|&other| other != node).min_by_key(is_remote);
+    let entry_node = entry_node.with_context(|| format!("no node other than {node} is running"))?;
+    let target = Target { client, nodes, entry_node };
+    target.wait_for_version().await?;
+    client.recorder.append(Record::LoadEnd);
+    client.cache_base(entry_node).await?;
+    let directory = options.pull_directory.clone().unwrap_or_else(std::env::temp_dir);
+    for measurement in &options.measurements {
+        match measurement {
+            Measurement::Follow => target.measure_pulls(&directory).await?,
+            Measurement::Promote => target.measure_promotion(&directory).await?,
+            Measurement::Rejoin => target.rejoin_node(node, &control_node).await?,
+        }
+    }
+    Ok(())
+}
+
+/// The running nodes that are measured.
+struct Target<'a> {
+    client: &'a Client,
+    nodes: Vec<usize>,
+    entry_node: usize,
+}
+
+impl Target<'_> {
+    async fn wait_for_version(&self) -> Result<ServedVersion> {
+        wait_until(SETUP_TIMEOUT, || self.client.fleet.find_complete_version(&self.nodes)).await
+    }
+
+    /// Pushes a new delta, and returns it with the version that all nodes then serve. The kinds of
+    /// consecutive values of `index` follow the workload's `checkpoint_fraction`.
+    async fn publish_push(&self, index: u32) -> Result<(DeltaKey, ServedVersion)> {
+        let action = match index.checked_rem(self.client.workload.slot_count) {
+            Some(slot) => Action::Slot(SlotStep::new(SlotCommand::Push {
+                slot,
+                index: FIRST_DELTA_INDEX + index,
+                is_staged: false,
+                uses_replaces: false,
+            })),
+            None => Action::Push(DeltaKey::Full(FIRST_DELTA_INDEX + index)),
+        };
+        let previous = self.client.fleet.get_version(self.entry_node).await?;
+        send_operation(self.client, action, self.entry_node).await?;
+        let version = self.wait_for_version().await?;
+        ensure!(version.set_digest != previous.set_digest, "{action:?} gave no new version");
+        Ok((action.get_upload().expect("the action is a push"), version))
+    }
+
+    /// The report takes the times from the node's events and the recorded faults.
+    async fn rejoin_node(
+        &self,
+        node: usize,
+        control_node: impl Fn(NodeAction) -> Result<()>,
+    ) -> Result<()> {
+        let nodes = self.nodes.iter().copied().filter(|&other| other != node).collect();
+        let others = Target { nodes, ..*self };
+        control_node(NodeAction::Kill)?;
+        for index in PUSH_COUNT..2 * PUSH_COUNT {
+            others.publish_push(index).await?;
+        }
+        control_node(NodeAction::Start)?;
+        self.wait_for_version().await?;
+        // The observer must record that version before the node is killed again.
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        [NodeAction::Kill, NodeAction::Wipe, NodeAction::Start]
+            .into_iter()
+            .try_for_each(control_node)?;
+        self.wait_for_version().await.map(drop)
+    }
+}
+
+/// Runs a command of the product that must succeed, and returns its duration.
+async fn time_command(command: &mut Command) -> Result<Micros> {
+    let start = get_time();
+    let output = command.output().await?;
+    let (duration, message) = (get_time() - start, String::from_utf8_lossy(&output.stderr));
+    let arguments = command.as_std().get_args();
+    ensure!(output.status.success(), "{arguments:?} failed with {}: {message}", output.status);
+    Ok(duration)
+}
+
+/// Returns the time to write a new file of `size` bytes in `directory`, and to fsync it.
+async fn time_synced_write(directory: &Path, size: u64) -> Result<Micros> {
+    let mut file = tempfile::tempfile_in(directory)?;
+    let write_file = move || {
+        let mut block = vec![0; 8 << 20];
+        rand::rng().fill_bytes(&mut block);
+        let start = get_time();
+        for offset in (0..size as usize).step_by(block.len()) {
+            file.write_all(&block[..block.len().min(size as usize - offset)])?;
+        }
+        file.sync_all()?;
+        Ok(get_time() - start)
+    };
+    tokio::task::spawn_blocking(write_file).await?
+}
