@@ -220,15 +220,22 @@ impl World {
     }
 
     fn execute_effects(&mut self, node: usize) {
+        let mut has_channel_moved = false;
         while let Some(process) = self.get_process(node)
             && let Some(effect) = process.core.poll_effect()
         {
+            has_channel_moved |= matches!(effect, Effect::ServeChannel { .. });
             match process.crash_point.as_mut().and_then(|point| point.count_effect(&effect)) {
                 Some(crash) => self.crash_process(node, crash),
                 None => self.execute_effect(node, effect),
             }
         }
         self.observe_catch_up(node);
+        // The check reads the state after the whole event, which may also have deleted and restored
+        // the pool. The oracle knows that only once it has seen every effect.
+        if has_channel_moved {
+            self.check_channels(node);
+        }
         self.set_timer(node);
     }
 
@@ -254,7 +261,7 @@ impl World {
             Effect::Merge(job) => self.start_merge(node, job),
             Effect::CancelMerge { pool_id } => self.cancel_merge(node, pool_id),
             Effect::Publish { pool_id } => self.publish_candidate(node, pool_id),
-            Effect::ServeChannel { .. } => self.check_channels(node),
+            Effect::ServeChannel { .. } => {}
             Effect::Withdraw { pool_id } => self.withdraw_pool(node, pool_id),
             Effect::RemovePool { pool_id } => self.remove_pool(node, pool_id),
             Effect::AnswerQuery { query_id, question } => {

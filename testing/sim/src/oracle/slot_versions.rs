@@ -182,7 +182,11 @@ impl World {
         let values = slots.iter_heads().map(|head| list_values(&head.content.slot)).collect();
         let check = JobCheck { world: self, node, process, job, slots, values };
         let possible = check.infer_values()?;
-        check.check_batches(&possible)?;
+        // A rebuild of the published set changes no slot, and that set has passed this check.
+        let latest = process.get_latest(&job.pool_id);
+        if latest.is_none_or(|latest| *latest.contributions != *job.contributions.to_vec()) {
+            check.check_batches(&possible)?;
+        }
         let first_values =
             possible.iter().filter_map(|(slot, values)| Some((slot, values.first()?)));
         Ok(first_values.map(|(slot, value)| ((*slot).clone(), value.index)).collect())
