@@ -35,6 +35,8 @@ pub enum FaultKind {
     /// reaches all.
     Partition(Vec<Vec<usize>>),
     Degraded(usize, Degradation),
+    /// The node runs with another cluster key, so it must accept no token of the run.
+    OtherClusterKey(usize),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -63,6 +65,7 @@ pub struct FaultIndex {
     outages: Vec<Vec<Outage>>,
     partitions: Vec<Partition>,
     degradations: Vec<Vec<(Range<Micros>, Degradation)>>,
+    other_keys: Vec<(usize, Range<Micros>)>,
 }
 
 impl FaultIndex {
@@ -71,6 +74,7 @@ impl FaultIndex {
             outages: vec![Vec::new(); node_count],
             partitions: Vec::new(),
             degradations: vec![Vec::new(); node_count],
+            other_keys: Vec::new(),
         };
         for &Fault { start, end, ref kind } in faults {
             match kind {
@@ -80,6 +84,7 @@ impl FaultIndex {
                 &FaultKind::Degraded(node, cause) => {
                     index.degradations[node].push((start..end, cause));
                 }
+                &FaultKind::OtherClusterKey(node) => index.other_keys.push((node, start..end)),
                 FaultKind::Partition(sides) => {
                     let mut side_by_node = vec![None; node_count];
                     for (side, nodes) in sides.iter().enumerate() {
@@ -123,6 +128,11 @@ impl FaultIndex {
 
     pub fn has_disk_errors(&self, node: usize, start: Micros, end: Micros) -> bool {
         self.get_degradations(node, start, end).any(|cause| cause == Degradation::DiskErrors)
+    }
+
+    pub fn has_other_key(&self, node: usize, start: Micros, end: Micros) -> bool {
+        let mut intervals = self.other_keys.iter().filter(|(other, _)| *other == node);
+        intervals.any(|(_, time)| time.start <= end && time.end > start)
     }
 
     /// Returns true unless `node` is down at the end of the run.

@@ -12,8 +12,8 @@ use futures::{
     future::{join_all, try_join_all},
 };
 use mergemesh_harness::{
-    client::PreparedWrite, cluster::spawn_child, deltas::DeltaKey, load::wait_until,
-    product::generate_cluster_key,
+    client::PreparedWrite, cluster::spawn_child, deltas::DeltaKey, faults::FaultKind,
+    load::wait_until, product::generate_cluster_key,
 };
 use mergemesh_types::defects::Defect;
 use reqwest::{Body, Method};
@@ -201,7 +201,7 @@ async fn require_rejection(context: &Context, command: Command, phrase: &str) ->
     context.require(status == 503 && payloads.is_empty(), || {
         format!("the rejected node answers /readyz with {status}, and holds {payloads:?}")
     });
-    context.wipe_disks(&[node])
+    Ok(())
 }
 
 pub async fn reject_wrong_key(context: &Context) -> Result<()> {
@@ -209,7 +209,12 @@ pub async fn reject_wrong_key(context: &Context) -> Result<()> {
     let key_path = context.get_cluster().get_directory().join("other.key");
     let command = build_changed_command(context, 7, "--cluster-key-file", &key_path);
     generate_cluster_key(command.get_program().as_ref(), &key_path)?;
+    let fault = context.record_fault(FaultKind::OtherClusterKey(7));
     require_rejection(context, command, "cluster key").await?;
+    let retraction = context.publish_push(&context.list_other_nodes(&[7])).await?.to_retraction();
+    require_refusals(context, &[7], &retraction, &["unauthenticated"]).await?;
+    context.wipe_disks(&[7])?;
+    drop(fault);
     context.start_nodes(&[7])?;
     context.wait_until_recovered().await
 }
@@ -219,6 +224,7 @@ pub async fn reject_wrong_version(context: &Context) -> Result<()> {
     let trigger_path = context.enable_defect(7, Defect::OtherProtocolVersion)?;
     require_rejection(context, context.get_cluster().build_node_command(7), "protocol version")
         .await?;
+    context.wipe_disks(&[7])?;
     std::fs::remove_file(trigger_path)?;
     context.start_nodes(&[7])?;
     context.wait_until_recovered().await

@@ -330,6 +330,18 @@ fn only_disk_errors_excuse_a_missing_payload() {
 }
 
 #[test]
+fn only_a_node_with_another_cluster_key_may_reject_a_token() {
+    for (node, end, expected) in
+        [(0, 6.0, &[][..]), (0, 4.5, &[DocumentedResponse]), (1, 6.0, &[DocumentedResponse])]
+    {
+        assert_failures(expected, |builder| {
+            builder.add_fault(4.0, end, FaultKind::OtherClusterKey(node));
+            builder.add_write(WriteKind::Push, 2, 5.0, build_error(401, "unauthenticated"));
+        });
+    }
+}
+
+#[test]
 fn a_clone_counts_as_one_replica() {
     for (replicas, expected) in [([0, 1, 2], &[][..]), ([0, 1, 1], &[ThreeReplicas])] {
         assert_failures(expected, |builder| {

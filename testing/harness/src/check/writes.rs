@@ -119,6 +119,7 @@ impl Checker<'_> {
             | (503, "refused" | "catching_up")
             | (504, "outcome_unknown")
             | (507, "disk_full") => true,
+            (401, "unauthenticated") => self.faults.has_other_key(node, start, end),
             (500, "internal") => self.faults.has_disk_errors(node, start, end),
             _ => false,
         }
