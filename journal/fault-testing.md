@@ -287,7 +287,7 @@ encoded payloads, and the fourth reviewer's own. It judged them by reading, and 
 | `documented-response` accepts a truncated pull from a node that was down or has had disk errors | Right, since a flip stays until it is read. It had no test, and has one now |
 | `atomic-rollback` skips the slots that a rollback leaves unchanged; only an outage after a write's start excuses its payload | Right: such a slot is not in the batch. The second is stricter |
 | Listings are required only with mixed writes; `--skip-reference-fold`; samples count missing files | Accepted. Only mixed writes make inactive contributions, and no fault scenario skips the fold |
-| The simulation lets a push give its weight to the contribution's other slots | **Hides a product fault**: the client has not named those heads, so a delayed push can undo a later `activate --weight`, against promise 52. Open. The excuse now needs a selection with a new weight |
+| The simulation lets a push give its weight to the contribution's other slots | **Hides a product fault**: the client has not named those heads, so a delayed push can undo a later `activate --weight`, against promise 52. Fixed: such a push gets `conflict`, and the excuse is gone |
 | The simulation expects no acknowledgement in a pool without a copy of its base | The excuse is narrow, but it **hides a limit**: such a pool refuses even a retraction, and no user documentation says so. Open |
 | The simulation counts a replica as reached when its answer arrives after a heal | Right: it is the limit of promise 6, for a node that was polled |
 | The simulation takes an unstored restriction for a retraction, allows 1 ms in a retention period after a start, and takes an unverified file for unsaved | Right. Each names one record or file, and `NoLostWrite` still covers the replicas |
@@ -300,6 +300,6 @@ encoded payloads, and the fourth reviewer's own. It judged them by reading, and 
 | `full-disk-pushes` gives each client a team | Right: exactly 4 pushes must still be saved, and any other error than `disk_full` fails. |
 | Two metrics are found in the source instead of a response | **Looser** for `mergemesh_unavailable_payload`, which no test read. `unavailable-payload` now requires its series |
 | The bad uploads' baseline waits for the history, and encoded files count as remains; the cache's entries are named; no zero delta fills a disk | As strict, or stricter |
-| The Python test of a lagging node expects `refused` for a rollback's plan | Right for an isolated node, but it was the only test that a write resolves a pending channel to its new version. Open |
+| The Python test of a lagging node expects `refused` for a rollback's plan | Right for an isolated node, but it was the only test that a write resolves a pending channel to its new version. Fixed: that test now also sends a rollback with the plan of the old version, and expects a conflict that names the new one |
 | The engine's tests of layouts, direct limits and 128-bit sums; the codec's and the transfers' new signatures | They follow the design. Every merge is still compared with the reference fold, and the layouts are asserted exactly |
 | The report times a push that beats a concurrent rollback until it is served | Stricter: the rollback's value no longer ends its time early |

@@ -309,6 +309,10 @@ impl Endpoint {
         let status = response.status();
         let body = self.stream_body(response).try_collect::<Vec<_>>().await?.concat();
         serde_json::from_slice(&body).map_err(|error| {
+            if status.is_success() && error.to_string().starts_with("missing field") {
+                let cause = format!("its response has a {error}");
+                return ClientError::OlderNode { url: self.url.to_string(), cause };
+            }
             let body = quote_text(&String::from_utf8_lossy(&body));
             self.create_transport_error(format!("unexpected response {status}, {body}: {error}"))
         })

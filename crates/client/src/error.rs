@@ -16,6 +16,11 @@ pub enum ClientError {
     /// The connection failed or timed out, or the response was malformed.
     #[error("request to {url} failed: {cause}")]
     Transport { url: String, cause: String },
+    /// The node accepted the request, and its response lacks a field that this release requires.
+    #[error(
+        "the node at {url} runs an older release than this client ({cause}); upgrade the nodes before their clients, or use the node's release of the client"
+    )]
+    OlderNode { url: String, cause: String },
     #[error("the model from {url} has hash {actual}, expected {expected}")]
     HashMismatch { url: String, expected: Hash, actual: Hash },
     #[error("cannot read {0:?}: {1}")]

@@ -36,6 +36,7 @@ fn is_transient(error: &ClientError) -> bool {
         ),
         ClientError::Connect { .. }
         | ClientError::Transport { .. }
+        | ClientError::OlderNode { .. }
         | ClientError::HashMismatch { .. } => true,
         ClientError::Configuration(_)
         | ClientError::ReadFile(..)
@@ -45,7 +46,7 @@ fn is_transient(error: &ClientError) -> bool {
 }
 
 fn is_outcome_unknown(error: &ClientError) -> bool {
-    matches!(error, ClientError::Transport { .. })
+    matches!(error, ClientError::Transport { .. } | ClientError::OlderNode { .. })
         || matches!(error.get_code(), Some(ErrorCode::OutcomeUnknown | ErrorCode::Internal))
 }
 
@@ -101,9 +102,12 @@ impl Client {
                     break 'rounds;
                 }
             }
-            // If no node ever accepted a connection, the URLs are probably wrong.
-            if matches!(reported_error, Some(ClientError::Connect { .. }))
-                || first_failure_time.is_some_and(|time| time.elapsed() >= self.retry_timeout)
+            // If no node ever accepted a connection, the URLs are probably wrong. An upgrade
+            // takes longer than the retry timeout.
+            if matches!(
+                reported_error,
+                Some(ClientError::Connect { .. } | ClientError::OlderNode { .. })
+            ) || first_failure_time.is_some_and(|time| time.elapsed() >= self.retry_timeout)
             {
                 break;
             }

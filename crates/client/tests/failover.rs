@@ -282,3 +282,16 @@ async fn waits_for_a_slow_node_that_answers_health_checks() {
     tokio::time::timeout(Duration::from_secs(2), push_delta(&client, None)).await.unwrap_err();
     assert_eq!(other_server.requests.lock().unwrap().len(), 0);
 }
+
+#[tokio::test]
+async fn says_what_to_upgrade_if_a_response_lacks_a_field() {
+    let summary = serde_json::json!({"pool": "chat", "recipe_hash": Hash::default()});
+    let server = start_server([Json(summary).into_response()]).await;
+    let client = create_client(&[&server.url], Duration::from_secs(30));
+    let message = client.get_pool(&get_pool()).await.unwrap_err().to_string();
+    assert!(
+        message.contains("older release") && message.contains("upgrade the nodes"),
+        "{message}"
+    );
+    assert_eq!(server.requests.lock().unwrap().len(), 1);
+}

@@ -21,7 +21,7 @@ pub use files::{BundledFile, PoolFiles};
 pub use lifecycle::{Deletion, Lifecycle};
 pub use or_set::{
     ContributionChange, ContributionCounts, LiveContribution, Membership, OrSet, SlotChange,
-    Status, Tag,
+    Status, Tag, TeamSummary,
 };
 pub use pins::{Pin, PinElement, PinOwner, PinSet, PinnedVersion};
 pub use pools::{Change, Pool, Pools};
@@ -31,5 +31,5 @@ pub use retention::BlobUse;
 pub use revocations::{Revocation, Revocations, RevokedTokens};
 pub use slots::{
     AppliedWrite, BatchKey, Keep, Selection, SlotAction, SlotBatchPart, SlotKey, SlotName,
-    SlotOrder, SlotWrite, Stage, split_batch,
+    SlotOrder, SlotWrite, Stage, derive_rollback_id, split_batch,
 };

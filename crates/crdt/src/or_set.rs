@@ -1,4 +1,5 @@
 mod defects;
+mod index;
 mod planning;
 mod selection;
 
@@ -10,7 +11,11 @@ use std::{
 
 use mergemesh_types::{BlobRef, Contribution, Hash, derive_contribution_id};
 
-pub use self::selection::{Membership, Status};
+use self::index::{Index, IndexEntry};
+pub use self::{
+    index::{ContributionCounts, TeamSummary},
+    selection::{Membership, Status},
+};
 use crate::{
     Add, AppliedWrite, Record, Selection, SlotBatchPart, SlotKey, SlotName, SlotOrder, SlotWrite,
     slots::Slots,
@@ -21,19 +26,12 @@ use crate::{
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct OrSet {
     tags: BTreeMap<Hash, Tag>,
+    /// By payload hash. Most payloads have only an unretracted revision 0, and so need no entry.
     elements: HashMap<Hash, Element>,
     /// For each payload, the restriction of resubmission with the highest revision.
     restrictions: HashMap<Hash, Option<(u32, Record)>>,
     slots: Slots,
-    counts: ContributionCounts,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ContributionCounts {
-    pub live: usize,
-    pub inactive: usize,
-    pub replaced: usize,
-    pub retracted: usize,
+    index: Index,
 }
 
 /// What one record did to the contributions.
@@ -64,7 +62,8 @@ pub struct Tag {
 
 #[derive(Clone, Debug, Default, PartialEq)]
 struct Element {
-    highest_added_revision: Option<u32>,
+    /// The highest added revision, or 0 if no resubmission has arrived.
+    resubmitted_revision: u32,
     /// The retraction with the highest revision, which covers all others.
     retraction: Option<(u32, Record)>,
 }
@@ -93,23 +92,8 @@ impl Tag {
 impl Element {
     fn is_removed(&self, revision: u32) -> bool {
         // A higher revision is only added after its writer observed the retraction of this one.
-        self.highest_added_revision > Some(revision)
+        self.resubmitted_revision > revision
             || self.retraction.as_ref().is_some_and(|(retracted, _)| *retracted >= revision)
-    }
-
-    fn get_saved_revision(&self) -> Option<u32> {
-        self.highest_added_revision.filter(|revision| !self.is_removed(*revision))
-    }
-}
-
-impl ContributionCounts {
-    fn get_count_mut(&mut self, status: Status) -> &mut usize {
-        match status {
-            Status::Live => &mut self.live,
-            Status::Inactive { .. } => &mut self.inactive,
-            Status::Replaced { .. } => &mut self.replaced,
-            Status::Retracted => &mut self.retracted,
-        }
     }
 }
 
@@ -122,8 +106,11 @@ impl OrSet {
                 tag.add_records = tag.add_records.iter().chain([record]).cloned().collect();
                 tag.add_records.sort_by_key(Record::get_sort_key);
             }
-            let element = set.elements.entry(add.payload.hash).or_default();
-            element.highest_added_revision = element.highest_added_revision.max(Some(add.revision));
+            set.index.insert_add(record, derive_contribution_id(&add.payload.hash, add.revision));
+            if add.revision > 0 {
+                let element = set.elements.entry(add.payload.hash).or_default();
+                element.resubmitted_revision = element.resubmitted_revision.max(add.revision);
+            }
         })
     }
 
@@ -158,7 +145,7 @@ impl OrSet {
         record: &Record,
         part: &SlotBatchPart,
     ) -> ContributionChange {
-        let writes = self.slots.insert_part(record, part);
+        let writes = self.slots.batches.insert_part(record, part);
         let (mut contribution_ids, mut previous_values) = (BTreeSet::new(), BTreeMap::new());
         for write in writes.iter().map(|(applied, _)| &applied.write) {
             let head = self.slots.get_head(&write.slot);
@@ -171,7 +158,7 @@ impl OrSet {
             previous_values.insert(&write.slot, (self.get_previous_selection(write), order));
         }
         let mut change = self.update_contributions(contribution_ids, |set| {
-            writes.iter().for_each(|(write, time_ms)| set.slots.apply_write(write, *time_ms));
+            writes.iter().for_each(|(write, record)| set.slots.apply_write(write, record));
         });
         for (slot, (previous_selection, previous_order)) in previous_values {
             let head =
@@ -210,11 +197,15 @@ impl OrSet {
         revision: u32,
         update: impl FnOnce(&mut Self),
     ) -> ContributionChange {
-        let highest_revision =
-            self.elements.get(&payload_hash).and_then(|element| element.highest_added_revision);
-        let revisions = highest_revision.into_iter().chain([revision]);
-        let ids = revisions.map(|revision| derive_contribution_id(&payload_hash, revision));
-        self.update_contributions(ids.collect(), update)
+        let ids =
+            [self.derive_last_id(&payload_hash), derive_contribution_id(&payload_hash, revision)];
+        self.update_contributions(ids.into(), update)
+    }
+
+    /// Returns the id of the payload's highest added revision, or else that of its revision 0.
+    fn derive_last_id(&self, payload_hash: &Hash) -> Hash {
+        let element = self.elements.get(payload_hash);
+        derive_contribution_id(payload_hash, element.map_or(0, |it| it.resubmitted_revision))
     }
 
     /// `update` must change the status of no other contribution than `contribution_ids`.
@@ -223,12 +214,15 @@ impl OrSet {
         contribution_ids: BTreeSet<Hash>,
         update: impl FnOnce(&mut Self),
     ) -> ContributionChange {
-        let list_statuses = |set: &Self| {
-            Vec::from_iter(contribution_ids.iter().filter_map(|id| set.get_status(id)))
+        let list_entries = |set: &Self| {
+            Vec::from_iter(contribution_ids.iter().filter_map(|&id| {
+                let add = set.get_tag(&id)?.decode_adds().next().map(|(_, add)| add);
+                Some(IndexEntry { id, status: set.get_status(&id)?, add })
+            }))
         };
-        list_statuses(self).into_iter().for_each(|status| *self.counts.get_count_mut(status) -= 1);
+        list_entries(self).into_iter().for_each(|entry| self.index.remove_entry(entry));
         update(self);
-        list_statuses(self).into_iter().for_each(|status| *self.counts.get_count_mut(status) += 1);
+        list_entries(self).into_iter().for_each(|entry| self.index.insert_entry(entry));
         ContributionChange { contribution_ids, slots: Vec::new() }
     }
 
@@ -262,37 +256,35 @@ impl OrSet {
         self.elements.get(payload_hash).map_or(0, |element| {
             let retracted_revision = element.retraction.as_ref().map(|(revision, _)| *revision);
             let after_retraction = retracted_revision.map(|revision| revision.saturating_add(1));
-            element.highest_added_revision.max(after_retraction).unwrap_or(0)
+            element.resubmitted_revision.max(after_retraction.unwrap_or(0))
         })
     }
 
     /// Returns the payload's contribution that is not retracted, with the weight of its prevailing add.
     pub fn get_saved(&self, payload_hash: &Hash) -> Option<LiveContribution> {
-        let revision = self.elements.get(payload_hash)?.get_saved_revision()?;
-        let contribution_id = derive_contribution_id(payload_hash, revision);
-        let (_, add) = self.tags.get(&contribution_id)?.decode_adds().next()?;
-        let contribution =
-            Contribution { contribution_id, payload_hash: *payload_hash, weight: add.weight };
-        Some(LiveContribution { contribution, payload_size: add.payload.size })
+        self.get_saved_by_id(&self.derive_last_id(payload_hash))
     }
 
     /// Returns the contribution unless it is retracted, with the weight of its prevailing add.
     pub fn get_saved_by_id(&self, contribution_id: &Hash) -> Option<LiveContribution> {
-        let saved = self.get_saved(&self.get_tag(contribution_id)?.payload_hash);
-        saved.filter(|saved| saved.contribution.contribution_id == *contribution_id)
+        let tag = self
+            .get_tag(contribution_id)
+            .filter(|tag| !self.is_removed(&tag.payload_hash, tag.revision))?;
+        let (_, Add { payload, weight, .. }) = tag.decode_adds().next()?;
+        let contribution =
+            Contribution { contribution_id: *contribution_id, payload_hash: payload.hash, weight };
+        Some(LiveContribution { contribution, payload_size: payload.size })
     }
 
     pub fn get_payload_status(&self, payload_hash: &Hash) -> Option<Status> {
-        let revision = self.elements.get(payload_hash)?.highest_added_revision?;
-        self.get_status(&derive_contribution_id(payload_hash, revision))
+        let id = self.derive_last_id(payload_hash);
+        self.get_tag(&id).filter(|tag| !tag.add_records.is_empty())?;
+        self.get_status(&id)
     }
 
     /// Returns whether the payload belongs to a live or an inactive contribution.
     pub fn is_required(&self, payload_hash: &Hash) -> bool {
-        matches!(
-            self.get_payload_status(payload_hash),
-            Some(Status::Live | Status::Inactive { .. })
-        )
+        self.index.required_ids.contains(&self.derive_last_id(payload_hash))
     }
 
     pub fn get_live(&self, payload_hash: &Hash) -> Option<LiveContribution> {
@@ -302,19 +294,24 @@ impl OrSet {
         Some(live)
     }
 
-    fn iter_saved_tags(&self) -> impl Iterator<Item = &Tag> {
-        self.tags.values().filter(|tag| !self.is_removed(&tag.payload_hash, tag.revision))
-    }
-
     /// Iterates in contribution id order.
     pub fn iter_live(&self) -> impl Iterator<Item = LiveContribution> {
-        self.iter_saved_tags().filter_map(|tag| self.get_live(&tag.payload_hash))
+        self.index.live_ids.iter().filter_map(|id| self.get_live(&self.get_tag(id)?.payload_hash))
     }
 
     /// Iterates in id order over the live and the inactive contributions, as `get_saved` gives them.
     pub fn iter_required(&self) -> impl Iterator<Item = LiveContribution> {
-        let tags = self.iter_saved_tags().filter(|tag| self.is_required(&tag.payload_hash));
-        tags.filter_map(|tag| self.get_saved(&tag.payload_hash))
+        self.index.required_ids.iter().filter_map(|id| self.get_saved_by_id(id))
+    }
+
+    /// Iterates in name order over the teams that have pushed a contribution first.
+    pub fn iter_teams(&self) -> impl Iterator<Item = (&String, &TeamSummary)> {
+        self.index.teams.iter()
+    }
+
+    /// Iterates over the contribution ids of the last few adds, the latest first.
+    pub fn iter_recent_ids(&self) -> impl Iterator<Item = &Hash> {
+        self.index.recent_adds.values().rev()
     }
 
     /// Returns the records of each write that has added the contribution or set its status.
@@ -332,10 +329,10 @@ impl OrSet {
     }
 
     pub fn get_live_count(&self) -> usize {
-        self.counts.live
+        self.index.counts.live
     }
 
     pub fn get_counts(&self) -> ContributionCounts {
-        self.counts
+        self.index.counts
     }
 }

@@ -1,7 +1,8 @@
-use std::{borrow::Borrow, fmt, hash, sync::Arc};
+use std::{borrow::Borrow, fmt, hash};
 
 use mergemesh_types::{BlobRef, Hash, Weight};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use triomphe::ThinArc;
 
 use crate::{Deletion, Keep, Pin, PoolFiles, Promotion, SlotBatchPart, Stage};
 
@@ -128,13 +129,10 @@ pub struct Add {
 ///
 /// Any bytes are a record. One that does not decode is stored and replicated, and stops at most the
 /// pool that it names, so neither a newer release nor a defective record can stall replication.
+///
+/// A node keeps every record for good, so the id and the bytes share one allocation.
 #[derive(Clone)]
-pub struct Record(Arc<Encoded>);
-
-struct Encoded {
-    id: Hash,
-    bytes: Box<[u8]>,
-}
+pub struct Record(ThinArc<Hash, u8>);
 
 impl Record {
     pub fn new(timestamp_ms: u64, operation: &Operation) -> Self {
@@ -143,15 +141,15 @@ impl Record {
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Self {
-        Self(Arc::new(Encoded { id: Hash::hash_bytes(bytes), bytes: bytes.into() }))
+        Self(ThinArc::from_header_and_slice(Hash::hash_bytes(bytes), bytes))
     }
 
     pub fn get_id(&self) -> &Hash {
-        &self.0.id
+        &self.0.header.header
     }
 
     pub fn as_bytes(&self) -> &[u8] {
-        &self.0.bytes
+        &self.0.slice
     }
 
     /// Returns the writer's Unix time. It is capped, because reconciliation reserves `u64::MAX`.

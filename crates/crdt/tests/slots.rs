@@ -277,6 +277,8 @@ proptest! {
         let set = shuffled.get_set();
         prop_assert_eq!(set.get_counts(), count_statuses(set));
         prop_assert_eq!(set.get_live_count(), set.iter_live().count());
+        prop_assert_eq!(set.get_live_count() + set.get_counts().inactive, set.iter_required().count());
+        prop_assert_eq!(set.get_live_count(), set.iter_teams().map(|(_, team)| team.counts.live).sum::<usize>());
     }
 
     #[test]

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use mergemesh_api::{
-    ApiError, ChannelEntry, ErrorCode, LogParameters, PinState, PoolAddress, PoolSummary,
-    quote_text,
+    ApiError, ChannelEntry, ErrorCode, LogParameters, PageParameters, PinState, PoolAddress,
+    PoolSummary, quote_text,
 };
 use mergemesh_client::Client;
 use mergemesh_types::Hash;
@@ -48,11 +48,23 @@ pub fn expand_address(text: &str, pools: &[PoolSummary]) -> Result<PoolAddress> 
     Ok(PoolAddress { name: name.to_owned(), recipe_hash: Some(recipe_hash), generation })
 }
 
+/// Returns the highest id below all that start with `prefix`, if there is one.
+fn compute_prefix_cursor(prefix: &str) -> Option<Hash> {
+    let Hash(mut bytes) = format!("{prefix:0<64}").parse().ok()?;
+    let index = bytes.iter().rposition(|byte| *byte != 0)?;
+    bytes[index] -= 1;
+    bytes[index + 1..].fill(u8::MAX);
+    Some(Hash(bytes))
+}
+
 pub async fn resolve_contribution(client: &Client, pool: &PoolAddress, text: &str) -> Result<Hash> {
     if let Ok(contribution_id) = text.parse() {
         return Ok(contribution_id);
     }
-    let entries = client.list_contributions(pool).await?;
+    // Listings are in id order, so the matches are at the start of the page.
+    let page =
+        PageParameters { cursor: compute_prefix_cursor(text), limit: Some(MAX_LISTED_MATCHES) };
+    let entries = client.get_contribution_page(pool, &page).await?.contributions;
     let ids = entries.iter().map(|entry| entry.contribution_id);
     Ok(find_unique_match("contribution id", text, ids, ErrorCode::NotObserved)?)
 }
@@ -108,6 +120,12 @@ fn find_unique_match(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_cursor_directly_precedes_the_lowest_match() {
+        assert_eq!(compute_prefix_cursor("AB100"), format!("{:f<64}", "ab0").parse().ok());
+        assert_eq!([compute_prefix_cursor("0000"), compute_prefix_cursor("abcx")], [None; 2]);
+    }
 
     #[test]
     fn accepts_only_a_unique_prefix() {

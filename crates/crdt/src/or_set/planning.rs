@@ -1,6 +1,6 @@
 //! Derives the slot writes that follow the current heads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use mergemesh_types::{Contribution, ContributionSet, Hash, Weight};
 
@@ -45,11 +45,9 @@ impl OrSet {
     /// the contributions of `target` that are retracted or have not arrived.
     pub fn plan_rollback(&self, target: &ContributionSet) -> Vec<SlotWrite> {
         let (mut writes, mut missing) = (BTreeMap::new(), Vec::new());
-        // The caller holds a node's state, so each contribution's records are decoded only once.
-        for (&id, tag) in self.iter_tags(None) {
-            if self.is_removed(&tag.payload_hash, tag.revision) {
-                continue;
-            }
+        let target_ids = target.iter().map(|entry| entry.contribution_id);
+        let saved_ids = target_ids.filter(|id| self.get_saved_by_id(id).is_some());
+        for id in saved_ids.chain(self.index.live_ids.iter().copied()).collect::<BTreeSet<_>>() {
             let (mut live, entry) = (self.list_memberships(&id), target.find_contribution(&id));
             live.retain(Membership::is_live);
             let (action, weight) = match (find_live_weight(&live), entry) {

@@ -37,6 +37,13 @@ pub struct Membership {
 
 const INACTIVE: Status = Status::Inactive { is_conflict: false };
 
+impl Status {
+    /// Returns whether every node holds the payload of a contribution with this status.
+    pub fn is_required(self) -> bool {
+        matches!(self, Self::Live | Self::Inactive { .. })
+    }
+}
+
 impl Membership {
     pub fn is_live(&self) -> bool {
         self.status == Status::Live
@@ -107,14 +114,14 @@ impl OrSet {
                     .any(|(slot, _)| slot.team == *team && slot.name != own_name)
         });
         for (slot, last_write) in written_slots {
-            let Some(AppliedWrite { order, write, .. }) = last_write.as_deref() else { continue };
-            memberships.retain(|other| other.slot != *slot);
+            let Some(write) = last_write else { continue };
+            memberships.retain(|other| other.slot != **slot);
             let status = match write.action {
                 SlotAction::Select => Status::Live,
                 SlotAction::Deselect => INACTIVE,
                 SlotAction::Vacate => continue,
             };
-            let (slot, weight, order) = (slot.clone(), write.weight, Some(*order));
+            let (slot, weight, order) = (SlotKey::clone(slot), write.weight, Some(write.order));
             memberships.push(Membership { slot, status, weight, order });
         }
         for membership in memberships.iter_mut().filter(|membership| membership.is_live()) {
@@ -188,7 +195,7 @@ impl OrSet {
     /// Returns whether `slot` has a write to the contribution, or one that has replaced it.
     pub fn has_slot_write(&self, contribution_id: &Hash, slot: &SlotKey) -> bool {
         let history = self.slots.get_history(contribution_id);
-        history.is_some_and(|history| history.slots.iter().any(|(other, _)| other == slot))
+        history.is_some_and(|history| history.slots.iter().any(|(other, _)| **other == *slot))
     }
 
     /// Returns whether a slot in which the payload was replaced selects one that is not `is_held`.
@@ -216,7 +223,7 @@ impl OrSet {
         let written_slots = history.into_iter().flat_map(|history| &history.slots);
         (memberships.iter())
             .map(|membership| (&membership.slot, membership.get_selection(contribution_id)))
-            .chain(written_slots.map(|(slot, _)| (slot, None)))
+            .chain(written_slots.map(|(slot, _)| (&**slot, None)))
             .filter_map(|(slot, selection)| get_override(slot).unwrap_or(selection))
             .filter(|selection| selection.contribution_id == contribution_id)
             // Of plain pushes, whose orders are equal, the prevailing add decides.
@@ -228,6 +235,32 @@ impl OrSet {
     /// Returns the slot's highest-ordered write.
     pub fn get_head_write(&self, slot: &SlotKey) -> Option<&Arc<AppliedWrite>> {
         self.slots.get_head(slot)
+    }
+
+    /// Lists the slot's highest-ordered writes in descending order, and the highest that emptied it.
+    pub fn list_recent_writes(&self, slot: &SlotKey) -> &[Arc<AppliedWrite>] {
+        self.slots.list_recent_writes(slot)
+    }
+
+    /// Returns the plain push that an implicit slot selects, or had selected before its first write.
+    pub fn get_initial_selection(&self, slot: &SlotKey) -> Option<Selection> {
+        let SlotName::Implicit(id) = &slot.name else { return None };
+        if self.slots.get_head(slot).is_none() {
+            return self.get_selection(slot);
+        }
+        let memberships = self.list_added_memberships(id);
+        memberships.iter().find(|membership| membership.slot == *slot)?.get_selection(*id)
+    }
+
+    /// Lists every slot that an add of the contribution names, or in which a write names it.
+    pub fn list_slots(&self, contribution_id: &Hash) -> BTreeSet<SlotKey> {
+        let added = self.list_added_memberships(contribution_id).into_iter();
+        let history = self.slots.get_history(contribution_id);
+        let written = history.into_iter().flat_map(|history| &history.slots);
+        added
+            .map(|membership| membership.slot)
+            .chain(written.map(|(slot, _)| SlotKey::clone(slot)))
+            .collect()
     }
 
     /// Returns the contribution of the slot's head and its weight, also if it is inactive or retracted.
@@ -269,15 +302,15 @@ impl OrSet {
 
     /// Returns the complete batch of the request `write_id`.
     pub fn find_batch(&self, write_id: Hash) -> Option<BatchKey> {
-        self.slots.iter_batches(write_id).next()
+        self.slots.batches.find_batch(write_id)
     }
 
     pub fn iter_batch_writes(&self, batch: BatchKey) -> impl Iterator<Item = Arc<AppliedWrite>> {
-        self.slots.iter_batch_writes(batch)
+        self.slots.batches.iter_writes(batch)
     }
 
     pub fn iter_batch_records(&self, batch: BatchKey) -> impl Iterator<Item = &Record> {
-        self.slots.iter_batch_records(batch)
+        self.slots.batches.iter_records(batch)
     }
 
     /// Returns the batches that have a slot's head.
@@ -288,10 +321,14 @@ impl OrSet {
     /// Lists the slot records from which another node derives the contribution's status.
     pub fn list_deciding_records(&self, contribution_id: &Hash) -> Vec<&Record> {
         let Some(history) = self.slots.get_history(contribution_id) else { return Vec::new() };
-        let writes = (history.slots.iter())
-            .flat_map(|(slot, last_write)| self.slots.get_head(slot).into_iter().chain(last_write));
-        let batches: BTreeSet<_> = writes.map(|write| write.batch).collect();
-        let records = batches.into_iter().flat_map(|batch| self.slots.iter_batch_records(batch));
+        let batches = history.slots.iter().flat_map(|(slot, last_write)| {
+            [
+                self.slots.get_head(slot).map(|head| head.batch),
+                last_write.as_ref().map(|write| write.get_batch()),
+            ]
+        });
+        let batches: BTreeSet<_> = batches.flatten().collect();
+        let records = batches.into_iter().flat_map(|batch| self.iter_batch_records(batch));
         records.chain(&history.keep_records).collect()
     }
 
@@ -302,7 +339,8 @@ impl OrSet {
     ) -> impl Iterator<Item = &Record> + use<'_> {
         self.slots.get_history(id).into_iter().flat_map(|history| {
             let writes = history.slots.iter().filter_map(|(_, last_write)| last_write.as_ref());
-            let records = writes.filter_map(|write| self.iter_batch_records(write.batch).next());
+            let records =
+                writes.filter_map(|write| self.iter_batch_records(write.get_batch()).next());
             records.chain(&history.keep_records)
         })
     }

@@ -3,6 +3,8 @@
 //! A slot's **head** is its highest-ordered write. A write is ordered directly after the head that
 //! it observed, so the order respects causality without a clock, even if records are missing.
 
+mod batches;
+mod history;
 mod write;
 
 use std::{
@@ -15,15 +17,13 @@ pub use write::{
     Keep, SlotAction, SlotBatchPart, SlotKey, SlotName, SlotOrder, SlotWrite, Stage, split_batch,
 };
 
-use crate::{Operation, Record};
+pub use self::batches::{BatchKey, derive_rollback_id};
+use self::{batches::Batches, history::History};
+use crate::Record;
 
-/// Identifies the writes that take effect together.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct BatchKey {
-    pub write_id: Hash,
-    batch_id: Hash,
-    part_count: u32,
-}
+/// How many of a slot's highest-ordered writes are indexed. A node that lacks the head's payload
+/// looks among them for one that it holds.
+const RECENT_WRITE_COUNT: usize = 64;
 
 /// A write whose batch is complete.
 #[derive(Debug, PartialEq, Eq)]
@@ -43,21 +43,13 @@ pub struct Selection {
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Slots {
-    heads: BTreeMap<SlotKey, Arc<AppliedWrite>>,
+    /// In descending order: each slot's [`RECENT_WRITE_COUNT`] highest writes, of which the first is
+    /// the head, and the highest one that emptied the slot.
+    recent_writes: BTreeMap<Arc<SlotKey>, Vec<Arc<AppliedWrite>>>,
     /// By contribution id. A contribution that only a plain push has selected has no entry.
-    histories: HashMap<Hash, History>,
-    /// The part index and the record of each part that has arrived, in ascending order.
-    batches: BTreeMap<BatchKey, Vec<(u32, Record)>>,
-}
-
-/// What the slot records say about one contribution. Every list is sorted.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct History {
-    /// Each slot with a write that names the contribution, and its last write to the contribution.
-    pub slots: Vec<(SlotKey, Option<Arc<AppliedWrite>>)>,
-    /// The heads that another contribution has replaced, each with the time of that write.
-    replaced_heads: Vec<(Hash, u64)>,
-    pub keep_records: Vec<Record>,
+    /// A history is boxed, since up to half of the table is empty.
+    histories: HashMap<Hash, Box<History>>,
+    pub batches: Batches,
 }
 
 impl AppliedWrite {
@@ -73,136 +65,54 @@ impl AppliedWrite {
     }
 }
 
-/// Returns the value of `key` in a sorted list, which grows by one entry at a time to save memory.
-fn get_or_insert<'a, K: Clone + Ord, V: Default>(list: &'a mut Vec<(K, V)>, key: &K) -> &'a mut V {
-    let index = list.binary_search_by(|entry| entry.0.cmp(key)).unwrap_or_else(|index| {
-        list.reserve_exact(1);
-        list.insert(index, (key.clone(), V::default()));
-        index
+fn insert_recent_write(writes: &mut Vec<Arc<AppliedWrite>>, applied: &Arc<AppliedWrite>) {
+    let index = writes.partition_point(|other| other.is_higher_than(Some(applied)));
+    if applied.is_higher_than(writes.get(index)) {
+        writes.reserve_exact(1);
+        writes.insert(index, applied.clone());
+    }
+    let emptying_index = writes.iter().position(|write| write.get_selection().is_none());
+    let mut indexes = 0..;
+    writes.retain(|_| {
+        let index = indexes.next();
+        index < Some(RECENT_WRITE_COUNT) || index == emptying_index
     });
-    &mut list[index].1
-}
-
-impl History {
-    pub fn get_replacement_time_ms(&self, head: &Hash) -> Option<u64> {
-        let index = self.replaced_heads.binary_search_by(|entry| entry.0.cmp(head)).ok()?;
-        Some(self.replaced_heads[index].1)
-    }
-
-    pub fn is_kept(&self, head: &Hash) -> bool {
-        self.keep_records.iter().any(|record| {
-            matches!(record.decode_operation(), Some(Operation::Keep(keep)) if keep.heads.contains(head))
-        })
-    }
-}
-
-fn iter_distinct_parts(parts: &[(u32, Record)]) -> impl Iterator<Item = &Record> {
-    parts.chunk_by(|left, right| left.0 == right.0).map(|attempts| &attempts[0].1)
-}
-
-fn is_complete(key: &BatchKey, parts: &[(u32, Record)]) -> bool {
-    iter_distinct_parts(parts).count() == key.part_count as usize
-}
-
-fn decode_writes(
-    batch: BatchKey,
-    record: &Record,
-) -> impl Iterator<Item = (Arc<AppliedWrite>, u64)> {
-    let writes = match record.decode_operation() {
-        Some(Operation::WriteSlots(part)) => part.writes,
-        _ => Vec::new(),
-    };
-    writes.into_iter().map(move |write| {
-        let order = write.compute_order(&batch.write_id);
-        (Arc::new(AppliedWrite { order, batch, write }), record.get_timestamp_ms())
-    })
 }
 
 impl Slots {
-    /// Returns the writes that take effect with `record`, each with its timestamp.
-    pub fn insert_part(
-        &mut self,
-        record: &Record,
-        part: &SlotBatchPart,
-    ) -> Vec<(Arc<AppliedWrite>, u64)> {
-        let SlotBatchPart { write_id, batch_id, part_index, part_count, .. } = *part;
-        if part_index >= part_count {
-            return Vec::new();
-        }
-        let key = BatchKey { write_id, batch_id, part_count };
-        let parts = self.batches.entry(key).or_default();
-        let was_complete = is_complete(&key, parts);
-        let sort_key = (part_index, record.get_sort_key());
-        let Err(index) =
-            parts.binary_search_by_key(&sort_key, |part| (part.0, part.1.get_sort_key()))
-        else {
-            return Vec::new();
-        };
-        parts.reserve_exact(1);
-        parts.insert(index, (part_index, record.clone()));
-        if was_complete {
-            decode_writes(key, record).collect()
-        } else if is_complete(&key, parts) {
-            parts.iter().flat_map(|(_, record)| decode_writes(key, record)).collect()
-        } else {
-            Vec::new()
-        }
-    }
-
-    pub fn apply_write(&mut self, applied: &Arc<AppliedWrite>, timestamp_ms: u64) {
+    /// Applies a write of `record`, whose batch must be complete.
+    pub fn apply_write(&mut self, applied: &Arc<AppliedWrite>, record: &Record) {
         let write = &applied.write;
-        if applied.is_higher_than(self.heads.get(&write.slot)) {
-            self.heads.insert(write.slot.clone(), applied.clone());
-        }
-        let history = self.histories.entry(write.contribution_id).or_default();
-        let last_write = get_or_insert(&mut history.slots, &write.slot);
-        if applied.is_higher_than(last_write.as_ref()) {
-            *last_write = Some(applied.clone());
-        }
+        let slot = (self.recent_writes.get_key_value(&write.slot))
+            .map_or_else(|| Arc::new(write.slot.clone()), |(slot, _)| slot.clone());
+        insert_recent_write(self.recent_writes.entry(slot.clone()).or_default(), applied);
+        self.histories
+            .entry(write.contribution_id)
+            .or_default()
+            .apply_write(&slot, applied, record);
         if let Some(previous_id) = write.previous_id {
             let history = self.histories.entry(previous_id).or_default();
-            get_or_insert(&mut history.slots, &write.slot);
-            let time_ms = get_or_insert(&mut history.replaced_heads, &write.observed_head);
-            *time_ms = timestamp_ms.max(*time_ms);
+            history.apply_replacement(&slot, write.observed_head, record.get_timestamp_ms());
         }
     }
 
     pub fn apply_keep(&mut self, record: &Record, contribution_id: Hash) {
-        let records = &mut self.histories.entry(contribution_id).or_default().keep_records;
-        if let Err(index) =
-            records.binary_search_by_key(&record.get_sort_key(), Record::get_sort_key)
-        {
-            records.insert(index, record.clone());
-        }
+        self.histories.entry(contribution_id).or_default().apply_keep(record);
     }
 
     pub fn get_head(&self, slot: &SlotKey) -> Option<&Arc<AppliedWrite>> {
-        self.heads.get(slot)
+        self.list_recent_writes(slot).first()
+    }
+
+    pub fn list_recent_writes(&self, slot: &SlotKey) -> &[Arc<AppliedWrite>] {
+        self.recent_writes.get(slot).map_or(&[], Vec::as_slice)
     }
 
     pub fn iter_heads(&self) -> impl Iterator<Item = &Arc<AppliedWrite>> {
-        self.heads.values()
+        self.recent_writes.values().filter_map(|writes| writes.first())
     }
 
     pub fn get_history(&self, contribution_id: &Hash) -> Option<&History> {
-        self.histories.get(contribution_id)
-    }
-
-    /// Iterates over one record of each part.
-    pub fn iter_batch_records(&self, key: BatchKey) -> impl Iterator<Item = &Record> {
-        self.batches.get(&key).into_iter().flat_map(|parts| iter_distinct_parts(parts))
-    }
-
-    /// Iterates over the complete batches of a request. Only a rollback's attempts may differ.
-    pub fn iter_batches(&self, write_id: Hash) -> impl Iterator<Item = BatchKey> {
-        let batches = self.batches.range(BatchKey { write_id, ..BatchKey::default() }..);
-        (batches.take_while(move |(key, _)| key.write_id == write_id))
-            .filter(|(key, parts)| is_complete(key, parts))
-            .map(|(key, _)| *key)
-    }
-
-    pub fn iter_batch_writes(&self, key: BatchKey) -> impl Iterator<Item = Arc<AppliedWrite>> {
-        let records = self.iter_batch_records(key);
-        records.flat_map(move |record| decode_writes(key, record)).map(|(write, _)| write)
+        self.histories.get(contribution_id).map(Box::as_ref)
     }
 }

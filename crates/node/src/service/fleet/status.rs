@@ -6,15 +6,13 @@ use mergemesh_api::{
     ApiError, ChannelWarning, FleetNode, FleetPool, FleetStatus, FleetVersion, NodePoolStatus,
     NodeState, RecentPush, TeamContributions, format_time, get_unix_time_ms,
 };
-use mergemesh_crdt::Status;
+use mergemesh_crdt::OrSet;
 use mergemesh_types::Hash;
 
 use super::{FleetAnswers, NodeReport, PoolReport, ServedReport, wait::convert_identity};
 use crate::{Node, service::list_pool_addresses, threads::run_and_wait};
 
 const RECENT_PUSH_COUNT: usize = 10;
-/// Tags that are read for each time that the state is locked.
-const BATCH_SIZE: usize = 512;
 
 fn find_pool_report<'a>(report: &'a NodeReport, pool_id: &Hash) -> Option<&'a PoolReport> {
     report.pools.iter().find(|pool| pool.pool_id == *pool_id)
@@ -79,6 +77,35 @@ fn list_nodes(fleet: FleetAnswers, pools: &[(Hash, FleetPool)]) -> Vec<FleetNode
     nodes
 }
 
+fn list_teams(set: &OrSet) -> Vec<TeamContributions> {
+    let teams = set.iter_teams().map(|(team, summary)| TeamContributions {
+        team: team.clone(),
+        live_count: summary.counts.live as u64,
+        live_size: summary.live_size.try_into().unwrap_or(u64::MAX),
+        retracted_count: summary.counts.retracted as u64,
+    });
+    teams.collect()
+}
+
+fn list_recent_pushes(set: &OrSet) -> Vec<RecentPush> {
+    let describe_push = |&contribution_id: &Hash| {
+        let tag = set.get_tag(&contribution_id)?;
+        let (record, add) = tag.decode_adds().next()?;
+        Some(RecentPush {
+            pushed_at_ms: record.get_timestamp_ms(),
+            contribution_id,
+            team: add.team,
+            label: add.label.unwrap_or_default(),
+            retracted: set.is_removed(&tag.payload_hash, tag.revision),
+        })
+    };
+    let mut pushes: Vec<_> = set.iter_recent_ids().filter_map(describe_push).collect();
+    pushes.sort_by_key(|push| (Reverse(push.pushed_at_ms), push.contribution_id));
+    pushes.dedup_by_key(|push| push.contribution_id);
+    pushes.truncate(RECENT_PUSH_COUNT);
+    pushes
+}
+
 impl Node {
     pub async fn create_fleet_status(&self) -> Result<FleetStatus, ApiError> {
         let (fleet, node) = (self.query_fleet_status().await?, self.clone());
@@ -95,7 +122,11 @@ impl Node {
         let summarize_pool = |(pool, pool_id)| {
             let reports = fleet.answers.iter().filter_map(|node| find_pool_report(node, &pool_id));
             let versions = group_versions(reports.filter_map(|report| report.served));
-            let (teams, recent_pushes) = self.summarize_contributions(&pool_id);
+            let (teams, recent_pushes) = (self.read_state().core.get_pools().get_pool(&pool_id))
+                .map(|pool| {
+                    (list_teams(&pool.contributions), list_recent_pushes(&pool.contributions))
+                })
+                .unwrap_or_default();
             (pool_id, FleetPool { pool, versions, teams, recent_pushes })
         };
         let pools: Vec<_> = addresses.into_iter().map(summarize_pool).collect();
@@ -106,46 +137,6 @@ impl Node {
             nodes: list_nodes(fleet, &pools),
             pools: pools.into_iter().map(|(_, pool)| pool).collect(),
         }
-    }
-
-    fn summarize_contributions(&self, pool_id: &Hash) -> (Vec<TeamContributions>, Vec<RecentPush>) {
-        let (mut teams, mut pushes) = (BTreeMap::<_, TeamContributions>::new(), Vec::new());
-        let mut cursor = None;
-        loop {
-            let state = self.read_state();
-            let Some(pool) = state.core.get_pools().get_pool(pool_id) else { break };
-            let previous_cursor = cursor;
-            for (&contribution_id, tag) in pool.contributions.iter_tags(cursor).take(BATCH_SIZE) {
-                cursor = Some(contribution_id);
-                let Some((record, add)) = tag.decode_adds().next() else { continue };
-                let status = pool.contributions.get_status(&contribution_id);
-                let retracted = status == Some(Status::Retracted);
-                let counts = teams.entry(add.team.clone()).or_default();
-                if retracted {
-                    counts.retracted_count += 1;
-                } else if status == Some(Status::Live) {
-                    counts.live_count += 1;
-                    counts.live_size = counts.live_size.saturating_add(add.payload.size);
-                }
-                let (pushed_at_ms, label) =
-                    (record.get_timestamp_ms(), add.label.unwrap_or_default());
-                pushes.push(RecentPush {
-                    pushed_at_ms,
-                    contribution_id,
-                    team: add.team,
-                    label,
-                    retracted,
-                });
-            }
-            drop(state);
-            if cursor == previous_cursor {
-                break;
-            }
-            pushes.sort_by_key(|push| Reverse(push.pushed_at_ms));
-            pushes.truncate(RECENT_PUSH_COUNT);
-        }
-        let teams = teams.into_iter().map(|(team, counts)| TeamContributions { team, ..counts });
-        (teams.collect(), pushes)
     }
 }
 

@@ -1,0 +1,90 @@
+//! Summaries of the contributions, so that no request visits those that were replaced or retracted.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use mergemesh_types::Hash;
+
+use crate::{Add, Record, Status};
+
+/// The count of the latest adds that a pool remembers.
+const RECENT_ADD_COUNT: usize = 32;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ContributionCounts {
+    pub live: usize,
+    pub inactive: usize,
+    pub replaced: usize,
+    pub retracted: usize,
+}
+
+/// The contributions that one team has pushed first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TeamSummary {
+    pub counts: ContributionCounts,
+    /// The sum of the live payloads' sizes.
+    pub live_size: u128,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct Index {
+    pub counts: ContributionCounts,
+    pub live_ids: BTreeSet<Hash>,
+    /// The ids of the live and the inactive contributions.
+    pub required_ids: BTreeSet<Hash>,
+    pub teams: BTreeMap<String, TeamSummary>,
+    /// The contribution ids of the latest adds, by the sort keys of their records.
+    pub recent_adds: BTreeMap<(u64, Hash), Hash>,
+}
+
+/// What the index knows of one contribution.
+pub(super) struct IndexEntry {
+    pub id: Hash,
+    pub status: Status,
+    /// The prevailing add. `None` while only the retraction has arrived.
+    pub add: Option<Add>,
+}
+
+impl ContributionCounts {
+    fn get_count_mut(&mut self, status: Status) -> &mut usize {
+        match status {
+            Status::Live => &mut self.live,
+            Status::Inactive { .. } => &mut self.inactive,
+            Status::Replaced { .. } => &mut self.replaced,
+            Status::Retracted => &mut self.retracted,
+        }
+    }
+}
+
+impl Index {
+    pub fn insert_entry(&mut self, IndexEntry { id, status, add }: IndexEntry) {
+        *self.counts.get_count_mut(status) += 1;
+        self.live_ids.extend((status == Status::Live).then_some(id));
+        self.required_ids.extend(status.is_required().then_some(id));
+        if let Some(add) = add {
+            let team = self.teams.entry(add.team).or_default();
+            *team.counts.get_count_mut(status) += 1;
+            team.live_size += u128::from(status == Status::Live) * u128::from(add.payload.size);
+        }
+    }
+
+    /// `entry` must be one that was inserted.
+    pub fn remove_entry(&mut self, IndexEntry { id, status, add }: IndexEntry) {
+        *self.counts.get_count_mut(status) -= 1;
+        self.live_ids.remove(&id);
+        self.required_ids.remove(&id);
+        let Some(add) = add else { return };
+        let team = self.teams.get_mut(&add.team).expect("the entry was inserted");
+        *team.counts.get_count_mut(status) -= 1;
+        team.live_size -= u128::from(status == Status::Live) * u128::from(add.payload.size);
+        if *team == TeamSummary::default() {
+            self.teams.remove(&add.team);
+        }
+    }
+
+    pub fn insert_add(&mut self, record: &Record, contribution_id: Hash) {
+        self.recent_adds.insert(record.get_sort_key(), contribution_id);
+        if self.recent_adds.len() > RECENT_ADD_COUNT {
+            self.recent_adds.pop_first();
+        }
+    }
+}

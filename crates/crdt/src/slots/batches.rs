@@ -1,0 +1,120 @@
+//! The records of slot writes, grouped into the batches that take effect together.
+//!
+//! Every replacement leaves a batch for good, so this index holds only its records, and reads their
+//! keys from them on demand.
+
+use std::{collections::HashMap, sync::Arc};
+
+use mergemesh_types::Hash;
+
+use super::AppliedWrite;
+use crate::{Operation, Record, SlotBatchPart};
+
+/// Identifies the writes that take effect together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BatchKey {
+    pub write_id: Hash,
+    batch_id: Hash,
+    part_count: u32,
+}
+
+/// Ends the write id of a rollback, whose records could otherwise be those of a deactivation.
+const ROLLBACK_TAG: &[u8; 8] = b"rollback";
+
+/// Returns the write id of the rollback whose request has `request_hash`.
+pub fn derive_rollback_id(mut request_hash: Hash) -> Hash {
+    *request_hash.0.last_chunk_mut().expect("a hash has 32 bytes") = *ROLLBACK_TAG;
+    request_hash
+}
+
+impl BatchKey {
+    pub fn is_rollback(&self) -> bool {
+        self.write_id.0.ends_with(ROLLBACK_TAG)
+    }
+}
+
+/// The records by the prefix of their write id, ordered by batch, part index and sort key.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Batches(HashMap<u64, Box<[Record]>>);
+
+/// Returns the batch and the part index of a `WriteSlots` record, without decoding its writes.
+pub(super) fn decode_position(record: &Record) -> (BatchKey, u32) {
+    type Header = (u64, u32, Hash, Hash, Hash, u32, u32);
+    let (_timestamp_ms, _kind, _pool_id, write_id, batch_id, part_index, part_count): Header =
+        postcard::from_bytes(record.as_bytes()).expect("the whole record has been decoded before");
+    (BatchKey { write_id, batch_id, part_count }, part_index)
+}
+
+fn decode_writes(batch: BatchKey, record: &Record) -> impl Iterator<Item = Arc<AppliedWrite>> {
+    let writes = match record.decode_operation() {
+        Some(Operation::WriteSlots(part)) => part.writes,
+        _ => Vec::new(),
+    };
+    writes.into_iter().map(move |write| {
+        let order = write.compute_order(&batch.write_id);
+        Arc::new(AppliedWrite { order, batch, write })
+    })
+}
+
+impl Batches {
+    /// Returns the writes that take effect with `record`, each with the record that contains it.
+    pub fn insert_part(
+        &mut self,
+        record: &Record,
+        part: &SlotBatchPart,
+    ) -> Vec<(Arc<AppliedWrite>, Record)> {
+        if part.part_index >= part.part_count {
+            return Vec::new();
+        }
+        let (key, _) = decode_position(record);
+        let was_complete = self.is_complete(key);
+        let records = self.0.entry(key.write_id.get_prefix()).or_default();
+        let get_order = |record: &Record| (decode_position(record), record.get_sort_key());
+        let Err(index) = records.binary_search_by_key(&get_order(record), get_order) else {
+            return Vec::new();
+        };
+        let (before, after) = records.split_at(index);
+        *records = before.iter().chain([record]).chain(after).cloned().collect();
+        let new_records = match was_complete {
+            true => std::slice::from_ref(record),
+            false if self.is_complete(key) => self.get_attempts(key),
+            false => &[],
+        };
+        (new_records.iter())
+            .flat_map(|record| decode_writes(key, record).map(|write| (write, record.clone())))
+            .collect()
+    }
+
+    fn get_request_records(&self, write_id: Hash) -> &[Record] {
+        self.0.get(&write_id.get_prefix()).map_or(&[], |records| records)
+    }
+
+    /// Returns the batch's records. A part has several if the request had several attempts.
+    fn get_attempts(&self, key: BatchKey) -> &[Record] {
+        let records = self.get_request_records(key.write_id);
+        let start = records.partition_point(|record| decode_position(record).0 < key);
+        &records[start..records.partition_point(|record| decode_position(record).0 <= key)]
+    }
+
+    fn is_complete(&self, key: BatchKey) -> bool {
+        self.iter_records(key).count() == key.part_count as usize
+    }
+
+    /// Iterates over one record of each part.
+    pub fn iter_records(&self, key: BatchKey) -> impl Iterator<Item = &Record> {
+        let is_same_part = |left: &_, right: &_| decode_position(left) == decode_position(right);
+        self.get_attempts(key).chunk_by(is_same_part).map(|attempts| &attempts[0])
+    }
+
+    /// Returns the first complete batch of a request. Only the attempts of a rollback or of a
+    /// team-wide write may differ.
+    pub fn find_batch(&self, write_id: Hash) -> Option<BatchKey> {
+        let mut keys =
+            self.get_request_records(write_id).iter().map(|record| decode_position(record).0);
+        keys.find(|key| key.write_id == write_id && self.is_complete(*key))
+    }
+
+    pub fn iter_writes(&self, key: BatchKey) -> impl Iterator<Item = Arc<AppliedWrite>> {
+        self.iter_records(key).flat_map(move |record| decode_writes(key, record))
+    }
+}

@@ -1,0 +1,106 @@
+//! What the slot records say about one contribution.
+//!
+//! Every replacement leaves a history for good, so its lists have no spare capacity, and it shares
+//! the keys of its slots with other histories.
+
+use std::{cmp::Ordering, sync::Arc};
+
+use mergemesh_types::{Hash, Weight};
+
+use super::{AppliedWrite, BatchKey, SlotAction, SlotKey, SlotOrder, batches::decode_position};
+use crate::{Operation, Record};
+
+/// Every list is sorted.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct History {
+    /// Each slot with a write that names the contribution, and its last write to the contribution.
+    pub slots: Box<[(Arc<SlotKey>, Option<LastWrite>)]>,
+    /// The heads that another contribution has replaced, each with the time of that write.
+    replaced_heads: Box<[(Hash, u64)]>,
+    pub keep_records: Box<[Record]>,
+}
+
+/// The part of a write that decides its contribution's status in the slot.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct LastWrite {
+    pub order: SlotOrder,
+    pub action: SlotAction,
+    pub weight: Weight,
+    record: Record,
+}
+
+impl LastWrite {
+    pub fn get_batch(&self) -> BatchKey {
+        decode_position(&self.record).0
+    }
+
+    /// Several attempts of a request may share a write, so their batches and records break the tie.
+    fn is_higher_than(&self, other: &Self) -> bool {
+        let get_attempt = |write: &Self| (write.get_batch(), write.record.get_sort_key());
+        self.order
+            .cmp(&other.order)
+            .then_with(|| get_attempt(self).cmp(&get_attempt(other)))
+            .is_gt()
+    }
+}
+
+/// Returns the entry of a sorted list for which `compare` is equal, and creates it if there is none.
+fn get_or_insert<T>(
+    list: &mut Box<[T]>,
+    compare: impl FnMut(&T) -> Ordering,
+    create_entry: impl FnOnce() -> T,
+) -> &mut T {
+    let index = list.binary_search_by(compare).unwrap_or_else(|index| {
+        let mut entries = std::mem::take(list).into_vec();
+        entries.reserve_exact(1);
+        entries.insert(index, create_entry());
+        *list = entries.into();
+        index
+    });
+    &mut list[index]
+}
+
+impl History {
+    fn insert_slot(&mut self, slot: &Arc<SlotKey>) -> &mut Option<LastWrite> {
+        &mut get_or_insert(&mut self.slots, |entry| entry.0.cmp(slot), || (slot.clone(), None)).1
+    }
+
+    /// Notes a write of `record` whose contribution is this one.
+    pub(super) fn apply_write(
+        &mut self,
+        slot: &Arc<SlotKey>,
+        applied: &AppliedWrite,
+        record: &Record,
+    ) {
+        let (action, weight) = (applied.write.action, applied.write.weight);
+        let write = LastWrite { order: applied.order, action, weight, record: record.clone() };
+        let last_write = self.insert_slot(slot);
+        if last_write.as_ref().is_none_or(|other| write.is_higher_than(other)) {
+            *last_write = Some(write);
+        }
+    }
+
+    /// Notes that a write at `time_ms` has replaced `head`, which had this contribution.
+    pub(super) fn apply_replacement(&mut self, slot: &Arc<SlotKey>, head: Hash, time_ms: u64) {
+        self.insert_slot(slot);
+        let entry =
+            get_or_insert(&mut self.replaced_heads, |entry| entry.0.cmp(&head), || (head, 0));
+        entry.1 = entry.1.max(time_ms);
+    }
+
+    pub(super) fn apply_keep(&mut self, record: &Record) {
+        let compare = |other: &Record| other.get_sort_key().cmp(&record.get_sort_key());
+        get_or_insert(&mut self.keep_records, compare, || record.clone());
+    }
+
+    pub fn get_replacement_time_ms(&self, head: &Hash) -> Option<u64> {
+        let index = self.replaced_heads.binary_search_by(|entry| entry.0.cmp(head)).ok()?;
+        Some(self.replaced_heads[index].1)
+    }
+
+    pub fn is_kept(&self, head: &Hash) -> bool {
+        self.keep_records.iter().any(|record| {
+            matches!(record.decode_operation(), Some(Operation::Keep(keep)) if keep.heads.contains(head))
+        })
+    }
+}

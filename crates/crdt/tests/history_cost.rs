@@ -1,0 +1,108 @@
+//! What replaced contributions cost. The test counts this process's allocations, so it is the only one.
+
+use std::{
+    alloc::{GlobalAlloc, Layout, System},
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use mergemesh_crdt::{
+    Add, Operation, OrSet, Pools, Record, RecordSet, SlotKey, SlotName, Stage, split_batch,
+};
+use mergemesh_types::{BlobRef, ContributionSet, Hash, Weight, derive_contribution_id};
+
+const POOL_ID: Hash = Hash([1; 32]);
+const SLOT_COUNT: u32 = 40;
+const REPLACEMENT_COUNT: u32 = 20_000;
+
+static ALLOCATION_COUNT: AtomicUsize = AtomicUsize::new(0);
+static HEAP_SIZE: AtomicUsize = AtomicUsize::new(0);
+
+struct CountingAllocator;
+
+#[global_allocator]
+static ALLOCATOR: CountingAllocator = CountingAllocator;
+
+/// Returns the size of glibc's chunk, which has an 8-byte header.
+fn compute_chunk_size(layout: Layout) -> usize {
+    (layout.size() + 8).next_multiple_of(16).max(32)
+}
+
+// SAFETY: both methods pass their arguments to the system's allocator unchanged.
+unsafe impl GlobalAlloc for CountingAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        ALLOCATION_COUNT.fetch_add(1, Relaxed);
+        HEAP_SIZE.fetch_add(compute_chunk_size(layout), Relaxed);
+        // SAFETY: the caller has the same contract.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        HEAP_SIZE.fetch_sub(compute_chunk_size(layout), Relaxed);
+        // SAFETY: the caller has the same contract.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+#[derive(Default)]
+struct Replica {
+    records: RecordSet,
+    pools: Pools,
+    push_count: u32,
+}
+
+impl Replica {
+    fn get_set(&self) -> &OrSet {
+        &self.pools.get_pool(&POOL_ID).unwrap().contributions
+    }
+
+    fn store_record(&mut self, record: Record) {
+        self.records.insert(&record);
+        self.pools.apply(&record);
+    }
+
+    /// Pushes `count` new payloads to the slots in turn.
+    fn push_payloads(&mut self, count: u32) {
+        for number in self.push_count..self.push_count + count {
+            let payload = BlobRef { hash: Hash::hash_bytes(&number.to_le_bytes()), size: 1 << 30 };
+            let (id, time_ms) = (derive_contribution_id(&payload.hash, 0), 1 << 41);
+            let (team, name) = ("research".to_owned(), format!("run-{}", number % SLOT_COUNT));
+            let slot = SlotKey { team: team.clone(), name: SlotName::Named(name) };
+            let weight = Weight::ONE;
+            let add = Add { pool_id: POOL_ID, payload, revision: 0, weight, team, label: None };
+            let stage = Operation::Stage(Stage { add, slot: slot.name.clone() });
+            self.store_record(Record::new(time_ms, &stage));
+            let write = self.get_set().create_major_write(slot, id, weight);
+            let part = split_batch(POOL_ID, id, vec![write]).remove(0);
+            self.store_record(Record::new(time_ms, &Operation::WriteSlots(part)));
+        }
+        self.push_count += count;
+    }
+
+    /// Replaces every slot, and counts the allocations of listing the live set and undoing that.
+    fn count_rollback_allocations(&mut self) -> usize {
+        let version: ContributionSet =
+            self.get_set().iter_live().map(|it| it.contribution).collect();
+        self.push_payloads(SLOT_COUNT);
+        let (set, initial_count) = (self.get_set(), ALLOCATION_COUNT.load(Relaxed));
+        let counts = [
+            set.plan_rollback(&version).len(),
+            set.iter_live().count(),
+            set.iter_required().count(),
+        ];
+        assert_eq!(counts, [SLOT_COUNT as usize; 3]);
+        ALLOCATION_COUNT.load(Relaxed) - initial_count
+    }
+}
+
+#[test]
+fn a_replacement_costs_little_memory_and_no_later_work() {
+    let mut replica = Replica::default();
+    replica.push_payloads(SLOT_COUNT);
+    let (initial_count, initial_size) =
+        (replica.count_rollback_allocations(), HEAP_SIZE.load(Relaxed));
+    replica.push_payloads(REPLACEMENT_COUNT);
+    let replacement_size = (HEAP_SIZE.load(Relaxed) - initial_size) / REPLACEMENT_COUNT as usize;
+    assert!(replacement_size < 1200, "a replacement takes {replacement_size} bytes");
+    let allocation_count = replica.count_rollback_allocations();
+    assert!(allocation_count < 2 * initial_count, "{allocation_count} after {initial_count}");
+}
