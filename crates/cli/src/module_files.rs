@@ -13,7 +13,16 @@ pub fn write_module_files(model_path: &Path) -> Result<()> {
     if !model_path.ends_with(MODEL_FILE_NAME) {
         return Ok(());
     }
-    let model = File::open(model_path)?;
+    for (name, content) in read_module_files(model_path)? {
+        let path = model_path.with_file_name(name);
+        replace_file(&path, &content, 0o666).with_context(|| format!("cannot write {path:?}"))?;
+    }
+    Ok(())
+}
+
+/// Returns the name and the content of each module's file.
+pub fn read_module_files(model_path: &Path) -> Result<Vec<(String, Vec<u8>)>> {
+    let (model, mut files) = (File::open(model_path)?, Vec::new());
     for module in list_module_files(CheckpointReader::open(&[model_path])?.get_layout())? {
         let (header, ranges) = module.locate_range(0..module.size, model.metadata()?.len());
         let mut content = header.to_vec();
@@ -22,8 +31,7 @@ pub fn write_module_files(model_path: &Path) -> Result<()> {
             content.resize(start + (range.end - range.start) as usize, 0);
             model.read_exact_at(&mut content[start..], range.start)?;
         }
-        let path = model_path.with_file_name(&module.name);
-        replace_file(&path, &content, 0o666).with_context(|| format!("cannot write {path:?}"))?;
+        files.push((module.name, content));
     }
-    Ok(())
+    Ok(files)
 }

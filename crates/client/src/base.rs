@@ -8,9 +8,7 @@ use std::{
 };
 
 use futures::TryStreamExt;
-use mergemesh_api::{
-    BaseSample, FileEntry, FileList, FilesStored, PoolAddress, validate_file_name,
-};
+use mergemesh_api::{BaseSample, FileEntry, FileList, FilesStored, PoolAddress};
 use mergemesh_tensor::{Layout, MAX_HEADER_SIZE};
 use mergemesh_types::Hash;
 use reqwest::{Method, header::RANGE};
@@ -18,7 +16,7 @@ use tempfile::NamedTempFile;
 
 use crate::{
     Client, ClientError, failover::Operation, output::hash_file, requests::NO_QUERY,
-    transfer::Transfer,
+    transfer::persist_download,
 };
 
 /// The header of a model with 1,000 tensors fits, and needs no second request.
@@ -62,27 +60,6 @@ async fn has_hash(path: &Path, expected: Hash) -> bool {
 }
 
 impl Client {
-    /// Downloads the resource at `segments`, unless the file at `path` already has its `hash`.
-    async fn update_file(
-        &self,
-        segments: &[&str],
-        hash: Hash,
-        path: &Path,
-    ) -> Result<(), ClientError> {
-        if has_hash(path, hash).await {
-            return Ok(());
-        }
-        self.run_download(path, |endpoint| async move {
-            let request = endpoint.build_request(Method::GET, segments);
-            Transfer::start(endpoint, request, path)
-                .await?
-                .save_body(endpoint, hash)
-                .await
-                .map(drop)
-        })
-        .await
-    }
-
     pub async fn get_base_reference(
         &self,
         pool: &PoolAddress,
@@ -102,7 +79,8 @@ impl Client {
         cache_directory: &Path,
     ) -> Result<PathBuf, ClientError> {
         let path = base.get_cache_path(cache_directory);
-        self.update_file(&["pools", &base.pool.to_string(), "base"], base.hash, &path).await?;
+        let segments = ["pools", &base.pool.to_string(), "base"];
+        persist_download(self.stage_file(&segments, base.hash, &path).await?, &path)?;
         Ok(path)
     }
 
@@ -154,19 +132,6 @@ impl Client {
         Ok(self.get_json::<FileList>(&["pools", &pool.to_string(), "files"]).await?.files)
     }
 
-    /// Writes the pool's config and tokenizer files into `directory`, each verified.
-    pub async fn download_files(
-        &self,
-        pool: &PoolAddress,
-        directory: &Path,
-    ) -> Result<Vec<FileEntry>, ClientError> {
-        let files = self.list_files(pool).await?;
-        for file in &files {
-            self.download_file(pool, file, directory).await?;
-        }
-        Ok(files)
-    }
-
     /// Returns the path of a verified copy of each of the pool's files: the one in `local_paths` if
     /// it is identical, and otherwise one in `cache_directory`, which is downloaded once.
     pub async fn fetch_files(
@@ -180,27 +145,14 @@ impl Client {
             let path = match local_paths.get(&file.name) {
                 Some(path) if has_hash(path, file.hash).await => path.clone(),
                 _ => {
-                    self.download_file(pool, &file, &cache_directory.join(file.hash.to_string()))
-                        .await?
+                    let directory = cache_directory.join(file.hash.to_string());
+                    let path = directory.join(&file.name);
+                    persist_download(self.stage_pool_file(pool, &file, &directory).await?, &path)?;
+                    path
                 }
             };
             paths.insert(file.name, path);
         }
         Ok(paths)
-    }
-
-    async fn download_file(
-        &self,
-        pool: &PoolAddress,
-        FileEntry { name, hash, .. }: &FileEntry,
-        directory: &Path,
-    ) -> Result<PathBuf, ClientError> {
-        // The name comes from the network, and becomes a path.
-        validate_file_name(name)?;
-        let (pool, path) = (pool.to_string(), directory.join(name));
-        let segments: Vec<_> =
-            ["pools", &pool, "files"].into_iter().chain(name.split('/')).collect();
-        self.update_file(&segments, *hash, &path).await?;
-        Ok(path)
     }
 }

@@ -10,7 +10,12 @@ use mergemesh_types::{BlobRef, Hash};
 use reqwest::{Method, StatusCode, header::IF_NONE_MATCH};
 use serde::Serialize;
 
-use crate::{Client, ClientError, endpoint::Endpoint, output::hash_file, transfer::Transfer};
+use crate::{
+    Client, ClientError, StagedFile,
+    endpoint::Endpoint,
+    output::hash_file,
+    transfer::{Transfer, persist_download},
+};
 
 /// How often a node may publish a newer version between a manifest's response and the request for
 /// its model.
@@ -28,6 +33,23 @@ pub struct DownloadedModel {
     pub unchanged: bool,
 }
 
+/// Selects the model to download.
+#[derive(Clone, Copy)]
+pub struct ModelRequest<'a> {
+    pub pool: &'a PoolAddress,
+    pub parameters: &'a VersionParameters,
+    /// Whether to also fetch the manifest of that same version.
+    pub needs_manifest: bool,
+}
+
+/// A verified model that has not replaced the output file yet.
+pub struct StagedModel {
+    pub model: DownloadedModel,
+    pub manifest: Option<Manifest>,
+    /// `None` if the output file already has the model.
+    pub file: Option<StagedFile>,
+}
+
 impl Client {
     /// Downloads a model. `output_path` is replaced only by a complete, verified file.
     pub async fn download_model(
@@ -36,21 +58,19 @@ impl Client {
         parameters: &VersionParameters,
         output_path: &Path,
     ) -> Result<DownloadedModel, ClientError> {
-        let download = &ModelDownload::new(pool, parameters, output_path, false).await;
-        Ok(self.run_download(output_path, |endpoint| download.run_attempt(endpoint)).await?.0)
+        let request = ModelRequest { pool, parameters, needs_manifest: false };
+        let StagedModel { model, file, .. } = self.stage_model(request, output_path).await?;
+        persist_download(file, output_path).map(|()| model)
     }
 
-    /// Like `download_model`, and also returns the manifest of that same version.
-    pub async fn download_model_with_manifest(
+    /// Downloads and verifies a model beside `output_path`, and leaves that file as it is.
+    pub async fn stage_model(
         &self,
-        pool: &PoolAddress,
-        parameters: &VersionParameters,
+        request: ModelRequest<'_>,
         output_path: &Path,
-    ) -> Result<(DownloadedModel, Manifest), ClientError> {
-        let download = &ModelDownload::new(pool, parameters, output_path, true).await;
-        let (model, manifest) =
-            self.run_download(output_path, |endpoint| download.run_attempt(endpoint)).await?;
-        Ok((model, manifest.expect("the manifest was requested")))
+    ) -> Result<StagedModel, ClientError> {
+        let download = &ModelDownload::new(request, output_path).await;
+        self.run_download(output_path, |endpoint| download.run_attempt(endpoint)).await
     }
 }
 
@@ -71,21 +91,14 @@ fn is_version_unavailable(error: &ClientError) -> bool {
 }
 
 impl<'a> ModelDownload<'a> {
-    async fn new(
-        pool: &PoolAddress,
-        parameters: &'a VersionParameters,
-        output_path: &'a Path,
-        needs_manifest: bool,
-    ) -> Self {
+    async fn new(request: ModelRequest<'a>, output_path: &'a Path) -> Self {
+        let ModelRequest { pool, parameters, needs_manifest } = request;
         let (pool, interrupted_version) = (pool.to_string(), Mutex::default());
         let existing_file = hash_file(output_path).await;
         Self { pool, parameters, output_path, existing_file, needs_manifest, interrupted_version }
     }
 
-    async fn run_attempt(
-        &self,
-        endpoint: &Endpoint,
-    ) -> Result<(DownloadedModel, Option<Manifest>), ClientError> {
+    async fn run_attempt(&self, endpoint: &Endpoint) -> Result<StagedModel, ClientError> {
         let (transfer, manifest) = self.start_version(endpoint).await?;
         let get_hash_header = |name: &str| {
             let value = transfer.response.headers().get(name);
@@ -105,18 +118,19 @@ impl<'a> ModelDownload<'a> {
             .unwrap_or(0);
         let unchanged = transfer.response.status() == StatusCode::NOT_MODIFIED;
         let result = match self.existing_file.filter(|_| unchanged) {
-            Some(file) if file.hash == model_hash => Ok(file.size),
+            Some(file) if file.hash == model_hash => Ok((file.size, None)),
             Some(file) => {
                 let (url, expected, actual) = (endpoint.url.to_string(), model_hash, file.hash);
                 Err(ClientError::HashMismatch { url, expected, actual })
             }
-            None => transfer.save_body(endpoint, model_hash).await,
+            None => (transfer.save_body(endpoint, model_hash).await)
+                .map(|file| (file.get_size(), Some(file))),
         };
         match result {
-            Ok(size) => {
+            Ok((size, file)) => {
                 let model =
                     DownloadedModel { set_digest, model_hash, size, retracted_count, unchanged };
-                Ok((model, manifest))
+                Ok(StagedModel { model, manifest, file })
             }
             Err(error) => {
                 *self.interrupted_version.lock().unwrap() = Some((set_digest, manifest));

@@ -5,6 +5,7 @@
 
 mod base;
 mod channels;
+mod directory;
 mod download;
 mod endpoint;
 mod error;
@@ -24,10 +25,12 @@ use std::{
 };
 
 pub use base::BaseReference;
-pub use download::DownloadedModel;
+pub use directory::{FileChange, LockedDirectory};
+pub use download::{DownloadedModel, ModelRequest, StagedModel};
 use endpoint::Endpoint;
 pub use error::ClientError;
-pub use output::replace_file;
+pub use output::{hash_file, replace_file};
+pub use partial::StagedFile;
 pub use upload::Upload;
 
 /// Receives the transferred and the total bytes of an upload or a download. The total of an

@@ -32,7 +32,7 @@ impl ChunkSource for FileSource {
 }
 
 /// Hashes on all cores. Returns `None` unless `path` is a readable regular file.
-pub(crate) async fn hash_file(path: &Path) -> Option<BlobRef> {
+pub async fn hash_file(path: &Path) -> Option<BlobRef> {
     let path = path.to_owned();
     let compute_hash = move || {
         let file = File::open(Some(path).filter(|path| path.is_file())?).ok()?;
@@ -47,7 +47,7 @@ pub(crate) fn get_output_directory(output_path: &Path) -> io::Result<PathBuf> {
     Ok(path.parent().unwrap_or(&path).to_owned())
 }
 
-fn sync_directory(directory: &Path) -> io::Result<()> {
+pub(crate) fn sync_directory(directory: &Path) -> io::Result<()> {
     match File::open(directory).and_then(|directory| directory.sync_all()) {
         // A write-only directory cannot be opened, and some network file systems sync no directory.
         Err(error)
@@ -66,10 +66,9 @@ pub(crate) fn create_directory(directory: &Path) -> io::Result<()> {
     directory.ancestors().skip(1).take(missing_count).try_for_each(sync_directory)
 }
 
-/// Renames `file` from `path` to `output_path`. A power loss leaves either the old or the complete
-/// new file there, and the new one once this has returned.
-pub(crate) fn persist_file(file: &File, path: &Path, output_path: &Path) -> io::Result<()> {
-    file.sync_data()?;
+/// Renames a synced file. A power loss leaves either the old or the complete new file at
+/// `output_path`, and the new one once this has returned.
+pub(crate) fn rename_durably(path: &Path, output_path: &Path) -> io::Result<()> {
     fs::rename(path, output_path)?;
     sync_directory(&get_output_directory(output_path)?)
 }
@@ -83,7 +82,8 @@ pub fn replace_file(output_path: &Path, content: &[u8], mode: u32) -> io::Result
         .permissions(Permissions::from_mode(mode))
         .tempfile_in(directory)?;
     file.write_all(content)?;
-    persist_file(file.as_file(), file.path(), output_path)?;
+    file.as_file().sync_data()?;
+    rename_durably(file.path(), output_path)?;
     file.disable_cleanup(true);
     Ok(())
 }

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use mergemesh_types::Hash;
 use tokio::sync::mpsc;
 
-use crate::output::{create_directory, get_output_directory, persist_file};
+use crate::output::{create_directory, get_output_directory, rename_durably};
 
 const SUFFIX: &str = ".partial";
 const WRITEBACK_SIZE: u64 = 1 << 20;
@@ -115,12 +115,45 @@ impl PartialFile {
         Ok(blake3::Hasher::new().update_reader(&self.file)?.finalize().into())
     }
 
-    pub fn persist(&self, output_path: &Path) -> io::Result<()> {
-        persist_file(&self.file, &self.path, output_path)
+    /// Syncs the file, whose content must have the expected hash.
+    pub fn finish(self) -> io::Result<StagedFile> {
+        self.file.sync_data().inspect_err(|_| self.remove())?;
+        Ok(StagedFile(self))
     }
 
     pub fn remove(&self) {
         // A file that remains is found, and removed, by the next download.
         let _ = fs::remove_file(&self.path);
+    }
+}
+
+/// A complete, verified and synced file beside its output path. Unless it is persisted, it stays
+/// there as a partial file, which the next download completes or deletes.
+pub struct StagedFile(PartialFile);
+
+impl StagedFile {
+    pub fn write(output_path: &Path, content: &[u8]) -> io::Result<Self> {
+        PartialFile::find(output_path).inspect(PartialFile::remove);
+        let mut file = PartialFile::create(output_path, Hash::hash_bytes(content))?;
+        file.file.write_all(content).inspect_err(|_| file.remove())?;
+        file.offset = content.len() as u64;
+        file.finish()
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.0.path
+    }
+
+    pub(crate) fn get_size(&self) -> u64 {
+        self.0.offset
+    }
+
+    /// Replaces the file at `output_path`. A process that has the old one open keeps its bytes.
+    pub fn persist(self, output_path: &Path) -> io::Result<()> {
+        rename_durably(&self.0.path, output_path).inspect_err(|_| self.remove())
+    }
+
+    pub(crate) fn remove(&self) {
+        self.0.remove();
     }
 }

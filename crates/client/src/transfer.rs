@@ -6,15 +6,18 @@ use std::{
 };
 
 use futures::TryStreamExt;
-use mergemesh_api::ErrorCode;
+use mergemesh_api::{ErrorCode, FileEntry, PoolAddress, validate_file_name};
 use mergemesh_types::Hash;
 use reqwest::{
-    RequestBuilder, Response, StatusCode,
+    Method, RequestBuilder, Response, StatusCode,
     header::{IF_RANGE, RANGE},
 };
 use tokio::{sync::mpsc, task::spawn_blocking};
 
-use crate::{Client, ClientError, endpoint::Endpoint, failover::Operation, partial::PartialFile};
+use crate::{
+    Client, ClientError, StagedFile, endpoint::Endpoint, failover::Operation, output::hash_file,
+    partial::PartialFile,
+};
 
 /// Chunks between the socket and the thread that hashes and writes them.
 const QUEUE_CAPACITY: usize = 16;
@@ -59,8 +62,12 @@ impl Transfer {
         })
     }
 
-    /// Replaces the output file if the content has the `expected` hash, and returns its size.
-    pub async fn save_body(self, endpoint: &Endpoint, expected: Hash) -> Result<u64, ClientError> {
+    /// Saves the content beside the output file, and fails unless it has the `expected` hash.
+    pub async fn save_body(
+        self,
+        endpoint: &Endpoint,
+        expected: Hash,
+    ) -> Result<StagedFile, ClientError> {
         let Self { response, partial_file, output_path } = self;
         let create_write_error = |error| ClientError::WriteFile(output_path.clone(), error);
         let mut file = partial_file
@@ -95,20 +102,66 @@ impl Transfer {
         let finish_file = move || {
             let create_write_error = |error| ClientError::WriteFile(output_path.clone(), error);
             let actual = write_result.and_then(|hash| hash.map_or_else(|| file.compute_hash(), Ok));
-            let result = match actual.map_err(create_write_error) {
+            let error = match actual {
                 Ok(actual) if actual == expected => {
-                    file.persist(&output_path).map(|()| file.offset).map_err(create_write_error)
+                    return file.finish().map_err(create_write_error);
                 }
-                Ok(actual) => Err(ClientError::HashMismatch { url, expected, actual }),
-                Err(error) => Err(error),
+                Ok(actual) => ClientError::HashMismatch { url, expected, actual },
+                Err(error) => create_write_error(error),
             };
-            result.inspect_err(|_| file.remove())
+            file.remove();
+            Err(error)
         };
         spawn_blocking(finish_file).await.expect("the verification panicked")
     }
 }
 
+/// Replaces the file at `output_path` with `file`, if there is one.
+pub(crate) fn persist_download(
+    file: Option<StagedFile>,
+    output_path: &Path,
+) -> Result<(), ClientError> {
+    let result = file.map_or(Ok(()), |file| file.persist(output_path));
+    result.map_err(|error| ClientError::WriteFile(output_path.to_owned(), error))
+}
+
 impl Client {
+    /// Downloads the resource at `segments`, unless the file at `path` already has its `hash`.
+    pub(crate) async fn stage_file(
+        &self,
+        segments: &[&str],
+        hash: Hash,
+        path: &Path,
+    ) -> Result<Option<StagedFile>, ClientError> {
+        if hash_file(path).await.is_some_and(|file| file.hash == hash) {
+            return Ok(None);
+        }
+        self.run_download(path, |endpoint| async move {
+            let request = endpoint.build_request(Method::GET, segments);
+            Transfer::start(endpoint, request, path)
+                .await?
+                .save_body(endpoint, hash)
+                .await
+                .map(Some)
+        })
+        .await
+    }
+
+    /// Downloads a config or tokenizer file, unless `directory` has it already.
+    pub async fn stage_pool_file(
+        &self,
+        pool: &PoolAddress,
+        FileEntry { name, hash, .. }: &FileEntry,
+        directory: &Path,
+    ) -> Result<Option<StagedFile>, ClientError> {
+        // The name comes from the network, and becomes a path.
+        validate_file_name(name)?;
+        let pool = pool.to_string();
+        let segments: Vec<_> =
+            ["pools", &pool, "files"].into_iter().chain(name.split('/')).collect();
+        self.stage_file(&segments, *hash, &directory.join(name)).await
+    }
+
     /// Like `run_with_failover`, but the retry timeout restarts while the partial file grows.
     pub(crate) async fn run_download<'a, T, F>(
         &'a self,

@@ -17,7 +17,7 @@ use mergemesh_api::{
     ApiError, ErrorCode, ErrorResponse, Manifest, PoolAddress, PushParameters, PushResponse,
     Revision, VersionEvent,
 };
-use mergemesh_client::{Client, ClientConfig, ClientError, Upload};
+use mergemesh_client::{Client, ClientConfig, ClientError, ModelRequest, Upload};
 use mergemesh_codec::{Container, Decoder};
 use mergemesh_tensor::{CheckpointReader, Dtype, Layout, TensorSpec};
 use mergemesh_types::Hash;
@@ -237,14 +237,11 @@ async fn returns_the_manifest_of_the_downloaded_version() {
     ])
     .await;
     let directory = tempfile::tempdir().unwrap();
-    let (model, manifest) = create_client(&[&server.url], Duration::ZERO)
-        .download_model_with_manifest(
-            &get_pool(),
-            &Default::default(),
-            &directory.path().join("model"),
-        )
-        .await
-        .unwrap();
+    let request =
+        ModelRequest { pool: &get_pool(), parameters: &Default::default(), needs_manifest: true };
+    let client = create_client(&[&server.url], Duration::ZERO);
+    let staged = client.stage_model(request, &directory.path().join("model")).await.unwrap();
+    let (model, manifest) = (staged.model, staged.manifest.unwrap());
     assert_eq!(manifest.model_hash, model.model_hash);
     let last_uri = server.requests.lock().unwrap()[3].0.clone();
     assert_eq!(last_uri.query().unwrap(), format!("version={}", manifest.set_digest));

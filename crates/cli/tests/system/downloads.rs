@@ -1,6 +1,6 @@
 //! Conditional downloads, and the durability of pulled files.
 
-use std::{fs, process::Command};
+use std::fs;
 
 use crate::support::*;
 
@@ -22,13 +22,10 @@ fn serves_a_file_only_if_it_matches_if_match() {
 #[test]
 fn pull_syncs_each_directory_after_it_adds_a_name() {
     let cluster = TestCluster::start_with_pool();
-    let pull =
-        cluster.build_command("pull chat --output new/model.safetensors --lockfile new/lock.json");
-    let mut command = Command::new("strace");
-    command.args("-f -y -o trace -e trace=/^(fsync|rename.*|mkdir.*)$".split(' '));
-    command.arg(pull.get_program()).args(pull.get_args()).current_dir(&cluster.directory);
-    command.envs(pull.get_envs().filter_map(|(name, value)| Some((name, value?))));
-    run_command(&mut command);
+    run_command(&mut cluster.build_traced_command(
+        "-f -y -e trace=/^(fsync|rename.*|mkdir.*)$",
+        "pull chat --output new/model.safetensors --lockfile new/lock.json",
+    ));
 
     let trace = fs::read_to_string(cluster.get_path("trace")).unwrap();
     let directory = cluster.directory.path().canonicalize().unwrap();

@@ -14,6 +14,7 @@ mod many_pools;
 mod node;
 mod partial_deltas;
 mod pools;
+mod pull_output;
 mod rights;
 mod shutdown;
 mod slots;

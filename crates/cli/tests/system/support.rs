@@ -202,6 +202,15 @@ impl TestCluster {
         command
     }
 
+    /// Like `build_command`, under `strace` with `options`. It writes the file `trace`.
+    pub fn build_traced_command(&self, options: &str, arguments: &str) -> Command {
+        let (traced, mut command) = (self.build_command(arguments), Command::new("strace"));
+        command.args(["-o", "trace"]).args(options.split(' '));
+        command.arg(traced.get_program()).args(traced.get_args()).current_dir(&self.directory);
+        command.envs(traced.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        command
+    }
+
     #[track_caller]
     pub fn run_json(&self, arguments: &str) -> Value {
         serde_json::from_str(&run_command(self.build_command(arguments).arg("--json"))).unwrap()

@@ -1,20 +1,23 @@
 //! `pull`.
 
+mod stale_files;
+mod update;
+
 use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
 use mergemesh_api::{IdList, PoolAddress, VersionParameters};
-use mergemesh_client::Client;
+use mergemesh_client::{Client, ModelRequest};
 use serde_json::json;
 
+use self::update::PullOutput;
 use super::{
     lockfile::{select_locked_version, write_lockfile},
     pool::format_file_conflicts,
     prefix::{resolve_contribution, resolve_pool, resolve_version},
 };
 use crate::{
-    module_files::write_module_files,
     output::{Output, format_fields},
     process::run_until_terminated,
 };
@@ -91,23 +94,18 @@ pub async fn pull_model(client: &Client, arguments: PullArguments, output: Outpu
     if let Some(path) = &existing_lockfile {
         version = select_locked_version(client, &pool, path).await?;
     }
-    let mut path = arguments.output;
+    let target = PullOutput::new(arguments.output);
     let mut conflicting_files = Vec::new();
-    if !path.as_os_str().as_encoded_bytes().ends_with(b".safetensors") {
-        run_until_terminated(async { Ok(client.download_files(&pool, &path).await?) }).await?;
+    if target.is_directory {
         conflicting_files = client.get_pool(&pool).await?.conflicting_files;
-        path.push(mergemesh_api::MODEL_FILE_NAME);
     }
-    let model = run_until_terminated(async {
-        let Some(lockfile) = lockfile else {
-            return Ok(client.download_model(&pool, &version, &path).await?);
-        };
-        let (model, manifest) = client.download_model_with_manifest(&pool, &version, &path).await?;
-        write_lockfile(&lockfile, manifest, &version)?;
-        Ok(model)
-    })
-    .await?;
-    write_module_files(&path)?;
+    let request =
+        ModelRequest { pool: &pool, parameters: &version, needs_manifest: lockfile.is_some() };
+    let (model, manifest) = run_until_terminated(target.update(client, request)).await?;
+    if let Some((path, manifest)) = lockfile.zip(manifest) {
+        write_lockfile(&path, manifest, &version)?;
+    }
+    let path = &target.model_path;
     let mut value = json!(model);
     value["output"] = path.to_string_lossy().into();
     let mut rows = format_fields!(

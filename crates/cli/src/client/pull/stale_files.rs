@@ -1,0 +1,110 @@
+//! Finds the files of an output directory that are no part of the pulled version.
+//!
+//! Such a file can change what a loader makes of the directory. `pull` deletes it if it wrote that
+//! file itself, and otherwise refuses the directory.
+
+use std::{collections::BTreeSet, fs, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use mergemesh_api::{MODEL_FILE_NAME, is_valid_directory, validate_file_name};
+use mergemesh_client::hash_file;
+use mergemesh_types::Hash;
+
+use crate::output::write_json_file;
+
+/// Lists the files that pulls have written into its directory, apart from the weights.
+const INVENTORY_NAME: &str = ".mergemesh-files.json";
+/// `transformers` reads every template in this subdirectory.
+const TEMPLATE_DIRECTORY: &str = "additional_chat_templates";
+/// The name of each `NAME_config.json` that a loader reads contains one of these.
+const LOADED_CONFIG_KEYWORDS: [&str; 7] =
+    ["adapter", "generation", "processor", "quant", "router", "sentence", "tokenizer"];
+
+/// File names with the hashes of their content.
+pub type Inventory = BTreeSet<(String, Hash)>;
+
+pub fn read_inventory(directory: &Path) -> Inventory {
+    let bytes = fs::read(directory.join(INVENTORY_NAME)).unwrap_or_default();
+    // Without a valid inventory, no file counts as pulled, so none is deleted.
+    serde_json::from_slice(&bytes).unwrap_or_default()
+}
+
+pub fn write_inventory(directory: &Path, inventory: &Inventory) -> Result<()> {
+    let path = directory.join(INVENTORY_NAME);
+    if *inventory == read_inventory(directory) {
+        Ok(())
+    } else if inventory.is_empty() {
+        fs::remove_file(&path).with_context(|| format!("cannot delete {path:?}"))
+    } else {
+        write_json_file(&path, inventory)
+    }
+}
+
+/// Returns whether `transformers`, PEFT, sentence-transformers or vLLM may read the file `name`.
+fn is_read_by_loaders(name: &str) -> bool {
+    let (directory, file_name) = name.rsplit_once('/').unwrap_or(("", name));
+    if file_name.starts_with('.') {
+        false
+    } else if let Some(prefix) = file_name.strip_suffix("_config.json") {
+        LOADED_CONFIG_KEYWORDS.iter().any(|keyword| prefix.contains(keyword))
+    } else if let Some(prefix) = file_name.strip_suffix(".jinja") {
+        prefix == "chat_template" || directory == TEMPLATE_DIRECTORY
+    } else {
+        // vLLM loads every safetensors file of the directory.
+        let is_weights = name.ends_with(".safetensors")
+            || name.ends_with(".safetensors.index.json")
+            || name.starts_with("adapter_model")
+            || name.starts_with("pytorch_model");
+        is_weights && directory.is_empty() || validate_file_name(file_name).is_ok()
+    }
+}
+
+/// Returns the names of the files in `root`, and in the subdirectories that `names` have.
+fn list_files<'a>(root: &Path, names: impl Iterator<Item = &'a str>) -> Result<BTreeSet<String>> {
+    let parents = names.filter_map(|name| Some(name.rsplit_once('/')?.0));
+    let mut files = BTreeSet::new();
+    for directory in parents.chain(["", TEMPLATE_DIRECTORY]).collect::<BTreeSet<_>>() {
+        let path = root.join(directory);
+        if !path.is_dir() {
+            continue;
+        }
+        for entry in fs::read_dir(&path).with_context(|| format!("cannot read {path:?}"))? {
+            let name = Path::new(directory).join(entry?.file_name());
+            files.extend(root.join(&name).is_file().then(|| name.to_string_lossy().into_owned()));
+        }
+    }
+    Ok(files)
+}
+
+/// Returns the files to delete from `directory` for a version with the files of `expected`. Fails
+/// if another file would change what is loaded.
+pub async fn find_stale_files(directory: &Path, expected: &Inventory) -> Result<BTreeSet<String>> {
+    let pulled = read_inventory(directory);
+    let is_expected = |name: &String| {
+        name == MODEL_FILE_NAME || expected.iter().any(|(expected_name, _)| expected_name == name)
+    };
+    // An edited inventory must not lead out of the directory.
+    let names =
+        expected.iter().chain(&pulled).map(|(name, _)| name.as_str()).filter(|name| {
+            name.rsplit_once('/').is_some_and(|(parent, _)| is_valid_directory(parent))
+        });
+    let (mut stale_names, mut foreign_names) = (BTreeSet::new(), Vec::new());
+    for name in list_files(directory, names)?.into_iter().filter(|name| !is_expected(name)) {
+        let is_pulled = pulled.iter().any(|(pulled_name, _)| *pulled_name == name)
+            && (hash_file(&directory.join(&name)).await)
+                .is_some_and(|file| pulled.contains(&(name.clone(), file.hash)));
+        if is_pulled {
+            stale_names.insert(name);
+        } else if is_read_by_loaders(&name) {
+            foreign_names.push(name);
+        }
+    }
+    ensure!(
+        foreign_names.is_empty(),
+        "--output {directory:?} has files that are no part of this model and would change what is \
+         loaded: {}; remove them, choose another directory, or pull only the weights with --output {:?}",
+        foreign_names.join(", "),
+        directory.join(MODEL_FILE_NAME)
+    );
+    Ok(stale_names)
+}

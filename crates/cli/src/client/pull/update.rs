@@ -1,0 +1,86 @@
+//! Changes the output of `pull` from one whole version to another.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use mergemesh_api::{MODEL_FILE_NAME, Manifest};
+use mergemesh_client::{
+    Client, DownloadedModel, FileChange, LockedDirectory, ModelRequest, StagedFile, StagedModel,
+    hash_file,
+};
+use mergemesh_types::Hash;
+
+use super::stale_files::{Inventory, find_stale_files, read_inventory, write_inventory};
+use crate::module_files::read_module_files;
+
+pub struct PullOutput {
+    pub model_path: PathBuf,
+    /// Whether the output is a model directory, which also gets the pool's config files.
+    pub is_directory: bool,
+}
+
+impl PullOutput {
+    pub fn new(path: PathBuf) -> Self {
+        let is_directory = !path.as_os_str().as_encoded_bytes().ends_with(b".safetensors");
+        Self {
+            model_path: if is_directory { path.join(MODEL_FILE_NAME) } else { path },
+            is_directory,
+        }
+    }
+
+    /// Downloads and verifies every file that differs, and only then replaces any.
+    pub async fn update(
+        &self,
+        client: &Client,
+        request: ModelRequest<'_>,
+    ) -> Result<(DownloadedModel, Option<Manifest>)> {
+        let describe_failure = || format!("cannot write {:?}", self.model_path);
+        // A model file with another name is no part of a model directory.
+        if !self.model_path.ends_with(MODEL_FILE_NAME) {
+            let StagedModel { model, manifest, file } =
+                client.stage_model(request, &self.model_path).await?;
+            file.map_or(Ok(()), |file| file.persist(&self.model_path))
+                .with_context(describe_failure)?;
+            return Ok((model, manifest));
+        }
+        let directory = self.model_path.parent().filter(|parent| *parent != Path::new(""));
+        let directory = directory.unwrap_or(Path::new("."));
+        let lock = LockedDirectory::lock(directory).await.with_context(describe_failure)?;
+        let (mut pool_files, mut inventory, mut stale_names) = Default::default();
+        if self.is_directory {
+            pool_files = client.list_files(request.pool).await?;
+            inventory =
+                Inventory::from_iter(pool_files.iter().map(|file| (file.name.clone(), file.hash)));
+            stale_names = find_stale_files(directory, &inventory).await?;
+        }
+        let StagedModel { model, manifest, file } =
+            client.stage_model(request, &self.model_path).await?;
+        let mut changes = Vec::<FileChange>::new();
+        for entry in &pool_files {
+            let file = client.stage_pool_file(request.pool, entry, directory).await?;
+            changes.extend(file.map(|file| (PathBuf::from(&entry.name), Some(file))));
+        }
+        let weights_path = file.as_ref().map_or(&*self.model_path, StagedFile::get_path);
+        for (name, content) in read_module_files(weights_path)? {
+            let (path, hash) = (directory.join(&name), Hash::hash_bytes(&content));
+            if hash_file(&path).await.is_none_or(|file| file.hash != hash) {
+                let file = StagedFile::write(&path, &content);
+                let file = file.with_context(|| format!("cannot write {path:?}"))?;
+                changes.push((PathBuf::from(&name), Some(file)));
+            }
+            stale_names.remove(&name);
+            inventory.insert((name, hash));
+        }
+        changes.extend(stale_names.into_iter().map(|name| (name.into(), None)));
+        changes.extend(file.map(|file| (MODEL_FILE_NAME.into(), Some(file))));
+        if self.is_directory {
+            // After a crash, the files of either version must count as pulled.
+            write_inventory(directory, &(&read_inventory(directory) | &inventory))?;
+        }
+        lock.apply_changes(changes).with_context(describe_failure)?;
+        if self.is_directory {
+            write_inventory(directory, &inventory)?;
+        }
+        Ok((model, manifest))
+    }
+}

@@ -1,0 +1,155 @@
+//! The output directory of `pull` always has one whole version.
+
+use std::{collections::BTreeMap, fs, io::Read, path::Path, process::Stdio};
+
+use walkdir::WalkDir;
+
+use crate::support::*;
+
+pub type Files = BTreeMap<String, Vec<u8>>;
+
+/// Returns what a loader finds in `directory`: it follows links, and skips hidden names.
+pub fn read_visible_files(directory: &Path) -> Files {
+    let paths = WalkDir::new(directory).into_iter().map(|entry| entry.unwrap().into_path());
+    let read_file = |path: std::path::PathBuf| {
+        let name = path.strip_prefix(directory).unwrap().to_str().unwrap().to_owned();
+        let is_hidden = name.split('/').any(|part| part.starts_with('.'));
+        Some((name, fs::read(path).ok().filter(|_| !is_hidden)?))
+    };
+    paths.filter_map(read_file).collect()
+}
+
+/// Returns the hidden names and the links in `directory`, apart from the inventory.
+pub fn list_temporary_files(directory: &Path) -> Vec<String> {
+    let entries = WalkDir::new(directory).min_depth(1).into_iter().map(Result::unwrap);
+    let names = entries.filter_map(|entry| {
+        let name = entry.file_name().to_str().unwrap().to_owned();
+        (name.starts_with('.') || entry.path_is_symlink()).then_some(name)
+    });
+    names.filter(|name| name != ".mergemesh-files.json").collect()
+}
+
+/// Starts a cluster with the pools `first` and `second`, and returns the files of each.
+fn start_cluster() -> (TestCluster, [Files; 2]) {
+    let cluster = TestCluster::start();
+    let pools = [
+        ("first", 1.0, ["chat_template.jinja", "additional_chat_templates/tools.jinja"]),
+        ("second", 2.0, ["vocab.txt", "text_tokenizer/vocab.txt"]),
+    ];
+    let files = pools.map(|(pool, value, names)| {
+        let base = cluster.get_path(&format!("{pool}-base"));
+        for name in names.into_iter().chain(["config.json"]) {
+            fs::create_dir_all(base.join(name).parent().unwrap()).unwrap();
+            fs::write(base.join(name), format!("{{\"pool\": \"{pool}\"}}")).unwrap();
+        }
+        fs::write(base.join("model.safetensors"), create_checkpoint(value)).unwrap();
+        cluster.run_json(&format!("pool create {pool} --base {pool}-base --strategy average"));
+        cluster.run_json(&format!("pull {pool} --output {pool}"));
+        let files = read_visible_files(&cluster.get_path(pool));
+        assert!(files.keys().eq(read_visible_files(&base).keys()), "{:?}", files.keys());
+        files
+    });
+    (cluster, files)
+}
+
+#[test]
+fn pull_deletes_only_the_files_of_an_earlier_pull() {
+    let (cluster, [first, mut expected]) = start_cluster();
+    let output = cluster.get_path("first");
+    for name in ["README.md", "serving_config.json", "prompt.jinja"] {
+        fs::write(output.join(name), name).unwrap();
+        expected.insert(name.to_owned(), name.into());
+    }
+    let mut open_model = fs::File::open(output.join("model.safetensors")).unwrap();
+    cluster.run_json("pull second --output first");
+    assert!(read_visible_files(&output) == expected);
+    assert!(!output.join("additional_chat_templates").exists());
+    assert_eq!(list_temporary_files(&output), [""; 0]);
+    let mut bytes = Vec::new();
+    open_model.read_to_end(&mut bytes).unwrap();
+    assert!(bytes == first["model.safetensors"]);
+}
+
+#[test]
+fn pull_refuses_an_output_with_other_files_that_a_loader_reads() {
+    let (cluster, _) = start_cluster();
+    let output = cluster.get_path("first");
+    for name in [
+        "adapter_config.json",
+        "adapter_model.bin",
+        "additional_chat_templates/other.jinja",
+        "generation_config.json",
+        "model-00001-of-00002.safetensors",
+        "model.safetensors.index.json",
+        "tokenizer.json",
+        // The first pull wrote this one, but not with this content.
+        "chat_template.jinja",
+    ] {
+        fs::write(output.join(name), "the user's").unwrap();
+        let expected = read_visible_files(&output);
+        let mut command = cluster.build_command("pull second --output first");
+        assert_command_fails(&mut command, &format!("loaded: {name};"));
+        assert!(read_visible_files(&output) == expected);
+        fs::remove_file(output.join(name)).unwrap();
+    }
+}
+
+#[test]
+fn a_failed_pull_changes_nothing() {
+    let (cluster, [first, _]) = start_cluster();
+    for output in ["first", "absent"] {
+        let arguments = format!("pull second --version unknown --output {output}");
+        assert_command_fails(&mut cluster.build_command(&arguments), "no pin named unknown");
+    }
+    assert!(read_visible_files(&cluster.get_path("first")) == first);
+    assert!(!cluster.get_path("absent").exists());
+}
+
+#[test]
+fn a_pull_that_is_killed_at_any_system_call_leaves_one_whole_version() {
+    let (cluster, [first, second]) = start_cluster();
+    let (output, mut seen_versions) = (cluster.get_path("first"), [false; 2]);
+    for calls in ["rename.*", "link(at)?", "symlink.*", "unlink.*", "rmdir"] {
+        for call_number in 1.. {
+            let injection = format!("-e inject=/^({calls})$:signal=KILL:when={call_number}");
+            let mut command =
+                cluster.build_traced_command(&injection, "pull second --output first");
+            let is_complete = command.output().unwrap().status.success();
+            let files = read_visible_files(&output);
+            assert!(files == first || files == second, "{injection}: {:?}", files.keys());
+            seen_versions[usize::from(files == second)] |= !is_complete;
+
+            cluster.run_json("pull first --output first");
+            assert!(read_visible_files(&output) == first, "{injection}");
+            let names = list_temporary_files(&output);
+            assert!(names.iter().all(|name| name.ends_with(".partial")), "{injection}: {names:?}");
+            if is_complete {
+                break;
+            }
+            assert!(call_number < 100, "{injection} never lets the pull succeed");
+        }
+    }
+    assert_eq!(seen_versions, [true; 2]);
+}
+
+#[test]
+fn pull_works_on_a_file_system_without_links() {
+    let (cluster, [_, second]) = start_cluster();
+    let injection = "-e inject=/^(sym)?link(at)?$:error=EPERM";
+    run_command(&mut cluster.build_traced_command(injection, "pull second --output first"));
+    assert!(read_visible_files(&cluster.get_path("first")) == second);
+    assert_eq!(list_temporary_files(&cluster.get_path("first")), [""; 0]);
+}
+
+#[test]
+fn concurrent_pulls_into_one_directory_leave_one_whole_version() {
+    let (cluster, versions) = start_cluster();
+    let start_pull = |index: usize| {
+        let arguments = format!("pull {} --output shared", ["first", "second"][index % 2]);
+        cluster.build_command(&arguments).stdout(Stdio::null()).spawn().unwrap()
+    };
+    for mut pull in std::array::from_fn::<_, 8, _>(start_pull) {
+        assert!(pull.wait().unwrap().success());
+    }
+    assert!(versions.contains(&read_visible_files(&cluster.get_path("shared"))));
+}

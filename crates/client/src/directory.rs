@@ -1,0 +1,231 @@
+//! Replaces several files of a model directory in one atomic step.
+//!
+//! A rename replaces only one file, and the directory itself may be a mount point or have other
+//! files. So for the duration of an update, each affected name is a symbolic link through one link:
+//!
+//! 1. The switch directory gets hard links of the old files in `old`, and of the new ones in
+//!    `next`. Its link `current` points to `old`.
+//! 2. Each name becomes a link to its file in `current`. The link of an added name dangles.
+//! 3. One rename points `current` to `next`. Only this step changes what a reader finds.
+//! 4. Each name becomes a regular file again, and dangling links are deleted.
+//!
+//! After a crash, the next update first runs step 4, with either target of `current`.
+
+use std::{
+    collections::BTreeSet,
+    fs::{self, File, TryLockError},
+    io::{self, ErrorKind},
+    os::unix::fs::{MetadataExt, symlink},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use mergemesh_api::MODEL_FILE_NAME;
+use walkdir::WalkDir;
+
+use crate::{
+    StagedFile,
+    output::{create_directory, sync_directory},
+};
+
+const LOCK_NAME: &str = ".mergemesh-lock";
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+const SWITCH_NAME: &str = ".mergemesh-switch";
+const OLD_NAME: &str = "old";
+const NEXT_NAME: &str = "next";
+const CURRENT_NAME: &str = "current";
+
+/// A directory that no other process updates while this exists.
+pub struct LockedDirectory {
+    path: PathBuf,
+    /// Whether the lock created the directory, which is then removed if it stays empty.
+    is_new: bool,
+    _lock_file: File,
+}
+
+/// The new content of a file, or `None` to delete it. The name is relative to the directory.
+pub type FileChange = (PathBuf, Option<StagedFile>);
+
+/// Returns `None` while another process holds the lock.
+fn try_lock_directory(directory: &Path) -> io::Result<Option<File>> {
+    create_directory(directory)?;
+    // NFS shares a lock between machines only for a regular file that is open for writing.
+    let path = directory.join(LOCK_NAME);
+    let file = match File::options().append(true).create(true).open(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound && !directory.exists() => {
+            return Ok(None);
+        }
+        // The file may belong to another user.
+        result => result.or_else(|error| File::open(&path).map_err(|_| error))?,
+    };
+    // Any other error means that the file system has no locks.
+    if matches!(file.try_lock(), Err(TryLockError::WouldBlock)) {
+        return Ok(None);
+    }
+    // The previous holder deletes the file before it unlocks.
+    let inode = file.metadata()?.ino();
+    Ok(fs::metadata(path).is_ok_and(|metadata| metadata.ino() == inode).then_some(file))
+}
+
+/// Returns a relative target, so that it also holds where the directory is mounted at another path.
+fn get_link_target(name: &Path) -> PathBuf {
+    let root: PathBuf = name.iter().skip(1).map(|_| "..").collect();
+    root.join(SWITCH_NAME).join(CURRENT_NAME).join(name)
+}
+
+fn create_hard_link(source: &Path, path: &Path) -> io::Result<()> {
+    path.parent().map_or(Ok(()), fs::create_dir_all)?;
+    fs::hard_link(fs::canonicalize(source)?, path)
+}
+
+impl LockedDirectory {
+    /// Creates the directory, waits for its lock, and completes an update that a crash interrupted.
+    pub async fn lock(path: &Path) -> io::Result<Self> {
+        let (path, is_new) = (std::path::absolute(path)?, !path.exists());
+        let _lock_file = loop {
+            match try_lock_directory(&path)? {
+                Some(file) => break file,
+                None => tokio::time::sleep(LOCK_RETRY_INTERVAL).await,
+            }
+        };
+        let directory = Self { path, is_new, _lock_file };
+        directory.resolve_links()?;
+        Ok(directory)
+    }
+
+    /// Applies all `changes` at once.
+    pub fn apply_changes(&self, mut changes: Vec<FileChange>) -> io::Result<()> {
+        // No loader accepts the directory before it has the model file.
+        let is_model = |(name, _): &FileChange| name == Path::new(MODEL_FILE_NAME);
+        changes.sort_by_key(is_model);
+        let model_path = self.path.join(MODEL_FILE_NAME);
+        if changes.len() <= 1 || !model_path.exists() {
+            return self.apply_in_order(changes);
+        } else if self.prepare_switch(&changes).is_err() {
+            // Some network file systems have no links. An incomplete directory is then better than
+            // one that mixes two versions.
+            self.resolve_links()?;
+            if changes.iter().any(is_model) {
+                fs::remove_file(model_path)?;
+                sync_directory(&self.path)?;
+            }
+            return self.apply_in_order(changes);
+        }
+        let mut names = Vec::new();
+        for (name, file) in changes {
+            file.iter().for_each(StagedFile::remove);
+            names.push(name);
+        }
+        let result = self.switch_links(&names);
+        result.and(self.resolve_links())
+    }
+
+    fn apply_in_order(&self, changes: Vec<FileChange>) -> io::Result<()> {
+        for (name, file) in changes {
+            match file {
+                Some(file) => file.persist(&self.path.join(name))?,
+                None => {
+                    self.remove_file(&name)?;
+                    self.sync_parents(&[name])?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn get_switch_path(&self, name: &str) -> PathBuf {
+        self.path.join(SWITCH_NAME).join(name)
+    }
+
+    fn prepare_switch(&self, changes: &[FileChange]) -> io::Result<()> {
+        for (name, file) in changes {
+            if self.path.join(name).exists() {
+                create_hard_link(
+                    &self.path.join(name),
+                    &self.get_switch_path(OLD_NAME).join(name),
+                )?;
+            }
+            if let Some(file) = file {
+                create_hard_link(file.get_path(), &self.get_switch_path(NEXT_NAME).join(name))?;
+            }
+        }
+        symlink(OLD_NAME, self.get_switch_path(CURRENT_NAME))?;
+        for entry in WalkDir::new(self.path.join(SWITCH_NAME)) {
+            let entry = entry?;
+            if entry.file_type().is_dir() {
+                sync_directory(entry.path())?;
+            }
+        }
+        sync_directory(&self.path)
+    }
+
+    fn switch_links(&self, names: &[PathBuf]) -> io::Result<()> {
+        for name in names {
+            self.replace_entry(&self.path.join(name), |path| symlink(get_link_target(name), path))?;
+        }
+        self.sync_parents(names)?;
+        self.replace_entry(&self.get_switch_path(CURRENT_NAME), |path| symlink(NEXT_NAME, path))?;
+        sync_directory(&self.path.join(SWITCH_NAME))
+    }
+
+    fn resolve_links(&self) -> io::Result<()> {
+        if !self.path.join(SWITCH_NAME).exists() {
+            return Ok(());
+        }
+        let mut names = Vec::new();
+        for root in [OLD_NAME, NEXT_NAME].map(|name| self.get_switch_path(name)) {
+            for entry in WalkDir::new(&root).into_iter().filter(|_| root.exists()) {
+                names.extend(entry?.path().strip_prefix(&root).map(Path::to_owned));
+            }
+        }
+        for name in &names {
+            let path = self.path.join(name);
+            if fs::read_link(&path).ok() != Some(get_link_target(name)) {
+                continue;
+            } else if fs::exists(&path)? {
+                self.replace_entry(&path, |link_path| create_hard_link(&path, link_path))?;
+            } else {
+                self.remove_file(name)?;
+            }
+        }
+        self.sync_parents(&names)?;
+        fs::remove_dir_all(self.path.join(SWITCH_NAME))
+    }
+
+    /// Replaces `path` atomically with the entry that `create_entry` creates at a temporary path.
+    fn replace_entry(
+        &self,
+        path: &Path,
+        create_entry: impl FnOnce(&Path) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let temporary_path = self.get_switch_path("temporary");
+        // A crash may have left one. If it cannot be removed, the next line reports that.
+        let _ = fs::remove_file(&temporary_path);
+        create_entry(&temporary_path)?;
+        fs::rename(temporary_path, path)
+    }
+
+    /// Also removes the subdirectories that this leaves empty.
+    fn remove_file(&self, name: &Path) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))?;
+        let mut parents = name.ancestors().skip(1).filter(|parent| *parent != Path::new(""));
+        parents.all(|parent| fs::remove_dir(self.path.join(parent)).is_ok());
+        Ok(())
+    }
+
+    fn sync_parents(&self, names: &[PathBuf]) -> io::Result<()> {
+        let parents: BTreeSet<_> = names.iter().flat_map(|name| name.ancestors().skip(1)).collect();
+        let paths = parents.into_iter().map(|parent| self.path.join(parent));
+        paths.filter(|path| path.exists()).try_for_each(|path| sync_directory(&path))
+    }
+}
+
+impl Drop for LockedDirectory {
+    fn drop(&mut self) {
+        // The next update reuses a lock file that remains.
+        let _ = fs::remove_file(self.path.join(LOCK_NAME));
+        if self.is_new {
+            let _ = fs::remove_dir(&self.path);
+        }
+    }
+}
