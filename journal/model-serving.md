@@ -51,5 +51,6 @@ trace, the serving node's merge took 28 to 62 ms instead of mostly 30 to 50, and
 
 A shared heap cache was not built: it leaves one copy into the socket for each client, which nginx does not make.
 
-Memory files exist only while two downloads of one blob overlap, and take at most 256 MiB for each node. Downloads of a
+Memory files exist only while two downloads of one blob overlap, and take at most 256 MiB for each node. That fixed
+limit got a node in a 512 MiB cgroup killed by four downloads, so it is now also at most a twelfth of the memory. Downloads of a
 larger model share them only while they stay within that distance of each other.

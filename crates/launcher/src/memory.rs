@@ -1,5 +1,7 @@
 //! The default of `--merge-memory`.
 
+use std::{fs, path::Path};
+
 use rustix::process::{Resource, getrlimit};
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 
@@ -30,5 +32,39 @@ fn read_shared_memory_size() -> Option<u64> {
     });
     let limits = own_limits.or_else(|| system.cgroup_limits());
     let size = limits.map_or(u64::MAX, |limits| limits.total_memory).min(system.total_memory());
-    (size > 0).then_some(size)
+    let membership = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let throttle_limit = read_throttle_limit(Path::new("/sys/fs/cgroup"), &membership);
+    (size > 0).then_some(size.min(throttle_limit.unwrap_or(u64::MAX)))
+}
+
+/// Returns the lowest `memory.high` of the process's cgroup and its ancestors, above which the
+/// kernel stalls the process. `membership` is the content of `/proc/self/cgroup`.
+fn read_throttle_limit(cgroup_root: &Path, membership: &str) -> Option<u64> {
+    let cgroup = membership.lines().find_map(|line| line.strip_prefix("0::/"))?;
+    let read_limit = |cgroup: &Path| {
+        fs::read_to_string(cgroup_root.join(cgroup).join("memory.high")).ok()?.trim().parse().ok()
+    };
+    Path::new(cgroup).ancestors().filter_map(read_limit).min()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finds_the_lowest_memory_high_of_the_cgroup_and_its_ancestors() {
+        let root = tempfile::tempdir().unwrap();
+        let write_limit = |cgroup: &str, limit: &str| {
+            fs::create_dir_all(root.path().join(cgroup)).unwrap();
+            fs::write(root.path().join(cgroup).join("memory.high"), limit).unwrap();
+        };
+        let read_limit = || read_throttle_limit(root.path(), "1:cpu:/other\n0::/slice/node\n");
+        write_limit("other", "100\n");
+        write_limit("slice/node", "max\n");
+        assert_eq!(read_limit(), None);
+        for (cgroup, limit) in [("slice/node", 900), ("slice", 800), ("", 700)] {
+            write_limit(cgroup, &format!("{limit}\n"));
+            assert_eq!(read_limit(), Some(limit));
+        }
+    }
 }

@@ -174,6 +174,7 @@ fn create_config(data_directory: &Path, cluster_key: ClusterKey) -> NodeConfig {
         merge_threads: 1,
         io_threads: 1,
         merge_memory: 512 << 20,
+        download_memory: 128 << 20,
         snapshot_interval: crate::DEFAULT_SNAPSHOT_INTERVAL,
         scrub_interval: crate::DEFAULT_SCRUB_INTERVAL,
         replaced_retention: crate::DEFAULT_REPLACED_RETENTION,

@@ -177,13 +177,16 @@ impl NodeSpawner<'_> {
         // These variables may configure another cluster's node.
         for (variable, _) in std::env::vars_os() {
             let bytes = variable.as_encoded_bytes();
-            let is_inherited =
-                bytes.starts_with(b"MERGEMESH_LOG_") || bytes.ends_with(b"_RETENTION");
+            let is_inherited = bytes.starts_with(b"MERGEMESH_LOG_")
+                || bytes.ends_with(b"_RETENTION")
+                || matches!(bytes, b"MERGEMESH_MERGE_MEMORY" | b"MERGEMESH_VERSION_CACHE_MIB");
             if bytes.starts_with(b"MERGEMESH_") && !is_inherited {
                 command.env_remove(variable);
             }
         }
-        command.envs([layout.get_memory_variable()]);
+        command.envs(
+            Some(layout.get_memory_variable()).filter(|(name, _)| std::env::var_os(name).is_none()),
+        );
         // A node prints nothing to standard output. Passing the lock there keeps the directory
         // locked until the last node has exited.
         command.stdin(self.child_pipe.try_clone()?).stdout(self.lock.try_clone()?);

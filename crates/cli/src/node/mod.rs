@@ -141,7 +141,8 @@ fn create_node_config(settings: &NodeSettings, is_whole_fleet_start: bool) -> Re
         retention_percent <= 100,
         "--retention-percent must be at most 100, got {retention_percent}"
     );
-    let merge_memory = settings.merge_memory.unwrap_or_else(|| compute_merge_memory(1));
+    let default_merge_memory = compute_merge_memory(1);
+    let merge_memory = settings.merge_memory.unwrap_or(default_merge_memory);
     Ok(NodeConfig {
         retention_percent,
         replaced_retention: settings
@@ -163,6 +164,8 @@ fn create_node_config(settings: &NodeSettings, is_whole_fleet_start: bool) -> Re
             .version_cache_mib
             .map_or(DEFAULT_VERSION_CACHE_SIZE, |size| u64::from(size) << 20),
         merge_memory: (merge_memory as usize) << 20,
+        // The kernel cannot reclaim this memory, and a larger --merge-memory leaves no more of it.
+        download_memory: ((merge_memory.min(default_merge_memory) as usize) << 20) / 4,
         snapshot_interval: settings
             .checkpoint_interval
             .map_or(DEFAULT_SNAPSHOT_INTERVAL, |seconds| Duration::from_secs(seconds.get().into())),

@@ -146,7 +146,13 @@ fn restores_the_files_from_one_surviving_node() {
         let read_file = |directory| fs::read(cluster.get_path(directory).join(name)).unwrap();
         assert!(read_file("pulled") == read_file("base"), "{name}");
     }
-    assert_eq!(fs::read_dir(cluster.get_path("pulled")).unwrap().count(), 3);
+    assert_eq!(
+        fs::read_dir(cluster.get_path("pulled"))
+            .unwrap()
+            .filter(|entry| entry.as_ref().unwrap().file_name() != ".mergemesh-files.json")
+            .count(),
+        3
+    );
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! Conditional downloads, and the durability of pulled files.
 
-use std::fs;
+use std::{fs, io::Read};
+
+use reqwest::blocking::Response;
 
 use crate::support::*;
 
@@ -40,4 +42,51 @@ fn pull_syncs_each_directory_after_it_adds_a_name() {
             next_call.contains("fsync(") && next_call.contains(&format!("<{}>", parent.display()));
         assert!(is_synced, "expected an fsync of {parent:?} after the creation of {name}: {trace}");
     }
+}
+
+/// Starts a cluster whose pool `chat` has a model of 48 MiB, which no socket buffers whole.
+fn start_with_large_pool(variables: &[(&str, &str)]) -> TestCluster {
+    let cluster = TestCluster::start_with_variables(tempfile::tempdir().unwrap(), variables);
+    let weights = vec![1.0; 12 << 20];
+    let base = serialize_tensors(&[("bias", &[1], &[1.0]), ("weight", &[weights.len()], &weights)]);
+    fs::write(cluster.get_path("base.safetensors"), base).unwrap();
+    cluster.run_json("pool create chat --base base.safetensors --strategy average");
+    cluster.wait_for_contribution_count(0);
+    cluster
+}
+
+fn push_bias(cluster: &TestCluster, value: f32) {
+    let delta = serialize_tensors(&[("bias", &[1], &[value])]);
+    fs::write(cluster.get_path("delta.safetensors"), delta).unwrap();
+    cluster.run_json("push chat delta.safetensors --wait fleet");
+}
+
+fn start_download(cluster: &TestCluster, version: &str) -> Response {
+    let request_line = format!("GET /v1/pools/chat/model?version={version}");
+    cluster.build_request(0, &request_line).send().unwrap().error_for_status().unwrap()
+}
+
+#[test]
+fn overlapping_downloads_of_an_earlier_version_share_one_derivation() {
+    let cluster = start_with_large_pool(&[("MERGEMESH_VERSION_CACHE_MIB", "0")]);
+    let digests = [2.0, 4.0, 8.0].map(|value| {
+        push_bias(&cluster, value);
+        get_text(&cluster.get_json(0, "/v1/pools/chat/version")["set_digest"]).to_owned()
+    });
+    // Each request evicts the other earlier version from the cache.
+    let _downloads: Vec<_> =
+        digests.iter().cycle().take(9).map(|digest| start_download(&cluster, digest)).collect();
+    let names = fs::read_dir(cluster.get_path("data/node-0/models")).unwrap();
+    let is_derived = |name: &std::ffi::OsString| name.to_string_lossy().contains("derived");
+    assert_eq!(names.map(|entry| entry.unwrap().file_name()).filter(is_derived).count(), 2);
+}
+
+#[test]
+fn concurrent_downloads_share_no_more_memory_than_the_node_can_spare() {
+    let cluster = start_with_large_pool(&[("MERGEMESH_MERGE_MEMORY", "32")]);
+    let _stalled = start_download(&cluster, "latest");
+    start_download(&cluster, "latest").read_to_end(&mut Vec::new()).unwrap();
+    let maps = format!("/proc/{}/maps", cluster.description["nodes"][0]["pid"]);
+    let segment_count = fs::read_to_string(maps).unwrap().matches("memfd:download").count();
+    assert!(segment_count <= 2, "{segment_count} segments of 4 MiB");
 }

@@ -1,15 +1,18 @@
 //! The versions that clients asked for recently. A node that nobody reads caches nothing.
 
 use std::{
-    collections::VecDeque,
-    sync::{Mutex, MutexGuard, PoisonError},
+    collections::{HashMap, VecDeque},
     time::{Duration, Instant},
 };
 
 use mergemesh_types::Hash;
+use parking_lot::Mutex;
 
 use super::{Archive, VersionDescription};
-use crate::{blob::OpenBlob, threads::run_and_wait};
+use crate::{
+    blob::{OpenBlob, WeakBlob},
+    threads::run_and_wait,
+};
 
 const MAX_ENTRY_COUNT: usize = 8;
 const RETENTION: Duration = Duration::from_secs(600);
@@ -22,16 +25,14 @@ const EXPIRY_INTERVAL: Duration = Duration::from_secs(10);
 pub(crate) struct CacheEntry {
     pub description: VersionDescription,
     pub model: Option<OpenBlob>,
+    /// Finds an evicted model while a download still has it open, so it is not derived again.
+    open_model: WeakBlob,
     last_use: Instant,
 }
 
 impl CacheEntry {
     pub fn is_in_grace_period(&self) -> bool {
         self.last_use.elapsed() < GRACE_PERIOD
-    }
-
-    fn get_size(&self) -> u64 {
-        self.model.as_ref().map_or(0, |model| model.get_blob().size)
     }
 
     fn has_key(&self, pool_id: Hash, set_digest: Hash) -> bool {
@@ -48,7 +49,37 @@ pub(crate) struct VersionCache {
 struct CacheState {
     /// The most recently used first.
     entries: VecDeque<CacheEntry>,
+    /// The set digest that each pool serves. The cache needs no space for its model.
+    served_digests: HashMap<Hash, Hash>,
     has_expiry_task: bool,
+}
+
+impl CacheState {
+    /// Returns the models that exceed a limit of the cache, which no longer holds them.
+    fn evict_models(&mut self, max_size: u64) -> Vec<OpenBlob> {
+        let (mut evicted, mut total_size) = (Vec::new(), 0);
+        let is_expired = |index, entry: &CacheEntry| {
+            index >= MAX_ENTRY_COUNT || entry.last_use.elapsed() >= RETENTION
+        };
+        for (index, entry) in self.entries.iter_mut().enumerate() {
+            let VersionDescription { pool_id, set_digest, .. } = entry.description;
+            let is_served = self.served_digests.get(&pool_id) == Some(&set_digest);
+            let model = entry.model.as_ref().filter(|_| !is_served);
+            let size = model.map_or(0, |model| model.get_blob().size);
+            let fits = total_size + size <= max_size.max(total_size)
+                || total_size == 0 && entry.is_in_grace_period();
+            if fits && !is_expired(index, entry) {
+                total_size += size;
+            } else {
+                evicted.extend(entry.model.take());
+            }
+        }
+        let mut indexes = 0..;
+        self.entries.retain(|entry| {
+            !is_expired(indexes.next().unwrap_or_default(), entry) || entry.open_model.is_open()
+        });
+        evicted
+    }
 }
 
 impl VersionCache {
@@ -56,20 +87,20 @@ impl VersionCache {
         Self { max_size, state: Mutex::default() }
     }
 
-    fn lock_entries(&self) -> MutexGuard<'_, CacheState> {
-        self.state.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     pub fn get_entry(&self, pool_id: Hash, set_digest: Hash) -> Option<CacheEntry> {
-        let state = self.lock_entries();
+        let state = self.state.lock();
         let mut entry =
             state.entries.iter().find(|entry| entry.has_key(pool_id, set_digest))?.clone();
-        entry.model.take_if(|model| model.is_corrupt());
+        entry.model = entry.open_model.upgrade().filter(|model| !model.is_corrupt());
         Some(entry)
     }
 
+    pub(super) fn set_served_digest(&self, pool_id: Hash, set_digest: Hash) {
+        self.state.lock().served_digests.insert(pool_id, set_digest);
+    }
+
     pub fn find_digest(&self, pool_id: Hash, prefix: u64) -> Option<Hash> {
-        let state = self.lock_entries();
+        let state = self.state.lock();
         (state.entries.iter().map(|entry| &entry.description))
             .find(|version| version.pool_id == pool_id && version.set_digest.get_prefix() == prefix)
             .map(|version| version.set_digest)
@@ -77,7 +108,7 @@ impl VersionCache {
 
     /// Blocks while it deletes files.
     pub(super) fn retain_entries(&self, filter: impl Fn(&CacheEntry) -> bool) {
-        let mut state = self.lock_entries();
+        let mut state = self.state.lock();
         let evicted: VecDeque<_>;
         (state.entries, evicted) = state.entries.drain(..).partition(filter);
         drop(state);
@@ -85,49 +116,44 @@ impl VersionCache {
     }
 
     /// Returns the files that no longer fit.
-    fn insert_entry(&self, mut entry: CacheEntry) -> Vec<OpenBlob> {
-        let VersionDescription { pool_id, set_digest, .. } = entry.description;
-        let entries = &mut self.lock_entries().entries;
-        let index = entries.iter().position(|other| other.has_key(pool_id, set_digest));
-        let mut replaced = index.and_then(|index| entries.remove(index)?.model);
-        entry.model = entry.model.or_else(|| replaced.take());
-        let mut evicted = Vec::from_iter(replaced);
-        entries.push_front(entry);
-        evicted.extend(
-            entries.drain(entries.len().min(MAX_ENTRY_COUNT)..).filter_map(|old| old.model),
-        );
-        let mut total_size = 0;
-        for entry in entries {
-            if total_size > 0 && total_size + entry.get_size() > self.max_size {
-                evicted.extend(entry.model.take());
-            }
-            total_size += entry.get_size();
-        }
+    fn insert_entry(
+        &self,
+        description: VersionDescription,
+        model: Option<OpenBlob>,
+    ) -> Vec<OpenBlob> {
+        let (state, last_use) = (&mut *self.state.lock(), Instant::now());
+        let has_key =
+            |entry: &CacheEntry| entry.has_key(description.pool_id, description.set_digest);
+        let old =
+            state.entries.iter().position(has_key).and_then(|index| state.entries.remove(index));
+        let model = model.or_else(|| old.as_ref()?.open_model.upgrade());
+        let open_model = model.as_ref().map(OpenBlob::downgrade).unwrap_or_default();
+        state.entries.push_front(CacheEntry { description, model, open_model, last_use });
+        let mut evicted = state.evict_models(self.max_size);
+        evicted.extend(old.and_then(|old| old.model));
         evicted
     }
 
-    /// Returns whether any entry is left.
+    /// Returns whether any entry is left. It blocks while it deletes files.
     fn remove_expired_entries(&self) -> bool {
-        self.retain_entries(|entry| {
-            entry.is_in_grace_period()
-                || entry.last_use.elapsed() < RETENTION && entry.get_size() <= self.max_size
-        });
-        let mut state = self.lock_entries();
-        state.has_expiry_task = !state.entries.is_empty();
-        state.has_expiry_task
+        let mut state = self.state.lock();
+        let evicted = state.evict_models(self.max_size);
+        let has_entries = !state.entries.is_empty();
+        state.has_expiry_task = has_entries;
+        drop(state);
+        drop(evicted);
+        has_entries
     }
 }
 
 impl Archive {
     pub fn cache_version(&self, description: &VersionDescription, model: Option<&OpenBlob>) {
-        let (description, model) = (description.clone(), model.cloned());
         let cache = self.cache.clone();
-        let evicted =
-            cache.insert_entry(CacheEntry { description, model, last_use: Instant::now() });
+        let evicted = cache.insert_entry(description.clone(), model.cloned());
         if !evicted.is_empty() {
             self.tasks.run_blocking(&cache, move |_| drop(evicted));
         }
-        if std::mem::replace(&mut cache.lock_entries().has_expiry_task, true) {
+        if std::mem::replace(&mut cache.state.lock().has_expiry_task, true) {
             return;
         }
         self.tasks.spawn_task(async move {

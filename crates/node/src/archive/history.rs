@@ -87,6 +87,7 @@ impl History {
 impl Archive {
     /// Takes constant time, and does no I/O.
     pub fn record_publication(self: &Arc<Self>, pool_id: Hash, version: &PublishedVersion) {
+        self.cache.set_served_digest(pool_id, version.set_digest);
         let publication = Publication {
             sequence: version.sequence,
             unix_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,

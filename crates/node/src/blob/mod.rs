@@ -33,6 +33,7 @@ use crate::events::EventSink;
 #[derive(Clone)]
 pub struct OpenBlob(Arc<OpenFile>);
 
+#[derive(Clone, Default)]
 pub(crate) struct WeakBlob(Weak<OpenFile>);
 
 impl WeakBlob {

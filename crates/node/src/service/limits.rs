@@ -5,12 +5,14 @@ use std::sync::Arc;
 use mergemesh_quota::{FairLimit, FairQueue, SpaceLimit};
 use tokio::sync::Semaphore;
 
+use crate::blob::SEGMENT_SIZE;
+
 /// Four headers of the largest size.
 const HEADER_BUDGET: usize = 64 << 20;
 /// Each archive of config files is held in memory, with up to 128 MiB, while it is stored.
 const MAX_ARCHIVE_COUNT: usize = 2;
-/// 256 MiB. A download without a segment reads its chunks itself, so no team can block another.
-const MAX_SEGMENT_COUNT: usize = 64;
+/// A download without a segment reads its chunks itself, so no team can block another.
+const MAX_SEGMENT_MEMORY: usize = 256 << 20;
 
 pub(crate) struct ServiceLimits {
     pub header_memory: FairLimit,
@@ -19,13 +21,14 @@ pub(crate) struct ServiceLimits {
     pub segments: Arc<Semaphore>,
 }
 
-impl Default for ServiceLimits {
-    fn default() -> Self {
+impl ServiceLimits {
+    pub fn new(download_memory: usize) -> Self {
+        let segment_count = download_memory.min(MAX_SEGMENT_MEMORY) / SEGMENT_SIZE as usize;
         Self {
             header_memory: FairLimit::new(HEADER_BUDGET, "bytes of incomplete safetensors headers"),
             upload_space: SpaceLimit::default(),
             archives: FairQueue::new(MAX_ARCHIVE_COUNT),
-            segments: Arc::new(Semaphore::new(MAX_SEGMENT_COUNT)),
+            segments: Arc::new(Semaphore::new(segment_count)),
         }
     }
 }

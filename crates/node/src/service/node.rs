@@ -54,7 +54,8 @@ impl Node {
             region: config.region.as_str().into(),
         };
         let (driver, record_batches) = Driver::new(&config, &identity, disk, restored)?;
-        let (limits, components) = (ServiceLimits::default(), driver.get_components().clone());
+        let (limits, components) =
+            (ServiceLimits::new(config.download_memory), driver.get_components().clone());
         let context = Arc::new(NodeContext {
             identity,
             limits,

@@ -7,10 +7,8 @@ use std::{collections::BTreeSet, fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use mergemesh_api::{MODEL_FILE_NAME, is_valid_directory, validate_file_name};
-use mergemesh_client::hash_file;
+use mergemesh_client::{StagedFile, hash_file};
 use mergemesh_types::Hash;
-
-use crate::output::write_json_file;
 
 /// Lists the files that pulls have written into its directory, apart from the weights.
 const INVENTORY_NAME: &str = ".mergemesh-files.json";
@@ -36,7 +34,8 @@ pub fn write_inventory(directory: &Path, inventory: &Inventory) -> Result<()> {
     } else if inventory.is_empty() {
         fs::remove_file(&path).with_context(|| format!("cannot delete {path:?}"))
     } else {
-        write_json_file(&path, inventory)
+        let file = StagedFile::write(&path, &serde_json::to_vec(inventory)?);
+        file.and_then(|file| file.persist(&path)).with_context(|| format!("cannot write {path:?}"))
     }
 }
 
