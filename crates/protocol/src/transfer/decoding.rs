@@ -6,7 +6,7 @@ use super::{
     TransferOutput, Transfers,
     state::{Phase, Transfer},
 };
-use crate::{DecodeFailure, Effect, blobs::select_dependents, context::Context};
+use crate::{DecodeFailure, Effect, context::Context};
 
 impl Transfer {
     /// Continues after `file`, the transfer's own, has matched its stored hash.
@@ -14,56 +14,41 @@ impl Transfer {
         if file.blob.is_canonical() {
             return TransferOutput::Complete(file);
         }
-        (self.phase, self.present) = (Phase::Waiting, self.get_all_chunks());
-        self.has_growing_file = false;
+        self.wait_for_decoding();
         TransferOutput::NeedsDecoding(file)
     }
 }
 
 impl Transfers {
-    /// Iterates over the payloads whose transfer or spare file has the base `base_id`.
+    /// Iterates over the payloads whose transfer or alternate copy has the base `base_id`.
     pub fn iter_dependents(
         &self,
         base_id: &PayloadId,
     ) -> impl Iterator<Item = PayloadId> + use<'_> {
-        let base_id = *base_id;
-        let spare_files = self.spare_files.values().flatten();
-        let spare_files = spare_files.filter(move |file| file.blob.get_base_id() == Some(base_id));
-        select_dependents(&self.dependents, base_id)
-            .chain(spare_files.map(BlobFile::get_payload_id))
-    }
-
-    /// Returns the transfer of the payload, or that of its base if it waits only for that.
-    pub(super) fn get_blocking_transfer(&self, payload_id: &PayloadId) -> Option<&Transfer> {
-        let transfer = self.transfers.get(payload_id)?;
-        let base_id = transfer.blob.get_base_id().filter(|_| transfer.phase == Phase::Waiting);
-        base_id.and_then(|base_id| self.transfers.get(&base_id)).or(Some(transfer))
+        self.table.iter_dependents(*base_id).chain(self.alternate_copies.iter_dependents(*base_id))
     }
 
     /// Returns whether the payload's encoded file has every chunk, and is being checked or decoded.
     pub fn is_decoding(&self, payload_id: &PayloadId) -> bool {
-        self.transfers.get(payload_id).is_some_and(|transfer| {
+        self.table.get(payload_id).is_some_and(|transfer| {
             transfer.phase == Phase::Verifying
                 && !transfer.blob.is_canonical()
-                && transfer.present == transfer.get_all_chunks()
+                && transfer.has_all_chunks()
         })
     }
 
     pub fn get_waiting_file(&self, payload_id: &PayloadId) -> Option<BlobFile> {
-        self.transfers
-            .get(payload_id)
-            .filter(|transfer| transfer.phase == Phase::Waiting)?
-            .get_file()
+        self.table.get(payload_id).filter(|transfer| transfer.phase == Phase::Waiting)?.get_file()
     }
 
     pub fn list_waiting_files(&self) -> Vec<BlobFile> {
-        let waiting = self.transfers.values().filter(|transfer| transfer.phase == Phase::Waiting);
+        let waiting = self.table.iter().filter(|transfer| transfer.phase == Phase::Waiting);
         waiting.filter_map(Transfer::get_file).collect()
     }
 
     /// Notes that `file` has stopped being held only because its base has.
     pub fn wait_for_base(&mut self, file: BlobFile) {
-        if let Some(transfer) = self.get_transfer(file) {
+        if let Some(transfer) = self.table.find_by_file(file) {
             (transfer.phase, transfer.is_decoded) = (Phase::Waiting, true);
         }
     }
@@ -75,10 +60,10 @@ impl Transfers {
         file: BlobFile,
     ) -> Option<TransferOutput> {
         let transfer =
-            self.get_transfer(file).filter(|transfer| transfer.phase == Phase::Waiting)?;
+            self.table.find_by_file(file).filter(|transfer| transfer.phase == Phase::Waiting)?;
         if transfer.is_decoded {
             return Some(TransferOutput::Complete(file));
-        } else if context.now >= transfer.suspended_until {
+        } else if context.now >= transfer.suspension.end {
             transfer.phase = Phase::Verifying;
             context.emit_effect(Effect::DecodeFile(file));
         }
@@ -91,10 +76,10 @@ impl Transfers {
         file: BlobFile,
         result: Result<(), DecodeFailure>,
     ) -> Option<TransferOutput> {
-        let (payload_id, transfer) = (file.get_payload_id(), self.get_transfer(file)?);
+        let (payload_id, transfer) = (file.get_payload_id(), self.table.find_by_file(file)?);
         transfer.is_decoded |= result.is_ok();
         // A failed fsync or scan may have found damage meanwhile.
-        if transfer.phase != Phase::Verifying || transfer.present != transfer.get_all_chunks() {
+        if transfer.phase != Phase::Verifying || !transfer.has_all_chunks() {
             return None;
         }
         transfer.phase = Phase::Waiting;
@@ -107,7 +92,7 @@ impl Transfers {
                 self.select_form(context, StoredBlob::for_payload(file.blob.get_payload()), None);
             }
         }
-        self.pause_transfer(context, payload_id);
+        self.table.get_mut(&payload_id)?.suspend_briefly(context.now);
         None
     }
 }

@@ -2,7 +2,10 @@
 
 use mergemesh_types::{BlobFile, BlobName, PayloadId, StoredBlob, count_chunks};
 
-use super::{TransferView, Transfers, state::Phase};
+use super::{
+    TransferView, Transfers,
+    state::{FileOrigin, Naming, Phase},
+};
 use crate::{ChunkSet, Effect, LinkId, Message, context::Context, wire::Availability};
 
 #[derive(Debug, PartialEq, Eq)]
@@ -19,17 +22,17 @@ pub(crate) enum TransferOutput {
 impl Transfers {
     pub fn handle_file_created(&mut self, context: &mut Context, file: BlobFile) {
         let file = self.resolve_file(file);
-        let Some(transfer) = self.get_transfer(file) else {
+        let Some(transfer) = self.table.find_by_file(file) else {
             return context.emit_effect(Effect::DeleteFile(file));
         };
-        (transfer.phase, transfer.lacks_space) = (Phase::Receiving, false);
-        self.scheduler.is_dirty = true;
+        (transfer.phase, transfer.suspension.lacks_space) = (Phase::Receiving, false);
+        self.queue.is_dirty = true;
     }
 
     /// Returns the file to write a received chunk to, or `None` if the chunk is not needed.
     pub fn get_chunk_target(&self, name: &BlobName, index: u32) -> Option<BlobFile> {
         let name = self.offers.resolve_name(*name);
-        let transfer = self.transfers.get(&name.payload_id)?;
+        let transfer = self.table.get(&name.payload_id)?;
         let is_needed = transfer.phase == Phase::Receiving
             && transfer.blob.hash == name.stored_hash
             && index < count_chunks(transfer.blob.size)
@@ -46,19 +49,13 @@ impl Transfers {
         index: u32,
     ) {
         let (now, file) = (context.now, self.resolve_file(file));
-        self.finish_chunk_request(context, view, link, file.get_payload_id(), index);
-        let Some(transfer) = self.get_transfer(file) else { return };
-
-        if transfer.phase == Phase::Receiving && transfer.present.insert(index) {
-            transfer.record_progress(now);
-            let selected_at = transfer.selected_at;
-            if let Some(stripe) = transfer.route.get_stripe(index) {
-                stripe.blocked_since = None;
-            }
+        self.finish_chunk_request(context, view, link, (file.get_payload_id(), index));
+        let Some(transfer) = self.table.find_by_file(file) else { return };
+        if transfer.add_chunk(index, now) {
             let check = transfer.start_check();
-            self.scheduler.record_delivery(selected_at);
-            self.scheduler.is_dirty = true;
-            self.announce_chunks(context, view, file.get_payload_id(), &[index]);
+            self.queue_monitor.record_delivery(transfer.selected_at);
+            self.queue.is_dirty = true;
+            self.forward_chunks(context, view, file.get_payload_id(), &[index]);
             context.emit_effects(check);
         }
     }
@@ -72,14 +69,14 @@ impl Transfers {
         index: u32,
     ) {
         let file = self.resolve_file(file);
-        self.finish_chunk_request(context, view, link, file.get_payload_id(), index);
+        self.finish_chunk_request(context, view, link, (file.get_payload_id(), index));
         view.links.send_message(
             context,
             link,
             Message::CorruptChunk { payload_id: file.get_payload_id() },
         );
-        let Some(transfer) = self.get_transfer(file) else { return };
-        transfer.record_failure(context.now);
+        let Some(transfer) = self.table.find_by_file(file) else { return };
+        transfer.supply.record_failure(context.now);
         // The holder's other chunks may be the only valid copies.
         let mut chunks = match transfer.holders.remove(&link) {
             Some(Availability::Complete) => transfer.get_all_chunks(),
@@ -96,10 +93,12 @@ impl Transfers {
         file: BlobFile,
     ) -> Option<TransferOutput> {
         let file = self.resolve_file(file);
-        let transfer = self.get_transfer(file)?;
-        if std::mem::take(&mut transfer.has_growing_file) {
+        let transfer = self.table.find_by_file(file)?;
+        if transfer.has_origin(FileOrigin::Growing) {
             // The disk may be full. The allocation of a whole file evicts and waits as it should.
-            transfer.waits_for_seal = true;
+            if !transfer.is_sealed() {
+                transfer.naming = Naming::AwaitingSize;
+            }
             self.restart_transfer(context, file.get_payload_id(), None);
             return None;
         } else if transfer.phase == Phase::Creating {
@@ -108,12 +107,20 @@ impl Transfers {
             // The file may have been removed.
             self.scan_transfer(context, &file.get_payload_id());
         }
-        self.delay_transfer(context, file.get_payload_id());
-        Some(TransferOutput::Suspended(file.get_payload_id()))
+        self.suspend_transfer(context, file.get_payload_id())
+    }
+
+    fn suspend_transfer(
+        &mut self,
+        context: &Context,
+        payload_id: PayloadId,
+    ) -> Option<TransferOutput> {
+        self.table.get_mut(&payload_id)?.record_disk_failure(context.now);
+        Some(TransferOutput::Suspended(payload_id))
     }
 
     pub fn handle_file_unreadable(&mut self, context: &mut Context, file: BlobFile) {
-        if self.get_transfer(file).is_some() {
+        if self.table.find_by_file(file).is_some() {
             self.scan_transfer(context, &file.get_payload_id());
         }
     }
@@ -125,15 +132,14 @@ impl Transfers {
         file: BlobFile,
         is_repair: bool,
     ) -> Option<TransferOutput> {
-        self.get_transfer(file)?;
+        self.table.find_by_file(file)?;
         if is_repair {
             // The driver has dropped the cached pages, so a scan finds what the disk holds.
             self.scan_transfer(context, &file.get_payload_id());
         } else {
             self.restart_transfer(context, file.get_payload_id(), None);
         }
-        self.delay_transfer(context, file.get_payload_id());
-        Some(TransferOutput::Suspended(file.get_payload_id()))
+        self.suspend_transfer(context, file.get_payload_id())
     }
 
     pub fn handle_file_checked(
@@ -142,7 +148,7 @@ impl Transfers {
         file: BlobFile,
         is_valid: bool,
     ) -> Option<TransferOutput> {
-        let transfer = self.get_transfer(file)?;
+        let transfer = self.table.find_by_file(file)?;
         if !is_valid {
             context.emit_effect(Effect::ScanFile(file));
         }
@@ -151,12 +157,8 @@ impl Transfers {
 
     /// Reads the chunks that have arrived back from the disk.
     pub fn scan_transfer(&mut self, context: &mut Context, payload_id: &PayloadId) {
-        if let Some(transfer) = self.transfers.get_mut(payload_id)
-            && let (Phase::Receiving | Phase::Waiting, Some(file)) =
-                (transfer.phase, transfer.get_file())
-        {
-            transfer.phase = Phase::Verifying;
-            context.emit_effect(Effect::ScanFile(file));
+        if let Some(transfer) = self.table.get_mut(payload_id) {
+            transfer.start_scan(context);
         }
     }
 
@@ -166,7 +168,7 @@ impl Transfers {
         file: BlobFile,
         valid_chunks: Option<ChunkSet>,
     ) -> Option<TransferOutput> {
-        let transfer = self.get_transfer(file)?;
+        let transfer = self.table.find_by_file(file)?;
         // The scan may have seen a repaired chunk whose `ChunkStored` is still to come.
         if has_every_chunk(&file.blob, valid_chunks.as_ref()) {
             return Some(transfer.accept_intact_file(file));

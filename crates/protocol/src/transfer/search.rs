@@ -4,17 +4,18 @@
 //! gets a blob announces it. Searching only repairs a lost message, or finds a holder whose
 //! neighbors cannot store the blob. So blobs that have long been missing take turns.
 
-use std::{ops::Bound, time::Duration};
+use std::time::Duration;
 
 use mergemesh_types::PayloadId;
 use rand::RngExt;
 
 use super::{
-    Transfers,
-    state::{Phase, Transfer},
+    announcer::Announcer,
+    state::{FileOrigin, Phase},
+    table::{TransferQueue, TransferTable},
     tuning::{MAX_RETRY_DELAY, MAX_SEARCHED_BLOBS, STALL_TIMEOUT},
 };
-use crate::{context::Context, peers::MemberFilter};
+use crate::context::Context;
 
 #[derive(Default)]
 pub(super) struct Search {
@@ -23,60 +24,59 @@ pub(super) struct Search {
     cursor: Option<PayloadId>,
 }
 
-impl Transfers {
-    fn lacks_useful_holder(&self, transfer: &Transfer) -> bool {
-        transfer.phase != Phase::Uploading
-            && (transfer.has_failed() || !self.scheduler.is_queued(transfer))
-    }
-
-    /// Returns whom to dial if the neighbors lack a blob.
-    pub fn retry_idle_transfers(&mut self, context: &mut Context) -> Option<MemberFilter> {
-        let (now, scheduler) = (context.now, &mut self.scheduler);
-        let mut rescans = Vec::new();
-        let mut needs_new_peer = false;
-        for transfer in
-            self.transfers.values_mut().filter(|transfer| transfer.phase != Phase::Uploading)
-        {
-            if transfer.has_failed() && now >= transfer.suspended_until {
-                scheduler.enqueue_transfer(transfer);
+impl Search {
+    /// Returns whether to dial another member, because the neighbors lack a blob.
+    pub fn retry_idle_transfers(
+        &mut self,
+        context: &mut Context,
+        table: &mut TransferTable,
+        queue: &mut TransferQueue,
+        announcer: &mut Announcer,
+    ) -> bool {
+        let (now, mut needs_new_peer) = (context.now, false);
+        for transfer in table.iter_mut().filter(|transfer| transfer.phase != Phase::Uploading) {
+            if transfer.supply.has_failed() && now >= transfer.suspension.end {
+                queue.insert(transfer);
             }
-            if now >= transfer.next_retry
-                && (transfer.has_failed() || !scheduler.is_queued(transfer))
-            {
-                transfer.retry_delay = (transfer.retry_delay * 2).min(MAX_RETRY_DELAY);
-                transfer.next_retry = now + transfer.retry_delay;
-                if !transfer.is_dormant(now) {
-                    scheduler.new_wants.push(transfer.blob.get_payload_id());
-                    needs_new_peer |=
-                        now > transfer.last_progress + STALL_TIMEOUT && transfer.holders.is_empty();
-                }
-                // The read error that ended its verification may have been transient.
-                if transfer.was_held {
-                    rescans.push(transfer.blob.get_payload_id());
-                }
+            if queue.expects_progress(transfer) || !transfer.supply.poll_retry(now) {
+                continue;
+            }
+            if !transfer.supply.is_long_missing(now) {
+                announcer.queue_want(transfer.get_payload_id());
+                needs_new_peer |= now > transfer.supply.last_progress + STALL_TIMEOUT
+                    && transfer.holders.is_empty();
+            }
+            // The read error that ended its verification may have been transient.
+            if transfer.has_origin(FileOrigin::Held) {
+                transfer.start_scan(context);
             }
         }
-        rescans.into_iter().for_each(|payload_id| self.scan_transfer(context, &payload_id));
-        (self.search_dormant_blobs(context) || needs_new_peer).then_some(MemberFilter::Live)
+        self.start_round(context, table, queue, announcer) || needs_new_peer
     }
 
-    /// Starts a round if one is due, and returns whether it includes a new peer.
-    fn search_dormant_blobs(&mut self, context: &mut Context) -> bool {
+    /// Asks about some long-missing blobs if that is due, and returns whether to ask a new peer too.
+    fn start_round(
+        &mut self,
+        context: &mut Context,
+        table: &TransferTable,
+        queue: &TransferQueue,
+        announcer: &mut Announcer,
+    ) -> bool {
         let now = context.now;
-        if now < self.search.next_round {
+        if now < self.next_round {
             return false;
         }
-        let start = self.search.cursor.map_or(Bound::Unbounded, Bound::Excluded);
-        let rotated = self.transfers.range((start, Bound::Unbounded)).chain(&self.transfers);
-        let dormant: Vec<_> = (rotated.take(self.transfers.len()))
-            .filter(|(_, transfer)| transfer.is_dormant(now) && self.lacks_useful_holder(transfer))
-            .collect();
-        let selected = &dormant[..dormant.len().min(MAX_SEARCHED_BLOBS)];
-        let Some((last_id, _)) = selected.last() else { return false };
-        self.search = Search { next_round: now + MAX_RETRY_DELAY, cursor: Some(**last_id) };
-        self.scheduler.new_wants.extend(selected.iter().map(|(payload_id, _)| **payload_id));
+        let missing = Vec::from_iter(table.iter_rotated(self.cursor).filter(|transfer| {
+            transfer.supply.is_long_missing(now)
+                && transfer.phase != Phase::Uploading
+                && !queue.expects_progress(transfer)
+        }));
+        let selected = &missing[..missing.len().min(MAX_SEARCHED_BLOBS)];
+        let Some(last) = selected.last() else { return false };
+        *self = Self { next_round: now + MAX_RETRY_DELAY, cursor: Some(last.get_payload_id()) };
+        selected.iter().for_each(|transfer| announcer.queue_want(transfer.get_payload_id()));
         // A new link costs a `Want` of every blob, so on average one opens in each full rotation.
-        dormant.iter().any(|(_, transfer)| !transfer.are_missing_chunks_announced())
-            && context.rng.random_range(0..dormant.len()) < selected.len()
+        missing.iter().any(|transfer| !transfer.are_missing_chunks_announced())
+            && context.rng.random_range(0..missing.len()) < selected.len()
     }
 }

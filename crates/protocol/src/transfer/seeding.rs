@@ -7,7 +7,9 @@ use std::{collections::BTreeMap, time::Duration};
 use mergemesh_types::{PayloadId, StoredBlob, count_chunks};
 
 use super::{
-    TransferView, Transfers,
+    TransferView,
+    announcer::broadcast_availability,
+    table::TransferTable,
     tuning::{
         BUSY_CONFIRMATION_TIMEOUT, CONFIRMATION_TIMEOUT, MAX_UNCONFIRMED_CHUNKS,
         MIN_SEEDED_CHUNK_COUNT,
@@ -15,7 +17,12 @@ use super::{
 };
 use crate::{ChunkSet, LinkId, Message, context::Context, wire::Availability};
 
-pub(super) struct Seeding {
+#[derive(Default)]
+pub(super) struct Seedings {
+    seedings: BTreeMap<PayloadId, Seeding>,
+}
+
+struct Seeding {
     blob: StoredBlob,
     /// The chunks that this node has and that no neighbor has or was told of.
     unassigned: ChunkSet,
@@ -31,23 +38,48 @@ struct Neighbor {
     last_progress: Duration,
 }
 
-impl Seeding {
-    pub fn seal_upload(&mut self, blob: StoredBlob) {
-        self.blob = blob;
-        self.unconfirmed.remove_range(count_chunks(blob.size)..);
+impl Seedings {
+    pub fn is_empty(&self) -> bool {
+        self.seedings.is_empty()
+    }
+
+    pub fn contains(&self, payload_id: &PayloadId) -> bool {
+        self.seedings.contains_key(payload_id)
     }
 
     /// Returns whether chunks are waiting for this node's uplink.
     pub fn has_backlog(&self) -> bool {
-        !self.unassigned.is_empty()
+        self.seedings.values().any(|seeding| !seeding.unassigned.is_empty())
     }
-}
 
-impl Transfers {
-    pub(super) fn start_seeding(
+    pub fn cancel_seeding(&mut self, payload_id: &PayloadId) {
+        self.seedings.remove(payload_id);
+    }
+
+    pub fn seal_upload(&mut self, provisional_id: PayloadId, blob: StoredBlob) {
+        if let Some(mut seeding) = self.seedings.remove(&provisional_id) {
+            seeding.blob = blob;
+            seeding.unconfirmed.remove_range(count_chunks(blob.size)..);
+            self.seedings.insert(blob.get_payload_id(), seeding);
+        }
+    }
+
+    pub fn handle_tick(
         &mut self,
         context: &mut Context,
         view: TransferView,
+        table: &TransferTable,
+    ) {
+        for payload_id in self.seedings.keys().copied().collect::<Vec<_>>() {
+            self.advance_seeding(context, view, table, payload_id, &[]);
+        }
+    }
+
+    pub fn start_seeding(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        table: &TransferTable,
         blob: StoredBlob,
     ) {
         let local_links = view
@@ -68,15 +100,15 @@ impl Transfers {
                 Seeding { blob, unassigned, unconfirmed, neighbors },
             );
         }
-        self.advance_seeding(context, view, blob.get_payload_id(), &[]);
-        self.announce_blob(context, view, blob.get_payload_id(), &[]);
+        self.advance_seeding(context, view, table, blob.get_payload_id(), &[]);
     }
 
     /// Assigns chunks to neighbors, after adding `new_indexes` to those that this node has.
-    pub(super) fn advance_seeding(
+    pub fn advance_seeding(
         &mut self,
         context: &mut Context,
         view: TransferView,
+        table: &TransferTable,
         payload_id: PayloadId,
         new_indexes: &[u32],
     ) {
@@ -91,9 +123,10 @@ impl Transfers {
         });
         failed.for_each(|(_, neighbor)| seeding.unassigned |= neighbor.assigned);
         if seeding.unconfirmed.is_empty() || seeding.neighbors.is_empty() {
-            return self.broadcast_availability(
+            return broadcast_availability(
                 context,
                 view,
+                table,
                 payload_id,
                 |_, is_remote_region| !is_remote_region,
             );
@@ -122,10 +155,11 @@ impl Transfers {
         self.seedings.insert(payload_id, seeding);
     }
 
-    pub(super) fn confirm_seeded_chunks(
+    pub fn confirm_seeded_chunks(
         &mut self,
         context: &mut Context,
         view: TransferView,
+        table: &TransferTable,
         blob: StoredBlob,
         availability: &Availability,
     ) {
@@ -146,6 +180,6 @@ impl Transfers {
             neighbor.assigned -= confirmed;
             neighbor.last_progress = context.now;
         }
-        self.advance_seeding(context, view, payload_id, &[]);
+        self.advance_seeding(context, view, table, payload_id, &[]);
     }
 }

@@ -4,38 +4,33 @@
 //! neighbors have, from the neighbors that answer fastest. Windows are small, so that a slow
 //! neighbor holds few chunks back and an urgent blob does not queue behind a large one.
 
-use std::{ops::Bound, time::Duration};
+use std::time::Duration;
 
-use mergemesh_types::{BlobFile, CHUNK_SIZE, PayloadId, count_chunks};
+use mergemesh_types::{BlobFile, CHUNK_SIZE, count_chunks};
 use rand::RngExt;
 
 use super::{
-    TransferView, Transfers,
+    TransferView,
+    requests::{Requests, Source},
     route::get_stripe_index,
-    scheduler::Source,
-    seeding::Seeding,
-    state::{Phase, Transfer, get_nominal_duration},
+    state::{FileOrigin, Naming, Phase, Transfer, get_nominal_duration},
     tuning::{
-        BACKUP_LINK_WINDOW, CANDIDATE_COUNT, LOCAL_WINDOW, MAX_ACTIVE_TRANSFERS,
-        MIN_LOCAL_LINK_WINDOW, MIN_REFILL_COUNT, REMOTE_LINK_WINDOW, SEEDING_LOCAL_WINDOW,
-        STRIPE_COUNT, UPSTREAM_WINDOW,
+        BACKUP_LINK_WINDOW, CANDIDATE_COUNT, LOCAL_WINDOW, MIN_LOCAL_LINK_WINDOW, MIN_REFILL_COUNT,
+        REMOTE_LINK_WINDOW, SEEDING_LOCAL_WINDOW, STRIPE_COUNT, UPSTREAM_WINDOW,
     },
 };
 use crate::{ChunkSet, Effect, LinkId, Message, context::Context, wire::Availability};
 
-/// What one pass over the queue carries from a transfer to the less urgent ones.
-struct Pass {
+/// One pass over the queue. Each transfer gets what the more urgent ones have left of the windows.
+pub(super) struct Pass<'a> {
+    context: &'a mut Context,
+    view: TransferView<'a>,
+    requests: &'a mut Requests,
     local_bytes_in_flight: u64,
     local_window: u64,
     local_link_window: u64,
     /// The last progress of a more urgent transfer. Until then, the region was busy and not blocked.
     last_progress: Duration,
-}
-
-impl Pass {
-    fn has_room(&self) -> bool {
-        self.local_bytes_in_flight < self.local_window
-    }
 }
 
 /// A peer with chunks that a transfer has neither received nor requested.
@@ -45,139 +40,108 @@ struct Candidate {
     chunks: ChunkSet,
 }
 
-impl Transfers {
-    /// `is_leased` returns whether a write is waiting for a blob.
-    pub fn schedule_transfers(
-        &mut self,
-        context: &mut Context,
-        view: TransferView,
-        is_leased: impl Fn(&PayloadId) -> bool,
-    ) {
-        self.announce_damaged_blobs(context, view);
-        self.broadcast_new_wants(context, view);
-        if !std::mem::take(&mut self.scheduler.is_dirty) || !self.scheduler.is_busy() {
-            return;
+fn request_from_upstreams(context: &mut Context, transfer: &mut Transfer) {
+    let (chunk_count, step) = (count_chunks(transfer.blob.size), STRIPE_COUNT as u32);
+    for stripe in &mut transfer.route.stripes {
+        let Some(link) = stripe.upstream.filter(|_| stripe.next_index < chunk_count) else {
+            continue;
+        };
+        let requested = (stripe.next_index % step..stripe.next_index).step_by(STRIPE_COUNT).rev();
+        let recent = requested.take(4 * UPSTREAM_WINDOW as usize);
+        let in_flight_count =
+            recent.filter(|index| !transfer.present.contains(*index)).count() as u32;
+        let free_count = UPSTREAM_WINDOW.saturating_sub(in_flight_count);
+        let indexes: Vec<_> = (stripe.next_index..chunk_count)
+            .step_by(STRIPE_COUNT)
+            .take(free_count as usize)
+            .collect();
+        if let Some(last) = indexes.last() {
+            stripe.next_index = last + step;
+            let message = Message::RequestChunks { blob: transfer.blob, indexes, may_wait: true };
+            context.emit_effect(Effect::Send { link, message });
         }
+    }
+}
+
+impl<'a> Pass<'a> {
+    pub fn new(
+        context: &'a mut Context,
+        view: TransferView<'a>,
+        requests: &'a mut Requests,
+        is_seeding: bool,
+    ) -> Self {
         let local_links = || view.links.iter().filter(|(_, link)| !link.is_remote_region());
-        let sources = local_links().filter_map(|(link, _)| self.scheduler.sources.get(link));
+        let sources = local_links().filter_map(|(link, _)| requests.find_source(*link));
         let link_window =
             (LOCAL_WINDOW / local_links().count().max(1) as u64).max(MIN_LOCAL_LINK_WINDOW);
-        let is_seeding = self.seedings.values().any(Seeding::has_backlog);
-        let mut pass = Pass {
+        Self {
             local_window: if is_seeding { SEEDING_LOCAL_WINDOW } else { LOCAL_WINDOW }
                 * CHUNK_SIZE as u64,
             local_bytes_in_flight: sources.map(|source| source.bytes_in_flight).sum(),
             local_link_window: link_window * CHUNK_SIZE as u64,
             last_progress: Duration::ZERO,
-        };
-        let (mut start, mut active_count) = (Bound::Unbounded, 0);
-        while active_count < MAX_ACTIVE_TRANSFERS
-            && let Some(&key) = self.scheduler.queue.range((start, Bound::Unbounded)).next()
-        {
-            start = Bound::Excluded(key);
-            self.delay_transfer_during_shortage(context, key.1, &is_leased);
-            if self.advance_transfer(context, view, key.1, &mut pass) {
-                active_count += 1;
-            } else {
-                self.scheduler.queue.remove(&key);
-            }
+            context,
+            view,
+            requests,
         }
     }
 
-    /// Returns whether the transfer stays in the queue.
-    fn advance_transfer(
-        &mut self,
-        context: &mut Context,
-        view: TransferView,
-        payload_id: PayloadId,
-        pass: &mut Pass,
-    ) -> bool {
-        let offered_blob = self.offers.get_offered_blob(&payload_id);
-        let Some(transfer) = self.transfers.get_mut(&payload_id) else { return false };
+    /// Returns whether the transfer stays in the queue. `is_offered` means that chunks will follow.
+    pub fn advance_transfer(&mut self, transfer: &mut Transfer, is_offered: bool) -> bool {
         match transfer.phase {
-            _ if context.now < transfer.suspended_until => false,
-            Phase::Unallocated if transfer.waits_for_seal && !transfer.is_sealed => false,
-            Phase::Unallocated
-                if offered_blob == Some(transfer.blob) || !transfer.holders.is_empty() =>
-            {
-                transfer.has_growing_file = transfer.blob.is_growing();
-                let file = BlobFile { blob: transfer.blob, file_id: context.rng.random() };
-                transfer.file_id = Some(file.file_id);
-                transfer.phase = Phase::Creating;
-                context.emit_effect(Effect::CreateFile(file));
+            _ if self.context.now < transfer.suspension.end => false,
+            Phase::Unallocated if transfer.naming == Naming::AwaitingSize => false,
+            Phase::Unallocated if is_offered || !transfer.holders.is_empty() => {
+                let file = BlobFile { blob: transfer.blob, file_id: self.context.rng.random() };
+                let origin = if file.blob.is_growing() {
+                    FileOrigin::Growing
+                } else {
+                    FileOrigin::Allocated
+                };
+                transfer.attach_file(file.file_id, origin, Phase::Creating);
+                self.context.emit_effect(Effect::CreateFile(file));
                 true
             }
             Phase::Creating => true,
             Phase::Receiving => {
-                let is_useful = self.request_chunks(context, view, payload_id, pass);
-                self.request_from_upstreams(context, payload_id);
+                let is_useful = self.request_chunks(transfer);
+                request_from_upstreams(self.context, transfer);
                 is_useful
             }
             Phase::Unallocated | Phase::Uploading | Phase::Verifying | Phase::Waiting => false,
         }
     }
 
-    fn request_from_upstreams(&mut self, context: &mut Context, payload_id: PayloadId) {
-        let Some(transfer) = self.transfers.get_mut(&payload_id) else { return };
-        let (chunk_count, step) = (count_chunks(transfer.blob.size), STRIPE_COUNT as u32);
-        for stripe in &mut transfer.route.stripes {
-            let Some(link) = stripe.upstream.filter(|_| stripe.next_index < chunk_count) else {
-                continue;
-            };
-            let requested =
-                (stripe.next_index % step..stripe.next_index).step_by(STRIPE_COUNT).rev();
-            let recent = requested.take(4 * UPSTREAM_WINDOW as usize);
-            let in_flight_count =
-                recent.filter(|index| !transfer.present.contains(*index)).count() as u32;
-            let free_count = UPSTREAM_WINDOW.saturating_sub(in_flight_count);
-            let indexes: Vec<_> = (stripe.next_index..chunk_count)
-                .step_by(STRIPE_COUNT)
-                .take(free_count as usize)
-                .collect();
-            if let Some(last) = indexes.last() {
-                stripe.next_index = last + step;
-                let message =
-                    Message::RequestChunks { blob: transfer.blob, indexes, may_wait: true };
-                context.emit_effect(Effect::Send { link, message });
-            }
-        }
-    }
-
     /// Returns whether a holder has a chunk that the transfer lacks.
-    fn request_chunks(
-        &mut self,
-        context: &mut Context,
-        view: TransferView,
-        payload_id: PayloadId,
-        pass: &mut Pass,
-    ) -> bool {
-        let Some(transfer) = self.transfers.get(&payload_id) else { return false };
-        let busy_until = pass.last_progress;
+    fn request_chunks(&mut self, transfer: &mut Transfer) -> bool {
+        let (view, now) = (self.view, self.context.now);
+        let busy_until = self.last_progress;
         if !transfer.present.is_empty() {
-            pass.last_progress = busy_until.max(transfer.last_progress);
+            self.last_progress = busy_until.max(transfer.supply.last_progress);
         }
         let is_complete_nearby = transfer.holders.iter().any(|(link, availability)| {
             *availability == Availability::Complete && !view.links.is_remote_region(*link)
         });
-        if is_complete_nearby && !pass.has_room() && !transfer.route.has_upstream() {
+        if is_complete_nearby
+            && self.local_bytes_in_flight >= self.local_window
+            && !transfer.route.has_upstream()
+        {
             return true;
         }
-        let mut candidates = self.list_candidates(view, transfer);
+        let mut candidates = self.list_candidates(transfer);
         let is_useful = !candidates.is_empty() || !transfer.requested.is_empty();
         // The only holder may be behind a temporary link.
         if let [only] = &candidates[..]
             && transfer.holders.len() == 1
-            && context.now > transfer.deadline
+            && now > transfer.deadline
         {
-            context.retain_link(only.link);
+            self.context.retain_link(only.link);
         }
-        let sources = &mut self.scheduler.sources;
-        candidates.retain(|candidate| {
-            context.now >= sources.entry(candidate.link).or_default().avoided_until
-        });
+        candidates
+            .retain(|candidate| now >= self.requests.get_source(candidate.link).avoided_until);
         // Holders that supply nothing must not keep the others from being asked.
         candidates.sort_by_key(|candidate| {
-            let source = &sources[&candidate.link];
+            let source = self.requests.get_source(candidate.link);
             (source.has_failed(), candidate.is_remote_region, source.timeout_count, source.latency)
         });
         let mut in_region = ChunkSet::new();
@@ -188,18 +152,18 @@ impl Transfers {
                 in_region |= &candidate.chunks;
             }
         }
-        self.open_overdue_stripes(context, view, payload_id, &candidates, busy_until);
+        self.open_overdue_stripes(transfer, &candidates, busy_until);
         for candidate in &candidates {
-            self.request_from_candidate(context, view, payload_id, candidate, &candidates, pass);
+            self.request_from_candidate(transfer, candidate, &candidates);
         }
         is_useful
     }
 
-    fn list_candidates(&self, view: TransferView, transfer: &Transfer) -> Vec<Candidate> {
+    fn list_candidates(&self, transfer: &Transfer) -> Vec<Candidate> {
         let needed = transfer.get_all_chunks() - &transfer.present - &transfer.requested;
         let candidates = transfer.holders.iter().map(|(link, availability)| Candidate {
             link: *link,
-            is_remote_region: view.links.is_remote_region(*link),
+            is_remote_region: self.view.links.is_remote_region(*link),
             chunks: availability.select_chunks(&needed),
         });
         candidates.filter(|candidate| !candidate.chunks.is_empty()).collect()
@@ -208,17 +172,16 @@ impl Transfers {
     /// Stops waiting for the importer or the upstream peer of each stripe that is blocked too long.
     fn open_overdue_stripes(
         &mut self,
-        context: &mut Context,
-        view: TransferView,
-        payload_id: PayloadId,
+        transfer: &mut Transfer,
         candidates: &[Candidate],
         busy_until: Duration,
     ) {
-        let Some(transfer) = self.transfers.get_mut(&payload_id) else { return };
+        let (context, view) = (&mut *self.context, self.view);
+        let payload_id = transfer.get_payload_id();
         let has_upstream = transfer.route.has_upstream();
         let silent_since = view.peers.get_predecessor_silence_start(context.now);
         let (last_progress, duration) =
-            (transfer.last_progress, get_nominal_duration(&transfer.blob));
+            (transfer.supply.last_progress, get_nominal_duration(&transfer.blob));
         let mut blocking_holders: [Option<&Candidate>; STRIPE_COUNT] = [None; STRIPE_COUNT];
         for candidate in
             candidates.iter().filter(|candidate| candidate.is_remote_region || has_upstream)
@@ -238,7 +201,7 @@ impl Transfers {
                 continue;
             };
             let round_trip = view.links.get_round_trip(stripe.upstream.unwrap_or(holder.link));
-            let upstream = stripe.upstream.and_then(|link| self.scheduler.sources.get(&link));
+            let upstream = stripe.upstream.and_then(|link| self.requests.find_source(link));
             // The chunks of a large blob arrive in any order, so its other stripes count as well.
             let blocked_since = stripe.blocked_since.unwrap_or(context.now);
             let own_progress = last_progress.min(blocked_since + duration);
@@ -260,28 +223,26 @@ impl Transfers {
 
     fn request_from_candidate(
         &mut self,
-        context: &mut Context,
-        view: TransferView,
-        payload_id: PayloadId,
+        transfer: &mut Transfer,
         candidate: &Candidate,
         candidates: &[Candidate],
-        pass: &mut Pass,
     ) {
-        let Some(transfer) = self.transfers.get_mut(&payload_id) else { return };
+        let (context, view) = (&mut *self.context, self.view);
         let &Candidate { link, is_remote_region, ref chunks } = candidate;
-        let source = self.scheduler.sources.entry(link).or_default();
+        let source = self.requests.get_source(link);
         let window = if is_remote_region {
             REMOTE_LINK_WINDOW * CHUNK_SIZE as u64
         } else {
-            pass.local_link_window
+            self.local_link_window
         };
         // A seeded chunk is the region's only copy, so it does not wait for other transfers.
         let is_exempt = is_remote_region || transfer.seed_link == Some(link);
-        let has_room = |source: &Source, pass: &Pass| {
-            source.bytes_in_flight < window && (is_exempt || pass.has_room())
+        let has_room = |source: &Source, local_bytes_in_flight: u64| {
+            source.bytes_in_flight < window
+                && (is_exempt || local_bytes_in_flight < self.local_window)
         };
         let is_nearly_full = source.bytes_in_flight + MIN_REFILL_COUNT * CHUNK_SIZE as u64 > window;
-        if !has_room(source, pass) || is_nearly_full && !is_exempt {
+        if !has_room(source, self.local_bytes_in_flight) || is_nearly_full && !is_exempt {
             return;
         }
         let is_open = |index: &u32| {
@@ -301,7 +262,7 @@ impl Transfers {
         ranked.sort_unstable();
         let mut indexes = Vec::new();
         for (.., index) in ranked {
-            if !has_room(source, pass) {
+            if !has_room(source, self.local_bytes_in_flight) {
                 break;
             }
             let is_backup =
@@ -310,7 +271,7 @@ impl Transfers {
                 continue;
             }
             let cost = source.add_request(transfer, index, context.now);
-            pass.local_bytes_in_flight += if is_remote_region { 0 } else { cost };
+            self.local_bytes_in_flight += if is_remote_region { 0 } else { cost };
             indexes.push(index);
         }
         if !indexes.is_empty() {

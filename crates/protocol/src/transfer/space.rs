@@ -12,7 +12,7 @@ use mergemesh_types::{BlobFile, PayloadId};
 
 use super::{
     Transfers,
-    state::Phase,
+    state::{Phase, Transfer},
     tuning::{MAX_SPACE_WAIT, MIN_SPACE_WAIT, SUSPENSION},
 };
 use crate::{blobs::Blobs, context::Context};
@@ -28,11 +28,22 @@ impl Shortage {
     fn includes_size(&self, size: u64, now: Duration) -> bool {
         now < self.expiry && size >= self.size
     }
+
+    /// One attempt stands for all blobs that are at least as large. With thousands of missing blobs,
+    /// attempts would otherwise keep the disk busy, and most would never get their turn to fail.
+    pub fn affects_transfer(&self, transfer: &Transfer, now: Duration) -> bool {
+        transfer.phase == Phase::Unallocated
+            && now >= transfer.suspension.end
+            && !transfer.holders.is_empty()
+            && self.includes_size(transfer.blob.size, now)
+    }
 }
 
 impl Transfers {
     pub fn lacks_space_for_blob(&self, payload_id: &PayloadId) -> bool {
-        self.get_blocking_transfer(payload_id).is_some_and(|transfer| transfer.lacks_space)
+        self.table
+            .get_blocking_transfer(payload_id)
+            .is_some_and(|transfer| transfer.suspension.lacks_space)
     }
 
     /// Returns how long a write may wait for the space of the blob `payload_id`. `other_payload_ids` are the
@@ -46,9 +57,9 @@ impl Transfers {
         is_leased: impl Fn(&PayloadId) -> bool,
     ) -> Duration {
         let is_unsealed = |other: &PayloadId| {
-            self.transfers
+            self.table
                 .get(other)
-                .is_some_and(|transfer| !transfer.is_sealed || transfer.phase == Phase::Uploading)
+                .is_some_and(|transfer| !transfer.is_sealed() || transfer.phase == Phase::Uploading)
         };
         // A blob without a record frees its space if it is unneeded, or ranks below `payload_id`.
         let expects_space = self.iter_payload_ids().chain(other_payload_ids).any(|other| {
@@ -68,37 +79,13 @@ impl Transfers {
     ) -> Option<PayloadId> {
         let file = self.resolve_file(file);
         let payload_id = file.get_payload_id();
-        self.get_transfer(file)?;
+        self.table.find_by_file(file)?;
         self.restart_transfer(context, payload_id, None);
-        self.delay_transfer_without_space(context, payload_id);
-        let shortage = &mut self.scheduler.shortage;
+        self.table.get_mut(&payload_id)?.record_full_disk(context.now);
+        let shortage = &mut self.shortage;
         if !shortage.includes_size(file.blob.size, context.now) {
             *shortage = Shortage { size: file.blob.size, expiry: context.now + SUSPENSION };
         }
         Some(payload_id)
-    }
-
-    fn delay_transfer_without_space(&mut self, context: &mut Context, payload_id: PayloadId) {
-        self.delay_transfer(context, payload_id);
-        self.transfers.entry(payload_id).and_modify(|transfer| transfer.lacks_space = true);
-    }
-
-    /// One attempt stands for all blobs that are at least as large. With thousands of missing blobs,
-    /// attempts would otherwise keep the disk busy, and most would never get their turn to fail.
-    pub(super) fn delay_transfer_during_shortage(
-        &mut self,
-        context: &mut Context,
-        payload_id: PayloadId,
-        is_leased: impl Fn(&PayloadId) -> bool,
-    ) {
-        let is_affected = self.transfers.get(&payload_id).is_some_and(|transfer| {
-            transfer.phase == Phase::Unallocated
-                && context.now >= transfer.suspended_until
-                && !transfer.holders.is_empty()
-                && self.scheduler.shortage.includes_size(transfer.blob.size, context.now)
-        });
-        if is_affected && !is_leased(&payload_id) {
-            self.delay_transfer_without_space(context, payload_id);
-        }
     }
 }

@@ -2,16 +2,14 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use mergemesh_types::{BlobFile, BlobName, StoredBlob, count_chunks};
+use mergemesh_types::{BlobFile, BlobName, PayloadId, StoredBlob, count_chunks};
 
 use super::{
     route::Route,
-    tuning::{
-        LEASE_PRIORITY, MIN_RETRY_DELAY, NOMINAL_BYTES_PER_SECOND, STALL_TIMEOUT,
-        UNAVAILABLE_TIMEOUT,
-    },
+    supply::Supply,
+    tuning::{LEASE_PRIORITY, NOMINAL_BYTES_PER_SECOND, STALL_TIMEOUT, SUSPENSION},
 };
-use crate::{ChunkSet, Effect, LinkId, wire::Availability};
+use crate::{ChunkSet, Effect, LinkId, context::Context, wire::Availability};
 
 pub(super) struct Transfer {
     /// The form that is fetched. Until a peer or an offer names one, it is the canonical form.
@@ -20,18 +18,11 @@ pub(super) struct Transfer {
     pub selected_at: Duration,
     /// Whether `blob` is known to decode to its payload.
     pub is_decoded: bool,
-    pub file_id: Option<u64>,
+    pub naming: Naming,
     pub phase: Phase,
-    /// Whether the file was complete until a read failed, so that it may still be intact.
-    pub was_held: bool,
-    /// Whether an earlier process left the file, which may have been a replica's copy.
-    pub is_restored: bool,
-    /// Whether the file was created without its space, because its size was not known.
-    pub has_growing_file: bool,
-    /// Whether it gets a file only once its size is known.
-    pub waits_for_seal: bool,
-    /// Whether chunks lay on the disk during a stall, so that they are read back at the end.
-    was_resumed: bool,
+    /// It is `None` exactly in [`Phase::Unallocated`].
+    file: Option<(u64, FileOrigin)>,
+    check: Check,
     pub present: ChunkSet,
     pub requested: ChunkSet,
     /// The chunks that neighbors in this region have not been told of.
@@ -42,30 +33,14 @@ pub(super) struct Transfer {
     /// By chunk, the peers that requested it before it arrived, and their names for the blob.
     pub waiting_peers: BTreeMap<u32, Vec<(LinkId, BlobName)>>,
     pub route: Route,
-    /// False while the payload id is the provisional one of an upload.
-    pub is_sealed: bool,
-    /// Whether `deadline` includes [`LEASE_PRIORITY`].
-    pub is_urgent: bool,
+    pub priority: Priority,
     /// Transfers are served in ascending order of this time.
     pub deadline: Duration,
-    pub last_progress: Duration,
-    /// When a request or the disk first failed since the last progress.
-    pub failed_since: Option<Duration>,
-    /// When the transfer last waited only for this node: behind other transfers, or to be decoded.
-    pub last_queued: Duration,
-    pub suspended_until: Duration,
-    /// Whether it has no file because the disk is full.
-    pub lacks_space: bool,
-    /// When the disk last refused the blob although peers had announced all its missing chunks.
-    /// It is cleared after [`UNAVAILABLE_TIMEOUT`].
-    pub refused_at: Option<Duration>,
-    /// Whether the alarm was raised since the last progress.
-    pub is_unavailable: bool,
-    pub retry_delay: Duration,
-    pub next_retry: Duration,
+    pub supply: Supply,
+    pub suspension: Suspension,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
     /// A client of this node is writing the file.
     Uploading,
@@ -78,6 +53,56 @@ pub(super) enum Phase {
     Waiting,
 }
 
+/// Whether the blob's hash and size are known.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Naming {
+    /// The payload id is the provisional one of an upload.
+    Provisional,
+    /// The same, and the transfer gets a file only once the size is known.
+    AwaitingSize,
+    Sealed,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum FileOrigin {
+    /// This process created the file with its whole space.
+    Allocated,
+    /// This process created the file without its space, because its size was not known.
+    Growing,
+    /// An earlier process left the file, which may have been a replica's copy.
+    Restored,
+    /// The file was complete until a read failed, so it may still be intact.
+    Held,
+}
+
+/// How the file is verified after its last chunk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Check {
+    /// The hashes of the chunks, which were verified on arrival, must combine into the blob's.
+    CombineHashes,
+    /// Chunks lay on the disk during a stall, so all are read back.
+    ReadBack,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Priority {
+    Normal,
+    /// A write waits for the blob, so the deadline is earlier by [`LEASE_PRIORITY`].
+    Leased,
+}
+
+/// What the node's own disk has done to the transfer.
+#[derive(Default)]
+pub(super) struct Suspension {
+    /// The transfer does nothing before this time.
+    pub end: Duration,
+    /// Whether it has no file because the disk is full.
+    pub lacks_space: bool,
+    /// When the disk last refused the blob although peers had announced all its missing chunks.
+    /// It is cleared after [`UNAVAILABLE_TIMEOUT`](super::UNAVAILABLE_TIMEOUT).
+    pub refused_at: Option<Duration>,
+}
+
 pub(super) fn get_nominal_duration(blob: &StoredBlob) -> Duration {
     Duration::from_secs_f64(blob.size as f64 / NOMINAL_BYTES_PER_SECOND)
 }
@@ -88,13 +113,10 @@ impl Transfer {
             blob,
             selected_at: now,
             is_decoded: false,
-            is_restored: false,
-            has_growing_file: false,
-            waits_for_seal: false,
-            file_id: None,
+            naming: Naming::Sealed,
             phase: Phase::Unallocated,
-            was_held: false,
-            was_resumed: false,
+            file: None,
+            check: Check::CombineHashes,
             present: ChunkSet::new(),
             requested: ChunkSet::new(),
             unannounced: Vec::new(),
@@ -102,29 +124,70 @@ impl Transfer {
             seed_link: None,
             waiting_peers: BTreeMap::new(),
             route,
-            is_sealed: true,
-            is_urgent: false,
+            priority: Priority::Normal,
             deadline: now + LEASE_PRIORITY + get_nominal_duration(&blob),
-            last_progress: now,
-            failed_since: None,
-            last_queued: now,
-            suspended_until: now,
-            lacks_space: false,
-            refused_at: None,
-            is_unavailable: false,
-            retry_delay: MIN_RETRY_DELAY,
-            next_retry: now + MIN_RETRY_DELAY,
+            supply: Supply::new(now),
+            suspension: Suspension::default(),
         }
     }
 
+    /// Returns a transfer that continues in an existing file.
+    pub fn for_file(file: BlobFile, origin: FileOrigin, phase: Phase, now: Duration) -> Self {
+        let mut transfer = Self::new(file.blob, Route::new(file.blob.size), now);
+        transfer.attach_file(file.file_id, origin, phase);
+        transfer
+    }
+
+    pub fn get_payload_id(&self) -> PayloadId {
+        self.blob.get_payload_id()
+    }
+
     pub fn get_file(&self) -> Option<BlobFile> {
-        self.file_id.map(|file_id| BlobFile { blob: self.blob, file_id })
+        debug_assert_eq!(self.file.is_none(), self.phase == Phase::Unallocated);
+        self.file.map(|(file_id, _)| BlobFile { blob: self.blob, file_id })
+    }
+
+    pub fn has_origin(&self, expected: FileOrigin) -> bool {
+        self.file.is_some_and(|(_, origin)| origin == expected)
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        self.naming == Naming::Sealed
+    }
+
+    pub fn get_all_chunks(&self) -> ChunkSet {
+        let mut chunks = ChunkSet::new();
+        chunks.insert_range(0..count_chunks(self.blob.size));
+        chunks
+    }
+
+    pub fn has_all_chunks(&self) -> bool {
+        self.present.len() == u64::from(count_chunks(self.blob.size))
     }
 
     /// Returns whether a peer has announced a chunk that is missing.
     pub fn has_holder(&self) -> bool {
         let missing = self.get_all_chunks() - &self.present;
         self.holders.values().any(|holder| !holder.select_chunks(&missing).is_empty())
+    }
+
+    pub fn are_missing_chunks_announced(&self) -> bool {
+        let missing = self.get_all_chunks() - &self.present;
+        let remove_announced =
+            |missing: ChunkSet, holder: &Availability| &missing - holder.select_chunks(&missing);
+        self.holders.values().fold(missing, remove_announced).is_empty()
+    }
+
+    /// Returns whether a change of the form would lose nothing.
+    pub fn is_unstarted(&self) -> bool {
+        matches!(self.phase, Phase::Unallocated | Phase::Creating | Phase::Receiving)
+            && self.present.is_empty()
+            && !self.has_holder()
+    }
+
+    /// Returns whether only a short check remains until the blob is held.
+    pub fn is_being_checked(&self) -> bool {
+        self.phase == Phase::Verifying && self.blob.is_canonical()
     }
 
     /// Returns whether the chunks of this upload can be those of the sealed `blob`.
@@ -137,68 +200,104 @@ impl Transfer {
             && self.present.max() < Some(count_chunks(blob.size))
     }
 
+    /// Returns the deadline that the transfer would have had with the size of `blob`.
+    pub fn compute_deadline(&self, blob: &StoredBlob) -> Duration {
+        (self.deadline + get_nominal_duration(blob))
+            .saturating_sub(get_nominal_duration(&self.blob))
+    }
+}
+
+/// Changes of the state.
+impl Transfer {
+    pub fn attach_file(&mut self, file_id: u64, origin: FileOrigin, phase: Phase) {
+        (self.file, self.phase) = (Some((file_id, origin)), phase);
+    }
+
+    pub fn delete_file(&mut self, context: &mut Context) {
+        context.emit_effects(self.get_file().map(Effect::DeleteFile));
+        (self.file, self.phase) = (None, Phase::Unallocated);
+    }
+
     /// Continues an upload as `blob`, which may have fewer chunks than its bound had.
     pub fn seal_upload(&mut self, blob: StoredBlob) {
         let chunk_count = count_chunks(blob.size);
-        self.deadline = (self.deadline + get_nominal_duration(&blob))
-            .saturating_sub(get_nominal_duration(&self.blob));
+        self.deadline = self.compute_deadline(&blob);
         self.route.stripes.truncate(chunk_count as usize);
         self.waiting_peers.split_off(&chunk_count);
-        (self.blob, self.is_sealed) = (blob, true);
+        (self.blob, self.naming) = (blob, Naming::Sealed);
     }
 
-    pub fn get_all_chunks(&self) -> ChunkSet {
-        let mut chunks = ChunkSet::new();
-        chunks.insert_range(0..count_chunks(self.blob.size));
-        chunks
-    }
-
-    pub fn are_missing_chunks_announced(&self) -> bool {
-        let missing = self.get_all_chunks() - &self.present;
-        let remove_announced =
-            |missing: ChunkSet, holder: &Availability| &missing - holder.select_chunks(&missing);
-        self.holders.values().fold(missing, remove_announced).is_empty()
-    }
-
-    /// Returns whether the transfer has had no progress for so long that its searches are rationed.
-    pub fn is_dormant(&self, now: Duration) -> bool {
-        now > self.get_idle_start() + UNAVAILABLE_TIMEOUT
-    }
-
-    /// Returns the time since which no peer has had a missing chunk, or supplied it when asked.
-    pub fn get_idle_start(&self) -> Duration {
-        self.last_progress.max(self.last_queued)
-    }
-
-    pub fn has_failed(&self) -> bool {
-        self.failed_since.is_some()
-    }
-
-    pub fn record_failure(&mut self, now: Duration) {
-        self.failed_since.get_or_insert(now);
-    }
-
-    /// Returns whether only a short check remains until the blob is held.
-    pub fn is_being_checked(&self) -> bool {
-        self.phase == Phase::Verifying && self.blob.is_canonical()
+    /// Returns whether the chunk is new.
+    pub fn add_chunk(&mut self, index: u32, now: Duration) -> bool {
+        if self.phase != Phase::Receiving || !self.present.insert(index) {
+            return false;
+        }
+        if self.present.len() > 1 && now > self.supply.last_progress + STALL_TIMEOUT {
+            self.check = Check::ReadBack;
+        }
+        self.supply.record_progress(now);
+        if let Some(stripe) = self.route.get_stripe(index) {
+            stripe.blocked_since = None;
+        }
+        true
     }
 
     /// Returns the effect that verifies the blob, if it has just become complete.
     pub fn start_check(&mut self) -> Option<Effect> {
-        let is_complete = self.present.len() == u64::from(count_chunks(self.blob.size));
-        let file = self
-            .get_file()
-            .filter(|_| is_complete && self.is_sealed && self.phase == Phase::Receiving)?;
+        let is_due = self.has_all_chunks() && self.is_sealed() && self.phase == Phase::Receiving;
+        let file = self.get_file().filter(|_| is_due)?;
         self.phase = Phase::Verifying;
-        Some(if self.was_resumed { Effect::ScanFile(file) } else { Effect::CheckFile(file) })
+        Some(match self.check {
+            Check::CombineHashes => Effect::CheckFile(file),
+            Check::ReadBack => Effect::ScanFile(file),
+        })
     }
 
-    pub fn record_progress(&mut self, now: Duration) {
-        self.was_resumed |= self.present.len() > 1 && now > self.last_progress + STALL_TIMEOUT;
-        self.last_progress = now;
-        self.failed_since = None;
-        self.is_unavailable = false;
-        self.retry_delay = MIN_RETRY_DELAY;
-        self.next_retry = now + MIN_RETRY_DELAY;
+    /// Reads the chunks that have arrived back from the disk.
+    pub fn start_scan(&mut self, context: &mut Context) {
+        if matches!(self.phase, Phase::Receiving | Phase::Waiting) {
+            self.phase = Phase::Verifying;
+            context.emit_effects(self.get_file().map(Effect::ScanFile));
+        }
+    }
+
+    /// Notes that the encoded file has matched its stored hash.
+    pub fn wait_for_decoding(&mut self) {
+        (self.phase, self.present) = (Phase::Waiting, self.get_all_chunks());
+        if let Some((_, origin @ FileOrigin::Growing)) = &mut self.file {
+            *origin = FileOrigin::Allocated;
+        }
+    }
+
+    pub fn suspend_briefly(&mut self, now: Duration) {
+        self.suspension.end = now + SUSPENSION;
+    }
+
+    /// Suspends the transfer, because the disk has refused its file.
+    pub fn record_disk_failure(&mut self, now: Duration) {
+        self.suspend_briefly(now);
+        self.supply.record_failure(now);
+        if self.are_missing_chunks_announced() {
+            self.suspension.refused_at = Some(now);
+        }
+    }
+
+    pub fn record_full_disk(&mut self, now: Duration) {
+        self.record_disk_failure(now);
+        self.suspension.lacks_space = true;
+    }
+
+    pub fn remove_link(&mut self, link: LinkId, now: Duration) {
+        // The next holder gets the whole timeout, unless the disk is what has failed.
+        if self.holders.remove(&link).is_some()
+            && self.holders.is_empty()
+            && self.suspension.refused_at.is_none()
+            && now >= self.suspension.end
+        {
+            self.supply.failed_since = None;
+        }
+        for stripe in &mut self.route.stripes {
+            stripe.upstream.take_if(|upstream| *upstream == link);
+        }
     }
 }

@@ -1,0 +1,56 @@
+//! Files of other stored forms than a payload's current one. Each may be a replica's copy, so it is
+//! kept until the current form is durable.
+
+use std::collections::BTreeMap;
+
+use mergemesh_types::{BlobFile, PayloadId, StoredBlob};
+
+use super::state::{FileOrigin, Transfer};
+use crate::{Effect, context::Context};
+
+#[derive(Default)]
+pub(super) struct AlternateCopies {
+    files: BTreeMap<PayloadId, Vec<BlobFile>>,
+}
+
+impl AlternateCopies {
+    pub fn iter_dependents(&self, base_id: PayloadId) -> impl Iterator<Item = PayloadId> {
+        let files = self.files.values().flatten();
+        files
+            .filter(move |file| file.blob.get_base_id() == Some(base_id))
+            .map(BlobFile::get_payload_id)
+    }
+
+    /// Lists the oldest copy of each payload.
+    pub fn list_first_files(&self) -> Vec<BlobFile> {
+        self.files.values().filter_map(|files| files.first().copied()).collect()
+    }
+
+    pub fn add_file(&mut self, file: BlobFile) {
+        self.files.entry(file.get_payload_id()).or_default().push(file);
+    }
+
+    /// Deletes the file of a transfer that another form replaces, unless it may be a replica's copy.
+    pub fn retire_file(&mut self, context: &mut Context, transfer: &Transfer) {
+        let Some(file) = transfer.get_file() else { return };
+        if transfer.has_origin(FileOrigin::Held) || transfer.has_origin(FileOrigin::Restored) {
+            self.add_file(file);
+        } else {
+            context.emit_effect(Effect::DeleteFile(file));
+        }
+    }
+
+    pub fn take_file(&mut self, blob: StoredBlob) -> Option<BlobFile> {
+        let files = self.files.get_mut(&blob.get_payload_id())?;
+        let file = files.remove(files.iter().position(|file| file.blob == blob)?);
+        if files.is_empty() {
+            self.files.remove(&blob.get_payload_id());
+        }
+        Some(file)
+    }
+
+    pub fn delete_files(&mut self, context: &mut Context, payload_id: &PayloadId) {
+        let files = self.files.remove(payload_id).into_iter().flatten();
+        context.emit_effects(files.map(Effect::DeleteFile));
+    }
+}

@@ -1,0 +1,126 @@
+//! The chunk requests in flight on each link. A late request is withdrawn, so that another holder can
+//! be asked.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use mergemesh_types::{PayloadId, get_chunk_range};
+
+use super::{
+    state::Transfer,
+    tuning::{
+        FAILED_SOURCE_TIMEOUT_COUNT, MAX_SILENCE, MAX_TIMEOUT_DOUBLINGS, MIN_REQUEST_COST,
+        MIN_REQUEST_TIMEOUT,
+    },
+};
+use crate::{LinkId, peers::Links};
+
+/// A payload and the index of one of its chunks.
+pub(super) type ChunkKey = (PayloadId, u32);
+
+#[derive(Default)]
+pub(super) struct Requests {
+    sources: BTreeMap<LinkId, Source>,
+}
+
+/// A peer from which this node requests chunks.
+#[derive(Default)]
+pub(super) struct Source {
+    requests: BTreeMap<ChunkKey, Request>,
+    pub bytes_in_flight: u64,
+    /// The smoothed time from a request to its chunk.
+    pub latency: Duration,
+    /// How often its requests have timed out since it last answered one in time.
+    pub timeout_count: u32,
+    pub last_delivery: Duration,
+    pub avoided_until: Duration,
+}
+
+struct Request {
+    sent_at: Duration,
+    cost: u64,
+}
+
+impl Source {
+    pub fn has_failed(&self) -> bool {
+        self.timeout_count >= FAILED_SOURCE_TIMEOUT_COUNT
+    }
+
+    fn get_timeout(&self, now: Duration, round_trip: Duration) -> Duration {
+        let timeout = (4 * self.latency).max(MIN_REQUEST_TIMEOUT + 4 * round_trip);
+        let timeout = timeout * (1 << self.timeout_count.min(MAX_TIMEOUT_DOUBLINGS));
+        if now > self.last_delivery + MAX_SILENCE { timeout.min(MAX_SILENCE) } else { timeout }
+    }
+
+    /// Returns what the request counts against a window.
+    pub fn add_request(&mut self, transfer: &mut Transfer, index: u32, now: Duration) -> u64 {
+        let range = get_chunk_range(transfer.blob.size, index);
+        let cost = (range.end - range.start).max(MIN_REQUEST_COST);
+        self.bytes_in_flight += cost;
+        self.requests.insert((transfer.get_payload_id(), index), Request { sent_at: now, cost });
+        transfer.requested.insert(index);
+        cost
+    }
+
+    fn remove_request(&mut self, key: &ChunkKey) -> Option<Request> {
+        self.requests.remove(key).inspect(|request| self.bytes_in_flight -= request.cost)
+    }
+}
+
+impl Requests {
+    pub fn find_source(&self, link: LinkId) -> Option<&Source> {
+        self.sources.get(&link)
+    }
+
+    pub fn get_source(&mut self, link: LinkId) -> &mut Source {
+        self.sources.entry(link).or_default()
+    }
+
+    /// Notes that a chunk has arrived on the open `link`. Returns whether it was requested there.
+    pub fn finish_request(&mut self, link: LinkId, key: ChunkKey, now: Duration) -> bool {
+        let source = self.get_source(link);
+        source.last_delivery = now;
+        let Some(request) = source.remove_request(&key) else { return false };
+        let sample = now - request.sent_at;
+        source.latency = sample.max((source.latency * 7 + sample) / 8);
+        source.timeout_count = 0;
+        true
+    }
+
+    /// Withdraws all requests of each link that has a late one, and returns their chunks.
+    pub fn withdraw_late_requests(&mut self, links: &Links, now: Duration) -> Vec<ChunkKey> {
+        let mut withdrawn = Vec::new();
+        for (link, source) in &mut self.sources {
+            let timeout = source.get_timeout(now, links.get_round_trip(*link));
+            if source.requests.values().any(|request| now > request.sent_at + timeout) {
+                withdrawn.extend(std::mem::take(&mut source.requests).into_keys());
+                source.bytes_in_flight = 0;
+                source.timeout_count += 1;
+                source.avoided_until = now + MIN_REQUEST_TIMEOUT;
+            }
+        }
+        withdrawn
+    }
+
+    /// Returns the chunks that were requested on the link.
+    pub fn remove_link(&mut self, link: LinkId) -> impl Iterator<Item = ChunkKey> + use<> {
+        self.sources.remove(&link).unwrap_or_default().requests.into_keys()
+    }
+
+    pub fn rename_transfer(&mut self, provisional_id: PayloadId, payload_id: PayloadId) {
+        for source in self.sources.values_mut() {
+            let range = (provisional_id, 0)..=(provisional_id, u32::MAX);
+            let requests: Vec<_> = source.requests.extract_if(range, |_, _| true).collect();
+            source.requests.extend(
+                requests.into_iter().map(|((_, index), request)| ((payload_id, index), request)),
+            );
+        }
+    }
+
+    pub fn remove_transfer(&mut self, transfer: &Transfer) {
+        for source in self.sources.values_mut() {
+            for index in &transfer.requested {
+                source.remove_request(&(transfer.get_payload_id(), index));
+            }
+        }
+    }
+}

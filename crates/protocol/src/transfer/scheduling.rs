@@ -1,0 +1,113 @@
+//! Routes between the queue of transfers and the requests in flight.
+
+use std::time::Duration;
+
+use mergemesh_crdt::Pools;
+use mergemesh_types::PayloadId;
+
+use super::{
+    TransferView, Transfers,
+    requests::ChunkKey,
+    selection::Pass,
+    state::Transfer,
+    tuning::{MAX_ACTIVE_TRANSFERS, UNAVAILABLE_TIMEOUT},
+};
+use crate::{LinkId, blobs::Blobs, context::Context, peers::MemberFilter};
+
+impl Transfers {
+    /// `is_leased` returns whether a write is waiting for a blob.
+    pub fn schedule_transfers(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        is_leased: impl Fn(&PayloadId) -> bool,
+    ) {
+        self.announcer.flush_wants(context, view.links, &self.table);
+        if !std::mem::take(&mut self.queue.is_dirty) || self.queue.is_empty() {
+            return;
+        }
+        let now = context.now;
+        let mut pass = Pass::new(context, view, &mut self.requests, self.seedings.has_backlog());
+        let (mut previous, mut active_count) = (None, 0);
+        while active_count < MAX_ACTIVE_TRANSFERS
+            && let Some(key @ (_, payload_id)) = self.queue.get_next_key(previous)
+        {
+            previous = Some(key);
+            let is_active = self.table.get_mut(&payload_id).is_some_and(|transfer| {
+                if self.shortage.affects_transfer(transfer, now) && !is_leased(&payload_id) {
+                    transfer.record_full_disk(now);
+                }
+                let is_offered = self.offers.get_offered_blob(&payload_id) == Some(transfer.blob);
+                pass.advance_transfer(transfer, is_offered)
+            });
+            if is_active {
+                active_count += 1;
+            } else {
+                self.queue.remove_key(&key);
+            }
+        }
+    }
+
+    pub fn handle_tick(&mut self, context: &mut Context, view: TransferView) {
+        for key in self.requests.withdraw_late_requests(view.links, context.now) {
+            context.counters.hedged_chunks += 1;
+            if let Some(transfer) = self.reopen_chunk(key) {
+                transfer.supply.record_failure(context.now);
+            }
+        }
+        self.queue.is_dirty = true;
+        self.announcer.flush_announcements(context, view, &mut self.table);
+        self.seedings.handle_tick(context, view, &self.table);
+    }
+
+    pub fn remove_link(&mut self, link: LinkId, now: Duration) {
+        for key in self.requests.remove_link(link) {
+            self.reopen_chunk(key);
+        }
+        self.table.iter_mut().for_each(|transfer| transfer.remove_link(link, now));
+    }
+
+    pub(super) fn finish_chunk_request(
+        &mut self,
+        context: &Context,
+        view: TransferView,
+        link: LinkId,
+        key: ChunkKey,
+    ) {
+        if view.links.is_open(link) && self.requests.finish_request(link, key, context.now) {
+            self.reopen_chunk(key);
+        }
+    }
+
+    /// Notes that the chunk is no longer requested from any peer.
+    fn reopen_chunk(&mut self, (payload_id, index): ChunkKey) -> Option<&mut Transfer> {
+        let transfer = self.table.get_mut(&payload_id)?;
+        transfer.requested.remove(index);
+        self.queue.insert(transfer);
+        Some(transfer)
+    }
+
+    /// Returns whom to dial if the neighbors lack a blob.
+    pub fn retry_idle_transfers(&mut self, context: &mut Context) -> Option<MemberFilter> {
+        let Self { search, table, queue, announcer, .. } = self;
+        search.retry_idle_transfers(context, table, queue, announcer).then_some(MemberFilter::Live)
+    }
+
+    /// Must be called only after the catch-up.
+    pub fn report_unavailable_blobs(&mut self, now: Duration, blobs: &Blobs, pools: &Pools) {
+        self.queue_monitor.update_transfers(now, &mut self.table, &self.queue);
+        let candidates = self.table.iter().filter(|transfer| !transfer.supply.is_unavailable);
+        let payload_ids = candidates.map(Transfer::get_payload_id).filter(|payload_id| {
+            self.is_idle(blobs, now, payload_id, UNAVAILABLE_TIMEOUT)
+                && pools.is_referenced(payload_id)
+        });
+        for payload_id in payload_ids.collect::<Vec<_>>() {
+            if !self.is_disk_the_cause(&payload_id) {
+                tracing::error!(payload_hash = %payload_id, "no reachable node supplies a payload");
+            }
+            if let Some(transfer) = self.table.get_mut(&payload_id) {
+                transfer.supply.is_unavailable = true;
+            }
+        }
+    }
+}

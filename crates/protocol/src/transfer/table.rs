@@ -1,0 +1,123 @@
+//! All transfers of the node, and the queue of those that can make progress.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
+    time::Duration,
+};
+
+use mergemesh_types::{BlobFile, PayloadId};
+
+use super::state::{Phase, Transfer};
+use crate::blobs::select_dependents;
+
+#[derive(Default)]
+pub(super) struct TransferTable {
+    transfers: BTreeMap<PayloadId, Transfer>,
+    /// The base and the payload of each transfer whose form has a base.
+    dependents: BTreeSet<(PayloadId, PayloadId)>,
+}
+
+impl TransferTable {
+    pub fn get(&self, payload_id: &PayloadId) -> Option<&Transfer> {
+        self.transfers.get(payload_id)
+    }
+
+    pub fn get_mut(&mut self, payload_id: &PayloadId) -> Option<&mut Transfer> {
+        self.transfers.get_mut(payload_id)
+    }
+
+    /// Returns the transfer that writes to `file`.
+    pub fn find_by_file(&mut self, file: BlobFile) -> Option<&mut Transfer> {
+        self.get_mut(&file.get_payload_id()).filter(|transfer| transfer.get_file() == Some(file))
+    }
+
+    /// Returns the transfer of the payload, or that of its base if it waits only for that.
+    pub fn get_blocking_transfer(&self, payload_id: &PayloadId) -> Option<&Transfer> {
+        let transfer = self.get(payload_id)?;
+        let base_id = transfer.blob.get_base_id().filter(|_| transfer.phase == Phase::Waiting);
+        base_id.and_then(|base_id| self.get(&base_id)).or(Some(transfer))
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Transfer> {
+        self.transfers.values()
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Transfer> {
+        self.transfers.values_mut()
+    }
+
+    /// Iterates over every transfer once, starting after `cursor`.
+    pub fn iter_rotated(&self, cursor: Option<PayloadId>) -> impl Iterator<Item = &Transfer> {
+        let start = cursor.map_or(Bound::Unbounded, Bound::Excluded);
+        let rotated = self.transfers.range((start, Bound::Unbounded)).chain(&self.transfers);
+        rotated.take(self.transfers.len()).map(|(_, transfer)| transfer)
+    }
+
+    pub fn iter_dependents(&self, base_id: PayloadId) -> impl Iterator<Item = PayloadId> {
+        select_dependents(&self.dependents, base_id)
+    }
+
+    pub fn insert(&mut self, transfer: Transfer) {
+        let payload_id = transfer.get_payload_id();
+        self.dependents.extend(transfer.blob.get_base_id().map(|base_id| (base_id, payload_id)));
+        self.transfers.insert(payload_id, transfer);
+    }
+
+    pub fn remove(&mut self, payload_id: &PayloadId) -> Option<Transfer> {
+        let transfer = self.transfers.remove(payload_id)?;
+        if let Some(base_id) = transfer.blob.get_base_id() {
+            self.dependents.remove(&(base_id, *payload_id));
+        }
+        Some(transfer)
+    }
+}
+
+/// A transfer's deadline and payload.
+pub(super) type QueueKey = (Duration, PayloadId);
+
+/// The transfers that may have a useful holder, most urgent first.
+#[derive(Default)]
+pub(super) struct TransferQueue {
+    keys: BTreeSet<QueueKey>,
+    /// Whether anything has changed since the last scheduling pass.
+    pub is_dirty: bool,
+}
+
+fn get_key(transfer: &Transfer) -> QueueKey {
+    (transfer.deadline, transfer.get_payload_id())
+}
+
+impl TransferQueue {
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_empty()
+    }
+
+    pub fn contains(&self, transfer: &Transfer) -> bool {
+        self.keys.contains(&get_key(transfer))
+    }
+
+    /// Returns whether a holder may have a missing chunk, and nothing has failed since the last one.
+    pub fn expects_progress(&self, transfer: &Transfer) -> bool {
+        self.contains(transfer) && !transfer.supply.has_failed()
+    }
+
+    pub fn get_next_key(&self, previous: Option<QueueKey>) -> Option<QueueKey> {
+        let start = previous.map_or(Bound::Unbounded, Bound::Excluded);
+        self.keys.range((start, Bound::Unbounded)).next().copied()
+    }
+
+    pub fn insert(&mut self, transfer: &Transfer) {
+        self.keys.insert(get_key(transfer));
+        self.is_dirty = true;
+    }
+
+    /// Must be called before the transfer's deadline or payload id changes.
+    pub fn remove(&mut self, transfer: &Transfer) {
+        self.remove_key(&get_key(transfer));
+    }
+
+    pub fn remove_key(&mut self, key: &QueueKey) {
+        self.keys.remove(key);
+    }
+}

@@ -1,0 +1,184 @@
+//! Routes uploads and their offers to transfers and seedings.
+
+use mergemesh_types::{BlobFile, Hash, PayloadId, StoredBlob, UploadKey};
+use rand::RngExt;
+
+use super::{
+    TransferView, Transfers,
+    offers::OfferChange,
+    state::{FileOrigin, Phase, Transfer},
+    tuning::MIN_OFFER_SIZE,
+};
+use crate::{
+    LinkId, Message,
+    context::Context,
+    wire::{Offer, OfferState, ReplicaKeys},
+};
+
+fn create_offer(
+    view: TransferView,
+    upload: StoredBlob,
+    team_id: u64,
+    replica_keys: ReplicaKeys,
+) -> Offer {
+    Offer {
+        key: UploadKey::from_provisional_id(upload.get_payload_id()),
+        size: upload.size,
+        is_growing: upload.is_growing(),
+        fingerprint: 0,
+        team_id,
+        region: view.peers.get_identity().region.clone(),
+        replica_keys,
+        sequence: 0,
+        state: OfferState::Uploading,
+    }
+}
+
+impl Transfers {
+    pub fn is_offered(&self, payload_id: &PayloadId) -> bool {
+        self.offers.is_protected(payload_id)
+    }
+
+    /// Returns whether the latest offer of the blob names the member as a replica.
+    pub fn is_intended_replica(&self, payload_id: &PayloadId, member_key: u64) -> bool {
+        let offer = self.offers.get_offer(payload_id);
+        offer.is_some_and(|offer| offer.replica_keys.contains(&Some(member_key)))
+    }
+
+    /// Returns the team that has recently offered the blob.
+    pub fn find_team_id(&self, payload_id: &PayloadId) -> Option<u64> {
+        self.offers.find_recent_offer(payload_id).map(|offer| offer.team_id)
+    }
+
+    /// Ends the protection of a blob whose record has arrived, so that a retraction stops it.
+    pub fn end_offer_protection(&mut self, payload_id: &PayloadId) {
+        self.offers.end_protection(payload_id);
+    }
+
+    /// Offers an upload at its first chunk.
+    pub fn handle_upload_started(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        file: BlobFile,
+        fingerprint: u64,
+        team_id: u64,
+        select_replicas: impl FnOnce(&mut Context) -> ReplicaKeys,
+    ) {
+        if file.blob.size >= MIN_OFFER_SIZE && self.offers.can_offer_upload(fingerprint) {
+            self.table.insert(Transfer::for_file(
+                file,
+                FileOrigin::Allocated,
+                Phase::Uploading,
+                context.now,
+            ));
+            self.start_seeding(context, view, file.blob);
+            let offer = create_offer(view, file.blob, team_id, select_replicas(context));
+            self.handle_offer(context, view, LinkId::LOCAL, Offer { fingerprint, ..offer });
+        }
+    }
+
+    pub fn handle_upload_progress(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        key: UploadKey,
+        indexes: &[u32],
+    ) {
+        let provisional_id = key.get_provisional_id();
+        if let Some(transfer) = self.table.get_mut(&provisional_id) {
+            transfer.present.extend(indexes);
+            self.forward_chunks(context, view, provisional_id, indexes);
+        }
+    }
+
+    /// Offers a complete upload that was not offered while it arrived.
+    pub fn offer_blob(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        payload_id: PayloadId,
+        team_id: u64,
+        select_replicas: impl FnOnce(&mut Context) -> ReplicaKeys,
+    ) {
+        let Some(BlobFile { blob, .. }) = view.blobs.get_file(&payload_id) else { return };
+        if blob.size >= MIN_OFFER_SIZE && !self.is_offered(&payload_id) {
+            let upload = StoredBlob::for_upload(UploadKey(Hash(context.rng.random())), blob.size);
+            let offer = create_offer(view, upload, team_id, select_replicas(context));
+            let offer = Offer { state: OfferState::Sealed(blob), ..offer };
+            self.handle_offer(context, view, LinkId::LOCAL, offer);
+            self.start_seeding(context, view, blob);
+        }
+    }
+
+    pub fn seal_own_offer(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        key: UploadKey,
+        blob: StoredBlob,
+    ) {
+        if let Some(offer) = self.offers.create_update(key, Some(OfferState::Sealed(blob))) {
+            self.handle_offer(context, view, LinkId::LOCAL, offer);
+        }
+    }
+
+    /// Returns the blob that the offer has protected until now.
+    pub fn withdraw_own_offer(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        key: UploadKey,
+    ) -> Option<PayloadId> {
+        let offer = self.offers.create_update(key, Some(OfferState::Withdrawn))?;
+        self.handle_offer(context, view, LinkId::LOCAL, offer)
+    }
+
+    /// Stops renewing the offers of a blob whose write has ended, and returns their keys.
+    pub fn finish_own_offers(&mut self, payload_id: PayloadId) -> Vec<UploadKey> {
+        self.offers.finish_own_offers(payload_id)
+    }
+
+    /// Returns the blob whose protection has ended, if the offer is withdrawn.
+    pub fn handle_offer(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+        source: LinkId,
+        offer: Offer,
+    ) -> Option<PayloadId> {
+        let change = self.offers.apply_offer(context.now, &offer, source == LinkId::LOCAL)?;
+        // Forwarded first, so that peers know the key before they hear of its chunks.
+        view.links.broadcast_message(context, source, &Message::Offer(offer.clone().into()));
+        let blob = match change {
+            OfferChange::Unchanged => return None,
+            OfferChange::Released(payload_id) => return Some(payload_id),
+            OfferChange::Started => offer.get_upload(),
+            OfferChange::Sealed(blob) => {
+                self.rename_transfer(context, view, offer.key.get_provisional_id(), blob);
+                blob
+            }
+        };
+        if view.is_caught_up {
+            self.fetch_offered_blob(context, view, blob, &offer);
+        }
+        None
+    }
+
+    /// Returns the blobs whose protection has ended.
+    pub fn renew_and_expire_offers(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+    ) -> Vec<PayloadId> {
+        for offer in self.offers.create_renewals(context.now) {
+            self.handle_offer(context, view, LinkId::LOCAL, offer);
+        }
+        self.offers.expire_offers(context.now)
+    }
+
+    fn start_seeding(&mut self, context: &mut Context, view: TransferView, blob: StoredBlob) {
+        self.seedings.start_seeding(context, view, &self.table, blob);
+        self.announce_blob(context, view, blob.get_payload_id(), &[]);
+    }
+}
