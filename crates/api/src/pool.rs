@@ -90,6 +90,9 @@ pub struct DeletionSummary {
     pub deleted_at_ms: Option<u64>,
     /// The writes that the deletion had not observed. Their bytes stay until the purge.
     pub unobserved_count: u64,
+    /// The live and the inactive contributions whose payloads this node holds.
+    #[serde(default)]
+    pub retained_count: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]

@@ -65,7 +65,49 @@ impl Write for BodyWriter {
     }
 }
 
+/// Discards its input, and counts the bytes.
+struct SizeCounter(u64);
+
+impl Write for SizeCounter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0 += bytes.len() as u64;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 impl Upload {
+    async fn compute_encoded_size(&self) -> Result<u64, ClientError> {
+        let Self { source, payload_hash, options } = self.clone();
+        let count_bytes = move || {
+            let mut counter = SizeCounter(0);
+            encode_with_progress(&*source, payload_hash, &options, &mut counter, drop)?;
+            Ok(counter.0)
+        };
+        let result = tokio::task::spawn_blocking(count_bytes).await;
+        result.unwrap_or_else(|error| Err(error.into())).map_err(ClientError::ReadPayload)
+    }
+
+    /// A node evicts only for an upload whose size it knows. Finding that size takes a pass of its
+    /// own, so the first attempt goes without it.
+    async fn send_encoded_body(
+        &self,
+        endpoint: &Endpoint,
+        build_request: impl Fn() -> RequestBuilder,
+    ) -> Result<(Response, u64), ClientError> {
+        match self.send_body(endpoint, build_request(), true).await {
+            Err(error) if error.get_code() == Some(ErrorCode::DiskFull) => {
+                let size = self.compute_encoded_size().await?;
+                let request = build_request().header(header::CONTENT_LENGTH, size);
+                self.send_body(endpoint, request, true).await
+            }
+            result => result,
+        }
+    }
+
     fn write_body(&self, is_encoded: bool, writer: BodyWriter) -> io::Result<()> {
         let (state, size) = (writer.state.clone(), writer.canonical_size);
         let report_position = |position| state.lock().unwrap().canonical_position = position;
@@ -150,7 +192,7 @@ impl Client {
                 match endpoint.send_duplicate(duplicate, upload.source.get_size()).await {
                     Err(error) => match error.get_code() {
                         Some(ErrorCode::NotFound) => {
-                            upload.send_body(endpoint, build_request(), true).await?
+                            upload.send_encoded_body(endpoint, build_request).await?
                         }
                         // A node that is not upgraded yet knows neither the parameter nor the encoding.
                         Some(ErrorCode::InvalidParameter) => {

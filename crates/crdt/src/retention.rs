@@ -1,11 +1,10 @@
 //! Why a node holds a blob, and so whether it may delete it.
 
-use mergemesh_types::{BlobRef, Hash};
+use mergemesh_types::{BlobRef, Hash, derive_contribution_id};
 
-use crate::{Deletion, Pool, Pools, Record, Status};
+use crate::{Deletion, Membership, Pool, Pools, Record, Selection, Status};
 
 /// The variants are in ascending order of need, and a blob with several uses has the highest.
-/// `Retained` values are in eviction order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum BlobUse {
     Unused,
@@ -15,8 +14,9 @@ pub enum BlobUse {
         is_pinned: bool,
         /// Whether it is the base or the config files, without which no payload is of use.
         is_base: bool,
-        /// The wall clock of the node that coordinated the removal.
-        removed_at_ms: u64,
+        /// Changes with each further removal, which restarts the period. It is the sum of the
+        /// removals' timestamps, and means no time, since their clocks may be wrong.
+        removal_id: u64,
         /// Whether replacements are its only removals, which have their own retention period.
         is_replaced: bool,
     },
@@ -32,12 +32,12 @@ impl BlobUse {
     fn combine_uses(self, other: Self) -> Self {
         match (self.max(other), self.min(other)) {
             (
-                Self::Retained { is_pinned, is_base, removed_at_ms, is_replaced },
-                Self::Retained { removed_at_ms: other_ms, is_replaced: is_other_replaced, .. },
+                Self::Retained { is_pinned, is_base, removal_id, is_replaced },
+                Self::Retained { removal_id: other_id, is_replaced: is_other_replaced, .. },
             ) => Self::Retained {
                 is_pinned,
                 is_base,
-                removed_at_ms: removed_at_ms.max(other_ms),
+                removal_id: removal_id.wrapping_add(other_id),
                 is_replaced: is_replaced && is_other_replaced,
             },
             (higher, _) => higher,
@@ -101,14 +101,49 @@ impl Pool {
             || self.is_pinned(blob_hash)
     }
 
+    fn list_memberships(&self, payload_hash: &Hash) -> Vec<Membership> {
+        let revision = self.contributions.get_open_revision(payload_hash);
+        self.contributions.list_memberships(&derive_contribution_id(payload_hash, revision))
+    }
+
+    /// Lists the slots in which the payload was replaced, and whose winner is not `is_held`.
+    pub fn list_waiting_slots(
+        &self,
+        payload_hash: &Hash,
+        is_held: impl Fn(&Hash) -> bool,
+    ) -> Vec<Membership> {
+        let set = &self.contributions;
+        let is_missing = |winner: Selection| {
+            set.get_tag(&winner.contribution_id).is_none_or(|tag| {
+                !set.is_removed(&tag.payload_hash, tag.revision) && !is_held(&tag.payload_hash)
+            })
+        };
+        let mut memberships = self.list_memberships(payload_hash);
+        memberships.retain(|membership| {
+            matches!(membership.status, Status::Replaced { .. })
+                && set.get_selection(&membership.slot).is_some_and(is_missing)
+        });
+        memberships
+    }
+
+    /// The pool's deletion counts too, since the payloads of its pins stay for the period after it.
+    fn compute_replacement_id(&self, payload_hash: &Hash) -> u64 {
+        let get_time_ms = |membership: Membership| match membership.status {
+            Status::Replaced { replaced_at_ms } => Some(replaced_at_ms),
+            _ => None,
+        };
+        let times_ms = self.list_memberships(payload_hash).into_iter().filter_map(get_time_ms);
+        times_ms.chain(self.lifecycle.get_deletion_time_ms()).fold(0, u64::wrapping_add)
+    }
+
     fn get_replaced_use(&self, payload_hash: &Hash) -> BlobUse {
         match self.contributions.get_payload_status(payload_hash) {
             // A record of an unknown kind may have brought the contribution back.
             Some(Status::Replaced { .. }) if self.requires_upgrade() => BlobUse::Kept,
-            Some(Status::Replaced { replaced_at_ms }) => BlobUse::Retained {
+            Some(Status::Replaced { .. }) => BlobUse::Retained {
                 is_pinned: false,
                 is_base: false,
-                removed_at_ms: replaced_at_ms,
+                removal_id: self.compute_replacement_id(payload_hash),
                 is_replaced: true,
             },
             _ => BlobUse::Unused,
@@ -134,8 +169,8 @@ impl Pool {
         };
         match self.lifecycle.get_deletion_time_ms() {
             // A record of an unknown kind may have restored the pool.
-            Some(removed_at_ms) if is_evictable && !self.requires_upgrade() => {
-                BlobUse::Retained { is_pinned, is_base, removed_at_ms, is_replaced: false }
+            Some(removal_id) if is_evictable && !self.requires_upgrade() => {
+                BlobUse::Retained { is_pinned, is_base, removal_id, is_replaced: false }
             }
             _ => BlobUse::Kept,
         }

@@ -211,7 +211,7 @@ fn a_deleted_pool_keeps_only_the_versions_that_its_deletion_did_not_observe() {
         replica.receive(&[Record::new(5, &Operation::SoftDeletePool(deletion))]);
     }
     let retained =
-        BlobUse::Retained { is_pinned: true, is_base: false, removed_at_ms: 5, is_replaced: false };
+        BlobUse::Retained { is_pinned: true, is_base: false, removal_id: 5, is_replaced: false };
     assert_eq!(replica.get_model_use(1), retained);
     other.promote("a", 2, 0);
     replica.receive(&other.records);

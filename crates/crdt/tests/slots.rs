@@ -321,7 +321,7 @@ fn a_push_replaces_the_head_and_retracting_it_leaves_the_slot_empty() {
     let uses = [1, 2, 3].map(|payload| replica.pools.get_blob_use(&create_blob(payload).hash));
     assert!(matches!(
         uses,
-        [BlobUse::Retained { removed_at_ms: TIME_MS, .. }, BlobUse::Required, BlobUse::Required]
+        [BlobUse::Retained { removal_id: TIME_MS, .. }, BlobUse::Required, BlobUse::Required]
     ));
     replica.retract(2);
     assert_eq!(replica.list_statuses([1, 2, 3]), [REPLACED, Status::Retracted, INACTIVE]);

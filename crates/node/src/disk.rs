@@ -1,12 +1,13 @@
 //! The stores in the data directory, which the components share.
 
-use std::sync::Arc;
+use std::{fs, sync::Arc};
 
 use anyhow::Result;
 use mergemesh_protocol::RestoredState;
 use mergemesh_store::{BlobStore, DataDirectory, RecordLog, Reserve};
 
 pub(crate) const MEMBERS_FILE: &str = "members";
+pub(crate) const RETENTION_FILE: &str = "retention";
 
 pub(crate) struct Disk {
     pub directory: DataDirectory,
@@ -15,6 +16,12 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
+    /// Returns the total size of the files in the subdirectory `name`. It blocks.
+    pub fn read_directory_size(&self, name: &str) -> u64 {
+        let entries = fs::read_dir(self.directory.get_path(name)).into_iter().flatten().flatten();
+        entries.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.len()).sum()
+    }
+
     /// Returns the available and the total bytes of the data directory's file system.
     pub fn get_space(&self) -> std::io::Result<(u64, u64)> {
         let statistics = rustix::fs::statvfs(self.directory.get_path("."))?;
@@ -28,9 +35,13 @@ pub(crate) fn open_disk(directory: DataDirectory) -> Result<(Disk, RecordLog, Re
     let (blobs, files) = BlobStore::open(directory.get_path("payloads"), reserve.clone())?;
     let (record_log, records) = RecordLog::open(&directory.get_path("records.log"))?;
     let members = directory.read_checked_file(MEMBERS_FILE)?;
+    let ages = directory.read_checked_file(RETENTION_FILE)?;
     let restored = RestoredState {
         records,
         members: members.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default(),
+        retention_ages: ages
+            .and_then(|bytes| postcard::from_bytes(&bytes).ok())
+            .unwrap_or_default(),
         durable_files: files.durable,
         damaged_files: files.damaged,
         partial_files: files.partial,

@@ -20,8 +20,8 @@ use crate::{
     config::NodeConfig,
     disk::{Disk, open_disk},
     events::EventSink,
-    space::{Space, SpaceHost},
-    storage::{Storage, StorageHost},
+    space::{Demand, Space, SpaceHost},
+    storage::{Admission, Storage, StorageHost},
     threads::Tasks,
     transport::{self, LinkHandle, OutgoingChunk, Transport, TransportHost},
 };
@@ -32,9 +32,8 @@ const EVENT_TIMEOUT: Duration = Duration::from_secs(30);
 #[derive(Clone)]
 struct RecordingHost {
     events: mpsc::Sender<Event>,
-    eviction_count: Arc<Mutex<usize>>,
-    retained_size: Arc<Mutex<u64>>,
-    snapshot_request_count: Arc<Mutex<usize>>,
+    evictions: Arc<Mutex<Vec<&'static str>>>,
+    evictable_size: Arc<Mutex<u64>>,
     link_handle: Arc<Mutex<Option<LinkHandle>>>,
     chunk_target: Arc<Mutex<Option<BlobFile>>>,
     is_admitting_files: bool,
@@ -51,15 +50,23 @@ impl SpaceHost for RecordingHost {
     fn get_unready_reason(&self) -> Option<NotReady> {
         None
     }
-    fn get_retained_size(&self) -> u64 {
-        *self.retained_size.lock().unwrap()
+    fn compute_evictable_size(&self, size: u64, _: bool, _: bool) -> u64 {
+        size.min(*self.evictable_size.lock().unwrap())
+    }
+    fn read_unserved_model_size(&self) -> u64 {
+        0
+    }
+    fn read_snapshot_size(&self) -> u64 {
+        0
     }
     fn delete_unused_models(&self) {
-        *self.eviction_count.lock().unwrap() += 1;
+        self.evictions.lock().unwrap().push("unused models");
     }
-    fn delete_snapshots(&self) {}
-    fn request_snapshots(&self) {
-        *self.snapshot_request_count.lock().unwrap() += 1;
+    fn delete_downloaded_models(&self, _: u64) {
+        self.evictions.lock().unwrap().push("downloaded models");
+    }
+    fn delete_snapshots(&self) {
+        self.evictions.lock().unwrap().push("snapshots");
     }
 }
 
@@ -73,8 +80,8 @@ impl StorageHost for RecordingHost {
     fn partition_removals(&self, records: Vec<Record>) -> (Vec<Record>, Vec<Record>) {
         (Vec::new(), records)
     }
-    fn admit_file(&self, _: BlobFile) -> bool {
-        self.is_admitting_files
+    fn admit_file(&self, _: BlobFile) -> Option<Admission> {
+        self.is_admitting_files.then_some(Admission::Eviction)
     }
     fn wait_for_earlier_writes(&self, _: Duration) {}
 }
@@ -120,12 +127,11 @@ impl Fixture {
         let (directory, runtime) = (TempDir::new().unwrap(), Runtime::new().unwrap());
         let disk = Arc::new(open_disk(DataDirectory::open(directory.path()).unwrap()).unwrap().0);
         let (tasks, (sender, events)) = (Tasks::new(runtime.handle().clone()), mpsc::channel());
-        let (eviction_count, link_handle, chunk_target) = Default::default();
+        let (evictions, link_handle, chunk_target) = Default::default();
         let host = RecordingHost {
-            retained_size: Arc::default(),
-            snapshot_request_count: Arc::default(),
+            evictable_size: Arc::default(),
             events: sender,
-            eviction_count,
+            evictions,
             link_handle,
             chunk_target,
             is_admitting_files,
@@ -223,27 +229,47 @@ fn storage_reports_no_space_for_a_file_that_is_not_admitted() {
 }
 
 #[test]
-fn space_evicts_models_only_on_a_full_disk() {
+fn space_evicts_only_on_a_full_disk() {
     let fixture = Fixture::new(true);
-    for (error_kind, expected_count) in [(io::ErrorKind::Other, 0), (io::ErrorKind::StorageFull, 1)]
-    {
-        let mut results = [Err(error_kind.into()), Ok(())].into_iter();
-        let result =
-            fixture.space.allocate_with_eviction(1, Duration::ZERO, || results.next().unwrap());
-        assert_eq!(result.is_ok(), error_kind == io::ErrorKind::StorageFull);
-        assert_eq!(*fixture.host.eviction_count.lock().unwrap(), expected_count);
+    let allocate = || io::Result::<()>::Err(io::ErrorKind::Other.into());
+    assert!(
+        fixture.space.allocate_with_eviction(Demand::Write(1), Duration::ZERO, allocate).is_err()
+    );
+    assert!(fixture.host.evictions.lock().unwrap().is_empty());
+}
+
+#[test]
+fn space_evicts_in_order_and_stops_once_the_write_fits() {
+    let order = ["unused models", "downloaded models", "snapshots"];
+    for step_count in 1..=order.len() {
+        let fixture = Fixture::new(true);
+        *fixture.host.evictable_size.lock().unwrap() = u64::MAX;
+        let allocate = || match fixture.host.evictions.lock().unwrap().len() {
+            count if count < step_count => Err(io::ErrorKind::StorageFull.into()),
+            _ => Ok(()),
+        };
+        let demand = Demand::Write(1 << 60);
+        fixture.space.allocate_with_eviction(demand, Duration::ZERO, allocate).unwrap();
+        assert_eq!(*fixture.host.evictions.lock().unwrap(), order[..step_count]);
+        assert!(fixture.events.try_recv().is_err());
     }
 }
 
 #[test]
-fn space_requests_snapshots_if_the_retained_payloads_would_suffice_and_none_is_evicted() {
+fn space_evicts_nothing_for_a_write_that_cannot_fit_and_no_pinned_payload_for_a_read() {
     let fixture = Fixture::new(true);
-    for (retained_size, expected_count) in [(1, 0), (u64::MAX, 1)] {
-        *fixture.host.retained_size.lock().unwrap() = retained_size;
+    let request_space = |demand| {
         let allocate = || io::Result::<()>::Err(io::ErrorKind::StorageFull.into());
-        assert!(fixture.space.allocate_with_eviction(1 << 60, Duration::ZERO, allocate).is_err());
-        assert_eq!(*fixture.host.snapshot_request_count.lock().unwrap(), expected_count);
-    }
+        assert!(fixture.space.allocate_with_eviction(demand, Duration::ZERO, allocate).is_err());
+        fixture.events.try_recv().ok()
+    };
+    assert!(request_space(Demand::Write(1 << 60)).is_none());
+    assert!(fixture.host.evictions.lock().unwrap().is_empty());
+
+    *fixture.host.evictable_size.lock().unwrap() = u64::MAX;
+    let [write, read] = [Demand::Write(1 << 60), Demand::Read(1 << 60)].map(request_space);
+    assert!(matches!(write, Some(Event::SpaceNeeded { may_evict_pinned: true, .. })));
+    assert!(matches!(read, Some(Event::SpaceNeeded { may_evict_pinned: false, .. })));
 }
 
 #[test]

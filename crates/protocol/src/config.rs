@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use mergemesh_crdt::Record;
 use mergemesh_types::BlobFile;
 
-use crate::{Identity, Member, RetentionConfig};
+use crate::{Identity, Member, RetentionAge, RetentionConfig};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -23,6 +23,7 @@ pub struct Config {
 pub struct RestoredState {
     pub records: Vec<Record>,
     pub members: Vec<Arc<Member>>,
+    pub retention_ages: Vec<RetentionAge>,
     /// Files that were verified and fsynced.
     pub durable_files: Vec<BlobFile>,
     /// Those of `durable_files` whose size or chunk hashes are wrong.

@@ -69,7 +69,7 @@ impl Core {
             catch_up: CatchUp::default(),
             refreshes: Refreshes::default(),
             blobs: Blobs::new(peers.get_own_key(), config.scrub_interval),
-            collector: Collector::new(config.retention),
+            collector: Collector::new(config.retention, restored.retention_ages),
             transfers: Transfers::default(),
             coordinator: Coordinator::default(),
             leases: Leases::default(),
@@ -175,11 +175,13 @@ impl Core {
                 self.handle_file_scanned(file, valid_chunks)
             }
             Event::FileSynced { file, is_durable } => self.handle_file_synced(file, is_durable),
-            Event::SpaceNeeded { size } => self.evict_retained_blobs(size),
-            Event::RetainedBlobsNeeded(blobs) => self.fetch_retained_blobs(blobs),
-            Event::PinnedPayloadsChanged(payload_ids) => {
-                self.collector.set_pinned_payloads(payload_ids)
+            Event::SpaceNeeded { size, may_evict_pinned } => {
+                self.evict_retained_blobs(size, may_evict_pinned)
             }
+            Event::RetainedBlobsNeeded(blobs) => self.fetch_retained_blobs(blobs),
+            Event::ManifestRead { manifest_id, contribution_ids } => self
+                .collector
+                .handle_manifest_read(collector_view!(self), manifest_id, contribution_ids),
             Event::SyncAllBlobs => {
                 self.blobs.end_sync_delays(context.now);
                 self.start_background_syncs();

@@ -1,9 +1,11 @@
 use std::sync::Arc;
 
 use mergemesh_crdt::{ChannelVersion, PoolDefinition, Record};
-use mergemesh_types::{BlobFile, BlobName, ContributionSet, Hash};
+use mergemesh_types::{BlobFile, BlobName, ContributionSet, Hash, PayloadId};
 
-use crate::{LinkId, Member, Message, QueryId, QueryResult, RequestId, WriteAck, WriteError};
+use crate::{
+    LinkId, Member, Message, QueryId, QueryResult, RequestId, RetentionAge, WriteAck, WriteError,
+};
 
 /// Work for the driver. Each effect names the [`Event`](crate::Event) that reports its result.
 #[derive(Debug)]
@@ -34,6 +36,8 @@ pub enum Effect {
     StoreRecords(Vec<Record>),
     /// Replace the stored member list, which the next start reads.
     SaveMembers(Vec<Arc<Member>>),
+    /// Replace the stored ages, which the next start reads. A failure only prolongs retention.
+    SaveRetentionAges(Vec<RetentionAge>),
 
     /// Create an empty partial file: `FileCreated` or `FileUnwritable`.
     CreateFile(BlobFile),
@@ -51,6 +55,8 @@ pub enum Effect {
     /// that a second fsync would leave unwritten.
     SyncFile(BlobFile),
     DeleteFile(BlobFile),
+    /// Read the held manifest of a pinned version: `ManifestRead`.
+    ReadManifest(PayloadId),
 
     /// Merge without publishing: `MergeFinished`. At most one job per pool runs at a time. When it
     /// succeeds, every payload of its set survives a kill of the process.

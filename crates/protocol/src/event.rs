@@ -1,4 +1,4 @@
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use mergemesh_crdt::Record;
 use mergemesh_types::{BlobFile, BlobRef, Hash, PayloadId, UploadKey};
@@ -115,11 +115,16 @@ pub enum Event {
     /// The disk lacks `size` bytes for a push, a fetch, a record or a model.
     SpaceNeeded {
         size: u64,
+        /// Whether the payloads of pins and channels may go too, after all others.
+        may_evict_pinned: bool,
     },
     /// A read needs replaced payloads that this node lacks. They are fetched if a peer retains them.
     RetainedBlobsNeeded(Vec<BlobRef>),
-    /// The payloads of all pinned versions, which only a driver can read from their manifests.
-    PinnedPayloadsChanged(BTreeSet<PayloadId>),
+    ManifestRead {
+        manifest_id: PayloadId,
+        /// `None` if the read failed. A file that is no manifest has no contributions.
+        contribution_ids: Option<Vec<Hash>>,
+    },
     /// Starts the fsyncs of held blobs without their usual delay.
     SyncAllBlobs,
     /// The served model file failed verification.

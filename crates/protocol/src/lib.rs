@@ -46,7 +46,7 @@ mod write;
 pub use roaring::RoaringBitmap as ChunkSet;
 
 pub use self::{
-    blobs::{BaseProblem, RetentionConfig},
+    blobs::{BaseProblem, RetentionAge, RetentionConfig, RollbackGaps},
     config::{Config, RestoredState},
     context::Now,
     core::Core,

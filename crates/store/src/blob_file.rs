@@ -34,6 +34,11 @@ fn get_trailer_offset(blob_size: u64) -> u64 {
     get_hash_offset(blob_size, count_chunks(blob_size))
 }
 
+/// Returns the size of the file of a canonical blob of `blob_size` bytes.
+pub fn get_file_size(blob_size: u64) -> u64 {
+    get_trailer_offset(blob_size) + TRAILER_SIZE
+}
+
 fn describe_corruption(message: String) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, message)
 }
@@ -168,7 +173,7 @@ impl BlobWriter {
     pub fn overwrite(path: &Path, blob_size: u64) -> io::Result<Self> {
         let file = File::options().read(true).write(true).open(path)?;
         let metadata = file.metadata()?;
-        if metadata.nlink() != 1 || metadata.len() != get_trailer_offset(blob_size) + TRAILER_SIZE {
+        if metadata.nlink() != 1 || metadata.len() != get_file_size(blob_size) {
             let message = format!("{} has another size or a hard link", path.display());
             return Err(io::Error::other(message));
         }
@@ -177,7 +182,7 @@ impl BlobWriter {
 
     /// Allocates the whole file, so that later writes cannot find the disk full.
     pub fn allocate(&self) -> io::Result<()> {
-        allocate_file(&self.file, get_trailer_offset(self.blob_size) + TRAILER_SIZE)
+        allocate_file(&self.file, get_file_size(self.blob_size))
     }
 
     /// Writes the trailer of a canonical blob.

@@ -198,19 +198,6 @@ impl OrSet {
         history.is_some_and(|history| history.slots.iter().any(|(other, _)| **other == *slot))
     }
 
-    /// Returns whether a slot in which the payload was replaced selects one that is not `is_held`.
-    pub fn lacks_successor(&self, payload_hash: &Hash, is_held: impl Fn(&Hash) -> bool) -> bool {
-        let Some(saved) = self.get_saved(payload_hash) else { return false };
-        let memberships = self.list_memberships(&saved.contribution.contribution_id);
-        let replaced =
-            memberships.iter().filter(|other| matches!(other.status, Status::Replaced { .. }));
-        replaced.filter_map(|membership| self.get_selection(&membership.slot)).any(|successor| {
-            self.get_tag(&successor.contribution_id).is_none_or(|tag| {
-                !self.is_removed(&tag.payload_hash, tag.revision) && !is_held(&tag.payload_hash)
-            })
-        })
-    }
-
     /// Returns the weight of the highest-ordered write that selects the contribution, ignoring
     /// retractions. `get_override` may return what a slot selects instead of its head.
     pub fn select_weight(

@@ -1,4 +1,9 @@
-use axum::{Extension, Json, body::Body, http::StatusCode, response::Response};
+use axum::{
+    Extension, Json,
+    body::{Body, HttpBody},
+    http::StatusCode,
+    response::Response,
+};
 use mergemesh_api::{
     ContributionEntry, ContributionPage, PageParameters, Principal, PushParameters, PushResponse,
     RetractResponse, Role,
@@ -32,9 +37,12 @@ pub async fn push_contribution(
 ) -> HttpResult<(StatusCode, Json<PushResponse>)> {
     principal.require_role(Role::Write)?;
     parameters.validate()?;
+    let body_size = body.size_hint().exact();
     let body = stream_upload(body, state.limits);
     let pushed = state
-        .run_write(async move |node| node.push(&pool, &principal, parameters, body).await)
+        .run_write(async move |node| {
+            node.push(&pool, &principal, parameters, body_size, body).await
+        })
         .await?;
     Ok((get_creation_status(pushed.duplicate), Json(pushed)))
 }

@@ -11,7 +11,7 @@ use mergemesh_types::{Hash, PayloadId};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{Archive, SingleFlight, VersionDescription};
-use crate::{blob::OpenBlob, threads::spawn_thread};
+use crate::{blob::OpenBlob, space::Demand, threads::spawn_thread};
 
 const MAX_QUEUED_DERIVATIONS: usize = 8;
 /// Not the lowest priority, since the threads briefly hold locks that publishing needs.
@@ -94,7 +94,7 @@ impl Archive {
         let create_file = || self.disk.reserve.create_blob_file(Purpose::Payload, &path, size);
         let (writer, path) = self
             .space
-            .allocate_with_eviction(size, Duration::ZERO, create_file)
+            .allocate_with_eviction(Demand::Read(size), Duration::ZERO, create_file)
             .map_err(convert_io_error)?;
 
         let derive_with = |engine: Arc<Engine>| {
@@ -118,6 +118,8 @@ impl Archive {
             return Err(ApiError::new(ErrorCode::Internal, message));
         }
         let reader = writer.into_reader(model_hash).map_err(convert_io_error)?;
-        Ok(OpenBlob::for_model(reader, *pool_id, path.into()))
+        let model = OpenBlob::for_model(reader, *pool_id, path.into());
+        self.merger.add_unserved_model(&model);
+        Ok(model)
     }
 }

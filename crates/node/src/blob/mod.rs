@@ -21,7 +21,7 @@ use mergemesh_types::{BlobFile, BlobRef, Hash, get_chunk_range};
 
 pub use self::shared_memory::SegmentRef;
 pub(crate) use self::{
-    model_file::{CreatedFile, ModelFile, ReplacedModels, SpareModel, share_revoked_file},
+    model_file::{CreatedFile, ModelFile, SpareModel, UnservedModels, share_revoked_file},
     payload::{
         OpenPayload, PayloadContent, UnreadableBase, find_damaged_payload, is_caused_by_base,
     },
@@ -59,6 +59,8 @@ struct OpenFile {
     origin: Origin,
     is_corrupt: AtomicBool,
     segment_cache: Mutex<Weak<SegmentCache>>,
+    /// Each clone keeps a full disk from taking the file of a model.
+    eviction_guard: Arc<()>,
 }
 
 enum Origin {
@@ -74,6 +76,7 @@ impl OpenBlob {
             origin,
             is_corrupt: AtomicBool::new(false),
             segment_cache: Mutex::default(),
+            eviction_guard: Arc::default(),
         }))
     }
 
@@ -109,9 +112,14 @@ impl OpenBlob {
         self.0.is_corrupt.load(Ordering::Relaxed)
     }
 
-    /// Returns whether another clone exists.
-    pub(crate) fn has_readers(&self) -> bool {
-        Arc::strong_count(&self.0) > 1
+    /// Until the result is dropped, no eviction takes the file. A write that copies a model would
+    /// otherwise evict its own source.
+    pub(crate) fn forbid_eviction(&self) -> Arc<()> {
+        self.0.eviction_guard.clone()
+    }
+
+    fn is_eviction_forbidden(&self) -> bool {
+        Arc::strong_count(&self.0.eviction_guard) > 1
     }
 
     pub(crate) fn downgrade(&self) -> WeakBlob {

@@ -138,25 +138,30 @@ pub(crate) fn share_revoked_file(model: &OpenBlob) -> Option<Arc<CreatedFile>> {
     revoke_model(model)?.clone()
 }
 
-/// The models that are no longer served but may have readers, oldest first.
+/// The replaced and the derived models that may have readers, oldest first.
 #[derive(Default)]
-pub(crate) struct ReplacedModels(Mutex<VecDeque<WeakBlob>>);
+pub(crate) struct UnservedModels(Mutex<VecDeque<WeakBlob>>);
 
-impl ReplacedModels {
+impl UnservedModels {
     pub fn add_model(&self, model: &OpenBlob) {
         let mut models = lock(&self.0);
         models.retain(WeakBlob::is_open);
         models.push_back(model.downgrade());
     }
 
-    /// Returns whether there was one.
-    pub fn delete_oldest_model(&self) -> bool {
-        let Some(oldest) = lock(&self.0).pop_front() else { return false };
-        if let Some(model) = oldest.upgrade() {
-            let hash = model.get_blob().hash;
-            tracing::warn!(%hash, "the disk is full; ending the downloads of a replaced model");
-            let _file = revoke_model(&model).and_then(|mut file| file.take());
+    /// Deletes models until they make up `size` bytes. It skips those that a write is copying.
+    pub fn delete_oldest_models(&self, mut size: u64) {
+        let models: Vec<_> = lock(&self.0).iter().filter_map(WeakBlob::upgrade).collect();
+        for model in models.iter().filter(|model| !model.is_eviction_forbidden()) {
+            if size == 0 {
+                break;
+            }
+            let file = revoke_model(model).and_then(|mut file| file.take());
+            if file.is_some() {
+                let blob = model.get_blob();
+                tracing::warn!(hash = %blob.hash, "the disk is full; ending the downloads of a model that is not served");
+                size = size.saturating_sub(blob.size);
+            }
         }
-        true
     }
 }

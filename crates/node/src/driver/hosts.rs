@@ -7,6 +7,7 @@ use std::{
 
 use mergemesh_crdt::Record;
 use mergemesh_protocol::{Core, Event, Identity, LinkId, MergeOutput, NotReady};
+use mergemesh_store::get_file_size;
 use mergemesh_types::{BlobFile, BlobName, Hash, PayloadId};
 
 use super::{Driver, StateCondition};
@@ -15,7 +16,7 @@ use crate::{
     events::EventSink,
     merger::{MergeReport, MergerHost},
     space::SpaceHost,
-    storage::{self, StorageHost},
+    storage::{self, Admission, StorageHost},
     transport::{LinkHandle, TransportHost},
 };
 
@@ -102,8 +103,29 @@ impl SpaceHost for DriverHandle {
         self.read_core(|core| core.check_readiness().err())
     }
 
-    fn get_retained_size(&self) -> u64 {
-        self.read_core(Core::get_retained_size)
+    fn compute_evictable_size(
+        &self,
+        size: u64,
+        may_evict_pinned: bool,
+        is_after_snapshots: bool,
+    ) -> u64 {
+        self.read_core(|core| {
+            core.compute_evictable_size(size, may_evict_pinned, is_after_snapshots)
+        })
+    }
+
+    fn read_unserved_model_size(&self) -> u64 {
+        self.call_driver(|driver| {
+            let served_size: u64 = (driver.lock_state().pools.values())
+                .filter_map(|pool| pool.latest.as_ref())
+                .map(|version| get_file_size(version.model.get_blob().size))
+                .sum();
+            driver.components.disk.read_directory_size("models").saturating_sub(served_size)
+        })
+    }
+
+    fn read_snapshot_size(&self) -> u64 {
+        self.call_driver(|driver| driver.components.disk.read_directory_size("pools"))
     }
 
     fn delete_unused_models(&self) {
@@ -113,8 +135,8 @@ impl SpaceHost for DriverHandle {
         });
     }
 
-    fn request_snapshots(&self) {
-        self.call_driver(|driver| driver.components.merger.request_snapshots());
+    fn delete_downloaded_models(&self, size: u64) {
+        self.call_driver(|driver| driver.components.merger.delete_downloaded_models(size));
     }
 
     fn delete_snapshots(&self) {
@@ -135,11 +157,13 @@ impl StorageHost for DriverHandle {
         self.read_core(|core| core.partition_removals(records))
     }
 
-    fn admit_file(&self, file: BlobFile) -> bool {
+    fn admit_file(&self, file: BlobFile) -> Option<Admission> {
         self.call_driver(|driver| {
             let state = driver.lock_state();
             driver.update_reserve_target(&state);
-            !state.core.must_yield_space(file)
+            let is_limited = state.core.is_limited_to_free_space(file);
+            let admission = if is_limited { Admission::FreeSpace } else { Admission::Eviction };
+            (!state.core.must_yield_space(file)).then_some(admission)
         })
     }
 

@@ -19,12 +19,12 @@ use mergemesh_merge::{
 use mergemesh_protocol::{Event, MergeFailure, MergeJob};
 use mergemesh_store::{BlobStore, is_disk_full};
 use mergemesh_types::{Hash, PayloadId};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Semaphore;
 
 pub(crate) use self::snapshots::delete_incomplete_snapshots;
 use self::{queue::MergeQueue, scheduling::MergeTask, snapshots::get_snapshot_path};
 use crate::{
-    blob::{OpenBlob, PayloadContent, ReplacedModels, SpareModel},
+    blob::{OpenBlob, PayloadContent, SpareModel, UnservedModels},
     config::NodeConfig,
     disk::Disk,
     events::EventSink,
@@ -76,12 +76,11 @@ pub(crate) struct Merger {
     host: Box<dyn MergerHost>,
     /// Only the dispatch of an effect adds or removes a pool.
     pools: Mutex<HashMap<Hash, Arc<PoolMerger>>>,
-    replaced_models: ReplacedModels,
+    unserved_models: UnservedModels,
     thread_count: usize,
     memory_budget: Arc<MemoryBudget>,
     snapshot_interval: Duration,
     snapshot_permits: Semaphore,
-    snapshot_request: Notify,
     queue: Mutex<MergeQueue<MergeTask>>,
     /// Numbers the model files. Job numbers start again when a pool is restored.
     model_count: AtomicU64,
@@ -104,12 +103,11 @@ impl Merger {
             tasks,
             host,
             pools: Mutex::default(),
-            replaced_models: ReplacedModels::default(),
+            unserved_models: UnservedModels::default(),
             thread_count: config.merge_threads,
             memory_budget: MemoryBudget::new(config.merge_memory),
             snapshot_interval: config.snapshot_interval,
             snapshot_permits: Semaphore::new(MAX_SNAPSHOT_WRITER_COUNT),
-            snapshot_request: Notify::new(),
             queue: Mutex::default(),
             model_count: AtomicU64::new(0),
             counters: Mutex::default(),

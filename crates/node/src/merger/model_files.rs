@@ -16,8 +16,8 @@ use mergemesh_types::{Contribution, Hash};
 
 use super::Merger;
 use crate::{
-    blob::{CreatedFile, ModelFile, SpareModel, share_revoked_file},
-    space::lacks_space,
+    blob::{CreatedFile, ModelFile, OpenBlob, SpareModel, share_revoked_file},
+    space::{Demand, lacks_space},
     threads::run_and_wait,
     versions::PublishedVersion,
 };
@@ -30,11 +30,20 @@ impl Merger {
     /// Drops a replaced `version` on another thread, since that deletes its file.
     pub fn drop_version(self: &Arc<Self>, version: Arc<PublishedVersion>) {
         self.space.run_deletion(self, move |merger| {
-            merger.replaced_models.add_model(&version.model);
+            merger.add_unserved_model(&version.model);
             drop(version);
             // Takes back the space that the reserve lent to the new model, if the disk is full.
             merger.space.refill_reserve();
         });
+    }
+
+    /// Lets a full disk take the file of `model` from its downloads.
+    pub fn add_unserved_model(&self, model: &OpenBlob) {
+        self.unserved_models.add_model(model);
+    }
+
+    pub fn delete_downloaded_models(&self, size: u64) {
+        self.unserved_models.delete_oldest_models(size);
     }
 
     /// Verifies each served model every `interval`.
@@ -101,29 +110,18 @@ impl Merger {
             let (writer, path) = self.disk.reserve.create_blob_file(purpose, &path, size)?;
             Ok((writer, CreatedFile::new(path)))
         };
-        // The reserve's target includes this model, so it needs no further bytes.
-        let mut result = self.space.allocate_with_eviction(0, Duration::ZERO, create_file);
-        if lacks_space(&result) {
-            self.delete_snapshots();
-            result = self.space.retry_during_deletions(Duration::ZERO, create_file);
-        }
-        let Some(previous) = previous else { return result };
+        let demand = Demand::Essential(size);
+        let result = self.space.allocate_with_eviction(demand, Duration::ZERO, create_file);
         // A model that must not be served any longer always makes room for the next one.
         let is_kept = |entry: &Contribution| job.contributions.contains_id(&entry.contribution_id);
-        while lacks_space(&result) {
-            let is_obsolete =
-                previous.model.is_corrupt() || !previous.contributions.iter().all(is_kept);
-            let must_overwrite = is_obsolete && !previous.model.has_readers();
-            if !must_overwrite && self.replaced_models.delete_oldest_model() {
-                result = create_file();
-            } else if is_obsolete {
-                tracing::warn!(pool_id = %job.pool_id, "the disk is full; overwriting the served model");
-                let file = share_revoked_file(&previous.model);
-                return file.and_then(|file| file.overwrite_file(size)).map_or(result, Ok);
-            } else {
-                break;
-            }
-        }
-        result
+        let is_obsolete = |previous: &&PublishedVersion| {
+            previous.model.is_corrupt() || !previous.contributions.iter().all(is_kept)
+        };
+        let Some(obsolete) = previous.filter(|_| lacks_space(&result)).filter(is_obsolete) else {
+            return result;
+        };
+        tracing::warn!(pool_id = %job.pool_id, "the disk is full; overwriting the served model");
+        let file = share_revoked_file(&obsolete.model);
+        file.and_then(|file| file.overwrite_file(size)).map_or(result, Ok)
     }
 }

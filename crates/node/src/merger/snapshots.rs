@@ -13,10 +13,7 @@ use mergemesh_merge::TEMPORARY_SNAPSHOT_SUFFIX;
 use mergemesh_protocol::Event;
 use mergemesh_store::{DataDirectory, evict_stale_pages};
 use mergemesh_types::Hash;
-use tokio::{
-    sync::oneshot,
-    time::{sleep, timeout},
-};
+use tokio::{sync::oneshot, time::sleep};
 
 use super::{Merger, PoolMerger};
 use crate::threads::{run_and_wait, spawn_thread};
@@ -85,15 +82,10 @@ impl Merger {
         }
     }
 
-    /// Ends the delay of every snapshot that is due.
-    pub fn request_snapshots(&self) {
-        self.snapshot_request.notify_waiters();
-    }
-
     async fn run_snapshots(self: Arc<Self>, pool: Arc<PoolMerger>) {
         loop {
             let delay = self.snapshot_interval.mul_f64(rand::random_range(DELAY_SHARES));
-            let _ = timeout(delay, self.snapshot_request.notified()).await;
+            sleep(delay).await;
             let permit = self.snapshot_permits.acquire().await;
             let job_number = {
                 let mut progress = pool.lock_progress();

@@ -108,6 +108,10 @@ fn create_summary(core: &Core, pool_id: &Hash, pool: &Pool) -> Option<PoolSummar
         deletion: pool.is_deleted().then(|| DeletionSummary {
             deleted_at_ms: pool.lifecycle.get_deletion_time_ms(),
             unobserved_count: pool.count_unobserved_writes() as u64,
+            retained_count: set
+                .iter_required()
+                .filter(|saved| !is_missing(&saved.get_payload()))
+                .count() as u64,
         }),
     })
 }

@@ -11,7 +11,6 @@ mod listing;
 mod log;
 mod monitoring;
 mod node;
-mod pinned_payloads;
 mod pins;
 mod pools;
 mod promote;

@@ -75,9 +75,7 @@ impl Node {
             config.scrub_interval,
         )?;
         context.driver.start_tasks(listener, config.scrub_interval);
-        let node = Self(context, Account::default());
-        node.0.components.tasks.spawn_task(node.clone().track_pinned_payloads());
-        Ok(node)
+        Ok(Self(context, Account::default()))
     }
 
     pub fn clone_for_account(&self, account: Account) -> Self {

@@ -10,13 +10,14 @@ use mergemesh_crdt::{Pin, PinElement, PinSet, PinnedVersion};
 use mergemesh_protocol::{Core, WriteRequest};
 use mergemesh_store::TemporaryPath;
 use mergemesh_tensor::{ChunkSink, ChunkSource, chunk::hash_chunk};
-use mergemesh_types::{BlobFile, BlobRef, Contribution, Hash, PayloadId, StoredBlob, count_chunks};
+use mergemesh_types::{BlobFile, BlobRef, Hash, PayloadId, StoredBlob, count_chunks};
 use tokio::time::Instant;
 
 use super::{Access, channels::find_channel, upload::convert_disk_error, writes::wait_for_ack};
 use crate::{
     Node, OpenBlob, ResolvedVersion, VersionDescription,
     driver::{StateCondition, WriteResult},
+    storage::read_contributions,
     threads::run_and_wait,
 };
 
@@ -65,14 +66,6 @@ fn stage_blob(node: &Node, blob: BlobRef, source: &dyn ChunkSource) -> io::Resul
     Ok((file, node.0.components.disk.blobs.sync_upload(file, path)?))
 }
 
-pub(super) fn read_contributions(manifest: &OpenBlob) -> io::Result<Vec<Contribution>> {
-    let (mut bytes, mut buffer) = (Vec::new(), Vec::new());
-    for index in 0..count_chunks(manifest.get_blob().size) {
-        bytes.extend_from_slice(manifest.get_reader().read_chunk(index, &mut buffer)?);
-    }
-    postcard::from_bytes(&bytes).map_err(io::Error::other)
-}
-
 impl Node {
     /// Copies the version's manifest and model into the payload store.
     pub(super) async fn stage_version(
@@ -81,6 +74,7 @@ impl Node {
     ) -> Result<(PinnedVersion, Vec<StagedBlob>), ApiError> {
         let node = self.clone();
         let stage_files = move || {
+            let _guard = model.forbid_eviction();
             let bytes =
                 postcard::to_stdvec(&description.contributions).map_err(io::Error::other)?;
             let manifest = BlobRef { hash: Hash::hash_bytes(&bytes), size: bytes.len() as u64 };
@@ -249,9 +243,10 @@ impl Node {
         let pin = self.find_pin(pool_id, set_digest)?;
         let (node, manifest) = (self.clone(), self.open_payload(pin.manifest.hash).await.ok()?);
         run_and_wait(move || {
-            let read = read_contributions(&manifest);
+            let read = read_contributions(manifest.get_reader());
             let contributions = read
                 .inspect_err(|error| manifest.report_read_error(&*node.0.driver, error))
+                .ok()?
                 .ok()?;
             node.verify_description(
                 pool_id,

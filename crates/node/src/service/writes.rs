@@ -144,6 +144,7 @@ impl Node {
         address: &PoolAddress,
         principal: &Principal,
         parameters: PushParameters,
+        body_size: Option<u64>,
         body: impl Stream<Item = Result<Bytes, ApiError>>,
     ) -> Result<PushResponse, ApiError> {
         let pool_id = self.resolve_pool(address).await?;
@@ -166,7 +167,7 @@ impl Node {
         let (payload, upload) = match duplicate_of {
             Some(hash) => (self.check_duplicate(pool_id, principal, hash, &rules).await?, None),
             None => {
-                let upload = self.receive_delta(rules, body).await?;
+                let upload = self.receive_delta(rules, body_size, body).await?;
                 (upload.file.blob.get_payload(), Some(upload))
             }
         };

@@ -1,6 +1,7 @@
 //! Executes the state machine's disk effects, on threads that may block.
 
 mod decode_queue;
+mod manifests;
 mod payloads;
 mod records;
 
@@ -15,15 +16,16 @@ use std::{
 };
 
 use mergemesh_crdt::Record;
-use mergemesh_protocol::{ChunkSet, Event, MAX_SPACE_WAIT, Member};
-use mergemesh_store::{MAX_PACKED_SIZE, TemporaryPath, Upload};
-use mergemesh_types::{BlobFile, CHUNK_SIZE, PayloadId};
+use mergemesh_protocol::{ChunkSet, Event, MAX_SPACE_WAIT, Member, RetentionAge};
+use mergemesh_store::{MAX_PACKED_SIZE, Purpose, TemporaryPath, Upload};
+use mergemesh_types::{BlobFile, PayloadId};
 
+pub(crate) use self::manifests::read_contributions;
 use self::{decode_queue::DecodeQueue, payloads::MetadataCache};
 use crate::{
-    disk::{Disk, MEMBERS_FILE},
+    disk::{Disk, MEMBERS_FILE, RETENTION_FILE},
     events::EventSink,
-    space::{Space, lacks_space},
+    space::{Demand, Space, lacks_space},
     threads::Tasks,
 };
 
@@ -32,6 +34,14 @@ const GROUP_COMMIT_INTERVAL: Duration = Duration::from_millis(1);
 /// On a full disk, an upload waits this long for a merge to return the space that it has borrowed.
 const SPACE_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Which disk space a new file may take.
+#[derive(Clone, Copy)]
+pub(crate) enum Admission {
+    FreeSpace,
+    /// Also that of the files that it evicts.
+    Eviction,
+}
+
 pub(crate) trait StorageHost: EventSink {
     /// Returns the file of a held blob.
     fn get_file(&self, payload_id: &PayloadId) -> Option<BlobFile>;
@@ -39,8 +49,8 @@ pub(crate) trait StorageHost: EventSink {
     fn list_records(&self) -> Option<Vec<Record>>;
     /// Returns the records that may use the reserve, and the others.
     fn partition_removals(&self, records: Vec<Record>) -> (Vec<Record>, Vec<Record>);
-    /// Updates the reserve's target, and returns false if `file` must leave the space to a write.
-    fn admit_file(&self, file: BlobFile) -> bool;
+    /// Updates the reserve's target, and returns `None` if `file` must leave the space to a write.
+    fn admit_file(&self, file: BlobFile) -> Option<Admission>;
     /// Blocks while a write waits for disk space, at most for `timeout`.
     fn wait_for_earlier_writes(&self, timeout: Duration);
 }
@@ -134,18 +144,30 @@ impl Storage {
         });
     }
 
+    pub fn save_retention_ages(&self, ages: Vec<RetentionAge>) {
+        self.tasks.run_blocking(&self.disk, move |disk| {
+            let result = postcard::to_stdvec(&ages).map_err(io::Error::other).and_then(|bytes| {
+                let write_file = || disk.directory.write_checked_file(RETENTION_FILE, &bytes);
+                disk.reserve.allocate_space(Purpose::Payload, bytes.len() as u64, write_file)
+            });
+            report_result("save the ages of retained payloads", result);
+        });
+    }
+
     /// Returns the result if it needs no I/O, and otherwise sends it later.
     pub fn create_file(self: &Arc<Self>, file: BlobFile) -> Option<Event> {
         if self.disk.blobs.try_create_packed(file) {
             return Some(Event::FileCreated(file));
         }
         self.spawn_operation(move |storage| {
-            let result = if storage.host.admit_file(file) {
-                let allocate = || storage.disk.blobs.create_file(file);
-                let size = if file.blob.is_growing() { CHUNK_SIZE as u64 } else { file.blob.size };
-                storage.space.allocate_with_eviction(size, Duration::ZERO, allocate)
-            } else {
-                Err(io::ErrorKind::StorageFull.into())
+            let allocate = || storage.disk.blobs.create_file(file);
+            let result = match storage.host.admit_file(file) {
+                Some(Admission::Eviction) => {
+                    let demand = Demand::Write(file.blob.size);
+                    storage.space.allocate_with_eviction(demand, Duration::ZERO, allocate)
+                }
+                Some(Admission::FreeSpace) => allocate(),
+                None => Err(io::ErrorKind::StorageFull.into()),
             };
             let create_event =
                 if lacks_space(&result) { Event::NoSpaceForFile } else { Event::FileUnwritable };
@@ -247,14 +269,20 @@ impl Storage {
         if size > MAX_PACKED_SIZE {
             self.host.wait_for_earlier_writes(MAX_SPACE_WAIT);
         }
-        self.space
-            .allocate_with_eviction(size, SPACE_TIMEOUT, || self.disk.blobs.create_upload(size))
+        self.allocate_for_write(size, || self.disk.blobs.create_upload(size))
     }
 
     /// Fails unless `size` bytes fit beside the reserve, after an eviction if necessary. It blocks.
     pub fn admit_size(&self, size: u64) -> io::Result<()> {
-        self.space
-            .allocate_with_eviction(size, SPACE_TIMEOUT, || self.disk.reserve.admit_payload(size))
+        self.allocate_for_write(size, || self.disk.reserve.admit_payload(size))
+    }
+
+    fn allocate_for_write<T>(
+        &self,
+        size: u64,
+        allocate: impl FnMut() -> io::Result<T>,
+    ) -> io::Result<T> {
+        self.space.allocate_with_eviction(Demand::Write(size), SPACE_TIMEOUT, allocate)
     }
 
     pub fn is_blob_held(&self, payload_id: &PayloadId) -> bool {
@@ -266,14 +294,27 @@ impl Storage {
         self.thread_count
     }
 
-    /// Creates the file of an upload whose size is not known. It blocks.
-    pub fn create_growing_upload(&self, file_id: u64) -> io::Result<TemporaryPath> {
+    /// Creates the empty file of an upload that takes its space chunk by chunk. `size` is as in
+    /// [`Self::allocate_upload_space`]. It blocks.
+    pub fn create_growing_upload(
+        &self,
+        file_id: u64,
+        size: Option<u64>,
+    ) -> io::Result<TemporaryPath> {
         self.host.wait_for_earlier_writes(MAX_SPACE_WAIT);
-        self.allocate_upload_space(|| self.disk.blobs.create_growing_file(file_id))
+        self.allocate_upload_space(size, || self.disk.blobs.create_growing_file(file_id))
     }
 
-    /// Runs `write`, which extends a growing upload, and frees space if the disk is full. It blocks.
-    pub fn allocate_upload_space<T>(&self, write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
-        self.space.allocate_with_eviction(CHUNK_SIZE as u64, SPACE_TIMEOUT, write)
+    /// Runs `write`, which extends a growing upload. On a full disk it evicts for `remaining_size`
+    /// bytes, and without that size it evicts nothing, since the upload may never fit. It blocks.
+    pub fn allocate_upload_space<T>(
+        &self,
+        remaining_size: Option<u64>,
+        write: impl FnMut() -> io::Result<T>,
+    ) -> io::Result<T> {
+        match remaining_size {
+            Some(size) => self.allocate_for_write(size.max(1), write),
+            None => self.space.retry_during_deletions(Duration::ZERO, write),
+        }
     }
 }

@@ -1,78 +1,54 @@
-//! Selects the blobs to delete: those that no record, write or merge needs, and retained ones that
-//! must make room. Each method that returns ids has forgotten them, and the caller deletes those blobs.
+//! Schedules the checks of blobs' holds, and keeps the index of retained blobs current. Each method
+//! that returns ids has forgotten them, and the caller deletes those blobs.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use mergemesh_crdt::{BlobUse, Pools};
-use mergemesh_types::{Hash, PayloadId, StoredBlob, defects::Defect};
+use mergemesh_crdt::{BlobUse, Change};
+use mergemesh_types::{BlobRef, Hash, PayloadId, defects::Defect};
 
 use super::{
-    Blobs,
-    retention::{Retention, RetentionConfig},
-    tuning::{COLLECTION_DELAY, ORPHAN_RETENTION, RECHECK_INTERVAL, REQUEST_LIFETIME},
+    hold::{BlobUsers, CollectorView, Hold},
+    pins::{PinIndex, RollbackGaps},
+    prefetch::Prefetch,
+    retention::{Rank, RetainedBlob, Retention, RetentionAge, RetentionConfig},
+    tuning::{
+        AGE_SAVE_INTERVALS, AGE_SAVES_PER_PERIOD, COLLECTION_DELAY, ORPHAN_RETENTION,
+        RECHECK_INTERVAL, REQUEST_LIFETIME,
+    },
 };
-use crate::context::Context;
-
-/// What uses a blob apart from the records.
-pub(crate) trait BlobUsers {
-    /// Returns whether a write, an offer, a served channel or a fetching publisher protects the blob.
-    fn is_reserved(&self, payload_id: &PayloadId) -> bool;
-    fn is_needed_by_merge(&self, payload_id: &PayloadId) -> bool;
-    /// Returns whether a published version, or the next one, has the payload.
-    fn is_in_version(&self, payload_id: &PayloadId) -> bool;
-    /// Lists the payloads with a file that is not held and has the base `base_id`.
-    fn list_transferred_dependents(&self, base_id: &PayloadId) -> Vec<PayloadId>;
-    /// Returns the blob, if it is being transferred.
-    fn get_transferred_blob(&self, payload_id: &PayloadId) -> Option<StoredBlob>;
-}
-
-/// What the collector reads.
-pub(crate) struct CollectorView<'a, U> {
-    pub blobs: &'a Blobs,
-    pub pools: &'a Pools,
-    pub users: U,
-}
-
-impl<U: BlobUsers> CollectorView<'_, U> {
-    fn is_in_use(&self, payload_id: &PayloadId) -> bool {
-        self.users.is_reserved(payload_id) || self.users.is_needed_by_merge(payload_id)
-    }
-
-    /// Returns whether a file that is not among `deleted` has the blob as its base.
-    fn is_base_of_file(&self, payload_id: &PayloadId, deleted: &BTreeSet<PayloadId>) -> bool {
-        let transferred = self.users.list_transferred_dependents(payload_id);
-        self.blobs.iter_dependents(payload_id).chain(transferred).any(|id| !deleted.contains(&id))
-    }
-
-    /// Returns the blob, if it is held or its durable file is being repaired.
-    fn get_saved_blob(&self, payload_id: &PayloadId) -> Option<StoredBlob> {
-        let is_repaired = self.blobs.repaired_files.contains_key(payload_id);
-        let repaired = self.users.get_transferred_blob(payload_id).filter(|_| is_repaired);
-        self.blobs.get_file(payload_id).map(|file| file.blob).or(repaired)
-    }
-}
+use crate::{Effect, context::Context};
 
 pub(crate) struct Collector {
-    config: RetentionConfig,
-    /// Blobs that may be unneeded, with the time at which to check.
-    candidates: BTreeMap<PayloadId, Duration>,
+    pub(super) config: RetentionConfig,
+    /// Blobs that may have no hold, with the time at which to check.
+    pub(super) candidates: BTreeMap<PayloadId, Duration>,
+    pub(super) is_caught_up: bool,
     is_review_due: bool,
-    retention: Retention,
+    pub(super) retention: Retention,
+    last_age_save: Duration,
     /// Retained blobs that are fetched for a read, with the time until which they are protected.
-    requests: BTreeMap<PayloadId, Duration>,
+    pub(super) requests: BTreeMap<PayloadId, Duration>,
+    pub(super) pins: PinIndex,
+    are_pins_outdated: bool,
+    pub(super) prefetch: Prefetch,
 }
 
 impl Collector {
-    pub fn new(config: RetentionConfig) -> Self {
+    pub fn new(config: RetentionConfig, restored_ages: Vec<RetentionAge>) -> Self {
         Self {
             config,
             candidates: BTreeMap::new(),
+            is_caught_up: false,
             is_review_due: false,
-            retention: Retention::default(),
+            retention: Retention::new(restored_ages),
+            last_age_save: Duration::ZERO,
             requests: BTreeMap::new(),
+            pins: PinIndex::default(),
+            are_pins_outdated: true,
+            prefetch: Prefetch::default(),
         }
     }
 
@@ -85,60 +61,69 @@ impl Collector {
         self.retention.get_size()
     }
 
+    pub(super) fn get_hold(
+        &self,
+        view: &CollectorView<impl BlobUsers>,
+        payload_id: &PayloadId,
+    ) -> Option<Hold> {
+        self.find_hold(view, payload_id, |_| false)
+    }
+
     /// Schedules the check of a blob that the disk held at the start.
     pub fn add_restored_blob(&mut self, payload_id: PayloadId, now: Duration) {
         self.candidates.insert(payload_id, now + ORPHAN_RETENTION);
     }
 
     /// From the catch-up on, a removal releases its blob, so ticks need not visit every restored file.
-    pub fn handle_catch_up(&mut self, context: &Context, view: &CollectorView<impl BlobUsers>) {
+    pub fn handle_catch_up(&mut self, context: &mut Context, view: &CollectorView<impl BlobUsers>) {
+        self.is_caught_up = true;
+        self.update_pins(context, view);
         let mut candidates = std::mem::take(&mut self.candidates);
-        candidates.retain(|payload_id, _| !self.update_retention(context, view, *payload_id, true));
+        candidates.retain(|payload_id, _| !self.update_retention(view, *payload_id));
         self.candidates = candidates;
+        self.retention.clear_restored_ages();
         self.schedule_review();
     }
 
-    /// Notes that one use of the blob has ended, and returns whether to delete it at once.
-    pub fn release_blob(
-        &mut self,
-        now: Duration,
-        view: &CollectorView<impl BlobUsers>,
-        payload_id: PayloadId,
-    ) -> bool {
-        if view.pools.is_referenced(&payload_id) {
+    /// Notes that one hold of the blob has ended, and returns whether to delete it at once. That
+    /// applies to transfers only, since a saved blob is often needed again in a moment.
+    pub fn release_blob(&mut self, view: &CollectorView<impl BlobUsers>, id: PayloadId) -> bool {
+        if view.pools.is_referenced(&id) {
+            return false;
+        } else if view.get_saved_blob(&id).is_some() || self.get_hold(view, &id).is_some() {
+            self.candidates.insert(id, view.now + COLLECTION_DELAY);
             return false;
         }
-        let is_saved =
-            view.blobs.is_held(&payload_id) || view.blobs.repaired_files.contains_key(&payload_id);
-        if is_saved
-            || view.users.is_reserved(&payload_id)
-            || self.is_requested(view, &payload_id)
-            || view.is_base_of_file(&payload_id, &BTreeSet::new())
-        {
-            self.candidates.insert(payload_id, now + COLLECTION_DELAY);
-            return false;
-        }
-        let must_delete = view.pools.get_blob_use(&payload_id) != BlobUse::Kept;
-        if must_delete {
-            self.retention.remove_blob(&payload_id);
-        }
-        must_delete
+        self.retention.remove_blob(&id);
+        true
     }
 
     /// Releases every held or transferred blob for which no check is scheduled.
     pub fn release_all_blobs(
         &mut self,
-        now: Duration,
         view: &CollectorView<impl BlobUsers>,
         transferred_payload_ids: impl Iterator<Item = PayloadId>,
     ) -> Vec<PayloadId> {
         let payload_ids = view.blobs.iter_payload_ids().chain(transferred_payload_ids);
         payload_ids
-            .filter(|payload_id| {
-                !self.candidates.contains_key(payload_id)
-                    && self.release_blob(now, view, *payload_id)
-            })
+            .filter(|id| !self.candidates.contains_key(id) && self.release_blob(view, *id))
             .collect()
+    }
+
+    /// Lists the held payloads that are retracted, have no hold and are not among `added_payloads`.
+    /// Collections start only after the catch-up, which a full disk would prevent forever.
+    pub fn list_retracted_blobs(
+        &self,
+        view: &CollectorView<impl BlobUsers>,
+        added_payloads: &BTreeSet<PayloadId>,
+    ) -> Vec<PayloadId> {
+        let is_garbage = |payload_id: &PayloadId| {
+            let mut sets = view.pools.iter_existing().map(|(.., pool)| &pool.contributions);
+            sets.any(|set| set.get_open_revision(payload_id) > 0)
+                && !added_payloads.contains(payload_id)
+                && self.get_hold(view, payload_id).is_none()
+        };
+        view.blobs.iter_payload_ids().filter(is_garbage).collect()
     }
 
     /// Notes that the use of any blob of a deleted pool may have changed. A heal brings many such
@@ -152,8 +137,50 @@ impl Collector {
         std::mem::take(&mut self.is_review_due)
     }
 
-    pub fn set_pinned_payloads(&mut self, payload_ids: BTreeSet<PayloadId>) {
-        self.retention.set_pinned_payloads(payload_ids);
+    pub fn observe_change(&mut self, change: &Change) {
+        self.are_pins_outdated |= !matches!(change, Change::Contributions(..));
+    }
+
+    /// Must precede every eviction, so that a pin protects its payloads from its record on.
+    pub(super) fn update_pins(
+        &mut self,
+        context: &mut Context,
+        view: &CollectorView<impl BlobUsers>,
+    ) {
+        if std::mem::take(&mut self.are_pins_outdated) {
+            let payload_ids = self.pins.update_pools(view.pools);
+            self.update_ranks(view, payload_ids);
+        }
+        self.pins.read_manifests(context, view.blobs);
+    }
+
+    pub fn handle_manifest_read(
+        &mut self,
+        view: &CollectorView<impl BlobUsers>,
+        manifest_id: PayloadId,
+        contribution_ids: Option<Vec<Hash>>,
+    ) {
+        let payload_ids = self.pins.handle_manifest_read(view.pools, manifest_id, contribution_ids);
+        self.update_ranks(view, payload_ids);
+    }
+
+    fn update_ranks(&mut self, view: &CollectorView<impl BlobUsers>, payload_ids: Vec<PayloadId>) {
+        for payload_id in payload_ids {
+            if self.retention.get_blob(&payload_id).is_some() {
+                self.update_retention(view, payload_id);
+            } else if !view.blobs.is_held(&payload_id) {
+                self.candidates.entry(payload_id).or_insert(view.now);
+            }
+        }
+    }
+
+    pub fn list_rollback_gaps(
+        &self,
+        view: &CollectorView<impl BlobUsers>,
+        pool_id: &Hash,
+    ) -> BTreeMap<PayloadId, RollbackGaps> {
+        let list_gaps = |set| self.pins.list_rollback_gaps(pool_id, set, view.blobs);
+        view.pools.get_pool(pool_id).map(|pool| list_gaps(&pool.contributions)).unwrap_or_default()
     }
 
     /// Protects a retained blob that a read needs, and checks it afterwards.
@@ -162,133 +189,101 @@ impl Collector {
         self.candidates.entry(payload_id).or_insert(now + COLLECTION_DELAY);
     }
 
-    /// A retraction ends a request.
-    fn is_requested(&self, view: &CollectorView<impl BlobUsers>, payload_id: &PayloadId) -> bool {
-        self.requests.contains_key(payload_id)
-            && view.pools.get_blob_use(payload_id) != BlobUse::Unused
-    }
-
-    fn is_evictable(&self, view: &CollectorView<impl BlobUsers>, payload_id: &PayloadId) -> bool {
-        let is_held = |successor: &Hash| view.blobs.is_held(&PayloadId(*successor));
-        let mut sets = view.pools.iter_existing().map(|(.., pool)| &pool.contributions);
-        !view.is_in_use(payload_id)
-            && !self.requests.contains_key(payload_id)
-            && !view.users.is_in_version(payload_id)
-            && !sets.any(|set| set.lacks_successor(payload_id, is_held))
-    }
-
     /// Notes that a record needs the blob again.
     pub fn end_retention(&mut self, payload_id: &PayloadId) {
         self.retention.remove_blob(payload_id);
     }
 
-    /// Returns the released blobs that nothing uses, and the retained ones above the limits.
+    /// Returns the blobs without a hold, and the retained ones above the size limit.
     pub fn collect_garbage(
         &mut self,
         context: &mut Context,
         view: &CollectorView<impl BlobUsers>,
     ) -> Vec<PayloadId> {
-        let (now, mut garbage) = (context.now, Vec::new());
+        self.update_pins(context, view);
+        let (now, mut garbage) = (view.now, Vec::new());
         let due: Vec<_> = self.candidates.extract_if(.., |_, due| *due <= now).collect();
         for (payload_id, _) in due {
-            if self.update_retention(context, view, payload_id, false) {
+            if self.update_retention(view, payload_id) {
                 continue;
-            } else if view.is_in_use(&payload_id)
-                || self.is_requested(view, &payload_id)
-                || view.is_base_of_file(&payload_id, &BTreeSet::new())
-            {
-                self.candidates.insert(payload_id, now + RECHECK_INTERVAL);
-            } else {
+            }
+            let Some(hold) = self.get_hold(view, &payload_id) else {
                 garbage.push(payload_id);
+                continue;
+            };
+            self.candidates.insert(payload_id, now + RECHECK_INTERVAL);
+            if hold == Hold::PinnedVersion {
+                self.prefetch.add_payload(payload_id);
             }
         }
         self.requests.retain(|_, end_time| *end_time > now);
-        let mut changed = Vec::new();
-        let excess = self.retention.select_excess(now, self.config.max_size, |payload_id| {
-            let is_current =
-                self.retention.get_use(payload_id) == Some(view.pools.get_blob_use(payload_id));
-            changed.extend((!is_current).then_some(*payload_id));
-            is_current
-                && self.is_evictable(view, payload_id)
-                && !view.is_base_of_file(payload_id, &BTreeSet::new())
-        });
-        self.record_evictions(context, &excess);
-        garbage.extend(excess);
-        changed
-            .into_iter()
-            .for_each(|payload_id| _ = self.update_retention(context, view, payload_id, false));
+        garbage.extend(self.evict_excess(context, view));
+        self.save_ages(context);
         garbage
     }
 
-    /// Returns retained blobs whose deletion frees `size` bytes, or none if even all would not.
-    pub fn evict_for_space(
-        &mut self,
-        context: &mut Context,
-        view: &CollectorView<impl BlobUsers>,
-        size: u64,
-    ) -> Vec<PayloadId> {
-        self.update_changed_retentions(context, view);
-        let mut selected = BTreeSet::new();
-        let payload_ids = self.retention.select_for_space(size, |payload_id| {
-            self.is_evictable(view, payload_id)
-                && !view.is_base_of_file(payload_id, &selected)
-                && selected.insert(*payload_id)
-        });
-        self.record_evictions(context, &payload_ids);
-        payload_ids
+    /// Returns the payloads of channels' current versions whose transfers should start now.
+    pub fn poll_prefetches(&mut self, view: &CollectorView<impl BlobUsers>) -> Vec<BlobRef> {
+        let pins = &self.pins;
+        self.prefetch
+            .poll_payloads(view, |id| pins.find_rank(view.pools, id) == Some(Rank::Channel))
     }
 
-    fn record_evictions(&mut self, context: &mut Context, payload_ids: &[PayloadId]) {
-        for payload_id in payload_ids {
-            tracing::info!(payload_hash = %payload_id, "evicting a retained payload");
-            context.counters.evicted_blobs += 1;
-            self.retention.remove_blob(payload_id);
+    /// Returns whether the blob is fetched only for a pinned version, and so only into free space.
+    pub fn is_prefetched(&self, view: &CollectorView<impl BlobUsers>, id: &PayloadId) -> bool {
+        self.get_hold(view, id).is_some_and(Hold::yields_to_write)
+    }
+
+    fn save_ages(&mut self, context: &mut Context) {
+        let period = self.config.replaced_period.min(self.config.deleted_pool_period);
+        let (min_interval, max_interval) = AGE_SAVE_INTERVALS;
+        let interval = (period / AGE_SAVES_PER_PERIOD).clamp(min_interval, max_interval);
+        if self.retention.get_size() > 0 && context.now >= self.last_age_save + interval {
+            self.last_age_save = context.now;
+            context.emit_effect(Effect::SaveRetentionAges(self.retention.list_ages(context.now)));
         }
     }
 
-    /// Another pool may have used a blob since its entry was made, whose expiry is then too early.
-    fn update_changed_retentions(
-        &mut self,
-        context: &Context,
+    /// Returns the entry that the records and the pins give the blob, if it is retained.
+    pub(super) fn describe_retention(
+        &self,
         view: &CollectorView<impl BlobUsers>,
-    ) {
-        let uses = self.retention.iter_uses();
-        let changed =
-            uses.filter(|(payload_id, blob_use)| view.pools.get_blob_use(payload_id) != *blob_use);
-        for payload_id in changed.map(|(payload_id, _)| payload_id).collect::<Vec<_>>() {
-            self.update_retention(context, view, payload_id, false);
-        }
+        payload_id: &PayloadId,
+    ) -> Option<RetainedBlob> {
+        let BlobUse::Retained { is_pinned, is_base, removal_id, is_replaced } =
+            view.pools.get_blob_use(payload_id)
+        else {
+            return None;
+        };
+        let size = view.get_saved_blob(payload_id)?.size;
+        let rank =
+            self.pins.find_rank(view.pools, payload_id).unwrap_or(match (is_pinned, is_base) {
+                (true, _) => Rank::DeletedPin,
+                (false, true) => Rank::DeletedBase,
+                (false, false) => Rank::Ordinary,
+            });
+        let RetentionConfig { replaced_period, deleted_pool_period, .. } = self.config;
+        let period = match (is_replaced, rank) {
+            (true, _) if Defect::SkipReplacedRetention.is_active() => Duration::ZERO,
+            (true, Rank::DeletedPin) => deleted_pool_period.max(replaced_period),
+            (true, _) => replaced_period,
+            (false, _) => deleted_pool_period,
+        };
+        Some(RetainedBlob { size, rank, removal_id, period })
     }
 
-    /// Returns whether the records keep the blob. The period of one that `was_restored` from the
-    /// disk counts from its removal's timestamp; otherwise no wall clock can shorten it.
-    fn update_retention(
+    /// Returns whether the blob needs no further check until its next release: it is in the index, or
+    /// the records need it.
+    pub(super) fn update_retention(
         &mut self,
-        context: &Context,
         view: &CollectorView<impl BlobUsers>,
         payload_id: PayloadId,
-        was_restored: bool,
     ) -> bool {
-        let blob_use = view.pools.get_blob_use(&payload_id);
-        let saved_blob = view.get_saved_blob(&payload_id);
-        if let (BlobUse::Retained { removed_at_ms, is_replaced, .. }, Some(blob)) =
-            (blob_use, saved_blob)
-        {
-            let age_ms =
-                if was_restored { context.unix_ms.saturating_sub(removed_at_ms) } else { 0 };
-            let period = if is_replaced && Defect::SkipReplacedRetention.is_active() {
-                Duration::ZERO
-            } else if is_replaced {
-                self.config.replaced_period
-            } else {
-                self.config.deleted_pool_period
-            };
-            let expiry =
-                context.now.saturating_add(period.saturating_sub(Duration::from_millis(age_ms)));
-            self.retention.insert_blob(blob, blob_use, expiry);
-        } else {
-            self.retention.remove_blob(&payload_id);
+        if let Some(blob) = self.describe_retention(view, &payload_id) {
+            self.retention.insert_blob(view.now, payload_id, blob);
+            return true;
         }
-        blob_use >= BlobUse::Kept || blob_use != BlobUse::Unused && saved_blob.is_some()
+        self.retention.remove_blob(&payload_id);
+        view.pools.get_blob_use(&payload_id) >= BlobUse::Kept
     }
 }

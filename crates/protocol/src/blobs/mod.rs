@@ -2,11 +2,15 @@
 //!
 //! A held blob has been verified against its hash, and becomes durable with an fsync. One that fails
 //! a later verification is demoted to a transfer and keeps its valid chunks, so two damaged copies
-//! can repair each other. [`Blobs`] tracks the files, and [`Collector`] decides when to delete them.
+//! can repair each other. [`Blobs`] tracks the files, and [`Collector`] deletes each that has no [`Hold`].
 
 mod bases;
 mod collector;
 mod durability;
+mod eviction;
+mod hold;
+mod pins;
+mod prefetch;
 mod recovery;
 mod retention;
 mod scrub;
@@ -19,14 +23,18 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_crdt::{BlobUse, Pools};
 use mergemesh_types::{BlobFile, PayloadId};
 
-pub use self::{bases::BaseProblem, retention::RetentionConfig};
+pub use self::{
+    bases::BaseProblem,
+    pins::RollbackGaps,
+    retention::{RetentionAge, RetentionConfig},
+};
 pub(crate) use self::{
     bases::select_dependents,
-    collector::{BlobUsers, Collector, CollectorView},
+    collector::Collector,
     durability::SyncOutcome,
+    hold::{BlobUsers, CollectorView, Hold},
 };
 use self::{durability::SyncQueue, recovery::Recovery, scrub::Scrub};
 use crate::{Effect, context::Context};
@@ -175,26 +183,6 @@ impl Blobs {
         self.end_repair_and_recovery(payload_id);
         let file = self.remove_held(payload_id).or(partial_file);
         context.emit_effects(file.map(Effect::DeleteFile));
-    }
-
-    /// Deletes the retracted payloads that are not among `added_payloads`. The collector runs only
-    /// after the catch-up, which a full disk would prevent forever.
-    pub fn delete_retracted_blobs(
-        &mut self,
-        context: &mut Context,
-        pools: &Pools,
-        added_payloads: &BTreeSet<PayloadId>,
-    ) {
-        let is_retracted = |payload_id: &PayloadId| {
-            let mut sets = pools.iter_existing().map(|(.., pool)| &pool.contributions);
-            sets.any(|set| set.get_open_revision(payload_id) > 0)
-                && pools.get_blob_use(payload_id) == BlobUse::Unused
-                && !added_payloads.contains(payload_id)
-                && self.iter_dependents(payload_id).next().is_none()
-        };
-        for payload_id in self.iter_payload_ids().filter(is_retracted).collect::<Vec<_>>() {
-            context.emit_effects(self.remove_held(&payload_id).map(Effect::DeleteFile));
-        }
     }
 
     /// Makes the next write that leases the held `file` read it back.

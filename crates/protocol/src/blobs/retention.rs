@@ -1,15 +1,18 @@
-//! The blobs that users have removed but may want back, and the order in which they are evicted.
+//! The blobs that users have removed but may want back: their ages, and their eviction order.
 //!
 //! Nodes need not agree on what they retain: a write that brings a blob back leases it first.
 //! Every replacement adds a blob, so no routine check visits more blobs than it evicts or skips.
+//!
+//! An age is the time for which this node has run since it stored the removal. No wall clock
+//! enters it, so a wrong one evicts nothing.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use mergemesh_crdt::BlobUse;
-use mergemesh_types::{PayloadId, StoredBlob};
+use mergemesh_types::PayloadId;
+use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RetentionConfig {
@@ -17,7 +20,7 @@ pub struct RetentionConfig {
     pub deleted_pool_period: Duration,
     /// How long the payload of a replaced contribution is retained.
     pub replaced_period: Duration,
-    /// The most bytes of retained blobs.
+    /// The most bytes of retained blobs, apart from the payloads of pins and channels.
     pub max_size: u64,
 }
 
@@ -32,191 +35,132 @@ impl Default for RetentionConfig {
     }
 }
 
-#[derive(Default)]
-pub(super) struct Retention {
-    entries: BTreeMap<PayloadId, Entry>,
-    eviction_order: BTreeSet<(BlobUse, PayloadId)>,
-    expiry_order: BTreeSet<(Duration, PayloadId)>,
-    size: u64,
-    /// The payloads of pinned versions. They are evicted last, so that a rollback to a pin works.
-    pinned_payloads: BTreeSet<PayloadId>,
+/// What a restart needs in order to continue a blob's period.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetentionAge {
+    pub payload_id: PayloadId,
+    /// The age applies only while the blob's `BlobUse` has this id.
+    pub removal_id: u64,
+    pub age: Duration,
 }
 
-struct Entry {
+/// The variants are in eviction order. Within one, the oldest blob goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Rank {
+    Ordinary,
+    /// The base or the config files of a deleted pool, without which no payload is of use.
+    DeletedBase,
+    /// A file or a payload of a deleted pool's pin or channel.
+    DeletedPin,
+    /// A payload of a pin or a channel. From this rank on, neither age nor the size limit applies.
+    Pin,
+    /// A payload of a channel's current version.
+    Channel,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct RetainedBlob {
+    pub size: u64,
+    pub rank: Rank,
+    pub removal_id: u64,
+    pub period: Duration,
+}
+
+/// Nanoseconds since the start of the process. A removal from before it has a negative time.
+type Time = i128;
+
+fn convert_duration(duration: Duration) -> Time {
+    duration.as_nanos() as Time
+}
+
+#[derive(Default)]
+pub(super) struct Retention {
+    /// Each blob, with the time of its removal.
+    entries: BTreeMap<PayloadId, (RetainedBlob, Time)>,
+    eviction_order: BTreeSet<(Rank, Time, PayloadId)>,
+    /// The blobs below [`Rank::Pin`].
+    expiry_order: BTreeSet<(Time, PayloadId)>,
     size: u64,
-    blob_use: BlobUse,
-    expiry: Duration,
+    /// The part of `size` below [`Rank::Pin`].
+    unpinned_size: u64,
+    /// What the previous process saved, until the blob is inserted.
+    restored_ages: BTreeMap<PayloadId, RetentionAge>,
 }
 
 impl Retention {
-    fn get_eviction_key(
-        &self,
-        payload_id: PayloadId,
-        mut blob_use: BlobUse,
-    ) -> (BlobUse, PayloadId) {
-        if let BlobUse::Retained { is_pinned, .. } = &mut blob_use {
-            *is_pinned |= self.pinned_payloads.contains(&payload_id);
-        }
-        (blob_use, payload_id)
+    pub fn new(restored_ages: Vec<RetentionAge>) -> Self {
+        let restored_ages = restored_ages.into_iter().map(|age| (age.payload_id, age)).collect();
+        Self { restored_ages, ..Self::default() }
     }
 
-    /// Keeps the earlier `expiry` of a blob whose use has not changed.
-    pub fn insert_blob(&mut self, blob: StoredBlob, blob_use: BlobUse, expiry: Duration) {
-        if self.get_use(&blob.get_payload_id()) != Some(blob_use) {
-            self.remove_blob(&blob.get_payload_id());
-            self.entries.insert(blob.get_payload_id(), Entry { size: blob.size, blob_use, expiry });
-            self.eviction_order.insert(self.get_eviction_key(blob.get_payload_id(), blob_use));
-            self.expiry_order.insert((expiry, blob.get_payload_id()));
-            self.size += blob.size;
+    pub fn clear_restored_ages(&mut self) {
+        self.restored_ages.clear();
+    }
+
+    /// Keeps the age of a blob whose `removal_id` has not changed.
+    pub fn insert_blob(&mut self, now: Duration, payload_id: PayloadId, blob: RetainedBlob) {
+        let restored = self.restored_ages.remove(&payload_id);
+        let restored = restored.map(|saved| (saved.removal_id, -convert_duration(saved.age)));
+        let previous = self.entries.get(&payload_id).map(|(old, time)| (old.removal_id, *time));
+        let time = match previous.or(restored) {
+            Some((removal_id, time)) if removal_id == blob.removal_id => time,
+            _ => convert_duration(now),
+        };
+        self.remove_blob(&payload_id);
+        self.entries.insert(payload_id, (blob, time));
+        self.eviction_order.insert((blob.rank, time, payload_id));
+        self.size += blob.size;
+        if blob.rank < Rank::Pin {
+            self.expiry_order.insert((time + convert_duration(blob.period), payload_id));
+            self.unpinned_size += blob.size;
         }
     }
 
     pub fn remove_blob(&mut self, payload_id: &PayloadId) {
-        if let Some(entry) = self.entries.remove(payload_id) {
-            self.eviction_order.remove(&self.get_eviction_key(*payload_id, entry.blob_use));
-            self.expiry_order.remove(&(entry.expiry, *payload_id));
-            self.size -= entry.size;
+        let Some((blob, time)) = self.entries.remove(payload_id) else { return };
+        self.eviction_order.remove(&(blob.rank, time, *payload_id));
+        self.size -= blob.size;
+        if self.expiry_order.remove(&(time + convert_duration(blob.period), *payload_id)) {
+            self.unpinned_size -= blob.size;
         }
     }
 
-    pub fn set_pinned_payloads(&mut self, payload_ids: BTreeSet<PayloadId>) {
-        self.pinned_payloads = payload_ids;
-        let keys = self
-            .iter_uses()
-            .map(|(payload_id, blob_use)| self.get_eviction_key(payload_id, blob_use));
-        self.eviction_order = keys.collect();
-    }
-
-    pub fn get_use(&self, payload_id: &PayloadId) -> Option<BlobUse> {
-        self.entries.get(payload_id).map(|entry| entry.blob_use)
-    }
-
-    pub fn iter_uses(&self) -> impl Iterator<Item = (PayloadId, BlobUse)> {
-        self.entries.iter().map(|(payload_id, entry)| (*payload_id, entry.blob_use))
+    pub fn get_blob(&self, payload_id: &PayloadId) -> Option<RetainedBlob> {
+        self.entries.get(payload_id).map(|(blob, _)| *blob)
     }
 
     pub fn get_size(&self) -> u64 {
         self.size
     }
 
-    /// Returns the first blobs in eviction order that free `size` bytes, and the bytes that they free.
-    fn select_in_order(
-        &self,
-        size: u64,
-        mut is_evictable: impl FnMut(&PayloadId) -> bool,
-    ) -> (Vec<PayloadId>, u64) {
-        let (mut payload_ids, mut freed_size) = (Vec::new(), 0);
-        for (_, payload_id) in &self.eviction_order {
-            if freed_size >= size {
-                break;
-            } else if is_evictable(payload_id) {
-                payload_ids.push(*payload_id);
-                freed_size += self.entries[payload_id].size;
-            }
-        }
-        (payload_ids, freed_size)
+    pub fn get_unpinned_size(&self) -> u64 {
+        self.unpinned_size
     }
 
-    /// Returns the blobs whose eviction frees `size` bytes, or none if even all would not.
-    pub fn select_for_space(
-        &self,
-        size: u64,
-        mut is_evictable: impl FnMut(&PayloadId) -> bool,
-    ) -> Vec<PayloadId> {
-        let (mut payload_ids, freed_size) = self.select_in_order(size, &mut is_evictable);
-        // A base becomes evictable with its last dependent, which may come after it.
-        let selected: BTreeSet<_> = payload_ids.iter().copied().collect();
-        let (bases, base_size) = self
-            .select_in_order(size.saturating_sub(freed_size), |payload_id| {
-                !selected.contains(payload_id) && is_evictable(payload_id)
-            });
-        payload_ids.extend(bases);
-        if freed_size + base_size < size { Vec::new() } else { payload_ids }
+    /// Returns false for a blob that has not been inserted, since its period has not begun.
+    pub fn has_expired(&self, now: Duration, payload_id: &PayloadId) -> bool {
+        self.entries.get(payload_id).is_some_and(|(blob, time)| {
+            time + convert_duration(blob.period) <= convert_duration(now)
+        })
     }
 
-    /// Returns the blobs that have expired or exceed `max_size`.
-    pub fn select_excess(
+    pub fn list_expired(&self, now: Duration) -> Vec<PayloadId> {
+        let expired = self.expiry_order.iter().take_while(|(end, _)| *end <= convert_duration(now));
+        expired.map(|(_, payload_id)| *payload_id).collect()
+    }
+
+    pub fn iter_in_eviction_order(
         &self,
-        now: Duration,
-        max_size: u64,
-        mut is_evictable: impl FnMut(&PayloadId) -> bool,
-    ) -> Vec<PayloadId> {
-        let expired = self.expiry_order.iter().take_while(|(expiry, _)| *expiry <= now);
-        let mut payload_ids: Vec<_> =
-            expired.map(|(_, payload_id)| *payload_id).filter(&mut is_evictable).collect();
-        let expired_size: u64 =
-            payload_ids.iter().map(|payload_id| self.entries[payload_id].size).sum();
-        let excess_size = (self.size - expired_size).saturating_sub(max_size);
-        let is_selectable = |payload_id: &PayloadId| {
-            self.entries[payload_id].expiry > now && is_evictable(payload_id)
+    ) -> impl Iterator<Item = (PayloadId, RetainedBlob)> + Clone {
+        self.eviction_order.iter().map(|(.., payload_id)| (*payload_id, self.entries[payload_id].0))
+    }
+
+    pub fn list_ages(&self, now: Duration) -> Vec<RetentionAge> {
+        let describe_age = |(payload_id, (blob, time)): (&PayloadId, &(RetainedBlob, Time))| {
+            let age_ms = (convert_duration(now) - time) / 1_000_000;
+            let age = Duration::from_millis(age_ms as u64);
+            RetentionAge { payload_id: *payload_id, removal_id: blob.removal_id, age }
         };
-        payload_ids.extend(self.select_in_order(excess_size, is_selectable).0);
-        payload_ids
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use mergemesh_types::{BlobRef, Hash};
-
-    use super::*;
-
-    /// Blob `index` has 10 bytes, and expires at `index` seconds. Blob 1 is pinned.
-    fn create_retention() -> Retention {
-        let mut retention = Retention::default();
-        for index in [3, 1, 2] {
-            let removed_at_ms = u64::from(index);
-            let blob_use = BlobUse::Retained {
-                is_pinned: index == 1,
-                is_base: false,
-                removed_at_ms,
-                is_replaced: true,
-            };
-            let blob = StoredBlob::for_payload(BlobRef { hash: Hash([index; 32]), size: 10 });
-            retention.insert_blob(blob, blob_use, Duration::from_secs(index.into()));
-        }
-        retention
-    }
-
-    fn list_indexes(payload_ids: Vec<PayloadId>) -> Vec<u8> {
-        payload_ids.iter().map(|payload_id| payload_id.0.0[0]).collect()
-    }
-
-    #[test]
-    fn evicts_the_payloads_of_pinned_versions_after_other_blobs() {
-        let mut retention = create_retention();
-        retention.set_pinned_payloads([PayloadId(Hash([2; 32]))].into());
-        assert_eq!(list_indexes(retention.select_for_space(30, |_| true)), [3, 1, 2]);
-        retention.remove_blob(&PayloadId(Hash([2; 32])));
-        assert_eq!(list_indexes(retention.select_excess(Duration::ZERO, 0, |_| true)), [3, 1]);
-    }
-
-    #[test]
-    fn a_check_within_the_limits_visits_no_blob() {
-        let is_evictable = |_: &PayloadId| panic!("the check has visited a blob");
-        assert_eq!(create_retention().select_excess(Duration::ZERO, 30, is_evictable), []);
-    }
-
-    #[test]
-    fn evicts_the_oldest_first_and_pinned_blobs_last() {
-        let select = |size| list_indexes(create_retention().select_for_space(size, |_| true));
-        assert_eq!([select(10), select(11), select(30)], [vec![2], vec![2, 3], vec![2, 3, 1]]);
-    }
-
-    #[test]
-    fn evicts_nothing_for_a_request_that_would_not_fit_anyway() {
-        assert_eq!(
-            create_retention().select_for_space(21, |payload_id| payload_id.0.0[0] != 3),
-            []
-        );
-    }
-
-    #[test]
-    fn evicts_expired_blobs_before_those_above_the_limit() {
-        let select = |seconds, max_size| {
-            let now = Duration::from_secs(seconds);
-            list_indexes(create_retention().select_excess(now, max_size, |_| true))
-        };
-        assert_eq!([select(0, 30), select(0, 20), select(1, 20)], [vec![], vec![2], vec![1]]);
+        self.entries.iter().map(describe_age).collect()
     }
 }

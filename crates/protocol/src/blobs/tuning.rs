@@ -20,6 +20,21 @@ pub const COLLECTION_DELAY: Duration = Duration::from_millis(200);
 /// The end of a merge releases no blob, so one that is in use is checked at this period.
 pub const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A restart forgets at most this share of a retention period, which the blob then stays longer.
+pub const AGE_SAVES_PER_PERIOD: u32 = 64;
+/// The shortest and the longest time between two saves of the retained blobs' ages.
+pub const AGE_SAVE_INTERVALS: (Duration, Duration) =
+    (Duration::from_secs(1), Duration::from_secs(600));
+
+// Fetching the payloads of channels
+
+/// Leaves most of the link to the payloads that publishing waits for.
+pub const MAX_ACTIVE_PREFETCHES: usize = 4;
+/// A prefetch without progress for this long no longer counts as active.
+pub const PREFETCH_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// No prefetch starts for this long after an eviction for space.
+pub const PREFETCH_PAUSE: Duration = Duration::from_secs(10);
+
 // The scrub
 
 /// Leaves most of a disk's bandwidth to merges and transfers, and covers 1 TB in under 5 hours.

@@ -20,7 +20,8 @@ impl Core {
             self.records.get_pools(),
             self.transfers.iter_payload_ids(),
         );
-        self.collector.handle_catch_up(&self.context, collector_view!(self));
+        let view = collector_view!(self);
+        self.collector.handle_catch_up(&mut self.context, view);
     }
 
     pub(super) fn route_transfer_output(&mut self, output: Option<TransferOutput>) {
@@ -146,18 +147,16 @@ impl Core {
     /// Notes that one use of each blob has ended.
     pub(super) fn release_blobs(&mut self, payload_ids: impl IntoIterator<Item = PayloadId>) {
         for payload_id in payload_ids {
-            if self.collector.release_blob(self.context.now, collector_view!(self), payload_id) {
+            if self.collector.release_blob(collector_view!(self), payload_id) {
                 self.delete_blobs([payload_id]);
             }
         }
     }
 
     fn release_all_blobs(&mut self) {
-        let garbage = self.collector.release_all_blobs(
-            self.context.now,
-            collector_view!(self),
-            self.transfers.iter_payload_ids(),
-        );
+        let garbage = self
+            .collector
+            .release_all_blobs(collector_view!(self), self.transfers.iter_payload_ids());
         self.delete_blobs(garbage);
     }
 
@@ -169,9 +168,10 @@ impl Core {
         }
     }
 
-    pub(super) fn evict_retained_blobs(&mut self, size: u64) {
+    pub(super) fn evict_retained_blobs(&mut self, size: u64, may_evict_pinned: bool) {
         let view = collector_view!(self);
-        let evicted = self.collector.evict_for_space(&mut self.context, view, size);
+        let evicted =
+            self.collector.evict_for_space(&mut self.context, view, size, may_evict_pinned);
         self.delete_blobs(evicted);
     }
 
@@ -187,9 +187,15 @@ impl Core {
         let view = collector_view!(self);
         let garbage = self.collector.collect_garbage(&mut self.context, view);
         self.delete_blobs(garbage);
+        // What the node needs in order to become ready goes first.
+        if self.has_published_initial_pools() && !self.blobs.is_recovering() {
+            for payload in self.collector.poll_prefetches(collector_view!(self)) {
+                self.transfers.fetch_blob(&self.context, transfer_view!(self), payload);
+            }
+        }
     }
 
-    fn delete_blobs(&mut self, payload_ids: impl IntoIterator<Item = PayloadId>) {
+    pub(super) fn delete_blobs(&mut self, payload_ids: impl IntoIterator<Item = PayloadId>) {
         for payload_id in payload_ids {
             let partial_file = self.transfers.cancel_transfer(&payload_id);
             self.transfers.delete_spare_files(&mut self.context, &payload_id);

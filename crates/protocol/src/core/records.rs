@@ -45,6 +45,7 @@ impl Core {
             let changes = self.records.apply_record(record, is_caught_up);
             // The publishers start from the state at the catch-up.
             if is_caught_up {
+                changes.iter().for_each(|change| self.collector.observe_change(change));
                 changes.into_iter().for_each(|change| self.route_change(change));
             }
         }
@@ -111,11 +112,10 @@ impl Core {
             && backlog.lacks_space()
             && !self.catch_up.is_complete()
         {
-            self.blobs.delete_retracted_blobs(
-                context,
-                records.get_pools(),
-                &backlog.list_added_payloads(),
-            );
+            let added_payloads = backlog.list_added_payloads();
+            let garbage =
+                self.collector.list_retracted_blobs(collector_view!(self), &added_payloads);
+            self.delete_blobs(garbage);
         }
     }
 

@@ -1,6 +1,6 @@
 //! What a driver may read.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use mergemesh_crdt::{
     AppliedWrite, ChannelVersion, PinnedVersion, Pools, Record, RecordSet, Revocations,
@@ -9,7 +9,7 @@ use mergemesh_types::{BlobFile, BlobName, Hash, PayloadId, StoredBlob};
 
 use super::Core;
 use crate::{
-    BaseProblem, Counters, Identity, NotReady, PoolProblem, WriteError,
+    BaseProblem, Counters, Identity, NotReady, PoolProblem, RollbackGaps, WriteError,
     write::{GONE_TIMEOUT, check_upload},
 };
 
@@ -198,6 +198,31 @@ impl Core {
     /// Returns the bytes that users have removed and that an eviction can free.
     pub fn get_retained_size(&self) -> u64 {
         self.collector.get_retained_size()
+    }
+
+    /// Returns how many of `size` bytes [`Event::SpaceNeeded`](crate::Event::SpaceNeeded) could free:
+    /// now, or with `is_after_snapshots` once the driver has deleted its snapshots.
+    pub fn compute_evictable_size(
+        &self,
+        size: u64,
+        may_evict_pinned: bool,
+        is_after_snapshots: bool,
+    ) -> u64 {
+        let view = collector_view!(self);
+        self.collector.compute_evictable_size(view, size, may_evict_pinned, is_after_snapshots)
+    }
+
+    /// Returns whether the file may take only free space, because its size is not known yet or it is
+    /// fetched in the background.
+    pub fn is_limited_to_free_space(&self, file: BlobFile) -> bool {
+        file.blob.is_growing()
+            || self.collector.is_prefetched(collector_view!(self), &file.get_payload_id())
+    }
+
+    /// Returns what this node lacks for a rollback to each of the pool's pinned versions, by manifest.
+    /// It leaves out the versions whose manifests it has not read.
+    pub fn list_rollback_gaps(&self, pool_id: &Hash) -> BTreeMap<PayloadId, RollbackGaps> {
+        self.collector.list_rollback_gaps(collector_view!(self), pool_id)
     }
 
     /// Returns the held blobs that a kill or a power loss could take from this node.

@@ -8,7 +8,7 @@ use mergemesh_crdt::Pools;
 use mergemesh_types::{PayloadId, StoredBlob};
 
 use crate::{
-    blobs::BlobUsers,
+    blobs::{BlobUsers, Hold},
     publish::{Publishers, ServedChannels},
     transfer::Transfers,
     write::{Coordinator, Leases},
@@ -51,6 +51,7 @@ macro_rules! publish_view {
 macro_rules! collector_view {
     ($core:ident) => {
         &$crate::blobs::CollectorView {
+            now: $core.context.now,
             blobs: &$core.blobs,
             pools: $core.records.get_pools(),
             users: $crate::core::views::Users {
@@ -87,23 +88,25 @@ pub(super) struct Users<'a> {
 }
 
 impl BlobUsers for Users<'_> {
-    fn is_reserved(&self, payload_id: &PayloadId) -> bool {
-        is_leased(self.coordinator, self.leases, payload_id)
-            || self.transfers.is_offered(payload_id)
-            || self.channels.is_served(payload_id)
-            || self.publishers.is_waiting_for_payload(self.pools, payload_id)
+    fn has_hold(&self, hold: Hold, payload_id: &PayloadId) -> bool {
+        match hold {
+            Hold::Lease => is_leased(self.coordinator, self.leases, payload_id),
+            Hold::Offer => self.transfers.is_offered(payload_id),
+            Hold::ServedChannel => self.channels.is_served(payload_id),
+            Hold::Publisher => self.publishers.is_waiting_for_payload(self.pools, payload_id),
+            Hold::Version => self.publishers.is_in_version(self.pools, payload_id),
+            Hold::Merge => self.publishers.is_needed_by_merge(self.now, self.pools, payload_id),
+            Hold::Dependent => self.transfers.iter_dependents(payload_id).next().is_some(),
+            _ => false,
+        }
     }
 
-    fn is_needed_by_merge(&self, payload_id: &PayloadId) -> bool {
-        self.publishers.is_needed_by_merge(self.now, self.pools, payload_id)
+    fn get_last_progress(&self, payload_id: &PayloadId) -> Option<Duration> {
+        self.transfers.get_last_progress(payload_id)
     }
 
-    fn is_in_version(&self, payload_id: &PayloadId) -> bool {
-        self.publishers.is_in_version(self.pools, payload_id)
-    }
-
-    fn list_transferred_dependents(&self, base_id: &PayloadId) -> Vec<PayloadId> {
-        self.transfers.iter_dependents(base_id).collect()
+    fn has_partial_file(&self, payload_id: &PayloadId) -> bool {
+        self.transfers.get_partial_file(payload_id).is_some()
     }
 
     fn get_transferred_blob(&self, payload_id: &PayloadId) -> Option<StoredBlob> {

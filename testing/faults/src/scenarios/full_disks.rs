@@ -119,7 +119,7 @@ pub async fn exhaust_reserve_with_records(context: &Context) -> Result<()> {
 /// A stalled download, a new pool, and the loss of the reserve each take the next model's space.
 /// The retracted deltas are small, so they free none.
 pub async fn exhaust_reserve_with_models(context: &Context) -> Result<()> {
-    let paths = create_large_pool(context, 7, encode_small_tensor).await?;
+    let paths = create_large_pool(context, 8, encode_small_tensor).await?;
     let retract_delta = async |index: usize| {
         context.delete_resource(1, &paths[index]).await?;
         wait_for_count(context, &[0], paths.len() - index - 1).await
@@ -133,16 +133,19 @@ pub async fn exhaust_reserve_with_models(context: &Context) -> Result<()> {
     };
     let (download, expected) = (start_download(0).await?, start_download(1).await?.bytes().await?);
     retract_delta(0).await?;
-    retract_delta(1).await?;
     ensure!(download.bytes().await? == expected, "the stalled download has other bytes");
 
-    // Downloads hold both model files, so the older one must end.
-    let older_download = start_download(0).await?;
-    retract_delta(2).await?;
-    let newer_download = start_download(0).await?;
-    retract_delta(3).await?;
-    ensure!(older_download.bytes().await.is_err(), "precondition: the download kept its model");
-    newer_download.bytes().await?;
+    // Downloads hold both model files, so the older one must end, and only that one.
+    for index in [1, 3] {
+        let older_download = start_download(0).await?;
+        retract_delta(index).await?;
+        wait_for_count(context, &[1], paths.len() - index - 1).await?;
+        let (newer_download, expected) =
+            (start_download(0).await?, start_download(1).await?.bytes().await?);
+        retract_delta(index + 1).await?;
+        ensure!(older_download.bytes().await.is_err(), "precondition: the download kept its model");
+        ensure!(newer_download.bytes().await? == expected, "the newer download has other bytes");
+    }
 
     // The disk has room for the new pool's base only.
     limit_disk(context, 0, (MODEL_MIB + 1) * MIB).await?;
@@ -153,7 +156,7 @@ pub async fn exhaust_reserve_with_models(context: &Context) -> Result<()> {
     });
     context.save_request(1, Method::PUT, path, encode_large_tensors(100)).await?;
     wait_until_unready(context, 0, "the disk is full").await?;
-    retract_delta(4).await?;
+    retract_delta(5).await?;
     context.disks[0].limit_free_size(None);
     context.wait_for_replies(&[0], "/readyz", Reply::is_success).await?;
     context.wait_for_replies(&[0], "/v1/pools/new/version", Reply::is_success).await?;
@@ -166,8 +169,8 @@ pub async fn exhaust_reserve_with_models(context: &Context) -> Result<()> {
     context.disks[0].limit_free_size(Some((2 * MODEL_MIB + 7) * MIB));
     context.start_nodes(&[0])?;
     wait_for_count(context, &[0], 2).await?;
-    retract_delta(5).await?;
     retract_delta(6).await?;
+    retract_delta(7).await?;
     wait_for_count(context, &[1], 0).await?;
     let expected = start_download(1).await?.bytes().await?;
     ensure!(start_download(0).await?.bytes().await? == expected, "the overwritten model is wrong");

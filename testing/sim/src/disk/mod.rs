@@ -12,7 +12,7 @@ use std::{
 };
 
 use mergemesh_crdt::Record;
-use mergemesh_protocol::{ChunkSet, Member, RestoredState};
+use mergemesh_protocol::{ChunkSet, Member, RestoredState, RetentionAge};
 use mergemesh_types::{BlobFile, BlobRef, Contribution, Hash, StoredBlob, count_chunks};
 use rand::{Rng, RngExt};
 
@@ -22,6 +22,7 @@ use crate::oracle::Ledger;
 pub(crate) struct Disk {
     pub node_id: Hash,
     pub members: Arc<[Arc<Member>]>,
+    pub retention_ages: Vec<RetentionAge>,
     pub log: RecordLog,
     /// By file id.
     pub files: BTreeMap<u64, File>,
@@ -227,6 +228,7 @@ impl Disk {
         Self {
             node_id,
             members: Arc::default(),
+            retention_ages: Vec::new(),
             log: RecordLog::default(),
             files: BTreeMap::new(),
             content_index: BTreeSet::new(),
@@ -247,7 +249,9 @@ impl Disk {
         }
         self.sync_directory();
         let (records, members) = (self.log.read_records(), self.members.to_vec());
-        let mut state = RestoredState { records, members, ..RestoredState::default() };
+        let retention_ages = self.retention_ages.clone();
+        let mut state =
+            RestoredState { records, members, retention_ages, ..RestoredState::default() };
         for (&file_id, file) in &mut self.files {
             let (list, hash) = match file.name {
                 Name::Upload => continue,

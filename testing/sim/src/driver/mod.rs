@@ -250,6 +250,8 @@ impl World {
             }
             Effect::StoreRecords(records) => self.queue_records(node, records),
             Effect::SaveMembers(members) => self.save_members(node, members),
+            Effect::SaveRetentionAges(ages) => self.save_retention_ages(node, ages),
+            Effect::ReadManifest(manifest_id) => self.read_manifest(node, manifest_id),
             Effect::CreateFile(file) => self.create_file(node, file),
             Effect::CheckFile(file) => self.check_file(node, file),
             Effect::ScanFile(file) | Effect::ScrubFile(file) => self.scan_file(node, file),

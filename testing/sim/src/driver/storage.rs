@@ -3,10 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use mergemesh_crdt::Record;
-use mergemesh_protocol::{ChunkSet, Event, Member};
-use mergemesh_types::BlobFile;
+use mergemesh_protocol::{ChunkSet, Event, Member, RetentionAge};
+use mergemesh_types::{BlobFile, PayloadId};
 use rand::RngExt;
 
+use super::Process;
 use crate::{
     Defect,
     disk::{File, Name},
@@ -164,13 +165,35 @@ impl World {
         });
     }
 
+    pub(super) fn save_retention_ages(&mut self, node: usize, ages: Vec<RetentionAge>) {
+        let delay = self.draw_sync_time(node, 0);
+        self.schedule_work(node, delay, move |world| {
+            if !world.draw_sync_error(node) {
+                world.hosts[node].disk.retention_ages = ages;
+            }
+        });
+    }
+
+    pub(super) fn read_manifest(&mut self, node: usize, manifest_id: PayloadId) {
+        self.access_file(node, 0, move |world| {
+            let is_read = !world.draw_io_error(node)
+                && world.get_process(node).is_some_and(|it| it.get_file(manifest_id.0).is_some());
+            let contribution_ids = is_read
+                .then(|| world.workload.manifests.get(&manifest_id).cloned().unwrap_or_default());
+            Event::ManifestRead { manifest_id, contribution_ids }
+        });
+    }
+
     /// Returns false if the disk is full. The process may then have crashed.
     pub fn allocate_file(&mut self, node: usize, file: BlobFile, name: Name) -> bool {
         let disk = &mut self.hosts[node].disk;
         let is_created = disk.create_file(file.file_id, file.blob.size, name);
         if !is_created {
             let size = (disk.get_used_size() + file.blob.size).saturating_sub(disk.capacity);
-            self.deliver_event(node, Event::SpaceNeeded { size });
+            let is_limited = |process: &mut Process| process.core.is_limited_to_free_space(file);
+            if name == Name::Upload || !self.get_process(node).is_some_and(is_limited) {
+                self.deliver_event(node, Event::SpaceNeeded { size, may_evict_pinned: true });
+            }
         }
         is_created
     }

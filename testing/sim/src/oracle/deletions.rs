@@ -8,13 +8,11 @@ use std::{
 use mergemesh_protocol::{WriteAck, WriteRequest};
 use mergemesh_types::{BlobFile, Hash, PayloadId};
 
-use super::{Ledger, durability::Subject, ledger::Tag};
+use super::{Ledger, durability::Subject, ledger::Tag, pinned_payloads::iter_manifests};
 use crate::{Check, driver::Process, world::World};
 
 /// Retention periods up to this one end before the cleanup's timeout.
 const MAX_AWAITED_PERIOD: Duration = Duration::from_secs(60);
-
-const TIMESTAMP_RESOLUTION: Duration = Duration::from_millis(1);
 
 /// By pool id and revision.
 pub(super) type Deletions = BTreeMap<(Hash, u32), Deletion>;
@@ -42,7 +40,7 @@ pub(super) struct StartState {
 #[derive(Default)]
 pub(super) struct RetainedBlobs {
     /// Of writes that no deletion has observed, with their pools' other files, and replaced payloads
-    /// whose successor is lost.
+    /// whose successor is lost, or that a pin or a channel may have.
     pub kept: BTreeSet<Hash>,
     /// The others, whose period has not ended. The size limit applies to them.
     pub evictable: BTreeSet<Hash>,
@@ -101,6 +99,7 @@ impl World {
     ) -> Result<bool, &'static str> {
         let (observation, config) = (&process.observation, self.scenario.retention);
         let ledger = &observation.ledger;
+        let needs_space = observation.space_request_time == Some(self.now);
         // The time and the retention period of each removal.
         let mut removals = Vec::new();
         for pool_id in ledger.iter_unpurged_pools().filter(|id| ledger.get_definition(id).is_some())
@@ -116,19 +115,18 @@ impl World {
             if let Some(tag) = ledger.find_saved(pool_id, hash)
                 && let Some(time) = self.get_replacement_time(ledger, tag)
             {
-                self.check_replaced_eviction(node, process, tag)?;
+                self.check_replaced_eviction(node, process, tag, needs_space)?;
+                if !needs_space && !ledger.is_pool_deleted(&pool_id) && self.is_pinned(ledger, tag)
+                {
+                    return Err("a pin or a channel has it");
+                }
                 removals.push((time, config.replaced_period));
             }
         }
-        // At a catch-up, only the wall clocks tell how long ago the removal was.
-        let has_wrong_clock = self.hosts.iter().any(|host| host.clock_offset_ms != 0);
-        let has_expired = |&(time, period): &(Duration, Duration)| {
-            let uses_wall_clock = observation.catch_up_time.is_none_or(|end| end > time);
-            let rounding = if uses_wall_clock { TIMESTAMP_RESOLUTION } else { Duration::ZERO };
-            self.now + rounding >= time.saturating_add(period) || has_wrong_clock && uses_wall_clock
-        };
+        let has_expired =
+            |&(time, period): &(Duration, Duration)| self.now >= time.saturating_add(period);
         let is_due = removals.iter().all(has_expired)
-            || observation.space_request_time == Some(self.now)
+            || needs_space
             || self.compute_retained_size(node, ledger) > config.max_size;
         is_due.then_some(!removals.is_empty()).ok_or("its retention period has not ended")
     }
@@ -165,11 +163,16 @@ impl World {
         for pool_id in ledger.iter_unpurged_pools() {
             for tag in ledger.iter_replaced(pool_id) {
                 let mut successors = self.iter_successors(ledger, tag);
+                let (is_pinned, is_deleted) =
+                    (self.is_pinned(ledger, tag), ledger.is_pool_deleted(&pool_id));
                 if ledger.get_lifecycle(&pool_id).has_unknown_record
+                    || !is_deleted && (is_pinned || iter_manifests(ledger, pool_id).any(is_lost))
                     || successors.any(|it| !ledger.has_add(&it) || is_lost(it.payload_hash))
                 {
                     blobs.kept.insert(tag.payload_hash);
-                } else if config.replaced_period > MAX_AWAITED_PERIOD {
+                } else if config.replaced_period > MAX_AWAITED_PERIOD
+                    || is_pinned && config.deleted_pool_period > MAX_AWAITED_PERIOD
+                {
                     blobs.evictable.insert(tag.payload_hash);
                 }
             }

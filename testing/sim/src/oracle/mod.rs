@@ -8,6 +8,7 @@ mod deletions;
 mod durability;
 mod ledger;
 mod omissions;
+mod pinned_payloads;
 mod readiness;
 mod replacements;
 mod restarts;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use mergemesh_crdt::SlotKey;
 use mergemesh_types::Hash;
 
 use super::{Ledger, ledger::Tag, versions::contains_id};
@@ -31,12 +32,33 @@ impl World {
             .max()
     }
 
+    /// Returns whether each slot of a replaced contribution has a later one that the node holds.
+    fn has_later_predecessors(&self, node: usize, ledger: &Ledger, tag: Tag) -> bool {
+        let Some(slots) = ledger.get_slots(&tag.pool_id) else { return false };
+        let get_last_order = |tag: Tag, slot: &SlotKey| {
+            let id = tag.get_contribution_id();
+            let writes = slots.iter_writes(&id).filter(|write| write.content.slot == *slot);
+            writes
+                .filter(|write| write.get_selected_id() == Some(id))
+                .map(|write| write.get_order())
+                .max()
+        };
+        let saved = ledger.iter_replaced(tag.pool_id).chain(ledger.iter_required(tag.pool_id));
+        let present: Vec<_> =
+            saved.filter(|other| self.is_blob_present(node, other.payload_hash)).collect();
+        slots.list_replacements(tag.get_contribution_id()).iter().all(|write| {
+            let own_order = get_last_order(tag, &write.content.slot);
+            present.iter().any(|other| get_last_order(*other, &write.content.slot) > own_order)
+        })
+    }
+
     /// Fails with the reason for which the node must keep a replaced payload, whatever its age.
     pub(super) fn check_replaced_eviction(
         &self,
         node: usize,
         process: &Process,
         tag: Tag,
+        needs_space: bool,
     ) -> Result<(), &'static str> {
         let (ledger, id) = (&process.observation.ledger, tag.get_contribution_id());
         let is_missing = |successor: Tag| !self.is_blob_present(node, successor.payload_hash);
@@ -46,7 +68,9 @@ impl World {
             Err("a record of a newer release may have brought it back")
         } else if ledger.get_base(&tag.pool_id).is_none() {
             Ok(())
-        } else if self.iter_successors(ledger, tag).any(is_missing) {
+        } else if self.iter_successors(ledger, tag).any(is_missing)
+            && !(needs_space && self.has_later_predecessors(node, ledger, tag))
+        {
             Err("it lacks the successor")
         } else if served.is_some_and(|version| contains_id(&version.contributions, &id)) {
             Err("its version has it")

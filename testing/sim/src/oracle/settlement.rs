@@ -21,6 +21,7 @@ struct FinalState {
     /// Blobs whose record has outlived every copy.
     lost_blobs: BTreeSet<Hash>,
     retained: RetainedBlobs,
+    channel_payloads: BTreeSet<Hash>,
 }
 
 /// Fails unless the node names exactly the lost blobs that its pools need and that it does not hold,
@@ -97,7 +98,9 @@ impl World {
                 sets.insert(pool_id, set);
             }
         }
-        FinalState { sets, blobs, lost_blobs, retained: self.list_retained_blobs(ledger) }
+        let (retained, channel_payloads) =
+            (self.list_retained_blobs(ledger), self.list_channel_payloads(ledger));
+        FinalState { sets, blobs, lost_blobs, retained, channel_payloads }
     }
 
     /// Returns the final state if all running nodes have the same records.
@@ -266,7 +269,12 @@ impl World {
                 ));
             }
         }
-        match state.blobs.iter().find(|hash| disk.iter_copies(**hash).next().is_none()) {
+        match state
+            .blobs
+            .iter()
+            .chain(&state.channel_payloads)
+            .find(|hash| disk.iter_copies(**hash).next().is_none())
+        {
             Some(hash) => Err(format!("lacks blob {hash:?}")),
             None => Ok(()),
         }

@@ -38,7 +38,7 @@ impl World {
 
     /// Returns the files of `version`, which `node` must be able to derive.
     pub(super) fn describe_version(
-        &self,
+        &mut self,
         node: usize,
         pool_id: Hash,
         version: &Version,
@@ -54,15 +54,17 @@ impl World {
         };
         let hash = Hash::hash_bytes(&output.set_digest.0);
         let manifest = BlobRef { hash, size: 1 + count * MANIFEST_ENTRY_SIZE };
+        let contribution_ids = version.contributions.iter().map(|entry| entry.contribution_id);
+        self.workload.manifests.insert(hash, contribution_ids.collect());
         Some(PinnedVersion { set_digest: output.set_digest, model, manifest })
     }
 
     /// Pins the version that a random node serves.
     fn draw_pin(&mut self, pool_id: Hash) -> Option<WriteRequest> {
         let node = self.draw_node();
-        let version = self.hosts[node].process.as_ref()?.pools.get(&pool_id)?.get_served()?;
+        let version = self.hosts[node].process.as_ref()?.pools.get(&pool_id)?.get_served()?.clone();
         let PinnedVersion { set_digest, model, manifest } =
-            self.describe_version(node, pool_id, version)?;
+            self.describe_version(node, pool_id, &version)?;
         let pin = Pin {
             pool_id,
             name: format!("pin{}", self.rng.random_range(0..NAME_COUNT)),

@@ -35,6 +35,8 @@ pub(crate) struct Workload {
     pins: Vec<Pin>,
     /// Versions that some node has served, each with its pool id.
     versions: Vec<(Hash, Version)>,
+    /// By manifest hash, the contribution ids of each version that a request has tried to pin.
+    pub manifests: std::collections::BTreeMap<Hash, Vec<Hash>>,
     total_size: u64,
 }
 

@@ -24,7 +24,7 @@ pub async fn list_deleted_pools(client: &Client, output: Output) -> Result<()> {
         Some(vec![
             format_short_address(pool),
             deletion.deleted_at_ms.map_or_else(|| "unknown".to_owned(), format_time),
-            pool.live_count.to_string(),
+            deletion.retained_count.to_string(),
             pool.pending_count.to_string(),
             deletion.unobserved_count.to_string(),
         ])

@@ -16,6 +16,7 @@ use crate::{Node, blob::is_caused_by_base};
 
 pub(super) struct EncodedWriter {
     rules: DeltaRules,
+    body_size: Option<u64>,
     /// Until the header is complete.
     start: Option<(Progress, Vec<u8>)>,
     upload: Option<GrowingUpload>,
@@ -28,8 +29,14 @@ fn classify_error(error: io::Error) -> IngestError {
 }
 
 impl EncodedWriter {
-    pub fn new(progress: Progress, rules: DeltaRules) -> Self {
-        Self { rules, start: Some((progress, Vec::new())), upload: None, canonical_size: None }
+    pub fn new(progress: Progress, rules: DeltaRules, body_size: Option<u64>) -> Self {
+        Self {
+            rules,
+            body_size,
+            start: Some((progress, Vec::new())),
+            upload: None,
+            canonical_size: None,
+        }
     }
 
     /// Bounds the stored and the decoded size by the base's layout, before anything is stored.
@@ -54,7 +61,11 @@ impl EncodedWriter {
         };
         self.check_header(&header)?;
         self.canonical_size = Some(header.layout.get_size());
-        let upload = GrowingUpload::create(progress, compute_max_size(&header.layout))?;
+        let max_size = compute_max_size(&header.layout);
+        let size = self.body_size.map(|size| size.min(max_size));
+        // An upload that cannot fit is refused before it fills the disk.
+        size.map(|size| progress.node.0.components.storage.admit_size(size)).transpose()?;
+        let upload = GrowingUpload::create(progress, max_size, size)?;
         self.upload.insert(upload).write_all(&prefix).map_err(classify_error)
     }
 }

@@ -4,7 +4,7 @@ use std::{io, sync::Arc};
 
 use mergemesh_codec::{Container, Decoder};
 use mergemesh_quota::Permit;
-use mergemesh_store::TemporaryPath;
+use mergemesh_store::{TemporaryPath, get_file_size};
 use mergemesh_tensor::{
     ChunkSource, IngestError, PayloadError,
     chunk::{combine_chunk_hashes, hash_chunk},
@@ -16,7 +16,7 @@ use mergemesh_types::{
 use super::{DeltaRules, Progress, UploadedFile, reserve_disk_space};
 use crate::Node;
 
-/// A team's share of the disk is charged in steps of 16 MiB, since each reads the free space.
+/// An upload of unknown size is charged to its team in steps of 16 MiB, since each reads the free space.
 const PERMIT_CHUNK_COUNT: usize = 64;
 
 /// Takes encoded bytes in order. It holds the last chunk back, since the hash of a blob's only chunk
@@ -26,6 +26,8 @@ pub(super) struct GrowingUpload {
     /// Its hash is a placeholder.
     file: BlobFile,
     path: TemporaryPath,
+    /// The size that the request implies. Without one, the upload takes only free space.
+    expected_size: Option<u64>,
     space_permits: Vec<Permit>,
     last_chunk: Vec<u8>,
     chunk_hashes: Vec<Hash>,
@@ -58,15 +60,27 @@ impl ChunkSource for UploadSource {
 
 impl GrowingUpload {
     /// It blocks.
-    pub fn create(progress: Progress, max_size: u64) -> io::Result<Self> {
+    pub fn create(
+        progress: Progress,
+        max_size: u64,
+        expected_size: Option<u64>,
+    ) -> io::Result<Self> {
         let blob = StoredBlob::for_growing_upload(UploadKey(Hash::default()), max_size);
         let file = BlobFile { blob, file_id: rand::random() };
-        let path = progress.node.0.components.storage.create_growing_upload(file.file_id)?;
-        let (space_permits, last_chunk, chunk_hashes) = Default::default();
+        let permit = expected_size.map(|size| reserve_disk_space(&progress.node, size));
+        let space_permits = Vec::from_iter(permit.transpose().map_err(io::Error::other)?);
+        let path = progress
+            .node
+            .0
+            .components
+            .storage
+            .create_growing_upload(file.file_id, expected_size)?;
+        let (last_chunk, chunk_hashes) = Default::default();
         Ok(Self {
             progress,
             file,
             path,
+            expected_size,
             space_permits,
             last_chunk,
             chunk_hashes,
@@ -85,16 +99,22 @@ impl GrowingUpload {
     /// `blob_size` tells whether the chunk is the only one.
     fn write_chunk(&mut self, bytes: &[u8], blob_size: u64) -> io::Result<()> {
         let (node, index) = (&self.progress.node, self.chunk_hashes.len());
-        if index % PERMIT_CHUNK_COUNT == 2 {
+        if self.expected_size.is_none() && index % PERMIT_CHUNK_COUNT == 2 {
             let remaining_size =
                 self.file.blob.size - get_chunk_range(self.file.blob.size, index as u32).start;
             let size = remaining_size.min((PERMIT_CHUNK_COUNT * CHUNK_SIZE) as u64);
-            self.space_permits.push(reserve_disk_space(node, size).map_err(io::Error::other)?);
+            // The share is one of the free space, so the client must repeat the upload with its size.
+            let describe_shortage = |error| io::Error::new(io::ErrorKind::StorageFull, error);
+            self.space_permits.push(
+                reserve_disk_space(node, size).map_err(|error| describe_shortage(error.message))?,
+            );
         }
         let (components, hash) = (&node.0.components, hash_chunk(blob_size, index as u32, bytes));
         let write_chunk =
             || components.disk.blobs.write_chunk(self.file, index as u32, bytes, &hash);
-        components.storage.allocate_upload_space(write_chunk)?;
+        let remaining_size =
+            self.expected_size.map(|size| size.saturating_sub((index * CHUNK_SIZE) as u64));
+        components.storage.allocate_upload_space(remaining_size, write_chunk)?;
         self.chunk_hashes.push(hash);
         Ok(())
     }
@@ -125,7 +145,7 @@ impl GrowingUpload {
         if self.reported_count > 0 {
             self.report_chunks();
         }
-        let Self { progress, file, path, chunk_hashes, .. } = self;
+        let Self { progress, file, path, expected_size, chunk_hashes, .. } = self;
         let (node, hash) = (progress.node.clone(), combine_chunk_hashes(&chunk_hashes));
         let container =
             Container::read(&UploadSource { node: node.clone(), file, size, chunk_hashes })?;
@@ -133,8 +153,11 @@ impl GrowingUpload {
         let form = StoredForm::Encoded { payload: container.get_payload(), base };
         let file = BlobFile { blob: StoredBlob { hash, size, form }, ..file };
         let components = &node.0.components;
-        let reader =
-            components.storage.allocate_upload_space(|| components.disk.blobs.open_reader(file))?;
+        // The chunk hashes and the trailer take the last space.
+        let remaining_size = expected_size.map(|_| get_file_size(size) - size);
+        let reader = components
+            .storage
+            .allocate_upload_space(remaining_size, || components.disk.blobs.open_reader(file))?;
         let open_base = |base: BlobRef| components.storage.open_base(&base.get_payload_id());
         let base = base.map(open_base).transpose()?.map(|(_, base)| base);
         Ok((

@@ -285,13 +285,20 @@ impl Node {
     pub(super) async fn receive_delta(
         &self,
         rules: DeltaRules,
+        body_size: Option<u64>,
         body: impl Stream<Item = Result<Bytes, ApiError>>,
     ) -> Result<UploadedFile, ApiError> {
         let (progress, mut body) = (Progress::new(self), pin!(body));
         self.require_replicas(async {
             let first = read_first_batch(&mut body).await?;
             if is_encoded(&first.bytes) {
-                return write_body(self, EncodedWriter::new(progress, rules), first, body).await;
+                return write_body(
+                    self,
+                    EncodedWriter::new(progress, rules, body_size),
+                    first,
+                    body,
+                )
+                .await;
             }
             if first.is_whole_body {
                 let writer = CanonicalWriter::new(progress, rules.create_ingest());

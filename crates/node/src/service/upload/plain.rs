@@ -121,7 +121,9 @@ impl PlainWriter {
             return Ok(());
         };
         let assembler = ChunkAssembler::new(layout.get_size(), progress.create_spill());
-        let upload = GrowingUpload::create(progress, compute_max_size(&layout))?;
+        // This client cannot know the encoded size, so the canonical one stands in for it.
+        let upload =
+            GrowingUpload::create(progress, compute_max_size(&layout), Some(layout.get_size()))?;
         let encoder = StreamEncoder::new(layout, &options, upload)?;
         self.encoding = Some(EncodingWriter { ingest, assembler, encoder });
         Ok(())

@@ -1,0 +1,168 @@
+//! Selects the retained blobs to evict: those that have expired, exceed the size limit, or occupy
+//! space that a write needs.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use mergemesh_types::PayloadId;
+
+use super::{
+    Collector,
+    hold::{BlobUsers, CollectorView, Hold},
+    retention::Rank,
+};
+use crate::context::Context;
+
+/// The blobs that an eviction takes, and their total size.
+#[derive(Default)]
+struct Selection {
+    payload_ids: Vec<PayloadId>,
+    size: u64,
+}
+
+impl Collector {
+    /// Returns the blobs that have expired or exceed the size limit.
+    pub(super) fn evict_excess(
+        &mut self,
+        context: &mut Context,
+        view: &CollectorView<impl BlobUsers>,
+    ) -> Vec<PayloadId> {
+        let mut evicted = self.retention.list_expired(view.now);
+        // Another pool may have used a blob since its entry was made, which restarts its period.
+        evicted.retain(|id| self.update_retention(view, *id) && self.get_hold(view, id).is_none());
+        self.record_evictions(context, &evicted);
+
+        let excess_size = self.retention.get_unpinned_size().saturating_sub(self.config.max_size);
+        let (mut excess, mut outdated_ids) = (Selection::default(), Vec::new());
+        for (payload_id, blob) in self.retention.iter_in_eviction_order() {
+            if excess.size >= excess_size || blob.rank >= Rank::Pin {
+                break;
+            } else if self.describe_retention(view, &payload_id) != Some(blob) {
+                outdated_ids.push(payload_id);
+            } else if self.get_hold(view, &payload_id) <= Some(Hold::Retention) {
+                excess.payload_ids.push(payload_id);
+                excess.size += blob.size;
+            }
+        }
+        outdated_ids.into_iter().for_each(|id| _ = self.update_retention(view, id));
+        self.record_evictions(context, &excess.payload_ids);
+        evicted.extend(excess.payload_ids);
+        evicted
+    }
+
+    /// Returns retained blobs whose deletion frees `size` bytes, or none if even all would not.
+    pub fn evict_for_space(
+        &mut self,
+        context: &mut Context,
+        view: &CollectorView<impl BlobUsers>,
+        size: u64,
+        may_evict_pinned: bool,
+    ) -> Vec<PayloadId> {
+        if !self.is_caught_up {
+            return Vec::new();
+        }
+        self.update_pins(context, view);
+        let entries = self.retention.iter_in_eviction_order();
+        let outdated =
+            entries.filter(|(id, blob)| self.describe_retention(view, id) != Some(*blob));
+        for payload_id in outdated.map(|(payload_id, _)| payload_id).collect::<Vec<_>>() {
+            self.update_retention(view, payload_id);
+        }
+        let selection = self.select_for_space(view, size, may_evict_pinned, false);
+        if selection.size < size {
+            return Vec::new();
+        }
+        self.record_evictions(context, &selection.payload_ids);
+        self.prefetch.pause_transfers(view.now);
+        for payload_id in &selection.payload_ids {
+            if self.pins.find_rank(view.pools, payload_id) == Some(Rank::Channel) {
+                tracing::warn!(payload_hash = %payload_id, "the disk is full; evicting a channel's payload");
+                self.candidates.insert(*payload_id, view.now);
+            }
+        }
+        selection.payload_ids
+    }
+
+    /// Returns how many of `size` bytes [`Self::evict_for_space`] could free. With
+    /// `includes_merge_holds`, it adds the payloads that the deletion of snapshots would release.
+    pub fn compute_evictable_size(
+        &self,
+        view: &CollectorView<impl BlobUsers>,
+        size: u64,
+        may_evict_pinned: bool,
+        includes_merge_holds: bool,
+    ) -> u64 {
+        self.select_for_space(view, size, may_evict_pinned, includes_merge_holds).size.min(size)
+    }
+
+    /// Returns the newest retained payload of each slot whose winner this node lacks. The slot shows
+    /// it, or will once the pool is served, so no write evicts it.
+    fn list_newest_predecessors(
+        &self,
+        view: &CollectorView<impl BlobUsers>,
+    ) -> BTreeSet<PayloadId> {
+        let mut newest = BTreeMap::new();
+        for (payload_id, _) in self.retention.iter_in_eviction_order() {
+            let slots = view.list_waiting_slots(&payload_id).into_iter();
+            for (pool_id, membership) in slots.filter(|_| view.blobs.is_held(&payload_id)) {
+                let candidate = (membership.order, payload_id);
+                let entry = newest.entry((pool_id, membership.slot)).or_insert(candidate);
+                *entry = candidate.max(*entry);
+            }
+        }
+        newest.into_values().map(|(_, payload_id)| payload_id).collect()
+    }
+
+    fn select_for_space(
+        &self,
+        view: &CollectorView<impl BlobUsers>,
+        size: u64,
+        may_evict_pinned: bool,
+        includes_merge_holds: bool,
+    ) -> Selection {
+        let retained = self.retention.iter_in_eviction_order();
+        let mut blobs: Vec<_> =
+            retained.map(|(id, blob)| (blob.rank, true, id, blob.size)).collect();
+        // Outside the index are the files of prefetches, and retracted payloads that a merge holds.
+        for id in self.candidates.keys().filter(|id| self.retention.get_blob(id).is_none()) {
+            let (rank, blob) = match self.get_hold(view, id) {
+                Some(Hold::Merge) => (Rank::Ordinary, view.get_saved_blob(id)),
+                Some(Hold::PinnedVersion) if view.users.has_partial_file(id) => {
+                    (Rank::Channel, view.users.get_transferred_blob(id))
+                }
+                _ => continue,
+            };
+            blobs.extend(blob.map(|blob| (rank, false, *id, blob.size)));
+        }
+        blobs.retain(|(rank, ..)| may_evict_pinned || *rank < Rank::Pin);
+        blobs.sort_by_key(|(rank, is_indexed, ..)| (*rank, *is_indexed));
+
+        let newest_predecessors = self.list_newest_predecessors(view);
+        let (mut selection, mut selected_ids) = (Selection::default(), BTreeSet::new());
+        // A base becomes evictable with its last dependent, which may come after it.
+        for (.., payload_id, blob_size) in blobs.iter().chain(&blobs) {
+            if selection.size >= size {
+                break;
+            }
+            let is_evictable =
+                |hold: Hold| hold.yields_to_write() || includes_merge_holds && hold == Hold::Merge;
+            if !selected_ids.contains(payload_id)
+                && !newest_predecessors.contains(payload_id)
+                && (self.find_hold(view, payload_id, |id| selected_ids.contains(id)))
+                    .is_none_or(is_evictable)
+            {
+                selected_ids.insert(*payload_id);
+                selection.payload_ids.push(*payload_id);
+                selection.size += blob_size;
+            }
+        }
+        selection
+    }
+
+    fn record_evictions(&mut self, context: &mut Context, payload_ids: &[PayloadId]) {
+        for payload_id in payload_ids {
+            tracing::info!(payload_hash = %payload_id, "evicting a retained payload");
+            context.counters.evicted_blobs += 1;
+            self.retention.remove_blob(payload_id);
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! The contributions of pinned versions.
+//!
+//! A record names only a version's manifest, so the driver reads the contribution ids from that file.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use mergemesh_crdt::{OrSet, Pool, Pools};
+use mergemesh_types::{Hash, PayloadId, derive_contribution_id};
+use roaring::RoaringBitmap;
+
+use super::{
+    Blobs,
+    hold::{BlobUsers, CollectorView, Hold},
+    retention::Rank,
+};
+use crate::{Effect, context::Context};
+
+/// What a node lacks for a rollback to a pinned version.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RollbackGaps {
+    pub retracted_count: u64,
+    /// The unretracted contributions whose payloads the node does not hold.
+    pub missing_count: u64,
+}
+
+#[derive(Default)]
+pub(super) struct PinIndex {
+    pools: BTreeMap<Hash, PoolPins>,
+    /// The manifests with a `ReadManifest` in progress.
+    reading_manifests: BTreeSet<PayloadId>,
+}
+
+/// Versions share most of their contributions, so each is a bitmap of indexes.
+#[derive(Default)]
+struct PoolPins {
+    /// The index of each contribution that a read manifest has.
+    indexes: BTreeMap<Hash, u32>,
+    next_index: u32,
+    versions: BTreeMap<PayloadId, RoaringBitmap>,
+    unread_manifests: BTreeSet<PayloadId>,
+    /// The union of the channels' current versions.
+    current: RoaringBitmap,
+    is_deleted: bool,
+}
+
+fn get_payload_id(set: &OrSet, contribution_id: &Hash) -> Option<PayloadId> {
+    set.get_tag(contribution_id).map(|tag| PayloadId(tag.payload_hash))
+}
+
+impl PoolPins {
+    /// Returns the contributions whose rank may have changed.
+    fn update_versions(&mut self, pool: &Pool) -> Vec<Hash> {
+        let manifests: BTreeSet<_> =
+            pool.iter_pinned().map(|(.., version)| version.manifest.get_payload_id()).collect();
+        let version_count = self.versions.len();
+        self.versions.retain(|manifest_id, _| manifests.contains(manifest_id));
+        self.unread_manifests =
+            manifests.into_iter().filter(|id| !self.versions.contains_key(id)).collect();
+
+        let heads = pool.channels.iter_channels().map(|(_, channel)| &channel.get_head().1);
+        let current: RoaringBitmap = heads
+            .filter_map(|head| self.versions.get(&head.current.version.manifest.get_payload_id()))
+            .flatten()
+            .collect();
+        let moved = std::mem::replace(&mut self.current, current) ^ &self.current;
+        let is_toggled =
+            std::mem::replace(&mut self.is_deleted, pool.is_deleted()) != self.is_deleted;
+        let changed =
+            self.indexes.iter().filter(|(_, index)| is_toggled || moved.contains(**index));
+        let mut changed_ids: Vec<_> = changed.map(|(id, _)| *id).collect();
+        if self.versions.len() < version_count {
+            let pinned = self.versions.values().fold(RoaringBitmap::new(), |all, next| all | next);
+            let unpinned = self.indexes.extract_if(.., |_, index| !pinned.contains(*index));
+            changed_ids.extend(unpinned.map(|(id, _)| id));
+        }
+        changed_ids
+    }
+
+    /// Returns the contributions that no other version has.
+    fn insert_version(&mut self, manifest_id: PayloadId, contribution_ids: &[Hash]) -> Vec<Hash> {
+        let (mut version, mut new_ids) = (RoaringBitmap::new(), Vec::new());
+        for id in contribution_ids {
+            version.insert(*self.indexes.entry(*id).or_insert_with(|| {
+                new_ids.push(*id);
+                self.next_index += 1;
+                self.next_index
+            }));
+        }
+        self.versions.insert(manifest_id, version);
+        new_ids
+    }
+
+    fn find_rank(&self, set: &OrSet, payload_id: &PayloadId) -> Option<Rank> {
+        let contribution_id = derive_contribution_id(payload_id, set.get_open_revision(payload_id));
+        let index = *self.indexes.get(&contribution_id)?;
+        // Without its add, the node knows neither the payload's size nor that it is still saved.
+        set.get_saved(payload_id)?;
+        Some(match (self.is_deleted, self.current.contains(index)) {
+            (true, _) => Rank::DeletedPin,
+            (false, false) => Rank::Pin,
+            (false, true) => Rank::Channel,
+        })
+    }
+}
+
+impl PinIndex {
+    /// Follows the records, and returns the payloads whose rank may have changed.
+    pub fn update_pools(&mut self, pools: &Pools) -> Vec<PayloadId> {
+        let mut payload_ids = Vec::new();
+        for (pool_id, _, pool) in pools.iter_created() {
+            let changed_ids = if pool.lifecycle.is_purged() {
+                self.pools
+                    .remove(pool_id)
+                    .into_iter()
+                    .flat_map(|pins| pins.indexes.into_keys())
+                    .collect()
+            } else {
+                self.pools.entry(*pool_id).or_default().update_versions(pool)
+            };
+            payload_ids.extend(
+                changed_ids.iter().filter_map(|id| get_payload_id(&pool.contributions, id)),
+            );
+        }
+        payload_ids
+    }
+
+    /// Requests the unread manifests that are held.
+    pub fn read_manifests(&mut self, context: &mut Context, blobs: &Blobs) {
+        for manifest_id in self.pools.values().flat_map(|pins| &pins.unread_manifests) {
+            if blobs.is_held(manifest_id) && self.reading_manifests.insert(*manifest_id) {
+                context.emit_effect(Effect::ReadManifest(*manifest_id));
+            }
+        }
+    }
+
+    /// Returns the payloads whose rank may have changed. After a failed read, `contribution_ids` is
+    /// `None`, and the manifest is requested again.
+    pub fn handle_manifest_read(
+        &mut self,
+        pools: &Pools,
+        manifest_id: PayloadId,
+        contribution_ids: Option<Vec<Hash>>,
+    ) -> Vec<PayloadId> {
+        self.reading_manifests.remove(&manifest_id);
+        let Some(contribution_ids) = contribution_ids else { return Vec::new() };
+        let mut payload_ids = Vec::new();
+        for (pool_id, pins) in &mut self.pools {
+            if let Some(pool) = pools.get_pool(pool_id)
+                && pins.unread_manifests.contains(&manifest_id)
+            {
+                let new_ids = pins.insert_version(manifest_id, &contribution_ids);
+                payload_ids.extend(
+                    new_ids.iter().filter_map(|id| get_payload_id(&pool.contributions, id)),
+                );
+            }
+        }
+        payload_ids.extend(self.update_pools(pools));
+        payload_ids
+    }
+
+    fn iter_with_sets<'a>(&self, pools: &'a Pools) -> impl Iterator<Item = (&PoolPins, &'a OrSet)> {
+        let with_set = |(id, pins)| Some((pins, &pools.get_pool(id)?.contributions));
+        self.pools.iter().filter_map(with_set)
+    }
+
+    /// Returns `None` unless a read manifest has an unretracted contribution of the payload.
+    pub fn find_rank(&self, pools: &Pools, payload_id: &PayloadId) -> Option<Rank> {
+        let pinning = self.iter_with_sets(pools).filter(|(pins, _)| !pins.indexes.is_empty());
+        pinning.filter_map(|(pins, set)| pins.find_rank(set, payload_id)).max()
+    }
+
+    /// Returns a hold if one of the payload's pools has a manifest that has not been read. No node
+    /// fetches the manifests of a deleted pool, so a missing one gives no hold there.
+    pub fn find_unread_hold(
+        &self,
+        view: &CollectorView<impl BlobUsers>,
+        payload_id: &PayloadId,
+    ) -> Option<Hold> {
+        let pools = self.iter_with_sets(view.pools).filter(|(pins, set)| {
+            !pins.unread_manifests.is_empty() && set.get_saved(payload_id).is_some()
+        });
+        let find_hold = |(pins, _): (&PoolPins, _)| {
+            let is_held = pins.unread_manifests.iter().any(|id| view.blobs.is_held(id));
+            let missing = (!pins.is_deleted).then_some(Hold::MissingManifest);
+            is_held.then_some(Hold::UnreadManifest).or(missing)
+        };
+        pools.filter_map(find_hold).max()
+    }
+
+    /// Returns the gaps of each version of the pool whose manifest has been read, by manifest.
+    pub fn list_rollback_gaps(
+        &self,
+        pool_id: &Hash,
+        set: &OrSet,
+        blobs: &Blobs,
+    ) -> BTreeMap<PayloadId, RollbackGaps> {
+        let Some(pins) = self.pools.get(pool_id) else { return BTreeMap::new() };
+        let (mut retracted, mut missing) = (RoaringBitmap::new(), RoaringBitmap::new());
+        for (contribution_id, index) in &pins.indexes {
+            match set.get_tag(contribution_id) {
+                Some(tag) if set.is_removed(&tag.payload_hash, tag.revision) => {
+                    retracted.insert(*index)
+                }
+                Some(tag) if blobs.is_held(&PayloadId(tag.payload_hash)) => continue,
+                _ => missing.insert(*index),
+            };
+        }
+        let count_gaps = |version: &RoaringBitmap| RollbackGaps {
+            retracted_count: version.intersection_len(&retracted),
+            missing_count: version.intersection_len(&missing),
+        };
+        pins.versions.iter().map(|(id, version)| (*id, count_gaps(version))).collect()
+    }
+}
