@@ -1,11 +1,11 @@
-//! Measures the distribution of payloads in a fleet without faults. The oracle still runs.
+//! Measures the distribution of payloads in a fleet, also with slow nodes or a fault. The oracle still runs.
 
 use std::{fmt, sync::Arc, time::Duration};
 
 use mergemesh_protocol::{Member, WriteRequest};
 use mergemesh_statistics::get_percentile;
 use mergemesh_types::{BlobRef, Hash, Weight};
-use rand::RngExt;
+use rand::{RngExt, seq::IteratorRandom};
 
 use crate::{
     Check, Scenario, Trace, Violation,
@@ -24,11 +24,17 @@ pub struct FleetSettings {
     pub nodes: u32,
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..=4))]
     pub regions: u32,
+    /// Give the regions 40%, 30%, 20% and 10% of the nodes
+    #[arg(long)]
+    pub uneven_regions: bool,
     #[arg(long, default_value = "10MB", value_parser = parse_size)]
     pub delta_size: u64,
     /// The number of deltas, which are pushed and then retracted
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..))]
     pub pushes: u32,
+    /// The number of earlier pushes, one at a time, which are not measured
+    #[arg(long, default_value_t = 0)]
+    pub warmup_pushes: u32,
     /// The mean gap between writes, which arrive as a Poisson process
     #[arg(long, default_value = "2s", value_parser = humantime::parse_duration)]
     pub gap: Duration,
@@ -38,6 +44,20 @@ pub struct FleetSettings {
     /// The upper end of the rates
     #[arg(long, default_value = "120MB", value_parser = parse_size)]
     pub max_rate: u64,
+    /// The number of nodes that have `--slow-rate` instead, and get no client requests
+    #[arg(long, default_value_t = 0)]
+    pub slow_nodes: usize,
+    #[arg(long, default_value = "20MB", value_parser = parse_size)]
+    pub slow_rate: u64,
+    /// Sending and receiving share one rate, as on a machine whose CPU limits its traffic
+    #[arg(long)]
+    pub half_duplex: bool,
+    /// The number of nodes that are killed just before the pushes
+    #[arg(long, default_value_t = 0)]
+    pub killed_nodes: usize,
+    /// Partition the regions for this long from just before the pushes, and measure the heal
+    #[arg(long, value_parser = humantime::parse_duration)]
+    pub partition_time: Option<Duration>,
     /// Flows share a link in turns of this size; smaller is more exact and slower
     #[arg(long, default_value = "64KiB", value_parser = parse_size)]
     pub segment_size: u64,
@@ -67,6 +87,10 @@ pub struct FleetReport {
     pub region_ingress: Vec<f64>,
     pub control_bytes_per_node_and_push: u64,
     pub max_link_count: usize,
+    pub backup_import_count: u64,
+    pub hedged_chunk_count: u64,
+    /// From the end of the partition until the fleet serves every push.
+    pub heal_time: Option<Duration>,
 }
 
 pub fn measure_fleet(
@@ -75,6 +99,7 @@ pub fn measure_fleet(
 ) -> Result<FleetReport, Violation> {
     let scenario = Scenario {
         region_count: settings.regions.min(settings.nodes) as usize,
+        has_uneven_regions: settings.uneven_regions,
         link_rates: settings.min_rate as f64..settings.max_rate as f64,
         segment_size: settings.segment_size,
         is_decoding: false,
@@ -99,16 +124,18 @@ impl World {
         self.wait_until(Check::Convergence, TIMEOUT, Self::check_readiness).map(drop)
     }
 
-    /// Sends `requests` through random nodes, and waits until the fleet serves them all.
+    /// Sends `requests` through random ones of `entry_nodes`, and waits until the fleet serves them all.
     fn send_requests(
         &mut self,
         requests: Vec<WriteRequest>,
+        entry_nodes: &[usize],
         mean_gap: Duration,
     ) -> Result<(), Violation> {
         self.workload.acks.clear();
         let request_count = requests.len();
         for request in requests {
-            let (node, gap) = (self.draw_node(), self.draw_gap(mean_gap));
+            let node = entry_nodes[self.rng.random_range(0..entry_nodes.len())];
+            let gap = self.draw_gap(mean_gap);
             self.run_for(gap)?;
             self.send_request(node, request, 0);
         }
@@ -130,13 +157,39 @@ impl World {
     }
 
     fn measure_writes(&mut self, settings: &FleetSettings) -> Result<FleetReport, Violation> {
+        let impaired_count = settings.slow_nodes + settings.killed_nodes;
+        let impaired_nodes = self.list_nodes().sample(&mut self.rng, impaired_count);
+        let (slow_nodes, killed_nodes) = impaired_nodes.split_at(settings.slow_nodes);
+        let entry_nodes =
+            Vec::from_iter(self.list_nodes().filter(|node| !impaired_nodes.contains(node)));
+        for (node, interface) in self.network.interfaces.iter_mut().enumerate() {
+            interface.is_half_duplex = settings.half_duplex;
+            if slow_nodes.contains(&node) {
+                (interface.upload_rate, interface.download_rate) =
+                    (settings.slow_rate as f64, settings.slow_rate as f64);
+            } else if settings.half_duplex {
+                interface.upload_rate = interface.download_rate;
+            }
+        }
         self.start_joined_fleet()?;
         let pool_id = self.create_pool_everywhere("measured")?;
         let create_push = |_| {
             let payload = BlobRef { hash: Hash(self.rng.random()), size: settings.delta_size };
             Push { pool_id, payload, revision: 0, weight: Weight::ONE, team: 0 }
         };
-        let pushes: Vec<_> = (0..settings.pushes).map(create_push).collect();
+        let mut pushes =
+            Vec::from_iter((0..settings.pushes + settings.warmup_pushes).map(create_push));
+        for push in pushes.split_off(settings.pushes as usize) {
+            self.send_requests(vec![push.create_request(Some(0))], &entry_nodes, settings.gap)?;
+        }
+        for &node in killed_nodes {
+            self.observe_disturbance();
+            self.stop_process(node, false);
+        }
+        let partition_end = settings.partition_time.map(|duration| {
+            self.partition_regions(self.scenario.region_count, duration);
+            self.now + duration
+        });
         self.network.region_ingress.fill(0);
         self.network
             .interfaces
@@ -144,10 +197,18 @@ impl World {
             .for_each(|interface| interface.traffic = Traffic::default());
         self.send_requests(
             pushes.iter().map(|push| push.create_request(Some(0))).collect(),
+            &entry_nodes,
             settings.gap,
         )?;
         let mut report = self.summarize_pushes(settings);
-        self.send_requests(pushes.iter().map(Push::create_retraction).collect(), settings.gap)?;
+        let last_addition = self.oracle.versions.last_addition.values().max().copied();
+        report.heal_time =
+            last_addition.zip(partition_end).map(|(last, end)| last.saturating_sub(end));
+        self.send_requests(
+            pushes.iter().map(Push::create_retraction).collect(),
+            &entry_nodes,
+            settings.gap,
+        )?;
         report.retraction_fleet_times =
             self.list_times(|id, _| self.oracle.versions.last_removal[id]);
         Ok(report)
@@ -170,6 +231,8 @@ impl World {
                 acks.filter(|ack| self.network.get_region(ack.attempt.node) != region).count();
             *size as f64 / (delta_size * remote_count.max(1) as f64)
         };
+        let iter_counters =
+            || self.iter_processes().map(|(_, process)| process.core.get_counters());
         FleetReport {
             push_ack_times: self.list_times(|_, ack_time| ack_time),
             push_fleet_times: self.list_times(|id, _| self.oracle.versions.last_addition[id]),
@@ -189,6 +252,9 @@ impl World {
                 / u64::from(settings.nodes)
                 / u64::from(settings.pushes),
             max_link_count: self.report.max_link_count,
+            backup_import_count: iter_counters().map(|counters| counters.backup_imports).sum(),
+            hedged_chunk_count: iter_counters().map(|counters| counters.hedged_chunks).sum(),
+            heal_time: None,
         }
     }
 }
@@ -224,6 +290,14 @@ impl fmt::Display for FleetReport {
             "control bytes per node    {} per push",
             self.control_bytes_per_node_and_push
         )?;
+        let Self { backup_import_count, hedged_chunk_count, .. } = self;
+        writeln!(
+            formatter,
+            "backup imports            {backup_import_count}, hedged chunks {hedged_chunk_count}"
+        )?;
+        if let Some(time) = self.heal_time {
+            writeln!(formatter, "heal                      {:.3} s", time.as_secs_f64())?;
+        }
         write!(formatter, "links per node            max {}", self.max_link_count)
     }
 }

@@ -44,7 +44,7 @@ enum Command {
         #[arg(long)]
         trace: bool,
     },
-    /// Measure time to fleet and traffic, without faults
+    /// Measure time to fleet and traffic
     Fleet {
         #[command(flatten)]
         settings: FleetSettings,

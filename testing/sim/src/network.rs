@@ -14,11 +14,14 @@ const LOCAL_ROUND_TRIP: Duration = Duration::from_micros(500);
 /// The round trips between four regions, in milliseconds.
 const ROUND_TRIPS_MS: [[u64; 4]; 4] =
     [[0, 40, 90, 160], [40, 0, 120, 200], [90, 120, 0, 140], [160, 200, 140, 0]];
+/// The regions of ten consecutive nodes, if the regions are uneven.
+const UNEVEN_REGIONS: [usize; 10] = [0, 1, 2, 3, 0, 1, 2, 0, 1, 0];
 /// Linux's default limit on a connection's send buffer, which bounds its bytes per round trip.
 const TCP_WINDOW: f64 = (4 << 20) as f64;
 
 pub(crate) struct Network {
     region_count: usize,
+    has_uneven_regions: bool,
     pub interfaces: Vec<Interface>,
     /// The payload bytes that each region received from other regions.
     pub region_ingress: Vec<u64>,
@@ -28,6 +31,8 @@ pub(crate) struct Network {
 pub(crate) struct Interface {
     pub upload_rate: f64,
     pub download_rate: f64,
+    /// Whether both directions take turns, as on a machine whose CPU limits its traffic.
+    pub is_half_duplex: bool,
     upload_end: Duration,
     download_end: Duration,
     message_upload_end: Duration,
@@ -53,6 +58,9 @@ impl Interface {
     fn queue_upload(&mut self, now: Duration, size: u64) -> Duration {
         let upload_time = Duration::from_secs_f64(size as f64 / self.upload_rate);
         self.upload_end = self.upload_end.max(now) + upload_time;
+        if self.is_half_duplex {
+            self.download_end = self.upload_end;
+        }
         upload_time
     }
 
@@ -60,6 +68,9 @@ impl Interface {
     fn queue_download(&mut self, now: Duration, size: u64) -> Duration {
         let download_time = Duration::from_secs_f64(size as f64 / self.download_rate);
         self.download_end = self.download_end.max(now) + download_time;
+        if self.is_half_duplex {
+            self.upload_end = self.download_end;
+        }
         download_time
     }
 }
@@ -71,6 +82,7 @@ impl Network {
         let create_interface = |_| Interface {
             upload_rate: draw_rate(),
             download_rate: draw_rate(),
+            is_half_duplex: false,
             upload_end: Duration::ZERO,
             download_end: Duration::ZERO,
             message_upload_end: Duration::ZERO,
@@ -78,6 +90,7 @@ impl Network {
         };
         Self {
             region_count: scenario.region_count,
+            has_uneven_regions: scenario.has_uneven_regions,
             interfaces: (0..scenario.node_count).map(create_interface).collect(),
             region_ingress: vec![0; scenario.region_count],
             partitions: BTreeMap::new(),
@@ -85,7 +98,12 @@ impl Network {
     }
 
     pub fn get_region(&self, node: usize) -> usize {
-        node % self.region_count
+        let index = if self.has_uneven_regions {
+            UNEVEN_REGIONS[node % UNEVEN_REGIONS.len()]
+        } else {
+            node
+        };
+        index % self.region_count
     }
 
     pub fn get_round_trip(&self, from: usize, to: usize) -> Duration {

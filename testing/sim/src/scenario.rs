@@ -15,6 +15,8 @@ pub struct Scenario {
     pub seed: u64,
     pub node_count: usize,
     pub region_count: usize,
+    /// Whether four regions have 40%, 30%, 20% and 10% of the nodes, instead of equal shares.
+    pub has_uneven_regions: bool,
     /// The first `seed_count` nodes are every node's `--seed`.
     pub seed_count: usize,
 
@@ -155,6 +157,7 @@ impl Scenario {
             seed,
             node_count,
             region_count: rng.random_range(1..=node_count.min(4)),
+            has_uneven_regions: false,
             seed_count: rng.random_range(1..=3),
             link_rates: min_rate..min_rate * choose_option(rng, &[1.1, 4.0, 30.0]),
             segment_size: 256 << 10,
@@ -189,6 +192,7 @@ impl Scenario {
             seed,
             node_count,
             region_count: node_count.min(4),
+            has_uneven_regions: false,
             seed_count: 1,
             link_rates: 35e6..120e6,
             segment_size: 256 << 10,

@@ -1,22 +1,22 @@
 use std::time::Duration;
 
-use mergemesh_sim::{FleetSettings, Scenario, measure_fleet, run_scenario};
+use clap::Parser;
+use mergemesh_sim::{FleetReport, FleetSettings, Scenario, measure_fleet, run_scenario};
+
+#[derive(Parser)]
+struct Command {
+    #[command(flatten)]
+    settings: FleetSettings,
+}
+
+fn run_fleet(arguments: &str) -> FleetReport {
+    let command = Command::parse_from(["fleet"].into_iter().chain(arguments.split_whitespace()));
+    measure_fleet(&command.settings, None).unwrap()
+}
 
 #[test]
 fn the_fleet_mode_respects_the_link_rates() {
-    let settings = FleetSettings {
-        nodes: 24,
-        regions: 4,
-        delta_size: 10_000_000,
-        pushes: 3,
-        gap: Duration::from_secs(2),
-        min_rate: 10_000_000,
-        max_rate: 10_000_000,
-        segment_size: 64 << 10,
-        merge_time: Duration::from_millis(20),
-        seed: 0,
-    };
-    let report = measure_fleet(&settings, None).unwrap();
+    let report = run_fleet("--nodes 24 --pushes 3 --min-rate 10MB --max-rate 10MB");
     assert_eq!(report.transfer_floor, Duration::from_secs(1));
     assert_eq!((report.push_fleet_times.len(), report.retraction_fleet_times.len()), (3, 3));
     assert!(report.push_fleet_times[0] > report.transfer_floor, "{report}");
