@@ -10,6 +10,7 @@
 //! | `entropy` | The entropy coder of byte streams |
 //! | `encoder` | [`encode_payload`] for random access, [`StreamEncoder`] for a stream |
 //! | `decoder` | [`Decoder`]: verification, the merge's reader, and the canonical bytes |
+//! | `patch` | Turns a range of one model into that of another |
 
 mod base;
 mod container;
@@ -24,6 +25,7 @@ mod frame;
 mod hashes;
 mod low_rank;
 mod parallel;
+mod patch;
 mod planes;
 mod ranges;
 
@@ -39,6 +41,7 @@ pub use error::is_base_error;
 pub use factor_cache::FactorCache;
 pub use frame::FRAME_LENGTH;
 pub use low_rank::Factors;
+pub use patch::{MAX_PATCH_SIZE, MIN_PATCH_SIZE, PatchDecoder, PatchEncoder};
 pub use ranges::read_canonical_range;
 
 #[cfg(target_endian = "big")]

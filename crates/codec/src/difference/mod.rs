@@ -14,12 +14,10 @@ use fearless_simd::{Level, dispatch};
 use mergemesh_merge::AlignedBuffer;
 use mergemesh_tensor::FloatDtype;
 
-use self::{
+use self::values::{compute_deltas, compute_references, recover_checkpoint, subtract_base};
+pub(crate) use self::{
     split::{BLOCK_LENGTH, SplitBuffers},
-    values::{
-        FloatBits, combine_elements, compute_deltas, compute_references, recover_checkpoint,
-        subtract_base,
-    },
+    values::{FloatBits, combine_elements},
 };
 use crate::{
     Codec,

@@ -21,7 +21,7 @@ use crate::{
 /// The symbol of a quotient from this value on, which is in the list of escapes.
 const ESCAPE_SYMBOL: u8 = 15;
 /// Residuals are padded to a multiple of this count.
-pub(super) const BLOCK_LENGTH: usize = 64;
+pub(crate) const BLOCK_LENGTH: usize = 64;
 /// More samples gain under 0.5% of the size, and cost as much as packing the frame.
 const SAMPLE_COUNT: usize = 512;
 /// The estimated size of an escape.
@@ -119,7 +119,7 @@ fn visit_escapes<S: Simd>(simd: S, symbols: &[u8], mut visit: impl FnMut(usize))
 }
 
 #[derive(Default)]
-pub(super) struct SplitBuffers {
+pub(crate) struct SplitBuffers {
     masks: AlignedBuffer,
     remainders: AlignedBuffer,
     symbols: AlignedBuffer,

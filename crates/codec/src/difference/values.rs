@@ -131,7 +131,7 @@ pub(super) fn recover_checkpoint(
 }
 
 /// The bits of a float, whose neighbors in value differ by one unit in the last place.
-pub(super) trait FloatBits: bytemuck::Pod {
+pub(crate) trait FloatBits: bytemuck::Pod {
     /// Returns the zigzag code of the signed count of units from `reference` to `self`.
     fn subtract_reference(self, reference: Self) -> Self;
 
@@ -170,7 +170,7 @@ implement_float_bits!(u32, i32);
 
 /// Replaces each of the aligned `elements` with `combine(element, reference)`.
 #[inline(always)]
-pub(super) fn combine_elements<T: FloatBits>(
+pub(crate) fn combine_elements<T: FloatBits>(
     elements: &mut [u8],
     references: &[u8],
     combine: impl Fn(T, T) -> T,

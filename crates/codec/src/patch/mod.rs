@@ -1,0 +1,189 @@
+//! A patch turns a byte range of one model into the same range of another. `docs/patches.md`
+//! defines every byte.
+//!
+//! Successive versions of a pool differ in a minority of their elements, and mostly by one unit in
+//! the last place. A patch therefore has a bitmap of the changed elements, and a residual for each.
+//! Other bytes, which are the header and integers, hardly ever change and are stored literally.
+
+mod bitmap;
+mod section;
+
+use std::{io, ops::Range};
+
+use fearless_simd::Level;
+use mergemesh_tensor::{FloatDtype, Layout};
+use mergemesh_types::CHUNK_SIZE;
+use twox_hash::XxHash3_64;
+
+use self::section::SectionCoder;
+use crate::{
+    Codec,
+    entropy::EntropyEncoder,
+    error::describe_malformed,
+    fields::Input,
+    planes::{PlaneDecoder, PlaneEncoder},
+};
+
+/// The size of the patch of an unchanged range, which has only the checksum.
+pub const MIN_PATCH_SIZE: usize = size_of::<u64>();
+/// No patch is larger, since a section that does not compress is stored literally.
+pub const MAX_PATCH_SIZE: usize = CHUNK_SIZE + MIN_PATCH_SIZE + MAX_SECTION_COUNT * HEADER_SIZE;
+
+/// A section starts with its kind, its offset and its size.
+const HEADER_SIZE: usize = 1 + 2 * size_of::<u32>();
+/// Tensors are ordered by dtype, so a range has at most 3 sections of floats, and bytes around them.
+const MAX_SECTION_COUNT: usize = 7;
+
+/// The dtype of a section's floats, or `None` for literal bytes.
+type SectionKind = Option<FloatDtype>;
+
+/// The kinds by their number in a patch.
+const SECTION_KINDS: [SectionKind; 4] =
+    [None, Some(FloatDtype::BF16), Some(FloatDtype::F16), Some(FloatDtype::F32)];
+
+/// Divides the `size` bytes at `offset` into runs of whole floats of one dtype, and other bytes.
+fn list_sections(layout: &Layout, offset: u64, size: usize) -> Vec<(SectionKind, Range<usize>)> {
+    let (mut sections, mut end) = (Vec::<(SectionKind, Range<usize>)>::new(), 0);
+    for (tensor_index, overlap) in layout.find_overlaps(offset..offset + size as u64) {
+        let Some(dtype) = layout.get_tensors()[tensor_index].dtype.to_float() else { continue };
+        // Every tensor is aligned to its element size.
+        let element_size = dtype.get_size() as u64;
+        let start = overlap.start.next_multiple_of(element_size);
+        let aligned_end = overlap.end - overlap.end % element_size;
+        if start >= aligned_end {
+            continue;
+        }
+        let (start, kind) = ((start - offset) as usize, Some(dtype));
+        sections.extend((end < start).then_some((None, end..start)));
+        end = (aligned_end - offset) as usize;
+        match sections.last_mut() {
+            Some((last_kind, range)) if *last_kind == kind => range.end = end,
+            _ => sections.push((kind, start..end)),
+        }
+    }
+    sections.extend((end < size).then_some((None, end..size)));
+    sections
+}
+
+fn write_header(kind: SectionKind, range: Range<usize>, output: &mut Vec<u8>) {
+    output.push(SECTION_KINDS.iter().position(|&other| other == kind).expect("it lists all") as u8);
+    output.extend((range.start as u32).to_le_bytes());
+    output.extend((range.len() as u32).to_le_bytes());
+}
+
+/// Keeps its buffers between calls, which take up to 2 MiB.
+pub struct PatchEncoder {
+    planes: PlaneEncoder,
+    sections: SectionCoder,
+}
+
+impl Default for PatchEncoder {
+    fn default() -> Self {
+        Self::with_level(Level::new())
+    }
+}
+
+impl PatchEncoder {
+    fn with_level(level: Level) -> Self {
+        let planes = PlaneEncoder::new(level, EntropyEncoder::new(Codec::Huffman));
+        Self { planes, sections: SectionCoder::default() }
+    }
+
+    /// Appends the patch from `reference` to `target`, which are the bytes at `offset` of two files.
+    /// `layout` gives the dtypes there. It affects only the patch's size, never its result.
+    ///
+    /// # Panics
+    ///
+    /// If the sizes of `reference` and `target` differ, or exceed [`CHUNK_SIZE`].
+    pub fn write_patch(
+        &mut self,
+        layout: &Layout,
+        offset: u64,
+        reference: &[u8],
+        target: &[u8],
+        output: &mut Vec<u8>,
+    ) {
+        assert!(reference.len() == target.len() && target.len() <= CHUNK_SIZE);
+        output.extend(XxHash3_64::oneshot(target).to_le_bytes());
+        for (kind, range) in list_sections(layout, offset, target.len()) {
+            let (reference, target) = (&reference[range.clone()], &target[range.clone()]);
+            if reference == target {
+                continue;
+            }
+            let start = output.len();
+            if let Some(dtype) = kind {
+                write_header(kind, range.clone(), output);
+                self.sections.write_section(&mut self.planes, dtype, reference, target, output);
+            }
+            if kind.is_none() || output.len() - start > HEADER_SIZE + target.len() {
+                let is_equal = |(old, new): &(&u8, &u8)| old == new;
+                let first = reference.iter().zip(target).take_while(is_equal).count();
+                let end =
+                    target.len() - reference.iter().zip(target).rev().take_while(is_equal).count();
+                output.truncate(start);
+                write_header(None, range.start + first..range.start + end, output);
+                output.extend_from_slice(&target[first..end]);
+            }
+        }
+    }
+}
+
+/// Keeps its buffers between calls, which take up to 2 MiB whatever the patch contains.
+pub struct PatchDecoder {
+    level: Level,
+    planes: PlaneDecoder,
+    sections: SectionCoder,
+}
+
+impl Default for PatchDecoder {
+    fn default() -> Self {
+        Self::with_level(Level::new())
+    }
+}
+
+impl PatchDecoder {
+    fn with_level(level: Level) -> Self {
+        Self { level, planes: PlaneDecoder::default(), sections: SectionCoder::default() }
+    }
+
+    /// Turns the reference in `bytes` into the patch's target. A damaged patch or another reference
+    /// gives [`io::ErrorKind::InvalidData`], and leaves `bytes` unspecified.
+    ///
+    /// The checksum detects accidents only, so compare the result with a cryptographic hash too.
+    pub fn apply_patch(&mut self, patch: &[u8], bytes: &mut [u8]) -> io::Result<()> {
+        let (mut input, mut end) = (Input(patch), 0);
+        let (checksum, range_size) = (u64::from_le_bytes(input.read_array()?), bytes.len());
+        for _ in 0..MAX_SECTION_COUNT {
+            if input.0.is_empty() {
+                break;
+            }
+            let [number] = input.read_array()?;
+            let kind = *SECTION_KINDS
+                .get(usize::from(number))
+                .ok_or_else(|| describe_malformed(format!("section kind {number} is unknown")))?;
+            let mut read_value =
+                || input.read_array().map(|value| u32::from_le_bytes(value) as usize);
+            let (start, size) = (read_value()?, read_value()?);
+            if start < end || start + size > range_size.min(CHUNK_SIZE) {
+                return Err(describe_malformed(format!(
+                    "a section of {size} bytes at offset {start} lies outside {end}..{range_size}"
+                )));
+            }
+            end = start + size;
+            let (planes, section) = ((self.level, &mut self.planes), &mut bytes[start..end]);
+            match kind {
+                Some(dtype) => self.sections.read_section(planes, dtype, &mut input, section)?,
+                None => section.copy_from_slice(input.read_bytes(size)?),
+            }
+        }
+        if !input.0.is_empty() {
+            return Err(describe_malformed(format!("it has over {MAX_SECTION_COUNT} sections")));
+        } else if XxHash3_64::oneshot(bytes) != checksum {
+            return Err(describe_malformed("the patched bytes do not match the patch's checksum"));
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests;
