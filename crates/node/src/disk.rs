@@ -1,13 +1,15 @@
 //! The stores in the data directory, which the components share.
 
-use std::{fs, sync::Arc};
+use std::{collections::BTreeMap, fs, sync::Arc};
 
 use anyhow::Result;
 use mergemesh_protocol::RestoredState;
-use mergemesh_store::{BlobStore, DataDirectory, RecordLog, Reserve};
+use mergemesh_store::{BlobStore, DataDirectory, RecordLog, Reserve, VersionLog};
+use mergemesh_types::{ContributionSet, Hash};
 
 pub(crate) const MEMBERS_FILE: &str = "members";
 pub(crate) const RETENTION_FILE: &str = "retention";
+pub(crate) const HISTORY_DIRECTORY: &str = "history";
 
 pub(crate) struct Disk {
     pub directory: DataDirectory,
@@ -30,6 +32,16 @@ impl Disk {
     }
 }
 
+/// A pool whose history is unreadable has no entry. The node then assumes that it had every slot.
+fn read_last_versions(directory: &DataDirectory) -> BTreeMap<Hash, ContributionSet> {
+    let read_version = |entry: fs::DirEntry| {
+        let pool_id = entry.file_name().to_str()?.parse().ok()?;
+        Some((pool_id, VersionLog::open(entry.path()).ok()?.get_last_set()?.clone()))
+    };
+    let entries = fs::read_dir(directory.get_path(HISTORY_DIRECTORY));
+    entries.into_iter().flatten().flatten().filter_map(read_version).collect()
+}
+
 pub(crate) fn open_disk(directory: DataDirectory) -> Result<(Disk, RecordLog, RestoredState)> {
     let reserve = Arc::new(Reserve::open(&directory.get_path("reserve"))?);
     let (blobs, files) = BlobStore::open(directory.get_path("payloads"), reserve.clone())?;
@@ -45,6 +57,7 @@ pub(crate) fn open_disk(directory: DataDirectory) -> Result<(Disk, RecordLog, Re
         durable_files: files.durable,
         damaged_files: files.damaged,
         partial_files: files.partial,
+        last_versions: read_last_versions(&directory),
     };
     Ok((Disk { directory, reserve, blobs }, record_log, restored))
 }

@@ -1,9 +1,9 @@
 //! What a driver gives to [`Core`](crate::Core) at a start.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use mergemesh_crdt::Record;
-use mergemesh_types::BlobFile;
+use mergemesh_types::{BlobFile, ContributionSet, Hash};
 
 use crate::{Identity, Member, RetentionAge, RetentionConfig};
 
@@ -30,4 +30,6 @@ pub struct RestoredState {
     pub damaged_files: Vec<BlobFile>,
     /// Files of interrupted transfers, with unknown content.
     pub partial_files: Vec<BlobFile>,
+    /// By pool id, the set of the last published version that the disk has recorded.
+    pub last_versions: BTreeMap<Hash, ContributionSet>,
 }

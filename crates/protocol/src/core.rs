@@ -73,7 +73,7 @@ impl Core {
             transfers: Transfers::default(),
             coordinator: Coordinator::default(),
             leases: Leases::default(),
-            publishers: Publishers::default(),
+            publishers: Publishers::new(restored.last_versions),
             channels: ServedChannels::default(),
             peers,
         };

@@ -105,6 +105,11 @@ impl VersionLog {
         Ok(log)
     }
 
+    /// Returns the set of the latest entry, unless that segment is empty or has lost entries.
+    pub fn get_last_set(&self) -> Option<&ContributionSet> {
+        self.open_size.map(|_| &self.last_set)
+    }
+
     pub fn get_last_sequence(&self) -> u64 {
         self.last_sequence
     }

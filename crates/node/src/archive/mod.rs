@@ -15,8 +15,14 @@ use mergemesh_types::{ContributionSet, Hash};
 
 use self::{cache::VersionCache, derive::Deriver, history::History, single_flight::SingleFlight};
 use crate::{
-    blob::OpenBlob, config::NodeConfig, disk::Disk, merger::Merger, space::Space, storage::Storage,
-    threads::Tasks, versions::PublishedVersion,
+    blob::OpenBlob,
+    config::NodeConfig,
+    disk::{Disk, HISTORY_DIRECTORY},
+    merger::Merger,
+    space::Space,
+    storage::Storage,
+    threads::Tasks,
+    versions::PublishedVersion,
 };
 
 pub const DEFAULT_VERSION_CACHE_SIZE: u64 = 256 << 20;
@@ -89,7 +95,7 @@ impl Archive {
         tasks: Tasks,
     ) -> Arc<Self> {
         Arc::new(Self {
-            history: History::new(disk.directory.get_path("history"), disk.reserve.clone()),
+            history: History::new(disk.directory.get_path(HISTORY_DIRECTORY), disk.reserve.clone()),
             cache: Arc::new(VersionCache::new(config.version_cache_size)),
             searches: SingleFlight::new(MAX_CONCURRENT_SEARCHES, "searches for a manifest"),
             deriver: Deriver::new(config.merge_threads),

@@ -44,7 +44,7 @@ impl Core {
             self.transfers.add_spare_file(other);
         }
         self.transfers.finish_transfer(context, transfer_view!(self), file);
-        self.publishers.handle_blob_held(self.context.now, publish_view!(self), payload_id);
+        self.publishers.update_blob(self.context.now, publish_view!(self), payload_id);
         let (pools, is_held) =
             (self.records.get_pools(), |payload_id: &PayloadId| self.blobs.is_held(payload_id));
         self.channels.handle_blob_held(&mut self.context, pools, &payload_id, is_held);
@@ -56,7 +56,11 @@ impl Core {
     pub(super) fn demote_file(&mut self, file: BlobFile) {
         if self.blobs.demote_file(file) {
             self.transfers.start_repair(self.context.now, file);
-            self.publishers.handle_blob_lost(self.records.get_pools(), file.get_payload_id());
+            self.publishers.update_blob(
+                self.context.now,
+                publish_view!(self),
+                file.get_payload_id(),
+            );
             self.channels.handle_blob_lost(&file.get_payload_id());
             self.release_blobs([file.get_payload_id()]);
             self.suspend_dependents(&file.get_payload_id());

@@ -18,9 +18,8 @@ impl Core {
         let Some(pool) = self.records.get_pools().get_pool(&pool_id) else { return };
         if self.publishers.start_publisher(
             &mut self.context,
-            &self.blobs,
+            publish_view!(self),
             pool_id,
-            pool,
             is_catch_up,
         ) {
             pool.iter_blobs().for_each(|blob| self.collector.end_retention(&blob.get_payload_id()));
@@ -47,7 +46,7 @@ impl Core {
             Change::PoolCreated(pool_id) => self.start_pool(pool_id, false),
             // The purge of a deleted pool removes it again, which deletes its history.
             Change::PoolDeleted(pool_id) | Change::PoolPurged(pool_id) => {
-                self.publishers.remove_publisher(context, pool_id);
+                self.publishers.remove_publisher(context, self.records.get_pools(), pool_id);
                 self.channels.remove_pool(&pool_id);
                 self.collector.schedule_review();
                 self.end_stale_retentions();
@@ -107,7 +106,7 @@ impl Core {
         let is_storing_released_records = self.records.is_storing_released_records();
         self.publishers.schedule_merges(
             &mut self.context,
-            self.records.get_pools(),
+            publish_view!(self),
             is_storing_released_records,
         );
     }
@@ -123,6 +122,7 @@ impl Core {
         let has_deferred_records = self.records.get_gossip().has_deferred_records();
         match self.publishers.handle_merge_finished(
             &mut self.context,
+            publish_view!(self),
             &pool_id,
             result,
             has_deferred_records,

@@ -1,8 +1,8 @@
 //! The version that this node serves for each channel.
 //!
 //! A node serves a channel's old version until it holds a newer one, however often the channel moves
-//! meanwhile, and never goes back. After a start it serves none older than the current one, which an
-//! old disk might otherwise bring back.
+//! meanwhile, and never goes back. After a start it begins with the newest version that its disk has.
+//! A node that has none fetches the current one, and serves no earlier one meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,25 +21,34 @@ pub(crate) struct ServedChannels {
 struct PoolChannels {
     /// By name. This node holds the files of each.
     served: BTreeMap<String, ChannelVersion>,
+    /// By name, the lowest sequence number that the node may still serve.
+    min_sequences: BTreeMap<String, u64>,
     /// The files that the records pin.
     pinned_ids: BTreeSet<PayloadId>,
 }
 
-/// Returns the newest held version of `channel`, unless it precedes `served`.
+/// Returns the newest held version of `channel` from `min_sequence` on.
+///
+/// At a start there is no `min_sequence`. The last served version may then be one that the channel no
+/// longer pins, so every promotion is a candidate.
 fn select_version(
     channel: &Channel,
-    served: Option<&ChannelVersion>,
+    min_sequence: Option<u64>,
     is_held: &impl Fn(&PayloadId) -> bool,
 ) -> Option<ChannelVersion> {
     let (_, head) = channel.get_head();
-    let is_newer = |candidate: &ChannelVersion| {
-        *candidate == head.current
-            || served.is_some_and(|served| candidate.sequence > served.sequence)
-    };
-    let has_files = |candidate: &ChannelVersion| {
+    let has_files = |candidate: &&ChannelVersion| {
         candidate.version.get_blobs().iter().all(|blob| is_held(&blob.get_payload_id()))
     };
-    head.iter_versions().copied().filter(is_newer).find(has_files)
+    let is_permitted = |candidate: &&ChannelVersion| {
+        **candidate == head.current || Some(candidate.sequence) >= min_sequence
+    };
+    let pinned = head.iter_versions().filter(is_permitted).find(has_files);
+    let find_unpinned = || {
+        let versions = channel.iter_promotions().map(|(_, promotion)| &promotion.current);
+        versions.filter(has_files).max_by_key(|candidate| candidate.sequence)
+    };
+    pinned.or_else(|| min_sequence.is_none().then(find_unpinned)?).copied()
 }
 
 impl PoolChannels {
@@ -52,7 +61,12 @@ impl PoolChannels {
     ) {
         for (name, channel) in pool.channels.iter_channels() {
             let served = self.served.get(name);
-            let selected = select_version(channel, served, is_held);
+            let min_sequence = self.min_sequences.get(name).copied();
+            let selected = select_version(channel, min_sequence, is_held);
+            // Of the versions with one sequence number, only the current one follows another.
+            let next_sequence = selected.map(|selected| selected.sequence.saturating_add(1));
+            self.min_sequences
+                .insert(name.to_owned(), next_sequence.or(min_sequence).unwrap_or(u64::MAX));
             if let Some(version) = selected.filter(|selected| served != Some(selected)) {
                 self.served.insert(name.to_owned(), version);
                 context.emit_effect(Effect::ServeChannel {
@@ -198,14 +212,27 @@ mod tests {
     }
 
     #[test]
-    fn serves_no_previous_version_after_a_start_or_a_loss() {
+    fn serves_the_newest_version_on_its_disk_after_a_start() {
+        for move_count in [1, 5] {
+            let mut fixture = Fixture::new();
+            fixture.promote_version(1);
+            fixture.hold_version(1);
+            (2..2 + move_count).for_each(|byte| _ = fixture.promote_version(byte));
+            fixture.channels.remove_pool(&POOL_ID);
+            fixture.update_pool();
+            assert_eq!(
+                (fixture.get_served(), fixture.hold_version(1 + move_count)),
+                (Some(1), Some(1 + move_count))
+            );
+        }
+    }
+
+    #[test]
+    fn fetches_no_previous_version_into_service_after_a_start_or_a_loss() {
         let mut fixture = Fixture::new();
         fixture.promote_version(1);
-        fixture.hold_version(1);
         fixture.promote_version(2);
-        fixture.channels.remove_pool(&POOL_ID);
-        fixture.update_pool();
-        assert_eq!((fixture.get_served(), fixture.hold_version(2)), (None, Some(2)));
+        assert_eq!((fixture.hold_version(1), fixture.hold_version(2)), (None, Some(2)));
         fixture.held.remove(&PayloadId(Hash([2; 32])));
         fixture.channels.handle_blob_lost(&PayloadId(Hash([2; 32])));
         assert_eq!((fixture.hold_version(1), fixture.hold_version(2)), (None, Some(2)));

@@ -1,17 +1,17 @@
 //! One publisher per pool: it merges the ready set, publishes the result, and repeats.
 //!
-//! The ready set is the live contributions whose payloads are held. Changes that arrive during a
-//! merge are coalesced into the next one, so timing selects which sets are published, never their
-//! bytes. A slot keeps its old contribution in the set until the new one is held (`transitions`). A
-//! replacement or a deactivation is no retraction: it cancels no job, and is never deferred.
+//! The ready set has the contribution that `selection` chooses for each slot. Changes that arrive
+//! during a merge are coalesced into the next one, so timing selects which sets are published, never
+//! their bytes. A replacement or a deactivation is no retraction: it cancels no job, and is never
+//! deferred.
 //!
 //! A job whose set has a contribution that has since been retracted is cancelled. If retractions
 //! arrived faster than merges finish, nothing would ever be published. So once cancelled jobs have
 //! wasted enough time, retractions that would invalidate the next merge are stored only after it.
 //!
-//! A published payload that the node loses, or one that it lacks after a start, is awaited: merges
-//! pause until it arrives or is unavailable. A pool that cannot be merged at all is stopped. It is
-//! served until its version has a retracted contribution, and never affects another pool.
+//! Merges pause while a slot permits no version. A pool that cannot be merged at all is stopped. In
+//! both cases it is served until its version has a retracted contribution, and never affects another
+//! pool.
 
 mod channels;
 mod divergence;
@@ -19,9 +19,10 @@ mod jobs;
 mod lag;
 mod publisher;
 mod ready_set;
+mod selection;
+mod slots;
 #[cfg(test)]
 mod tests;
-mod transitions;
 mod tuning;
 
 use std::{
@@ -31,10 +32,10 @@ use std::{
 };
 
 use mergemesh_crdt::{AppliedWrite, ContributionChange, OrSet, Pool, Pools, Record};
-use mergemesh_types::{Hash, PayloadId, derive_contribution_id};
+use mergemesh_types::{ContributionSet, Hash, PayloadId, derive_contribution_id};
 
 pub(crate) use self::channels::ServedChannels;
-use self::{publisher::Publisher, tuning::POOLS_PER_SUMMARY};
+use self::{publisher::Publisher, slots::PoolView, tuning::POOLS_PER_SUMMARY};
 use crate::{
     Effect, MergeFailure, MergeOutput, PoolProblem, blobs::Blobs, context::Context,
     peers::HEARTBEAT_INTERVAL, records::decode_removal, transfer::Transfers,
@@ -44,6 +45,8 @@ use crate::{
 pub(crate) struct Publishers {
     /// By pool id: one for each existing pool, from the catch-up on.
     publishers: BTreeMap<Hash, Publisher>,
+    /// The last published sets of the pools that have no publisher.
+    last_versions: BTreeMap<Hash, ContributionSet>,
     last_job_number: u64,
 }
 
@@ -184,24 +187,27 @@ impl Publishers {
 }
 
 impl Publishers {
+    pub fn new(last_versions: BTreeMap<Hash, ContributionSet>) -> Self {
+        Self { last_versions, ..Self::default() }
+    }
+
     /// Returns whether the pool exists. `is_catch_up` is whether it existed at the catch-up.
     pub fn start_publisher(
         &mut self,
         context: &mut Context,
-        blobs: &Blobs,
+        view: PublishView,
         pool_id: Hash,
-        pool: &Pool,
         is_catch_up: bool,
     ) -> bool {
-        let Some(publisher) = Publisher::new(context, blobs, pool_id, pool, is_catch_up) else {
-            return false;
-        };
-        self.publishers.insert(pool_id, publisher);
-        true
+        let last_version = self.last_versions.remove(&pool_id);
+        let publisher = Publisher::new(context, view, pool_id, last_version, is_catch_up);
+        publisher.map(|publisher| self.publishers.insert(pool_id, publisher)).is_some()
     }
 
-    pub fn remove_publisher(&mut self, context: &mut Context, pool_id: Hash) {
-        self.publishers.remove(&pool_id);
+    pub fn remove_publisher(&mut self, context: &mut Context, pools: &Pools, pool_id: Hash) {
+        let last_version = self.publishers.remove(&pool_id).and_then(Publisher::into_last_version);
+        self.last_versions.extend(last_version.map(|set| (pool_id, set)));
+        self.last_versions.retain(|pool_id, _| !pools.is_purged(pool_id));
         context.emit_effect(Effect::RemovePool { pool_id });
     }
 
@@ -213,33 +219,36 @@ impl Publishers {
         pool_id: &Hash,
         change: ContributionChange,
     ) {
-        if let Some((publisher, pool)) =
-            self.publishers.get_mut(pool_id).zip(view.pools.get_pool(pool_id))
-        {
-            publisher.apply_change(now, view, &pool.contributions, change);
+        if let Some((publisher, view)) = self.get_with_view(now, view, pool_id) {
+            publisher.apply_change(view, change);
         }
     }
 
-    pub fn handle_blob_held(&mut self, now: Duration, view: PublishView, payload_id: PayloadId) {
-        self.iter_with_pools(view.pools).for_each(|(publisher, pool)| {
-            publisher.handle_blob_held(now, view, &pool.contributions, payload_id)
-        });
+    /// Notes that the node has gained or lost the blob.
+    pub fn update_blob(&mut self, now: Duration, view: PublishView, payload_id: PayloadId) {
+        self.iter_with_views(now, view)
+            .for_each(|(publisher, view, pool)| publisher.update_blob(view, pool, payload_id));
     }
 
-    pub fn handle_blob_lost(&mut self, pools: &Pools, payload_id: PayloadId) {
-        self.iter_with_pools(pools)
-            .for_each(|(publisher, pool)| publisher.handle_blob_lost(pool, payload_id));
+    fn get_with_view<'a>(
+        &mut self,
+        now: Duration,
+        node: PublishView<'a>,
+        pool_id: &Hash,
+    ) -> Option<(&mut Publisher, PoolView<'a>)> {
+        let set = &node.pools.get_pool(pool_id)?.contributions;
+        Some((self.publishers.get_mut(pool_id)?, PoolView { now, node, set }))
     }
 
-    fn iter_with_pools<'a>(
-        &'a mut self,
-        pools: &'a Pools,
-    ) -> impl Iterator<Item = (&'a mut Publisher, &'a Pool)> {
-        self.publishers.iter_mut().filter_map(|(pool_id, publisher)| {
-            Some((
-                publisher,
-                pools.get_pool(pool_id).filter(|pool| pool.get_definition().is_some())?,
-            ))
+    fn iter_with_views<'a>(
+        &mut self,
+        now: Duration,
+        node: PublishView<'a>,
+    ) -> impl Iterator<Item = (&mut Publisher, PoolView<'a>, &'a Pool)> {
+        self.publishers.iter_mut().filter_map(move |(pool_id, publisher)| {
+            let pool =
+                node.pools.get_pool(pool_id).filter(|pool| pool.get_definition().is_some())?;
+            Some((publisher, PoolView { now, node, set: &pool.contributions }, pool))
         })
     }
 
@@ -259,29 +268,29 @@ impl Publishers {
     pub fn schedule_merges(
         &mut self,
         context: &mut Context,
-        pools: &Pools,
+        view: PublishView,
         is_storing_released_records: bool,
     ) {
-        for publisher in self.publishers.values_mut() {
-            let job_number = self.last_job_number + 1;
-            if publisher.schedule_merge(context, pools, job_number, is_storing_released_records) {
-                self.last_job_number = job_number;
+        let mut job_number = self.last_job_number;
+        for (publisher, view, _) in self.iter_with_views(context.now, view) {
+            if publisher.schedule_merge(context, view, job_number + 1, is_storing_released_records)
+            {
+                job_number += 1;
             }
         }
+        self.last_job_number = job_number;
     }
 
     pub fn handle_merge_finished(
         &mut self,
         context: &mut Context,
+        view: PublishView,
         pool_id: &Hash,
         result: Result<MergeOutput, MergeFailure>,
         has_deferred_records: bool,
     ) -> Option<PublishOutput> {
-        self.publishers.get_mut(pool_id)?.handle_merge_finished(
-            context,
-            result,
-            has_deferred_records,
-        )
+        let (publisher, view) = self.get_with_view(context.now, view, pool_id)?;
+        publisher.handle_merge_finished(context, view, result, has_deferred_records)
     }
 
     pub fn handle_snapshot_updated(&mut self, pool_id: &Hash, job_number: u64) {
@@ -309,10 +318,8 @@ impl Publishers {
     }
 
     pub fn handle_tick(&mut self, context: &mut Context, view: PublishView) {
-        for (publisher, pool) in self.iter_with_pools(view.pools) {
-            publisher.advance_steps(context.now, view, &pool.contributions);
-        }
-        self.publishers.values_mut().for_each(|publisher| publisher.check_timeouts(context, view));
+        self.iter_with_views(context.now, view)
+            .for_each(|(publisher, view, _)| publisher.check_timeouts(context, view));
         self.publishers.values_mut().for_each(|publisher| publisher.tick_divergence(context));
     }
 }

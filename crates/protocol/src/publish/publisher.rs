@@ -1,11 +1,9 @@
 //! The publisher of one pool.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use mergemesh_crdt::{
-    AppliedWrite, ContributionChange, LiveContribution, OrSet, Pool, Pools, Status,
-};
-use mergemesh_types::{Contribution, ContributionSet, Hash, PayloadId, defects::Defect};
+use mergemesh_crdt::{AppliedWrite, ContributionChange, OrSet, Pool, Status};
+use mergemesh_types::{ContributionSet, Hash, PayloadId, defects::Defect};
 
 use super::{
     PublishOutput, PublishView,
@@ -13,34 +11,28 @@ use super::{
     jobs::Jobs,
     lag::UnpublishedWrites,
     ready_set::ReadySet,
-    transitions::Transitions,
+    slots::{PoolView, Slots},
     tuning::{
-        MAX_BLOCKED_RETRACTION_TIME, MAX_UNSTORED_REMOVAL_TIME, RETRACTION_FETCH_TIMEOUT,
-        SNAPSHOT_LOAD_TIMEOUT,
+        MAX_BLOCKED_RETRACTION_TIME, MAX_UNSTORED_REMOVAL_TIME, SNAPSHOT_LOAD_TIMEOUT,
+        TIMEOUT_CHECK_INTERVAL,
     },
 };
-use crate::{
-    Effect, MergeFailure, MergeJob, MergeOutput, PoolProblem, UNAVAILABLE_TIMEOUT, blobs::Blobs,
-    context::Context,
-};
+use crate::{Effect, MergeFailure, MergeJob, MergeOutput, PoolProblem, context::Context};
 
 #[derive(Default)]
 pub(super) struct Publisher {
     pool_id: Hash,
+    slots: Slots,
+    next_timeout_check: Duration,
     ready: ReadySet,
-    transitions: Transitions,
     jobs: Jobs,
     divergence: Divergence,
     unpublished: UnpublishedWrites,
-    published: Option<ContributionSet>,
     is_withdrawn: bool,
     /// When the first retraction was stored that the published version does not reflect.
     retraction_time: Option<Duration>,
     /// The base, while the node lacks it.
     missing_base: Option<PayloadId>,
-    /// Missing payloads that were published, or may have been before the start, with their
-    /// contribution ids.
-    awaited_blobs: BTreeMap<PayloadId, Hash>,
     requires_upgrade: bool,
     /// Since when the backlog has had a record that removes something from the pool.
     unstored_removal_time: Option<Duration>,
@@ -50,35 +42,32 @@ pub(super) struct Publisher {
     delays_readiness: bool,
 }
 
-/// The ready set follows the records and the held blobs.
+/// The ready set follows what the slots select.
 impl Publisher {
     /// Returns `None` unless the pool exists. `is_catch_up` is whether it existed at the catch-up.
     pub fn new(
         context: &mut Context,
-        blobs: &Blobs,
+        node: PublishView,
         pool_id: Hash,
-        pool: &Pool,
+        last_version: Option<ContributionSet>,
         is_catch_up: bool,
     ) -> Option<Self> {
+        let pool = node.pools.get_pool(&pool_id)?;
         let base_id = pool.get_definition()?.base.get_payload_id();
+        let view = PoolView { now: context.now, node, set: &pool.contributions };
         let mut publisher = Self {
             pool_id,
-            missing_base: (!blobs.is_held(&base_id)).then_some(base_id),
+            slots: Slots::new(view, last_version),
+            missing_base: (!node.blobs.is_held(&base_id)).then_some(base_id),
             old_snapshot_expiry: is_catch_up.then(|| context.now + SNAPSHOT_LOAD_TIMEOUT),
             delays_readiness: is_catch_up,
             ..Self::default()
         };
         publisher.jobs.request_merge();
-        for LiveContribution { contribution, .. } in pool.contributions.iter_live() {
-            let (contribution_id, payload_id) =
-                (contribution.contribution_id, contribution.get_payload_id());
-            if blobs.is_held(&payload_id) {
-                publisher.ready.set_entry(contribution_id, Some(contribution));
-            } else {
-                publisher.unpublished.record_write(contribution_id, true, false, context.now);
-                publisher
-                    .awaited_blobs
-                    .extend(is_catch_up.then_some((payload_id, contribution_id)));
+        publisher.update_ready_set(view);
+        for entry in view.set.iter_live().map(|live| live.contribution) {
+            if !node.blobs.is_held(&entry.get_payload_id()) {
+                publisher.unpublished.record_write(entry.contribution_id, true, false, context.now);
             }
         }
         if pool.requires_upgrade() {
@@ -87,134 +76,52 @@ impl Publisher {
         Some(publisher)
     }
 
-    /// Returns the contribution if a slot shows it, whether or not its payload is held.
-    fn get_shown(&self, set: &OrSet, id: &Hash) -> Option<Contribution> {
-        let saved = set.get_saved_by_id(id)?;
-        let weight = set.select_weight(*id, |slot| self.transitions.get_shown(slot))?;
-        Some(Contribution { weight, ..saved.contribution })
+    pub fn into_last_version(self) -> Option<ContributionSet> {
+        self.slots.into_last_version()
     }
 
-    fn remove_entry(&mut self, id: Hash) {
-        if self.ready.remove_entry(id) {
-            self.jobs.mark_obsolete();
-        }
-    }
-
-    /// Derives the contribution's entry in the ready set again.
-    fn update_entry(&mut self, now: Duration, blobs: &Blobs, set: &OrSet, id: Hash) {
-        let Some(tag) = set.get_tag(&id) else { return };
-        let (payload_id, shown) = (PayloadId(tag.payload_hash), self.get_shown(set, &id));
-        // A live contribution that moves to a slot is not shown there until it is held.
-        if shown.is_none()
-            && self.awaited_blobs.get(&payload_id) == Some(&id)
-            && set.get_status(&id) != Some(Status::Live)
-        {
-            self.awaited_blobs.remove(&payload_id);
-        }
-        if set.is_removed(&payload_id, tag.revision) {
-            if self.is_published(&id) {
-                self.retraction_time.get_or_insert(now);
+    fn update_ready_set(&mut self, view: PoolView) {
+        for id in self.slots.take_affected_ids() {
+            let Some(tag) = view.set.get_tag(&id) else { continue };
+            let is_retracted = view.set.is_removed(&tag.payload_hash, tag.revision);
+            if is_retracted && self.is_published(&id) {
+                self.retraction_time.get_or_insert(view.now);
             }
-            self.remove_entry(id);
-        } else {
-            let is_held = blobs.is_held(&payload_id) || Defect::PublishUnverified.is_active();
-            self.ready.set_entry(id, shown.filter(|_| is_held));
+            let is_held = view.node.blobs.is_held(&PayloadId(tag.payload_hash))
+                || Defect::PublishUnverified.is_active();
+            if is_held && !is_retracted {
+                self.ready.set_entry(id, self.slots.get_next_entry(view.set, &id));
+            } else if self.ready.remove_entry(id) {
+                self.jobs.mark_obsolete();
+            }
         }
     }
 
     /// Must be called after the transfers of the change's payloads have started.
-    pub fn apply_change(
-        &mut self,
-        now: Duration,
-        view: PublishView,
-        set: &OrSet,
-        change: ContributionChange,
-    ) {
-        let is_arriving = |id: &Hash| {
-            set.get_saved_by_id(id).map(|saved| saved.get_payload()).is_some_and(|payload| {
-                view.transfers.has_holder(&payload.get_payload_id())
-                    || view.transfers.count_present_chunks(&payload) > 0
-            })
-        };
-        self.transitions.start_step(change.slots, now, is_arriving);
-        self.advance_steps(now, view, set);
+    pub fn apply_change(&mut self, view: PoolView, change: ContributionChange) {
+        self.slots.apply_change(view, change.slots, &change.contribution_ids);
+        self.update_ready_set(view);
         for id in change.contribution_ids {
-            let is_live = set.get_status(&id) == Some(Status::Live);
-            self.unpublished.record_write(id, is_live, self.is_published(&id), now);
-            self.update_entry(now, view.blobs, set, id);
+            let is_live = view.set.get_status(&id) == Some(Status::Live);
+            self.unpublished.record_write(id, is_live, self.is_published(&id), view.now);
         }
     }
 
-    /// Shows each slot's new contribution once it is held. If it is retracted or no node supplies
-    /// it, that leaves the slot empty.
-    pub fn advance_steps(&mut self, now: Duration, view: PublishView, set: &OrSet) {
-        let PublishView { blobs, transfers, .. } = view;
-        let is_settled = |id: &Hash, start_time: Duration| {
-            // An earlier alarm does not count, since the write has just leased the payload.
-            let is_overdue = now > start_time + UNAVAILABLE_TIMEOUT;
-            let Some(tag) = set.get_tag(id) else { return is_overdue };
-            let payload_id = &PayloadId(tag.payload_hash);
-            blobs.is_held(payload_id)
-                || set.is_removed(payload_id, tag.revision)
-                || is_overdue
-                    && set.get_live(payload_id).is_some()
-                    && transfers.is_unavailable(blobs, payload_id)
-                    && !transfers.is_disk_the_cause(payload_id)
-        };
-        for id in self.transitions.advance_steps(is_settled) {
-            self.update_entry(now, blobs, set, id);
+    /// Notes that the node has gained or lost the blob.
+    pub fn update_blob(&mut self, view: PoolView, pool: &Pool, payload_id: PayloadId) {
+        if pool.get_definition().is_some_and(|pool| pool.base.get_payload_id() == payload_id) {
+            self.missing_base = (!view.node.blobs.is_held(&payload_id)).then_some(payload_id);
         }
-    }
-
-    pub fn handle_blob_held(
-        &mut self,
-        now: Duration,
-        view: PublishView,
-        set: &OrSet,
-        payload_id: PayloadId,
-    ) {
-        self.missing_base.take_if(|base| *base == payload_id);
-        self.awaited_blobs.remove(&payload_id);
-        if let Some(saved) = set.get_saved(&payload_id) {
-            self.advance_steps(now, view, set);
-            self.update_entry(now, view.blobs, set, saved.contribution.contribution_id);
+        if let Some(saved) = view.set.get_saved(&payload_id) {
+            self.slots.update_contribution(view, &saved.contribution.contribution_id);
+            self.update_ready_set(view);
         }
-    }
-
-    pub fn handle_blob_lost(&mut self, pool: &Pool, payload_id: PayloadId) {
-        if pool
-            .get_definition()
-            .is_some_and(|definition| definition.base.get_payload_id() == payload_id)
-        {
-            self.missing_base = Some(payload_id);
-        }
-        let Some(saved) = pool.contributions.get_saved(&payload_id) else { return };
-        let id = saved.contribution.contribution_id;
-        // A slot's predecessor may be in the published version instead of this contribution.
-        let is_replacement = || {
-            pool.contributions
-                .list_memberships(&id)
-                .iter()
-                .any(|slot| self.transitions.get_shown(&slot.slot).is_some())
-        };
-        if self.get_shown(&pool.contributions, &id).is_some()
-            && (self.published.as_ref().is_none_or(|published| published.contains_id(&id))
-                || is_replacement())
-        {
-            self.awaited_blobs.insert(payload_id, id);
-        }
-        self.remove_entry(id);
     }
 
     /// Returns whether the payload must be fetched even if it has been replaced.
     pub fn is_waiting_for_payload(&self, set: &OrSet, payload_id: &PayloadId) -> bool {
-        let is_pending = |saved: LiveContribution| {
-            let id = saved.contribution.contribution_id;
-            (set.list_memberships(&id).iter())
-                .any(|membership| self.transitions.is_pending(&membership.slot, &id))
-        };
-        self.awaited_blobs.contains_key(payload_id)
-            || self.transitions.has_steps() && set.get_saved(payload_id).is_some_and(is_pending)
+        (set.get_saved(payload_id))
+            .is_some_and(|saved| self.slots.is_fetching(set, &saved.contribution.contribution_id))
     }
 
     /// Returns whether the published version, the running job or the ready set has the payload.
@@ -232,11 +139,11 @@ impl Publisher {
 /// Merging and publishing.
 impl Publisher {
     pub fn is_published(&self, contribution_id: &Hash) -> bool {
-        self.published.as_ref().is_some_and(|set| set.contains_id(contribution_id))
+        self.slots.get_published().is_some_and(|set| set.contains_id(contribution_id))
     }
 
     pub fn is_slot_write_published(&self, write: &AppliedWrite) -> bool {
-        self.transitions.is_published(write)
+        self.slots.is_write_published(write)
     }
 
     pub fn count_unpublished_contributions(&self) -> usize {
@@ -260,7 +167,7 @@ impl Publisher {
     pub fn is_needed_by_merge(&self, now: Duration, payload_id: &PayloadId) -> bool {
         // A blocked publisher may be waiting for the disk space that this blob occupies.
         let is_blocked = !self.jobs.is_running()
-            && (self.published.is_some() && self.is_blocked()
+            && (self.slots.get_published().is_some() && self.is_blocked()
                 || self.requires_upgrade
                 || self.missing_base.is_some()
                 || self.jobs.get_persistent_failure().is_some());
@@ -273,7 +180,7 @@ impl Publisher {
     pub fn schedule_merge(
         &mut self,
         context: &mut Context,
-        pools: &Pools,
+        view: PoolView,
         job_number: u64,
         is_storing_released_records: bool,
     ) -> bool {
@@ -281,26 +188,26 @@ impl Publisher {
         if self.jobs.poll_cancellation() {
             context.emit_effect(Effect::CancelMerge { pool_id });
         }
-        if self.transitions.has_unpublished_writes()
+        if self.slots.has_unpublished_values()
             && !self.ready.has_changes()
-            && self.published.as_ref() == Some(self.ready.get_merged())
+            && !self.slots.is_blocked()
+            && self.slots.get_published() == Some(self.ready.get_merged())
         {
             // The writes have not changed the set, so no job will publish them.
-            self.transitions.record_job();
-            self.transitions.record_publication();
+            self.slots.record_job();
+            self.record_publication(view);
         }
         if !self.jobs.is_due(context.now, self.ready.has_changes(), is_storing_released_records)
             || self.is_blocked()
         {
             return false;
         }
-        let Some(definition) = pools.get_pool(&pool_id).and_then(Pool::get_definition) else {
-            return false;
-        };
+        let pool = view.node.pools.get_pool(&pool_id);
+        let Some(definition) = pool.and_then(Pool::get_definition) else { return false };
         let (must_rebuild, has_removal) =
             (self.jobs.start_job(context.now), self.ready.has_removal());
         self.ready.apply_changes(job_number);
-        self.transitions.record_job();
+        self.slots.record_job();
         context.emit_effect(Effect::Merge(MergeJob {
             pool_id,
             number: job_number,
@@ -315,6 +222,7 @@ impl Publisher {
     pub fn handle_merge_finished(
         &mut self,
         context: &mut Context,
+        view: PoolView,
         result: Result<MergeOutput, MergeFailure>,
         has_deferred_records: bool,
     ) -> Option<PublishOutput> {
@@ -332,15 +240,19 @@ impl Publisher {
         };
         self.jobs.record_valid_result(has_deferred_records);
         if !self.divergence.is_withdrawn() {
-            self.publish_version(context, output);
+            self.publish_version(context, view, output);
         }
         Some(PublishOutput::DeferralEnded)
     }
 
-    fn publish_version(&mut self, context: &mut Context, output: MergeOutput) {
+    fn record_publication(&mut self, view: PoolView) {
+        self.slots.record_publication(view, self.ready.get_merged());
+        self.update_ready_set(view);
+    }
+
+    fn publish_version(&mut self, context: &mut Context, view: PoolView, output: MergeOutput) {
+        self.record_publication(view);
         let (pool_id, merged) = (self.pool_id, self.ready.get_merged());
-        self.published = Some(merged.clone());
-        self.transitions.record_publication();
         (self.delays_readiness, self.is_withdrawn, self.retraction_time) = (false, false, None);
         let histogram = &mut context.counters.publish_latency;
         self.unpublished.record_publication(|id| merged.contains_id(id), context.now, histogram);
@@ -406,12 +318,7 @@ impl Publisher {
         self.requires_upgrade
             || self.unstored_removal_time.is_some()
             || self.missing_base.is_some()
-            || !self.awaited_blobs.is_empty()
-    }
-
-    /// A published payload that peers supply leaves no version, however long the disk refuses it.
-    fn is_waiting_for_disk(&self, view: PublishView, payload_id: &PayloadId) -> bool {
-        self.published.is_some() && view.transfers.is_refused_by_disk(payload_id)
+            || self.slots.is_blocked()
     }
 
     /// Returns why the node cannot publish the pool, if waiting is unlikely to change that.
@@ -429,11 +336,7 @@ impl Publisher {
             };
             return view.transfers.is_unavailable(view.blobs, &payload_id).then_some(cause);
         }
-        let refused_id = self.awaited_blobs.keys().find(|payload_id| {
-            view.transfers.is_unavailable(view.blobs, payload_id)
-                && self.is_waiting_for_disk(view, payload_id)
-        });
-        if let Some(payload_id) = refused_id {
+        if let Some(payload_id) = &self.slots.find_refused_payload() {
             let lacks_space = view.transfers.lacks_space_for_blob(payload_id);
             return Some(if lacks_space {
                 PoolProblem::DiskFull
@@ -448,24 +351,14 @@ impl Publisher {
     }
 
     /// Ends the waits for payloads, and withdraws a version that a retraction cannot replace.
-    pub fn check_timeouts(&mut self, context: &mut Context, view: PublishView) {
-        let (now, PublishView { blobs, transfers, .. }) = (context.now, view);
-        let has_timed_out = |payload_id: &&PayloadId| {
-            // A replaced payload that a slot still shows raises no alarm, but its wait ends too.
-            let is_unavailable = transfers.is_unavailable(blobs, payload_id)
-                || !view.pools.is_referenced(payload_id)
-                    && transfers.is_idle(blobs, now, payload_id, UNAVAILABLE_TIMEOUT);
-            is_unavailable && !self.is_waiting_for_disk(view, payload_id)
-                || self.retraction_time.is_some()
-                    && transfers.is_idle(blobs, now, payload_id, RETRACTION_FETCH_TIMEOUT)
-                    && !transfers.has_holder(payload_id)
-        };
-        let omitted: Vec<_> = self.awaited_blobs.keys().filter(has_timed_out).copied().collect();
-        for payload_id in omitted {
-            self.awaited_blobs.remove(&payload_id);
-            tracing::error!(pool_id = %self.pool_id, payload_hash = %payload_id, "publishing without a payload");
+    pub fn check_timeouts(&mut self, context: &mut Context, view: PoolView) {
+        let now = context.now;
+        if now >= self.next_timeout_check {
+            self.next_timeout_check = now + TIMEOUT_CHECK_INTERVAL;
+            self.slots.check_timeouts(view);
+            self.update_ready_set(view);
         }
-        let is_stopped = self.get_stop_cause(view).is_some();
+        let is_stopped = self.get_stop_cause(view.node).is_some();
         self.delays_readiness &= !is_stopped;
         // Intermittent read errors fail every merge, although each file then passes its scan.
         let is_blocked = self.is_blocked() || self.jobs.is_waiting_to_retry(now);
@@ -497,7 +390,8 @@ impl Publisher {
     }
 
     fn withdraw_version(&mut self, context: &mut Context) {
-        if self.published.is_some() && !std::mem::replace(&mut self.is_withdrawn, true) {
+        if self.slots.get_published().is_some() && !std::mem::replace(&mut self.is_withdrawn, true)
+        {
             tracing::error!(pool_id = %self.pool_id, "not serving a pool whose version cannot be updated");
             context.emit_effect(Effect::Withdraw { pool_id: self.pool_id });
         }

@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use mergemesh_crdt::{Change, Record};
+use mergemesh_crdt::{Change, Operation, Record, derive_rollback_id, split_batch};
 use mergemesh_types::{Hash, PayloadId};
 
 use super::{
@@ -23,6 +23,16 @@ use crate::{
 
 const OUTPUT: MergeOutput = MergeOutput { set_digest: Hash([1; 32]), model_hash: Hash([2; 32]) };
 
+macro_rules! get_view {
+    ($node:ident) => {
+        PublishView {
+            pools: $node.records.get_pools(),
+            blobs: &$node.blobs,
+            transfers: &$node.transfers,
+        }
+    };
+}
+
 /// A publisher of one pool, whose base the node holds. Payloads are named by their file numbers.
 struct Node {
     context: Context,
@@ -37,14 +47,17 @@ impl Node {
     /// Returns a node that has published `payloads`.
     fn new(payloads: &[u8]) -> Self {
         let (pool_id, creation) = create_pool_record(create_payload(0));
-        let (mut context, records, mut blobs) =
+        let (context, records, mut blobs) =
             (create_context(), create_records(&[creation]), create_blobs());
         blobs.restore_file(create_file(0, 1));
-        let (mut publishers, pool) =
-            (Publishers::default(), records.get_pools().get_pool(&pool_id).unwrap());
-        assert!(publishers.start_publisher(&mut context, &blobs, pool_id, pool, false));
-        let mut node =
-            Self { context, records, blobs, transfers: Transfers::default(), publishers, pool_id };
+        let (transfers, publishers) = Default::default();
+        let mut node = Self { context, records, blobs, transfers, publishers, pool_id };
+        assert!(node.publishers.start_publisher(
+            &mut node.context,
+            get_view!(node),
+            pool_id,
+            false
+        ));
         payloads.iter().for_each(|number| node.push_payload(*number));
         assert_eq!(node.start_merge().as_deref(), Some(payloads));
         assert!(node.finish_merge(Ok(OUTPUT)));
@@ -54,11 +67,7 @@ impl Node {
     fn apply_record(&mut self, record: &Record) {
         for change in self.records.apply_record(record, true) {
             if let Change::Contributions(pool_id, change) = change {
-                let view = PublishView {
-                    pools: self.records.get_pools(),
-                    blobs: &self.blobs,
-                    transfers: &self.transfers,
-                };
+                let view = get_view!(self);
                 self.publishers.apply_change(self.context.now, view, &pool_id, change);
             }
         }
@@ -66,12 +75,14 @@ impl Node {
 
     fn hold_payload(&mut self, number: u8) {
         self.blobs.restore_file(create_file(number, 1));
-        let view = PublishView {
-            pools: self.records.get_pools(),
-            blobs: &self.blobs,
-            transfers: &self.transfers,
-        };
-        self.publishers.handle_blob_held(self.context.now, view, PayloadId(Hash([number; 32])));
+        let view = get_view!(self);
+        self.publishers.update_blob(self.context.now, view, PayloadId(Hash([number; 32])));
+    }
+
+    fn fetch_payload(&mut self, number: u8) {
+        let (peers, blobs) = (&create_peers(&[]), &self.blobs);
+        let view = TransferView { peers, links: peers.get_links(), blobs, is_caught_up: true };
+        self.transfers.fetch_blob(&self.context, view, create_payload(number));
     }
 
     fn write_slots(&mut self, selections: &[(&str, u8)]) {
@@ -79,6 +90,16 @@ impl Node {
             selections.iter().map(|&(name, number)| (name, create_payload(number))).collect();
         for record in create_slot_records(&self.records, self.pool_id, &selections) {
             self.apply_record(&record);
+        }
+    }
+
+    /// Makes `payloads`, which must have been pushed, the live set.
+    fn roll_back(&mut self, payloads: &[u8]) {
+        let set = &self.records.get_pools().get_pool(&self.pool_id).unwrap().contributions;
+        let get_entry = |number: &u8| set.get_saved(&Hash([*number; 32])).unwrap().contribution;
+        let writes = set.plan_rollback(&payloads.iter().map(get_entry).collect());
+        for part in split_batch(self.pool_id, derive_rollback_id(Hash::default()), writes) {
+            self.apply_record(&Record::new(6, &Operation::WriteSlots(part)));
         }
     }
 
@@ -105,7 +126,7 @@ impl Node {
     }
 
     fn schedule_merges(&mut self) {
-        self.publishers.schedule_merges(&mut self.context, self.records.get_pools(), false);
+        self.publishers.schedule_merges(&mut self.context, get_view!(self), false);
     }
 
     /// Returns the payloads of the job that starts, if one does.
@@ -119,17 +140,19 @@ impl Node {
 
     /// Returns whether the result is published.
     fn finish_merge(&mut self, result: Result<MergeOutput, MergeFailure>) -> bool {
-        self.publishers.handle_merge_finished(&mut self.context, &self.pool_id, result, false);
+        self.publishers.handle_merge_finished(
+            &mut self.context,
+            get_view!(self),
+            &self.pool_id,
+            result,
+            false,
+        );
         matches!(take_effects(&mut self.context)[..], [Effect::Publish { .. }])
     }
 
     /// Returns the pool's stop cause after the tick.
     fn run_tick(&mut self) -> Option<PoolProblem> {
-        let view = PublishView {
-            pools: self.records.get_pools(),
-            blobs: &self.blobs,
-            transfers: &self.transfers,
-        };
+        let view = get_view!(self);
         self.publishers.handle_tick(&mut self.context, view);
         self.publishers.get_stop_cause(view, &self.pool_id)
     }
@@ -200,7 +223,7 @@ fn a_lost_payload_pauses_merges_until_it_is_unavailable() {
         is_caught_up: true,
     };
     node.transfers.fetch_blob(&node.context, view, file.blob.get_payload());
-    node.publishers.handle_blob_lost(node.records.get_pools(), file.get_payload_id());
+    node.publishers.update_blob(node.context.now, get_view!(node), file.get_payload_id());
     for (now, expected) in [(UNAVAILABLE_TIMEOUT, None), (2 * UNAVAILABLE_TIMEOUT, Some(vec![2]))] {
         node.context.now = now;
         node.transfers.report_unavailable_blobs(now, &node.blobs, node.records.get_pools());
@@ -213,7 +236,7 @@ fn a_lost_payload_pauses_merges_until_it_is_unavailable() {
 fn a_published_payload_that_only_the_disk_refuses_stops_the_pool_and_stays_in_its_version() {
     let (mut node, file, peers) = (Node::new(&[1, 2]), create_file(1, 1), create_peers(&[1]));
     node.blobs.demote_file(file);
-    node.publishers.handle_blob_lost(node.records.get_pools(), file.get_payload_id());
+    node.publishers.update_blob(node.context.now, get_view!(node), file.get_payload_id());
     for now in [UNAVAILABLE_TIMEOUT, 3 * UNAVAILABLE_TIMEOUT] {
         let (context, transfers, blobs) = (&mut node.context, &mut node.transfers, &node.blobs);
         let view =
@@ -332,10 +355,13 @@ fn a_slot_is_empty_once_its_new_contribution_is_retracted_or_unavailable() {
 }
 
 #[test]
-fn a_batch_is_published_together_and_delays_no_other_write() {
+fn a_rollback_is_published_together_and_delays_no_other_write() {
     let mut node = Node::with_slots();
-    node.hold_payload(3);
     node.write_slots(&[("a", 3), ("b", 4)]);
+    node.roll_back(&[1, 2]);
+    assert_eq!(node.publish_version(), None);
+    node.hold_payload(3);
+    node.roll_back(&[3, 4]);
     node.push_payload(5);
     assert_eq!(node.publish_version(), Some(vec![1, 2, 5]));
     node.hold_payload(4);
@@ -346,8 +372,8 @@ fn a_batch_is_published_together_and_delays_no_other_write() {
 fn after_a_start_a_missing_head_is_awaited_until_a_later_one_is_held() {
     let mut node = Node::with_slots();
     node.write_slots(&[("a", 3)]);
-    let pool = node.records.get_pools().get_pool(&node.pool_id).unwrap();
-    node.publishers.start_publisher(&mut node.context, &node.blobs, node.pool_id, pool, true);
+    node.publishers.start_publisher(&mut node.context, get_view!(node), node.pool_id, true);
+    node.fetch_payload(3);
     node.write_slots(&[("a", 4)]);
     assert_eq!(node.start_merge(), None);
     assert!(

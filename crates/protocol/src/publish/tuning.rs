@@ -8,11 +8,11 @@ use std::time::Duration;
 pub const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Fewer consecutive failures are usually a shortage of space that deletions are about to end.
 pub const MAX_FAILURE_COUNT: u32 = 3;
-/// A retraction waits this long for a neighbor to offer an awaited payload: a few round trips.
-pub const RETRACTION_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
-/// A version with a retracted contribution is withdrawn once merges have been blocked this long,
-/// which exceeds the repair of a few chunks.
-pub const MAX_BLOCKED_RETRACTION_TIME: Duration = Duration::from_secs(5);
+/// How often the timeouts of missing payloads are checked, which visits each of them.
+pub const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// A version with a retracted contribution is withdrawn if merges are blocked this long after the
+/// retraction. That allows the repair of a few chunks, which then ends no event stream.
+pub const MAX_BLOCKED_RETRACTION_TIME: Duration = Duration::from_secs(1);
 /// A pool is withdrawn once one of its removals has not been stored for this long. That allows a
 /// retry after a single failed fsync, which then ends no event stream.
 pub const MAX_UNSTORED_REMOVAL_TIME: Duration = Duration::from_millis(750);

@@ -13,7 +13,9 @@ use std::{
 
 use mergemesh_crdt::Record;
 use mergemesh_protocol::{ChunkSet, Member, RestoredState, RetentionAge};
-use mergemesh_types::{BlobFile, BlobRef, Contribution, Hash, StoredBlob, count_chunks};
+use mergemesh_types::{
+    BlobFile, BlobRef, Contribution, ContributionSet, Hash, StoredBlob, count_chunks,
+};
 use rand::{Rng, RngExt};
 
 use crate::oracle::Ledger;
@@ -32,6 +34,8 @@ pub(crate) struct Disk {
     unlinked_files: Vec<(u64, File)>,
     /// By pool id, the set whose sums a restarted merge starts from.
     pub snapshots: BTreeMap<Hash, Arc<[Contribution]>>,
+    /// By pool id, the last entry of its version history.
+    pub last_versions: BTreeMap<Hash, ContributionSet>,
     /// The payload bytes that fit.
     pub capacity: u64,
 }
@@ -234,6 +238,7 @@ impl Disk {
             content_index: BTreeSet::new(),
             unlinked_files: Vec::new(),
             snapshots: BTreeMap::new(),
+            last_versions: BTreeMap::new(),
             capacity: u64::MAX,
         }
     }
@@ -249,9 +254,15 @@ impl Disk {
         }
         self.sync_directory();
         let (records, members) = (self.log.read_records(), self.members.to_vec());
-        let retention_ages = self.retention_ages.clone();
-        let mut state =
-            RestoredState { records, members, retention_ages, ..RestoredState::default() };
+        let (retention_ages, last_versions) =
+            (self.retention_ages.clone(), self.last_versions.clone());
+        let mut state = RestoredState {
+            records,
+            members,
+            retention_ages,
+            last_versions,
+            ..RestoredState::default()
+        };
         for (&file_id, file) in &mut self.files {
             let (list, hash) = match file.name {
                 Name::Upload => continue,

@@ -179,6 +179,8 @@ impl World {
         (pool.is_withdrawn, pool.is_model_corrupt) = (false, false);
         pool.version_count += 1;
         self.check_version(node, pool_id, &version, previous.as_ref());
+        let set = version.contributions.iter().copied().collect();
+        self.hosts[node].disk.last_versions.insert(pool_id, set);
     }
 
     pub(super) fn withdraw_pool(&mut self, node: usize, pool_id: Hash) {

@@ -37,7 +37,7 @@ use self::{
     ledger::Tag,
     omissions::Loss,
     rights::Rights,
-    slot_versions::SlotIndexes,
+    slot_versions::SlotHistories,
     slot_writes::SlotWrites,
     versions::{Contact, Versions},
     writes::Writes,
@@ -122,7 +122,7 @@ pub(crate) struct Observation {
     /// The end of the last pause or fault of this node.
     last_impairment: Duration,
     catch_up_time: Option<Duration>,
-    /// The contributions that were live at the catch-up.
+    /// The contributions that were live at the catch-up, or when their pool was created or restored.
     initial_tags: Vec<Tag>,
     /// The nodes that the process had a link to before its catch-up.
     contacts: Vec<Contact>,
@@ -139,8 +139,8 @@ pub(crate) struct Observation {
     /// By write id, when each write to a slot of an existing pool was stored, after the catch-up.
     slot_arrivals: BTreeMap<Hash, Loss>,
     /// By pool id, what its last job and its last version show of its slots.
-    merged_indexes: BTreeMap<Hash, SlotIndexes>,
-    published_indexes: BTreeMap<Hash, SlotIndexes>,
+    merged_slots: BTreeMap<Hash, SlotHistories>,
+    published_slots: BTreeMap<Hash, SlotHistories>,
     /// By pool id and name hash, the last version to which each channel has resolved.
     served_channels: BTreeMap<(Hash, Hash), ChannelVersion>,
     /// By id, the records that the process has received and failed to store.
@@ -227,25 +227,26 @@ impl World {
         let Some(Process { observation, .. }) = self.get_process(node) else { return };
         observation.unstored_records.remove(record.get_id());
         observation.lacks_record_space &= !observation.unstored_records.is_empty();
-        if observation.ledger.apply_record(record)
-            && observation.catch_up_time.is_some()
-            && let Some(Operation::WriteSlots(part)) = record.decode_operation()
-            && observation.ledger.get_base(&part.pool_id).is_some()
+        let list_pool_ids =
+            |ledger: &Ledger| BTreeSet::from_iter(ledger.iter_pools().map(|it| it.0));
+        let old_pool_ids = list_pool_ids(&observation.ledger);
+        if !observation.ledger.apply_record(record) || observation.catch_up_time.is_none() {
+            return;
+        }
+        let pool_ids = list_pool_ids(&observation.ledger);
+        if let Some(Operation::WriteSlots(part)) = record.decode_operation()
+            && pool_ids.contains(&part.pool_id)
         {
             self.record_slot_arrivals(node, &part);
         }
+        pool_ids.difference(&old_pool_ids).for_each(|id| self.observe_pool_start(node, *id));
     }
 
     /// A restored pool starts like a new one.
     pub fn observe_pool_removal(&mut self, node: usize, pool_id: Hash) {
         if let Some(Process { observation, .. }) = self.get_process(node) {
-            observation.initial_tags.retain(|tag| tag.pool_id != pool_id);
-            observation.published_indexes.remove(&pool_id);
+            observation.published_slots.remove(&pool_id);
             observation.served_channels.retain(|(other_id, _), _| *other_id != pool_id);
-            let slots = observation.ledger.get_slots(&pool_id);
-            for write in slots.into_iter().flat_map(|slots| slots.iter_heads()) {
-                observation.slot_arrivals.remove(&write.id);
-            }
         }
     }
 

@@ -15,8 +15,8 @@ use crate::{Check, driver::Process, world::World};
 
 /// The documented wait for a payload that no node supplies.
 const PAYLOAD_WAIT: Duration = Duration::from_secs(20);
-/// Before a retraction the wait is 1 s, and a scan and a few ticks.
-const NEIGHBOR_WAIT: Duration = Duration::from_secs(3);
+/// A node notices a timeout, or has repaired a file, within a scan and a few ticks.
+const REPAIR_TIME: Duration = Duration::from_secs(3);
 
 /// A blob that a process needs, and has found missing or unreadable.
 pub(super) struct Loss {
@@ -38,8 +38,7 @@ impl Observation {
         slots.filter(|_| self.ledger.is_saved(tag)).is_some_and(|slots| {
             slots.get_plain_weight(id).is_some()
                 || slots.iter_selecting_heads(id).any(|head| {
-                    is_held && slots.iter_batch(&head.batch_id).count() == 1
-                        || !self.slot_arrivals.contains_key(&head.id)
+                    is_held && !head.is_rollback() || !self.slot_arrivals.contains_key(&head.id)
                 })
         })
     }
@@ -126,8 +125,36 @@ impl World {
         })
     }
 
+    /// Returns whether the node's own disk may keep the contribution `id` out of a first version. Each
+    /// of its slots must then show an earlier one, or have none in the version from before the start.
+    pub(super) fn is_omitted_for_own_disk(&self, node: usize, job: &MergeJob, id: Hash) -> bool {
+        let host = &self.hosts[node];
+        let Some(process) = &host.process else { return false };
+        let observation = &process.observation;
+        let Some(slots) = observation.ledger.get_slots(&job.pool_id) else { return false };
+        let is_refused = observation.initial_tags.iter().any(|tag| {
+            let loss = observation.losses.get(&tag.payload_hash);
+            loss.is_some_and(|loss| {
+                loss.has_timed_out(self.now) && !self.is_healthy_since(node, loss.time)
+            })
+        });
+        let last_version = host.disk.last_versions.get(&job.pool_id);
+        let was_absent = |id: &Hash| last_version.is_some_and(|set| !set.contains_id(id));
+        let has_no_gap = |slot| {
+            let values = slots.list_values(slot);
+            let mut ids = values.iter().filter_map(|value| value.selected_id);
+            ids.clone().any(|id| job.contributions.contains_id(&id))
+                || ids.all(|id| was_absent(&id))
+        };
+        is_refused
+            && process.get_latest(&job.pool_id).is_none()
+            && (slots.get_plain_weight(id).is_none() || was_absent(&id))
+            && (slots.get_plain_weight(id).is_some()
+                || slots.list_slots(&id).into_iter().any(has_no_gap))
+    }
+
     /// Checks each live payload that the job omits, although the node has published it, or found it
-    /// live at its catch-up and has published nothing since. Returns those payloads.
+    /// live at the pool's start and has published nothing since. Returns those payloads.
     pub(super) fn check_omissions(
         &self,
         node: usize,
@@ -150,57 +177,33 @@ impl World {
                 && observation
                     .is_selected_without_wait(tag, process.get_file(tag.payload_hash).is_some())
                 && !job.contributions.iter().any(|entry| entry.payload_hash == tag.payload_hash)
+                && !self.is_omitted_for_own_disk(node, job, tag.get_contribution_id())
         });
         for tag in &tags {
-            self.check_omission(node, process, pool_id, tag.payload_hash)
+            self.check_omission(process, tag.payload_hash)
                 .map_err(|reason| (check, format!("without {tag:?}, although {reason}")))?;
         }
         Ok(tags.iter().map(|tag| tag.payload_hash).collect())
     }
 
-    pub(super) fn check_omission(
-        &self,
-        node: usize,
-        process: &Process,
-        pool_id: Hash,
-        hash: Hash,
-    ) -> Result<(), String> {
+    pub(super) fn check_omission(&self, process: &Process, hash: Hash) -> Result<(), String> {
         let loss = process.observation.losses.get(&hash);
         let loss = loss
             .filter(|_| process.core.get_file(&PayloadId(hash)).is_none())
             .ok_or("it holds it")?;
-        self.check_wait(node, process, pool_id, hash, loss)
+        self.check_wait(hash, loss)
     }
 
-    /// Fails unless the node may give up on a payload that it has lacked since `loss`.
-    pub(super) fn check_wait(
-        &self,
-        node: usize,
-        process: &Process,
-        pool_id: Hash,
-        hash: Hash,
-        loss: &Loss,
-    ) -> Result<(), String> {
-        let has_waited = loss.has_timed_out(self.now);
-        if !has_waited && !self.has_pending_retraction(process, pool_id) {
+    /// Fails unless a payload that a node has lacked since `loss` is unavailable. Neither a retraction
+    /// nor the node's own disk makes it so.
+    pub(super) fn check_wait(&self, hash: Hash, loss: &Loss) -> Result<(), String> {
+        if !loss.has_timed_out(self.now) {
             return Err(format!("it has waited only since {:?}", loss.time));
         }
-        // Before a retraction, there is time to ask only the neighbors, over links that have settled.
-        // The node's own faults are no excuse then, since it can withdraw its version instead.
-        let is_undisturbed = if has_waited {
-            // Only a first version may omit a payload that the node's own disk refuses.
-            self.oracle.last_outage <= loss.time
-                && (process.get_latest(&pool_id).is_some()
-                    || self.is_healthy_since(node, loss.time))
-        } else {
-            self.oracle.last_outage + RECOVERY_TIME <= loss.time
-        };
         let supplier = loss.suppliers.iter().find(|supplier| {
-            self.can_supply(**supplier, hash)
-                && self.is_healthy_since(**supplier, loss.time)
-                && (has_waited || process.links.values().any(|end| end.peer == **supplier))
+            self.can_supply(**supplier, hash) && self.is_healthy_since(**supplier, loss.time)
         });
-        match supplier.filter(|_| is_undisturbed) {
+        match supplier.filter(|_| self.oracle.last_outage <= loss.time) {
             Some(supplier) => Err(format!("node{supplier} can supply it")),
             None => Ok(()),
         }
@@ -208,7 +211,7 @@ impl World {
 
     /// A node stops serving a wrong model, which a single wrong peer does not prove, or a version
     /// with a retracted contribution that a fault keeps it from replacing. A payload that no node
-    /// can supply is such a fault only while the node asks its neighbors for it, or one offers it.
+    /// can supply is such a fault only until its timeout, or while a node offers it.
     pub fn check_withdrawal(&mut self, node: usize, pool_id: Hash) {
         self.report.withdrawal_count += 1;
         let Some(process) = &self.hosts[node].process else { return };
@@ -224,7 +227,7 @@ impl World {
             .map(|(tag, ..)| tag.payload_hash);
         let was_lost_recently = |process: &Process, hash: &Hash| {
             let loss = process.observation.losses.get(hash);
-            loss.is_some_and(|loss| self.now < loss.time + NEIGHBOR_WAIT)
+            loss.is_some_and(|loss| self.now < loss.time + REPAIR_TIME)
         };
         // A peer offers a corrupt copy until it is asked for the damaged chunk.
         let is_offered = |hash: &Hash| {
@@ -235,9 +238,10 @@ impl World {
         };
         let is_repairing = payloads.chain(base_hash).any(|hash| {
             was_lost_recently(process, &hash)
-                || process.observation.losses.contains_key(&hash)
-                    && is_missing(&hash)
-                    && is_offered(&hash)
+                || process.observation.losses.get(&hash).is_some_and(|loss| {
+                    let is_waiting = self.now < loss.time + PAYLOAD_WAIT + REPAIR_TIME;
+                    is_missing(&hash) && (is_waiting || is_offered(&hash))
+                })
         });
         let recovery_time = RECOVERY_TIME + self.scenario.merge_time * 2;
         let is_stuck = !self.is_node_healthy(node)

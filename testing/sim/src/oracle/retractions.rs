@@ -7,7 +7,7 @@ use mergemesh_types::{Contribution, Hash};
 use super::versions::{RECOVERY_TIME, contains_id};
 use crate::{Check, driver::Process, world::World};
 
-/// A blocked node withdraws its version at the first tick after 5 s, which is this much later at most.
+/// A blocked node withdraws its version at the first tick after 1 s, which is this much later at most.
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
 
 impl World {

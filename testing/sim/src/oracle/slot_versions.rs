@@ -1,4 +1,5 @@
-//! Each version must be explained by one value of each slot, and those values only advance.
+//! Each version must be explained by one value of each slot, and that value must be the one that
+//! `docs/slots.md` prescribes.
 //!
 //! A node may show a slot's earlier value while it fetches the head's payload, so the oracle does not
 //! predict a set. It infers from a set which values each slot can have, and fails if there is none.
@@ -10,13 +11,23 @@ use mergemesh_protocol::MergeJob;
 use mergemesh_types::Hash;
 
 use super::{
-    ledger::{SlotLedger, SlotValue, Write},
+    ledger::{Order, SlotLedger, SlotValue, Write},
     omissions::Loss,
 };
 use crate::{Check, driver::Process, world::World};
 
-/// For each slot, the lowest [`SlotValue::index`] that explains a version.
-pub(super) type SlotIndexes = BTreeMap<SlotKey, usize>;
+/// What a process's versions have shown of one slot.
+#[derive(Clone, Default)]
+pub(super) struct SlotHistory {
+    /// The lowest order that explains the last version.
+    order: Order,
+    /// The lowest order that explains the last version in which the slot was certainly empty.
+    emptied_order: Order,
+    /// The contributions that it has certainly had since it last may have been empty.
+    served_ids: BTreeSet<Hash>,
+}
+
+pub(super) type SlotHistories = BTreeMap<SlotKey, SlotHistory>;
 type SlotValues<'a> = BTreeMap<&'a SlotKey, Vec<SlotValue<'a>>>;
 type Failure = (Check, String);
 
@@ -27,7 +38,10 @@ struct JobCheck<'a> {
     process: &'a Process,
     job: &'a MergeJob,
     slots: &'a SlotLedger,
-    /// The values from the last version's on.
+    histories: &'a SlotHistories,
+    /// The ids that the node has served, or must have in its first version.
+    previous_ids: BTreeSet<Hash>,
+    /// The values from the last version's on, and those to which its retraction has returned a slot.
     values: SlotValues<'a>,
 }
 
@@ -47,6 +61,51 @@ fn assign_slot<'a>(
 }
 
 impl<'a> JobCheck<'a> {
+    fn is_in_job(&self, value: &SlotValue) -> bool {
+        value.selected_id.is_some_and(|id| self.job.contributions.contains_id(&id))
+    }
+
+    fn is_retracted(&self, id: Hash) -> bool {
+        let tag = self.world.oracle.get_tag(self.job.pool_id, &id);
+        tag.is_some_and(|tag| self.process.observation.ledger.is_removed(&tag))
+    }
+
+    fn is_held(&self, id: Hash) -> bool {
+        self.world.oracle.get_tag(self.job.pool_id, &id).is_some_and(|tag| {
+            self.process.observation.ledger.is_saved(&tag)
+                && self.process.get_file(tag.payload_hash).is_some()
+        })
+    }
+
+    fn is_winner(&self, value: &SlotValue) -> bool {
+        value.write.is_some_and(|write| self.slots.is_head(write))
+    }
+
+    fn list_permitted_values(&self, slot: &SlotKey) -> Vec<SlotValue<'a>> {
+        let mut values = self.slots.list_values(slot);
+        let Some(history) = self.histories.get(slot) else { return values };
+        let has_retraction = values.iter().filter(|value| value.order >= history.order).any(|it| {
+            it.selected_id
+                .is_some_and(|id| self.previous_ids.contains(&id) && self.is_retracted(id))
+        });
+        values.retain(|value| {
+            value.order >= history.order
+                || has_retraction && value.order >= history.emptied_order && self.is_in_job(value)
+        });
+        values
+    }
+
+    /// Returns whether the slot must show a later value than `value`. Only a rollback may wait.
+    fn is_superseded(&self, slot: &SlotKey, value: &SlotValue) -> bool {
+        let mut later = self.values[slot].iter().filter(|later| later.order > value.order);
+        later.any(|later| {
+            later.write.is_some_and(|write| !write.is_rollback())
+                && later.selected_id.is_none_or(|id| {
+                    self.is_held(id) || self.is_winner(later) && self.is_retracted(id)
+                })
+        })
+    }
+
     fn find_value(&self, slot: &SlotKey, id: Hash) -> Option<&SlotValue<'a>> {
         self.values[slot].iter().find(|value| value.selected_id == Some(id))
     }
@@ -77,29 +136,23 @@ impl<'a> JobCheck<'a> {
                 return Err((Check::OnePerSlot, message));
             }
         }
-        Ok(candidates)
-    }
-
-    /// Returns the ids that the node has served, or must have in its first version.
-    fn list_previous_ids(&self) -> BTreeSet<Hash> {
-        match self.process.get_latest(&self.job.pool_id) {
-            Some(latest) => latest.contributions.iter().map(|it| it.contribution_id).collect(),
-            None => (self.process.observation.initial_tags.iter())
-                .filter(|tag| tag.pool_id == self.job.pool_id)
-                .map(|tag| tag.get_contribution_id())
-                .collect(),
+        for (&id, slots) in &candidates {
+            let is_outdated = |slot: &&SlotKey| {
+                let last = self.values[*slot].iter().rfind(|value| value.selected_id == Some(id));
+                last.is_some_and(|value| self.is_superseded(slot, value))
+            };
+            if slots.iter().all(is_outdated) {
+                let message = format!("with {id:?}, although {slots:?} can show a later value");
+                return Err((Check::SlotOrder, message));
+            }
         }
+        Ok(candidates)
     }
 
     /// Returns whether the job's set is right for a slot that has `value`. The last version may have
     /// had that value already if it `is_first`.
-    fn is_possible(
-        &self,
-        value: &SlotValue,
-        is_first: bool,
-        previous_ids: &BTreeSet<Hash>,
-    ) -> bool {
-        let Self { world, node, process, job, .. } = *self;
+    fn is_possible(&self, value: &SlotValue, is_first: bool) -> bool {
+        let Self { world, process, job, .. } = *self;
         let Some(id) = value.selected_id.filter(|id| !job.contributions.contains_id(id)) else {
             return true;
         };
@@ -111,35 +164,49 @@ impl<'a> JobCheck<'a> {
             return false;
         }
         let arrival = value.write.and_then(|write| observation.slot_arrivals.get(&write.id));
-        let has_waited = |arrival: &Loss| {
-            arrival.has_timed_out(world.now)
-                && world.check_wait(node, process, job.pool_id, hash, arrival).is_ok()
-        };
-        world.check_omission(node, process, job.pool_id, hash).is_ok()
-            || !previous_ids.contains(&id) && (is_first || arrival.is_none_or(has_waited))
+        let has_waited = |arrival: &Loss| world.check_wait(hash, arrival).is_ok();
+        world.check_omission(process, hash).is_ok()
+            || !self.previous_ids.contains(&id) && (is_first || arrival.is_none_or(has_waited))
             || !is_first && arrival.is_some_and(has_waited)
+    }
+
+    /// Returns whether `slot`, which had the contribution `id`, may lack it with the `possible` values.
+    fn may_drop_contribution(&self, slot: &SlotKey, id: Hash, possible: &[SlotValue]) -> bool {
+        let own_order = self.find_value(slot, id).map(|value| value.order);
+        let is_successor = |value: &SlotValue| {
+            Some(value.order) >= own_order
+                && (value.selected_id.is_none() || self.is_in_job(value) || self.is_winner(value))
+        };
+        // After a retraction, the slot returns to an earlier contribution if the node still holds one.
+        let has_predecessor = self.histories.get(slot).is_some_and(|history| {
+            let values = self.slots.list_values(slot).into_iter().rev();
+            let mut ids = values.map_while(|value| value.selected_id);
+            ids.any(|id| history.served_ids.contains(&id) && self.is_held(id))
+        });
+        possible.iter().any(is_successor)
+            || self.is_retracted(id)
+                && (!has_predecessor || self.values[slot].iter().any(|it| self.is_in_job(it)))
+            || self.world.is_omitted_for_own_disk(self.node, self.job, id)
     }
 
     /// Returns the values that each slot can have in the job's set.
     fn infer_values(&self) -> Result<SlotValues<'a>, Failure> {
-        let (candidates, previous_ids) = (self.check_entries()?, self.list_previous_ids());
+        let candidates = self.check_entries()?;
         let mut possible = self.values.clone();
-        for values in possible.values_mut() {
-            let first_index = values.first().map(|value| value.index);
-            values.retain(|it| self.is_possible(it, Some(it.index) == first_index, &previous_ids));
+        for (slot, values) in &mut possible {
+            let last_order = self.histories.get(*slot).map(|history| history.order);
+            let first_order = last_order.or(values.first().map(|value| value.order));
+            values.retain(|value| self.is_possible(value, Some(value.order) == first_order));
         }
         for (id, slots) in &candidates {
             if let [slot] = slots[..] {
                 possible.entry(slot).or_default().retain(|value| value.selected_id == Some(*id));
             }
         }
-        for &id in previous_ids.iter().filter(|id| !self.job.contributions.contains_id(id)) {
+        for &id in self.previous_ids.iter().filter(|id| !self.job.contributions.contains_id(id)) {
             let slots = self.list_candidate_slots(id);
-            let get_index = |slot| self.find_value(slot, id).map(|value| value.index);
-            let can_advance = |slot: &&'a SlotKey| {
-                possible[slot].last().map(|value| value.index) >= get_index(*slot)
-            };
-            if !slots.is_empty() && !slots.iter().any(can_advance) {
+            let may_drop = |slot: &&SlotKey| self.may_drop_contribution(slot, id, &possible[*slot]);
+            if !slots.is_empty() && !slots.iter().any(may_drop) {
                 let message = format!("with neither {id:?} nor its successor in {slots:?}");
                 return Err((Check::NoSlotGap, message));
             }
@@ -147,62 +214,117 @@ impl<'a> JobCheck<'a> {
         Ok(possible)
     }
 
-    /// If one slot shows a write, each slot whose head is in the same batch must show that head.
-    fn check_batches(&self, possible: &SlotValues) -> Result<(), Failure> {
+    /// If one slot shows a rollback's write, each slot whose head is in the same batch must show that
+    /// head. If the job is the first to show the write, that holds for the head of every rollback.
+    fn check_rollbacks(&self, possible: &SlotValues) -> Result<(), Failure> {
         let is_pending = |write: &&Write| {
             let last = possible[&write.content.slot].last().and_then(|value| value.write);
             self.slots.is_head(write) && last.is_none_or(|last| last.id != write.id)
         };
-        for values in possible.values() {
-            if let [SlotValue { write: Some(shown), .. }] = values[..]
-                && let Some(pending) = self.slots.iter_batch(&shown.batch_id).find(is_pending)
-            {
+        let is_serving = self.process.get_latest(&self.job.pool_id).is_some();
+        for (slot, values) in possible {
+            let [value @ SlotValue { write: Some(shown), .. }] = values[..] else { continue };
+            if !shown.is_rollback() {
+                continue;
+            }
+            let id = shown.content.contribution_id;
+            let is_new =
+                self.histories.get(*slot).is_none_or(|history| history.order < value.order)
+                    && self.previous_ids.contains(&id) != self.job.contributions.contains_id(&id)
+                    && !self.is_retracted(id)
+                    && self.list_candidate_slots(id) == [*slot];
+            // A payload that the node's disk has lost may be of a rollback that it had published.
+            let is_published = |write: &&Write| {
+                let id = write.content.contribution_id;
+                self.world.is_omitted_for_own_disk(self.node, self.job, id)
+            };
+            let mut batch = self.slots.iter_batch(&shown.batch_id).filter(is_pending);
+            let mut others = self.slots.iter_heads().filter(|head| head.is_rollback());
+            if let Some(pending) = batch.find(|write| !is_published(write)) {
                 let message = format!("with {shown:?}, but without {pending:?} of the same batch");
+                return Err((Check::AtomicRollback, message));
+            } else if is_serving
+                && is_new
+                && let Some(pending) = others.find(is_pending)
+            {
+                let message = format!("with {shown:?}, but without the rollback {pending:?}");
                 return Err((Check::AtomicRollback, message));
             }
         }
         Ok(())
     }
+
+    /// Returns the slot's history if the job is published, given the values that explain its set.
+    fn extend_history(&self, slot: &SlotKey, possible: &[SlotValue]) -> Option<SlotHistory> {
+        let mut history = self.histories.get(slot).cloned().unwrap_or_default();
+        history.order = possible.first()?.order;
+        match possible.iter().filter(|value| self.is_in_job(value)).count() {
+            0 => (history.emptied_order, history.served_ids) = (history.order, BTreeSet::new()),
+            1 if possible.len() == 1 => history.served_ids.extend(possible[0].selected_id),
+            count if count < possible.len() => history.served_ids.clear(),
+            _ => {}
+        }
+        Some(history)
+    }
 }
 
 impl World {
-    /// Returns the indexes that become the lowest possible ones if the job is published.
-    pub(super) fn check_slots(&self, node: usize, job: &MergeJob) -> Result<SlotIndexes, Failure> {
-        let Some(process) = &self.hosts[node].process else { return Ok(SlotIndexes::new()) };
-        let Some(slots) = process.observation.ledger.get_slots(&job.pool_id) else {
-            return Ok(SlotIndexes::new());
+    /// Returns the histories that the slots have if the job is published.
+    pub(super) fn check_slots(
+        &self,
+        node: usize,
+        job: &MergeJob,
+    ) -> Result<SlotHistories, Failure> {
+        let empty = SlotHistories::new();
+        let Some(process) = &self.hosts[node].process else { return Ok(empty) };
+        let observation = &process.observation;
+        let Some(slots) = observation.ledger.get_slots(&job.pool_id) else { return Ok(empty) };
+        let histories = observation.published_slots.get(&job.pool_id).unwrap_or(&empty);
+        let previous_ids = match process.get_latest(&job.pool_id) {
+            Some(latest) => latest.contributions.iter().map(|it| it.contribution_id).collect(),
+            None => (observation.initial_tags.iter().filter(|tag| tag.pool_id == job.pool_id))
+                .map(|tag| tag.get_contribution_id())
+                .collect(),
         };
-        let published = process.observation.published_indexes.get(&job.pool_id);
-        let list_values = |slot| {
-            let first_index = published.and_then(|indexes| indexes.get(slot).copied());
-            let mut values = slots.list_values(slot);
-            values.retain(|value| Some(value.index) >= first_index);
-            (slot, values)
-        };
-        let values = slots.iter_heads().map(|head| list_values(&head.content.slot)).collect();
-        let check = JobCheck { world: self, node, process, job, slots, values };
+        let values = SlotValues::new();
+        let mut check =
+            JobCheck { world: self, node, process, job, slots, histories, previous_ids, values };
+        let keys = slots.iter_heads().map(|head| &head.content.slot);
+        check.values = keys.map(|slot| (slot, check.list_permitted_values(slot))).collect();
         let possible = check.infer_values()?;
-        // A rebuild of the published set changes no slot, and that set has passed this check.
-        let latest = process.get_latest(&job.pool_id);
-        if latest.is_none_or(|latest| *latest.contributions != *job.contributions.to_vec()) {
-            check.check_batches(&possible)?;
-        }
-        let first_values =
-            possible.iter().filter_map(|(slot, values)| Some((slot, values.first()?)));
-        Ok(first_values.map(|(slot, value)| ((*slot).clone(), value.index)).collect())
+        check.check_rollbacks(&possible)?;
+        let histories = possible.iter().filter_map(|(slot, values)| {
+            Some(((*slot).clone(), check.extend_history(slot, values)?))
+        });
+        Ok(histories.collect())
     }
 
-    /// Returns whether the batch of `head` has a head whose payload the node lacks.
+    /// Returns whether the node lacks the payload of `head` or, if that belongs to a rollback, of a
+    /// slot with a rollback that its versions may not have shown.
     pub fn is_batch_waiting(&self, node: usize, pool_id: Hash, head: &Write) -> bool {
         let host = &self.hosts[node];
-        let Some(ledger) = host.process.as_ref().map(|process| &process.observation.ledger) else {
-            return false;
-        };
+        let Some(Process { observation, .. }) = host.process.as_deref() else { return false };
+        let ledger = &observation.ledger;
         let Some(slots) = ledger.get_slots(&pool_id) else { return false };
-        let heads = slots.iter_batch(&head.batch_id).filter(|write| slots.is_head(write));
-        heads.filter_map(|head| self.oracle.get_tag(pool_id, &head.get_selected_id()?)).any(|tag| {
-            let is_held = ledger.has_add(&tag) && host.disk.has_intact_copy(tag.payload_hash);
-            !is_held && !ledger.is_removed(&tag)
-        })
+        let is_missing = |head: &Write| {
+            head.get_selected_id().and_then(|id| self.oracle.get_tag(pool_id, &id)).is_some_and(
+                |tag| {
+                    let is_held =
+                        ledger.has_add(&tag) && host.disk.has_intact_copy(tag.payload_hash);
+                    !is_held && !ledger.is_removed(&tag)
+                },
+            )
+        };
+        let has_pending_rollback = |slot: &SlotKey| {
+            let history = observation.published_slots.get(&pool_id).and_then(|all| all.get(slot));
+            slots.list_values(slot).iter().any(|value| {
+                value.write.is_some_and(Write::is_rollback)
+                    && history.is_none_or(|history| history.order < value.order)
+            })
+        };
+        slots.is_head(head) && is_missing(head)
+            || head.is_rollback()
+                && (slots.iter_heads())
+                    .any(|other| is_missing(other) && has_pending_rollback(&other.content.slot))
     }
 }

@@ -71,20 +71,34 @@ impl World {
             return;
         }
         observation.catch_up_time = Some(now);
-        let ledger = &observation.ledger;
-        let live = ledger.iter_pools().flat_map(|(pool_id, _)| ledger.iter_live(pool_id));
-        observation.initial_tags = live.map(|(tag, _)| tag).collect();
-        let hashes = observation.initial_tags.iter().map(|tag| tag.payload_hash);
-        for hash in hashes
-            .filter(|hash| process.core.get_file(&PayloadId(*hash)).is_none())
-            .collect::<Vec<_>>()
-        {
-            self.record_loss(node, hash);
+        for (pool_id, _) in observation.ledger.iter_pools().collect::<Vec<_>>() {
+            self.observe_pool_start(node, pool_id);
         }
         if let Some(message) = self.find_missed_write(node) {
             self.report_violation(Check::CatchUpBeforeServing, message);
         }
         self.get_process(node).map(|process| std::mem::take(&mut process.observation.contacts));
+    }
+
+    /// Notes what the node must have in the pool's first version, and may serve for its channels.
+    pub(super) fn observe_pool_start(&mut self, node: usize, pool_id: Hash) {
+        let Some(Process { core, observation, .. }) = self.get_process(node) else { return };
+        let (ledger, is_held) =
+            (&observation.ledger, |hash: Hash| core.get_file(&PayloadId(hash)).is_some());
+        for head in ledger.get_slots(&pool_id).into_iter().flat_map(|slots| slots.iter_heads()) {
+            observation.slot_arrivals.remove(&head.id);
+        }
+        for (name_hash, channel) in ledger.iter_channels(&pool_id) {
+            let held = (channel.get_head().1.iter_versions())
+                .find(|entry| entry.version.get_blobs().iter().all(|blob| is_held(blob.hash)));
+            observation.served_channels.extend(held.map(|entry| ((pool_id, name_hash), *entry)));
+        }
+        let live: Vec<_> = ledger.iter_live(pool_id).map(|(tag, _)| tag).collect();
+        let missing: Vec<_> =
+            live.iter().map(|tag| tag.payload_hash).filter(|hash| !is_held(*hash)).collect();
+        observation.initial_tags.retain(|tag| tag.pool_id != pool_id);
+        observation.initial_tags.extend(live);
+        missing.into_iter().for_each(|hash| self.record_loss(node, hash));
     }
 
     /// A node that has caught up may lack a write from before its start only if the nodes that
@@ -133,11 +147,11 @@ impl World {
     pub fn observe_merge(&mut self, node: usize, job: &MergeJob) {
         self.observe_catch_up(node);
         let result = self.check_job(node, job).and_then(|()| self.check_slots(node, job));
-        match result.and_then(|indexes| Ok((self.check_omissions(node, job)?, indexes))) {
-            Ok((hashes, indexes)) => {
+        match result.and_then(|histories| Ok((self.check_omissions(node, job)?, histories))) {
+            Ok((hashes, histories)) => {
                 let Some(Process { observation, .. }) = self.get_process(node) else { return };
                 observation.omitted_payloads.insert(job.pool_id, hashes);
-                observation.merged_indexes.insert(job.pool_id, indexes);
+                observation.merged_slots.insert(job.pool_id, histories);
             }
             Err((check, message)) => {
                 let message = format!("node{node} merges pool {:?} {message}", job.pool_id);
@@ -177,8 +191,8 @@ impl World {
             );
         }
         if let Some(Process { observation, .. }) = self.get_process(node) {
-            let indexes = observation.merged_indexes.remove(&pool_id).unwrap_or_default();
-            observation.published_indexes.entry(pool_id).or_default().extend(indexes);
+            let histories = observation.merged_slots.remove(&pool_id).unwrap_or_default();
+            observation.published_slots.entry(pool_id).or_default().extend(histories);
         }
         let (versions, now) = (&mut self.oracle.versions, self.now);
         versions

@@ -19,7 +19,7 @@ use mergemesh_types::{BlobRef, Contribution, Hash, Weight, derive_contribution_i
 pub(crate) use self::{
     channels::{ChannelLedger, PINNED_COUNT, iter_versions},
     pins::PinTag,
-    slots::{SlotLedger, SlotValue, Write},
+    slots::{Order, SlotLedger, SlotValue, Write},
 };
 use self::{lifecycle::Lifecycle, pins::PinLedger};
 use crate::workload::is_recipe_supported;

@@ -5,11 +5,16 @@ use std::{
     sync::Arc,
 };
 
-use mergemesh_crdt::{Add, Keep, SlotAction, SlotBatchPart, SlotKey, SlotName, SlotWrite};
+use mergemesh_crdt::{
+    Add, Keep, SlotAction, SlotBatchPart, SlotKey, SlotName, SlotWrite, derive_rollback_id,
+};
 use mergemesh_types::{Hash, Weight};
 
 /// A request's write id, and the hash of the writes of one of its attempts.
 pub(crate) type BatchId = (Hash, Hash);
+
+/// The major number, the minor number and the id of a write.
+pub(crate) type Order = (u64, u64, Hash);
 
 type StoredValue = (Option<Hash>, Option<Arc<Write>>);
 
@@ -18,8 +23,8 @@ pub(crate) struct SlotLedger {
     parts: BTreeMap<BatchId, BTreeMap<u32, Vec<SlotWrite>>>,
     complete_batches: BTreeMap<BatchId, Vec<Arc<Write>>>,
     heads: BTreeMap<SlotKey, Arc<Write>>,
-    /// For each slot with a head, what it has selected and by which write, in the order of arrival.
-    values: BTreeMap<SlotKey, Vec<StoredValue>>,
+    /// For each slot with a head, what it has selected and by which write.
+    values: BTreeMap<SlotKey, BTreeMap<Order, StoredValue>>,
     /// By contribution id, the writes that name it as their own or as the previous one.
     writes: BTreeMap<Hash, Vec<Arc<Write>>>,
     /// By contribution id, in ascending sort key order.
@@ -42,19 +47,22 @@ struct Push {
     is_staged: bool,
 }
 
-/// A value that a slot has had on one node.
+/// A value that a slot's records give it.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct SlotValue<'a> {
-    /// The number of earlier values.
-    pub index: usize,
+    pub order: Order,
     pub selected_id: Option<Hash>,
     /// `None` for the initial value, and for a value that only the next write names.
     pub write: Option<&'a Write>,
 }
 
 impl Write {
-    pub fn get_order(&self) -> (u64, u64, Hash) {
+    pub fn get_order(&self) -> Order {
         (self.content.major, self.content.minor, self.id)
+    }
+
+    pub fn is_rollback(&self) -> bool {
+        derive_rollback_id(self.batch_id.0) == self.batch_id.0
     }
 
     pub fn get_selected_id(&self) -> Option<Hash> {
@@ -74,6 +82,9 @@ impl SlotLedger {
         let is_staged = staged_slot.is_some();
         let name = staged_slot.unwrap_or(SlotName::Implicit(id));
         let slot = SlotKey { team: add.team.clone(), name };
+        if let Some(values) = self.values.get_mut(&slot).filter(|_| !is_staged) {
+            values.insert(Order::default(), (Some(id), None));
+        }
         let pushes = self.pushes.entry(id).or_default();
         pushes.push(Push { sort_key, slot, weight: add.weight, is_staged }.into());
         pushes.sort_by_key(|push| push.sort_key);
@@ -106,13 +117,18 @@ impl SlotLedger {
             .map(|head| (head.clone(), self.find_plain_predecessor(&head.content)));
         for (head, plain_id) in heads.collect::<Vec<_>>() {
             let values = self.values.entry(head.content.slot.clone()).or_default();
-            if values.is_empty() || plain_id.is_some() {
-                values.push((plain_id, None));
+            let previous = self.heads.insert(head.content.slot.clone(), head.clone());
+            // The plain push follows the previous head and every write that is concurrent with it.
+            let order = previous.map_or_else(Order::default, |previous| {
+                (previous.content.major, previous.content.minor, Hash([255; 32]))
+            });
+            if values.is_empty() || plain_id.is_some() && order < head.get_order() {
+                values.insert(order, (plain_id, None));
             }
-            values.push((head.get_selected_id(), Some(head.clone())));
-            self.heads.insert(head.content.slot.clone(), head);
         }
         for write in &writes {
+            let values = self.values.entry(write.content.slot.clone()).or_default();
+            values.insert(write.get_order(), (write.get_selected_id(), Some(write.clone())));
             let SlotWrite { contribution_id, previous_id, .. } = &write.content;
             for id in previous_id.iter().chain([contribution_id]) {
                 self.writes.entry(*id).or_default().push(write.clone());
@@ -253,10 +269,10 @@ impl SlotLedger {
 
     /// Lists the values that the slot has had, in ascending order.
     pub fn list_values(&self, slot: &SlotKey) -> Vec<SlotValue<'_>> {
-        let values = self.values.get(slot).into_iter().flatten().enumerate();
+        let values = self.values.get(slot).into_iter().flatten();
         values
-            .map(|(index, (selected_id, write))| SlotValue {
-                index,
+            .map(|(order, (selected_id, write))| SlotValue {
+                order: *order,
                 selected_id: *selected_id,
                 write: write.as_deref(),
             })

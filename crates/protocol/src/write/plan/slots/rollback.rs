@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use mergemesh_crdt::{BatchKey, Record, SlotAction, SlotWrite};
+use mergemesh_crdt::{BatchKey, Record, SlotAction, SlotWrite, derive_rollback_id};
 use mergemesh_types::{ContributionSet, Hash, defects::Defect};
 
 use super::{SlotPlanner, compute_write_id};
@@ -19,7 +19,7 @@ impl SlotPlanner<'_> {
         heads: &BTreeSet<Hash>,
         request_id: Hash,
     ) -> Result<Plan, WriteError> {
-        let write_id = compute_write_id(&("rollback", request_id));
+        let write_id = derive_rollback_id(compute_write_id(&("rollback", request_id)));
         let batch = self.set.find_batch(write_id);
         let mut writes = self.set.plan_rollback(target);
         let difference_count = writes.len();

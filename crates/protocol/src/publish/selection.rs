@@ -1,0 +1,126 @@
+//! The one function that decides what a node may publish for a slot.
+//!
+//! A push without a slot has an implicit one, so every contribution of a version was selected here.
+//! A start, a restore and a full disk only change the inputs. `docs/slots.md` states the rules.
+
+use mergemesh_crdt::SlotOrder;
+
+/// What a node can do with a contribution.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum ContributionState {
+    Retracted,
+    /// The node has verified its payload.
+    Held,
+    /// The payload is missing, and its timeout has not passed.
+    Pending,
+    /// Peers have the payload, but this node's disk has not accepted it within the timeout.
+    RefusedByDisk,
+    /// No reachable node has supplied the payload within the timeout.
+    Unavailable,
+}
+
+/// What one write gave a slot.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct SlotValue {
+    pub order: SlotOrder,
+    /// The state of the selected contribution. `None` if the write deactivated the slot.
+    pub state: Option<ContributionState>,
+    /// Whether the node must not drop the contribution for lack of its payload. That holds for those
+    /// of the served version and, until there is one, for those that were live when the pool started.
+    pub is_required: bool,
+    /// Whether it belongs to a rollback that is not published yet.
+    pub is_pending_rollback: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct SlotInput<'a> {
+    /// In descending order, so the first is the winner.
+    pub values: &'a [SlotValue],
+    /// The order at which the slot was last served empty. No earlier value returns.
+    pub emptied_order: SlotOrder,
+    pub last_version: LastVersion,
+    /// Whether any slot can show neither its pending rollback nor a later write.
+    pub is_rollback_blocked: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum LastVersion {
+    /// The node has published the pool since it started it, and can keep serving that version.
+    Served,
+    /// The version from before the start has no contribution of the slot.
+    LacksSlot,
+    /// The version from before the start has the slot, or the node knows none.
+    MayHaveSlot,
+}
+
+/// Why a slot permits no version. Each index is that of a value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Blocker {
+    PendingPayload(usize),
+    /// Waiting is unlikely to help, so the pool stops.
+    RefusedPayload(usize),
+    /// The slot has only a value of the blocked rollback.
+    Rollback,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct SlotDecision {
+    /// The index of the value that the slot has reached. `None` leaves it empty at its last order.
+    pub index: Option<usize>,
+    /// Whether the next version has that value's contribution.
+    pub is_included: bool,
+    pub blocker: Option<Blocker>,
+}
+
+/// Selects the slot's value in the next version.
+pub(super) fn select_value(input: SlotInput) -> SlotDecision {
+    use ContributionState::{Held, Pending, RefusedByDisk, Retracted, Unavailable};
+
+    let SlotInput { values, emptied_order, last_version, is_rollback_blocked } = input;
+    let values = &values[..values.partition_point(|value| value.order >= emptied_order)];
+    // Only the winner empties the slot by its retraction or its absence. A superseded one is skipped.
+    let index = values.iter().enumerate().position(|(index, value)| match value.state {
+        _ if value.is_pending_rollback && is_rollback_blocked => false,
+        None | Some(Held) => true,
+        Some(Retracted | Unavailable) => index == 0,
+        Some(Pending | RefusedByDisk) => false,
+    });
+    let is_included = index.is_some_and(|index| values[index].state == Some(Held));
+
+    let skipped = &values[..index.unwrap_or(values.len())];
+    let required_index =
+        skipped.iter().position(|value| value.is_required && value.state != Some(Retracted));
+    // A first version may go back or, if the slot was empty before, stay so. A served one need not.
+    let may_omit_required = match last_version {
+        LastVersion::Served => false,
+        LastVersion::LacksSlot => true,
+        LastVersion::MayHaveSlot => is_included,
+    };
+    let blocker = required_index.and_then(|required_index| {
+        // If no node has the required payload any more, the winner's takes its role.
+        let index =
+            if values[required_index].state == Some(Unavailable) { 0 } else { required_index };
+        match values[index].state {
+            Some(Pending) => Some(Blocker::PendingPayload(index)),
+            _ if may_omit_required => None,
+            Some(RefusedByDisk) => Some(Blocker::RefusedPayload(index)),
+            // Another slot has served this held contribution, so this one loses nothing.
+            Some(Held) if index == required_index && last_version == LastVersion::Served => None,
+            _ => Some(Blocker::Rollback),
+        }
+    });
+    SlotDecision { index, is_included, blocker }
+}
+
+/// Returns whether the slot can show neither its newest pending rollback nor a later write.
+///
+/// All pending rollbacks wait for such a slot. So each is published whole, and a later one is never
+/// applied to slots that an earlier one has not reached.
+pub(super) fn blocks_rollback(input: SlotInput) -> bool {
+    let Some(rollback_index) = input.values.iter().position(|value| value.is_pending_rollback)
+    else {
+        return false;
+    };
+    let decision = select_value(SlotInput { is_rollback_blocked: false, ..input });
+    decision.index.is_none_or(|index| index > rollback_index)
+}

@@ -1,0 +1,486 @@
+//! Gives [`select_value`] its inputs, and caches its decision for each slot of one pool.
+//!
+//! A slot is **settled** if the last version has its winner, or is empty because of a retraction or a
+//! deactivation. Only the other slots have an entry here, and an event reevaluates only those that it
+//! concerns. So the cost follows the writes in progress, and not the pool's size or history.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use mergemesh_crdt::{AppliedWrite, OrSet, Selection, SlotChange, SlotKey, SlotOrder};
+use mergemesh_types::{Contribution, ContributionSet, Hash, PayloadId, defects::Defect};
+
+use super::{
+    PublishView,
+    selection::{
+        Blocker, ContributionState, LastVersion, SlotInput, SlotValue, blocks_rollback,
+        select_value,
+    },
+};
+use crate::UNAVAILABLE_TIMEOUT;
+
+/// What the slots of one pool read.
+#[derive(Clone, Copy)]
+pub(super) struct PoolView<'a> {
+    pub now: Duration,
+    pub node: PublishView<'a>,
+    pub set: &'a OrSet,
+}
+
+#[derive(Default)]
+pub(super) struct Slots {
+    /// The last published set. Until `is_serving`, it is from before the start or the deletion.
+    last_version: Option<ContributionSet>,
+    is_serving: bool,
+    /// See [`SlotValue::is_required`].
+    required: ContributionSet,
+    unsettled: BTreeMap<SlotKey, UnsettledSlot>,
+    /// See [`SlotInput::emptied_order`]. A slot that was never served empty has no entry.
+    emptied_orders: BTreeMap<SlotKey, SlotOrder>,
+    /// The slots that permit no version, each with the payload if the disk refuses one.
+    blockers: BTreeMap<SlotKey, (Blocker, Option<PayloadId>)>,
+    rollback_blockers: BTreeSet<SlotKey>,
+    /// The slots whose next value is not the published one.
+    changed: BTreeSet<SlotKey>,
+    /// Those slots' values in the last job, until it is published.
+    job_values: BTreeMap<SlotKey, Value>,
+    /// The contributions whose entries in the ready set may be outdated.
+    affected_ids: BTreeSet<Hash>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Value {
+    order: SlotOrder,
+    selection: Option<Selection>,
+}
+
+#[derive(Default)]
+struct UnsettledSlot {
+    published: Value,
+    next: Value,
+    /// A plain push that a write has replaced, although its move to the slot has not arrived.
+    predecessor: Option<Value>,
+    /// When the winner's timeout started. An earlier alarm does not count, since the write has just
+    /// leased the payload.
+    start_time: Duration,
+    /// The contributions that the node fetches for the slot, even if they have been replaced.
+    missing: Vec<MissingContribution>,
+}
+
+struct MissingContribution {
+    id: Hash,
+    /// `None` until its add arrives.
+    payload_id: Option<PayloadId>,
+    is_winner: bool,
+    state: ContributionState,
+}
+
+impl Value {
+    fn get_id(&self) -> Option<Hash> {
+        self.selection.map(|selection| selection.contribution_id)
+    }
+}
+
+impl PoolView<'_> {
+    fn get_payload_id(&self, id: &Hash) -> Option<PayloadId> {
+        self.set.get_tag(id).map(|tag| PayloadId(tag.payload_hash))
+    }
+
+    /// `start_time` is given for a slot's winner.
+    fn get_state(&self, id: &Hash, start_time: Option<Duration>) -> ContributionState {
+        match self.set.get_tag(id) {
+            Some(tag) if self.set.is_removed(&tag.payload_hash, tag.revision) => {
+                ContributionState::Retracted
+            }
+            tag => self.get_payload_state(tag.map(|tag| PayloadId(tag.payload_hash)), start_time),
+        }
+    }
+
+    fn get_payload_state(
+        &self,
+        payload_id: Option<PayloadId>,
+        start_time: Option<Duration>,
+    ) -> ContributionState {
+        let PublishView { pools, blobs, transfers } = self.node;
+        // A replaced payload raises no alarm, but has the same timeout.
+        let has_timed_out = |payload_id: PayloadId| {
+            transfers.is_unavailable(blobs, &payload_id)
+                || transfers.is_idle(blobs, self.now, &payload_id, UNAVAILABLE_TIMEOUT)
+                    && !pools.is_referenced(&payload_id)
+        };
+        if payload_id.is_some_and(|id| blobs.is_held(&id) || Defect::PublishUnverified.is_active())
+        {
+            ContributionState::Held
+        } else if start_time.is_some_and(|time| self.now <= time + UNAVAILABLE_TIMEOUT)
+            || !payload_id.is_none_or(has_timed_out)
+        {
+            ContributionState::Pending
+        } else if payload_id.is_some_and(|id| transfers.is_refused_by_disk(&id)) {
+            ContributionState::RefusedByDisk
+        } else {
+            ContributionState::Unavailable
+        }
+    }
+
+    /// Returns whether a peer offers the contribution's payload, or has sent a part of it.
+    fn is_arriving(&self, id: &Hash) -> bool {
+        self.set.get_saved_by_id(id).map(|saved| saved.get_payload()).is_some_and(|payload| {
+            self.node.transfers.has_holder(&payload.get_payload_id())
+                || self.node.transfers.count_present_chunks(&payload) > 0
+        })
+    }
+
+    fn get_winner(&self, key: &SlotKey) -> Value {
+        let order = self.set.get_head_write(key).map_or_else(SlotOrder::default, |head| head.order);
+        Value { order, selection: self.set.get_selection(key) }
+    }
+
+    /// Lists the slot's values from the winner down, each with whether a rollback wrote it.
+    fn list_values(&self, key: &SlotKey, slot: &UnsettledSlot) -> Vec<(Value, bool)> {
+        let writes = self.set.list_recent_writes(key);
+        let mut values = Vec::from_iter(writes.iter().map(|applied| {
+            let value = Value { order: applied.order, selection: applied.get_selection() };
+            (value, applied.batch.is_rollback())
+        }));
+        let initial = self.set.get_initial_selection(key);
+        let initial = Value { order: SlotOrder::default(), selection: initial };
+        // The published value may be older than the recent writes.
+        let known = slot.predecessor.into_iter().chain([slot.published]);
+        let older = known.filter(|_| !writes.is_empty()).chain([initial]);
+        values.extend(older.filter(|value| value.selection.is_some()).map(|value| (value, false)));
+        values.sort_by_key(|(value, _)| std::cmp::Reverse(value.order));
+        values.dedup_by_key(|(value, _)| *value);
+        values.truncate(if Defect::DropBeforeFetch.is_active() { 1 } else { usize::MAX });
+        values
+    }
+}
+
+/// The events that change a slot's inputs.
+impl Slots {
+    /// Starts the pool. `last_version` is the set that the node had published before, if it knows it.
+    pub fn new(view: PoolView, last_version: Option<ContributionSet>) -> Self {
+        let required: ContributionSet =
+            view.set.iter_live().map(|live| live.contribution).collect();
+        let mut slots = Self { required: required.clone(), last_version, ..Self::default() };
+        slots.affected_ids.extend(required.iter().map(|entry| entry.contribution_id));
+        let previous = slots.last_version.clone().unwrap_or_default();
+        for entry in previous.iter().chain(required.iter()) {
+            let is_previous = previous.contains(entry);
+            for key in view.set.list_slots(&entry.contribution_id) {
+                slots.restore_slot(view, key, entry, is_previous);
+            }
+        }
+        for (key, slot) in &slots.unsettled {
+            // The version does not say when the slot became empty, so it may have been just now.
+            if slots.get_last_version(slot) == LastVersion::LacksSlot {
+                let winner_order = Some(view.get_winner(key).order);
+                let emptied_order = winner_order.filter(|order| *order != SlotOrder::default());
+                slots.emptied_orders.extend(emptied_order.map(|order| (key.clone(), order)));
+            }
+        }
+        slots.update_slots(view, slots.unsettled.keys().cloned().collect());
+        slots
+    }
+
+    /// Finds the value by which the slot had `entry` in the last version, if it `is_previous`.
+    fn restore_slot(
+        &mut self,
+        view: PoolView,
+        key: SlotKey,
+        entry: &Contribution,
+        is_previous: bool,
+    ) {
+        let Contribution { contribution_id, weight, .. } = *entry;
+        if !is_previous && view.get_winner(&key).get_id() != Some(contribution_id) {
+            return;
+        }
+        let create_slot = || UnsettledSlot { start_time: view.now, ..UnsettledSlot::default() };
+        let slot = self.unsettled.entry(key.clone()).or_insert_with(create_slot);
+        if !is_previous {
+            return;
+        }
+        let values = view.list_values(&key, slot).into_iter().map(|(value, _)| value);
+        let selecting = values.filter(|value| value.get_id() == Some(contribution_id));
+        let recent = selecting.max_by_key(|value| {
+            (value.selection.is_some_and(|selection| selection.weight == weight), value.order)
+        });
+        let value = recent.or_else(|| {
+            let memberships = view.set.list_memberships(&contribution_id);
+            let order = memberships.iter().find(|membership| membership.slot == key)?.order?;
+            Some(Value { order, selection: Some(Selection { contribution_id, weight, order }) })
+        });
+        if let Some(value) = value.filter(|value| value.order >= slot.published.order) {
+            (slot.published, slot.next) = (value, value);
+        }
+    }
+
+    /// Applies a record. It must be called after the transfers of the record's payloads have started.
+    pub fn apply_change(&mut self, view: PoolView, heads: Vec<SlotChange>, ids: &BTreeSet<Hash>) {
+        let mut keys = BTreeSet::new();
+        for SlotChange { previous_selection, previous_order, head } in heads {
+            let key = head.write.slot.clone();
+            let previous = Value { order: previous_order, selection: previous_selection };
+            let slot = self.unsettle_slot(view.now, &key, previous);
+            slot.start_time = view.now;
+            if previous_selection.is_some_and(|first| first.order == SlotOrder::default()) {
+                slot.predecessor = Some(Value {
+                    // It follows a write that has emptied the slot, if there is one.
+                    order: SlotOrder { id: Hash([255; 32]), ..previous_order },
+                    ..previous
+                })
+                .filter(|value| {
+                    value.order < head.order
+                        && view.set.get_initial_selection(&key) != previous_selection
+                });
+            }
+            keys.insert(key);
+        }
+        ids.iter().for_each(|id| keys.extend(self.unsettle_contribution(view, id)));
+        self.update_slots(view, keys);
+    }
+
+    /// Notes that the node has gained or lost the contribution's payload.
+    pub fn update_contribution(&mut self, view: PoolView, id: &Hash) {
+        let keys = self.unsettle_contribution(view, id);
+        self.update_slots(view, keys);
+    }
+
+    /// Reevaluates the slots with a missing payload whose timeout has passed or started again.
+    pub fn check_timeouts(&mut self, view: PoolView) {
+        let outdated = self.unsettled.iter().filter(|(_, slot)| {
+            slot.missing.iter().any(|missing| {
+                let start_time = missing.is_winner.then_some(slot.start_time);
+                view.get_payload_state(missing.payload_id, start_time) != missing.state
+            })
+        });
+        self.update_slots(view, outdated.map(|(key, _)| key.clone()).collect());
+    }
+
+    /// Notes that a job has the slots' next values.
+    pub fn record_job(&mut self) {
+        let values = self.changed.iter().map(|key| (key.clone(), self.unsettled[key].next));
+        let values = values.collect::<Vec<_>>();
+        // A slot whose job was discarded is in the new one too, with the value that it has now.
+        self.job_values.iter_mut().for_each(|(key, value)| *value = self.unsettled[key].next);
+        self.job_values.extend(values);
+    }
+
+    /// Notes that `set`, that of the last job, is published.
+    pub fn record_publication(&mut self, view: PoolView, set: &ContributionSet) {
+        (self.last_version, self.required, self.is_serving) =
+            (Some(set.clone()), set.clone(), true);
+        let job_values = std::mem::take(&mut self.job_values);
+        for (key, value) in &job_values {
+            self.unsettled.entry(key.clone()).and_modify(|slot| slot.published = *value);
+            self.record_empty_value(key, *value);
+        }
+        self.update_slots(view, job_values.into_keys().collect());
+    }
+}
+
+/// The evaluation.
+impl Slots {
+    fn record_empty_value(&mut self, key: &SlotKey, value: Value) {
+        if value.selection.is_none() && value.order != SlotOrder::default() {
+            let emptied_order = self.emptied_orders.entry(key.clone()).or_default();
+            *emptied_order = value.order.max(*emptied_order);
+        }
+    }
+
+    /// Returns the slot's entry. If it is settled, `winner` is the value that it was settled with.
+    fn unsettle_slot(&mut self, now: Duration, key: &SlotKey, winner: Value) -> &mut UnsettledSlot {
+        if !self.unsettled.contains_key(key) {
+            let is_published = |selection: &Selection| {
+                let last_version = self.last_version.as_ref();
+                last_version.is_some_and(|set| set.contains_id(&selection.contribution_id))
+            };
+            let published = Value { selection: winner.selection.filter(is_published), ..winner };
+            self.record_empty_value(key, published);
+            let slot =
+                UnsettledSlot { published, next: winner, start_time: now, ..Default::default() };
+            self.unsettled.insert(key.clone(), slot);
+        }
+        self.unsettled.get_mut(key).expect("the slot has an entry")
+    }
+
+    /// Returns the slots whose decision may depend on the contribution.
+    fn unsettle_contribution(&mut self, view: PoolView, id: &Hash) -> BTreeSet<SlotKey> {
+        self.affected_ids.insert(*id);
+        let mut keys = view.set.list_slots(id);
+        for key in &keys {
+            let winner = view.get_winner(key);
+            if winner.get_id() == Some(*id) {
+                self.unsettle_slot(view.now, key, winner);
+            }
+        }
+        keys.retain(|key| self.unsettled.contains_key(key));
+        keys
+    }
+
+    fn get_last_version(&self, slot: &UnsettledSlot) -> LastVersion {
+        if self.is_serving {
+            LastVersion::Served
+        } else if self.last_version.is_some() && slot.published.selection.is_none() {
+            LastVersion::LacksSlot
+        } else {
+            LastVersion::MayHaveSlot
+        }
+    }
+
+    /// Reevaluates `keys`, and every slot if that blocks or unblocks the pending rollbacks.
+    fn update_slots(&mut self, view: PoolView, mut keys: BTreeSet<SlotKey>) {
+        loop {
+            let is_rollback_blocked = !self.rollback_blockers.is_empty();
+            keys.iter().for_each(|key| self.update_slot(view, key, is_rollback_blocked));
+            if is_rollback_blocked != self.rollback_blockers.is_empty() {
+                break;
+            }
+            keys = self.unsettled.keys().cloned().collect();
+        }
+        for key in keys {
+            let slot = &self.unsettled[&key];
+            // A plain push has no write that a client could wait for.
+            let is_published =
+                !self.changed.contains(&key) || view.set.get_head_write(&key).is_none();
+            if is_published
+                && slot.missing.is_empty()
+                && slot.next.order == view.get_winner(&key).order
+                && !self.job_values.contains_key(&key)
+            {
+                self.changed.remove(&key);
+                self.unsettled.remove(&key);
+            }
+        }
+    }
+
+    fn update_slot(&mut self, view: PoolView, key: &SlotKey, is_rollback_blocked: bool) {
+        let slot = &self.unsettled[key];
+        let history = view.list_values(key, slot);
+        let values =
+            Vec::from_iter(history.iter().enumerate().map(|(index, (value, is_rollback))| {
+                let start_time = (index == 0).then_some(slot.start_time);
+                SlotValue {
+                    order: value.order,
+                    state: value.get_id().map(|id| view.get_state(&id, start_time)),
+                    is_required: value.get_id().is_some_and(|id| self.required.contains_id(&id))
+                        && !Defect::DropBeforeFetch.is_active(),
+                    is_pending_rollback: *is_rollback && value.order > slot.published.order,
+                }
+            }));
+        let input = SlotInput {
+            values: &values,
+            emptied_order: self.emptied_orders.get(key).copied().unwrap_or_default(),
+            last_version: self.get_last_version(slot),
+            is_rollback_blocked,
+        };
+        let decision = select_value(input);
+        let reached = decision.index.map_or(slot.published, |index| history[index].0);
+        let next =
+            Value { selection: reached.selection.filter(|_| decision.is_included), ..reached };
+
+        let get_id = |index: usize| history[index].0.get_id();
+        let awaited_index = match decision.blocker {
+            Some(Blocker::PendingPayload(index) | Blocker::RefusedPayload(index)) => Some(index),
+            _ => None,
+        };
+        // If a team replaces payloads faster than they arrive, fetching only the winner would never
+        // advance the slot. So the oldest one that is arriving is completed too.
+        let oldest_index = (0..decision.index.unwrap_or(values.len())).rfind(|index| {
+            values[*index].state == Some(ContributionState::Pending)
+                && values[*index].order > slot.published.order
+                && get_id(*index).is_some_and(|id| view.is_arriving(&id))
+        });
+        let indexes: BTreeSet<_> =
+            [0].into_iter().chain(awaited_index).chain(oldest_index).collect();
+        let missing = indexes.into_iter().filter_map(|index| {
+            let (state, id) = (values.get(index)?.state?, get_id(index)?);
+            let (payload_id, is_winner) = (view.get_payload_id(&id), index == 0);
+            (!matches!(state, ContributionState::Held | ContributionState::Retracted))
+                .then_some(MissingContribution { id, payload_id, is_winner, state })
+        });
+
+        if let Some(blocker) = decision.blocker {
+            let payload_id = awaited_index.and_then(get_id).and_then(|id| view.get_payload_id(&id));
+            self.blockers.insert(key.clone(), (blocker, payload_id));
+        } else {
+            self.blockers.remove(key);
+        }
+        set_membership(&mut self.rollback_blockers, key, blocks_rollback(input));
+        set_membership(&mut self.changed, key, next != slot.published);
+        self.affected_ids.extend(slot.next.get_id().into_iter().chain(next.get_id()));
+        let slot = self.unsettled.get_mut(key).expect("the slot has an entry");
+        (slot.next, slot.missing) = (next, missing.collect());
+    }
+}
+
+fn set_membership(keys: &mut BTreeSet<SlotKey>, key: &SlotKey, is_member: bool) {
+    if is_member {
+        keys.insert(key.clone());
+    } else {
+        keys.remove(key);
+    }
+}
+
+/// The decisions.
+impl Slots {
+    /// Returns the set that the node has published since it started the pool.
+    pub fn get_published(&self) -> Option<&ContributionSet> {
+        self.last_version.as_ref().filter(|_| self.is_serving)
+    }
+
+    pub fn into_last_version(self) -> Option<ContributionSet> {
+        self.last_version
+    }
+
+    /// Returns the contributions for which [`Self::get_next_entry`] may have changed since the last call.
+    pub fn take_affected_ids(&mut self) -> BTreeSet<Hash> {
+        std::mem::take(&mut self.affected_ids)
+    }
+
+    /// Returns the contribution with its weight, if the next version has it.
+    pub fn get_next_entry(&self, set: &OrSet, id: &Hash) -> Option<Contribution> {
+        let saved = set.get_saved_by_id(id)?;
+        let get_selection = |key: &SlotKey| Some(self.unsettled.get(key)?.next.selection);
+        Some(Contribution { weight: set.select_weight(*id, get_selection)?, ..saved.contribution })
+    }
+
+    /// Returns whether a slot permits no version now.
+    pub fn is_blocked(&self) -> bool {
+        !self.blockers.is_empty()
+    }
+
+    /// Returns a payload without which no version is permitted, and that the node's disk refuses.
+    pub fn find_refused_payload(&self) -> Option<PayloadId> {
+        self.blockers.values().find_map(|(blocker, payload_id)| match blocker {
+            Blocker::PendingPayload(_) => None,
+            Blocker::RefusedPayload(_) => *payload_id,
+            Blocker::Rollback => {
+                (self.rollback_blockers.iter())
+                    .flat_map(|key| &self.unsettled[key].missing)
+                    .find(|missing| missing.state == ContributionState::RefusedByDisk)?
+                    .payload_id
+            }
+        })
+    }
+
+    /// Returns whether the node fetches the contribution's payload for a slot.
+    pub fn is_fetching(&self, set: &OrSet, id: &Hash) -> bool {
+        !self.unsettled.is_empty()
+            && (set.list_slots(id).iter().filter_map(|key| self.unsettled.get(key)))
+                .any(|slot| slot.missing.iter().any(|missing| missing.id == *id))
+    }
+
+    /// Returns whether the next value of a slot is not the published one.
+    pub fn has_unpublished_values(&self) -> bool {
+        !self.changed.is_empty() || !self.job_values.is_empty()
+    }
+
+    /// Returns whether the published version reflects `write`, which must have been applied, or a
+    /// later write of its slot.
+    pub fn is_write_published(&self, write: &AppliedWrite) -> bool {
+        let slot = self.unsettled.get(&write.write.slot);
+        self.is_serving && slot.is_none_or(|slot| slot.published.order >= write.order)
+    }
+}
