@@ -63,11 +63,19 @@ pub async fn publish_without_unavailable_payload(context: &Context) -> Result<()
     let hash = destroy_payload(context, &damaged).await?;
     let id = retracted.get_string("contribution_id")?;
     context.delete_resource(0, &format!("{POOL_PATH}/contributions/{id}")).await?;
-    context.wait_for_model(&nodes, "sum", 4.0).await?;
+    // Every set without the retracted delta has a gap until the payload counts as unavailable.
+    let version_path = format!("{POOL_PATH}/version");
+    context.wait_for_replies(&nodes, &version_path, |reply| !reply.is_success()).await?;
     let names_payload = |reply: &Reply| reply.body["problems"].to_string().contains(&hash);
     let summary = get_reply(&context.get_client().fleet, 0, POOL_PATH).await?;
     context.require(!names_payload(&summary), || "the retraction waited for the alarm".into());
-    context.wait_for_replies(&nodes, POOL_PATH, names_payload).await?;
+    for &node in &nodes {
+        context.wait_for_model(&[node], "sum", 4.0).await?;
+        let summary = get_reply(&context.get_client().fleet, node, POOL_PATH).await?;
+        context.require(names_payload(&summary), || {
+            format!("node {node} omits payload {hash} without an alarm")
+        });
+    }
     let metrics = context.send_read(0, "/metrics").await?.error_for_status()?.text().await?;
     let is_alarm =
         |line: &str| line.starts_with("mergemesh_unavailable_payload{") && line.contains(&hash);

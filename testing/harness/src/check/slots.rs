@@ -10,6 +10,7 @@ use super::{
 };
 use crate::{
     clock::{Micros, SECOND},
+    faults::Degradation,
     record::{ShortHash, WriteKind},
     slots::{GuardedAction, timeline::SlotChange},
 };
@@ -18,8 +19,8 @@ use crate::{
 /// need to resume after a holder has returned.
 const FETCH_RECOVERY_MARGIN: Micros = 10 * SECOND;
 
-/// The shortest documented wait for a payload, which is that of a catch-up.
-const MIN_FETCH_WAIT: Micros = 5 * SECOND;
+/// The documented wait for a payload that no node supplies, or that the node's disk refuses.
+const MIN_FETCH_WAIT: Micros = 20 * SECOND;
 
 pub(super) type SlotRegisters<'a> = BTreeMap<u32, Register<'a>>;
 
@@ -71,14 +72,53 @@ impl<'a> Checker<'a> {
         write.value.is_some_and(|id| self.was_requested(WriteKind::Retraction, id, time))
     }
 
-    /// Returns true if the node may have lost records or payloads before it served this version.
-    fn may_have_lost_data(&self, node: usize, version_index: usize) -> bool {
+    /// Returns true if the node may have lost its records before it served this version.
+    fn follows_lost_disk(&self, node: usize, version_index: usize) -> bool {
         let versions = &self.history.nodes[node].versions;
         let version = &versions[version_index];
         let start = versions[version_index.saturating_sub(1)].time;
-        version.is_snapshot
-            && (self.faults.has_lost_disk(node, start, version.time)
-                || self.faults.has_disk_errors(node, start, version.time))
+        version.is_snapshot && self.faults.has_lost_disk(node, start, version.time)
+    }
+
+    /// Returns true if this is the first version after a start, and the node's disk may have refused
+    /// a payload for the whole timeout. The slot may then show an earlier contribution, but no gap.
+    fn follows_refused_payload(&self, node: usize, change: &SlotChange) -> bool {
+        let versions = &self.history.nodes[node].versions;
+        let start = change.time - MIN_FETCH_WAIT;
+        versions[change.version_index].is_snapshot
+            && versions[change.version_index.saturating_sub(1)].time <= start
+            && (self.faults.get_degradations(node, start, change.time))
+                .any(|cause| cause != Degradation::Network)
+    }
+
+    /// Returns the last write that a node must have learned again after the loss of its disk in
+    /// `start..=end`, since it could reach one of the write's replicas.
+    fn find_recovered_write(
+        &self,
+        register: &Register,
+        node: usize,
+        (start, end): (Micros, Micros),
+    ) -> Option<usize> {
+        let since = start - FETCH_RECOVERY_MARGIN;
+        let is_healthy = |node| self.faults.get_degradations(node, since, end).next().is_none();
+        register.writes.iter().rposition(|write| {
+            let mut attempts = write.attempts.iter().filter(|attempt| attempt.get_end() <= since);
+            // Another kind of write may have changed nothing, and then left no record.
+            write.is_push()
+                && attempts.any(|attempt| {
+                    self.list_replica_nodes(&attempt.response).any(|replica| {
+                        self.faults.get_reachable_until(node, replica, since) > end
+                            && !self.faults.has_lost_disk(replica, attempt.get_end(), end)
+                            && is_healthy(replica)
+                    })
+                })
+        })
+    }
+
+    fn is_replica(&self, write: &RegisterWrite, node: usize, time: Micros) -> bool {
+        let mut attempts = write.attempts.iter().filter(|attempt| attempt.get_end() <= time);
+        attempts
+            .any(|attempt| self.list_replica_nodes(&attempt.response).any(|other| other == node))
     }
 
     /// Follows the writes of which one is the node's last. Each change needs a write that explains
@@ -86,6 +126,8 @@ impl<'a> Checker<'a> {
     fn check_slot_changes(&self, registers: &SlotRegisters, node: usize, slot: u32) {
         let (register, versions) = (&registers[&slot], &self.history.nodes[node].versions);
         let (mut current, mut previous): (Option<Vec<usize>>, Option<&SlotChange>) = (None, None);
+        // The writes of which one explains the last version with an empty slot.
+        let mut emptying: Option<Vec<usize>> = None;
         let mut retracted_ids = HashSet::new();
         for change in self.slots.get_changes(node, slot) {
             let (value, time) = (change.get_value(), change.time);
@@ -99,8 +141,12 @@ impl<'a> Checker<'a> {
             };
             self.require(Check::OnePerSlot, change.ids.len() <= 1, || describe("in one version"));
             let first_index = previous.map_or(0, |previous| previous.version_index + 1);
-            if (first_index..=change.version_index).any(|i| self.may_have_lost_data(node, i)) {
-                current = None;
+            let mut indexes = first_index..=change.version_index;
+            let loss_index = indexes.rfind(|&index| self.follows_lost_disk(node, index));
+            if let Some(index) = loss_index {
+                let outage = (versions[index.saturating_sub(1)].time, versions[index].time);
+                let recovered = self.find_recovered_write(register, node, outage);
+                (current, emptying) = (recovered.map(|index| vec![index]), None);
                 retracted_ids.retain(|id| {
                     let saved_time = self.contributions[id].retraction.first_acknowledgement;
                     saved_time < versions[first_index].time
@@ -108,9 +154,11 @@ impl<'a> Checker<'a> {
             }
             let old_id = previous.and_then(SlotChange::get_value);
             // The node holds what it has served, unless its disk is faulty. It must then fetch it again.
+            // A replica has fsynced it, so that no power loss takes it away.
             let may_lack_payload = |write: &RegisterWrite| match previous {
-                Some(previous) if write.value == old_id => {
+                Some(previous) if write.value == old_id && loss_index.is_none() => {
                     self.faults.has_disk_errors(node, previous.time, time)
+                        && !self.is_replica(write, node, time)
                         && self.may_be_unavailable(write, node, time)
                 }
                 _ => self.may_be_unavailable(write, node, time),
@@ -124,7 +172,20 @@ impl<'a> Checker<'a> {
             };
             let mut candidates: Vec<_> = (0..register.writes.len()).filter(explains).collect();
             let is_selected = !candidates.is_empty();
-            candidates.retain(|&index| register.may_follow(index, current.as_deref()));
+            // While a later write's payload is missing, a retraction uncovers an earlier contribution.
+            let is_uncovered = old_id
+                .is_some_and(|id| self.was_requested(WriteKind::Retraction, id, time))
+                && (0..register.writes.len()).any(|index| {
+                    let write = &register.writes[index];
+                    write.value != old_id
+                        && (write.value.is_some() || write.is_rollback())
+                        && self.has_started(write, time)
+                        && register.may_follow(index, current.as_deref())
+                });
+            let may_go_back =
+                value.is_some() && (is_uncovered || self.follows_refused_payload(node, change));
+            let earliest = if may_go_back { &emptying } else { &current };
+            candidates.retain(|&index| register.may_follow(index, earliest.as_deref()));
             if let Some(id) = value {
                 self.require(Check::StagedIsInvisible, is_selected, || {
                     describe("which no write has selected")
@@ -148,12 +209,16 @@ impl<'a> Checker<'a> {
                 && register.writes[index].is_rollback()
                 && register.writes[index].value == value
                 && current.is_some()
+                && register.may_follow(index, current.as_deref())
             {
                 self.check_rollback_step(registers, &register.writes[index], node, change);
             }
             let is_known = !candidates.is_empty() && change.ids.len() <= 1;
             let is_reset = value.is_none() && current.is_none();
             current = (is_known && !is_reset).then_some(candidates);
+            if value.is_none() {
+                emptying.clone_from(&current);
+            }
         }
     }
 

@@ -58,6 +58,13 @@ impl Builder {
         }
     }
 
+    /// Makes the node's last version, which has `set`, the first of a new event stream.
+    fn mark_last_version_as_snapshot(&mut self, node: usize, set: &[u32]) {
+        let ids = set.iter().map(|&delta| self.get_id(delta)).collect();
+        let version = self.history.nodes[node].versions.last_mut().unwrap();
+        (version.is_snapshot, version.added, version.removed) = (true, ids, Default::default());
+    }
+
     fn add_promotion(&mut self, seconds: f64, set: &[u32]) {
         let (channel, version) = ("production".into(), self.build_version(set));
         self.add_guarded(seconds, Promote { channel, version, is_previous: false });
@@ -167,6 +174,50 @@ fn disk_errors_excuse_a_gap_only_if_no_replica_supplies_the_payload() {
             }
             builder.publish(3, 65.0, &[1, 7]);
             builder.publish(3, 70.0, &[1, 4, 7]);
+        });
+    }
+}
+
+#[test]
+fn detects_a_gap_after_a_restart_whatever_happened_to_the_own_disk() {
+    let power_loss = |node| FaultKind::Degraded(node, Degradation::DiskErrors);
+    for (node, faults) in [
+        (3, vec![power_loss(3)]),
+        (3, vec![FaultKind::Degraded(3, Degradation::DiskFull)]),
+        (3, vec![FaultKind::Down(3, DownCause::DiskLost)]),
+        // Node 0 is a replica, so it has the payload even if no peer has.
+        (0, (0..4).map(power_loss).collect()),
+    ] {
+        assert_slot_failures(&[NoGap], |builder| {
+            builder.publish_everywhere(45.0, &[1, 4, 7]);
+            faults.into_iter().for_each(|fault| builder.add_fault(50.0, 60.0, fault));
+            builder.publish(node, 75.0, &[1, 7]);
+            builder.mark_last_version_as_snapshot(node, &[1, 7]);
+            builder.publish(node, 80.0, &[1, 4, 7]);
+        });
+    }
+}
+
+#[test]
+fn a_slot_goes_back_only_if_its_contribution_is_retracted_after_a_later_write() {
+    for (is_replaced, is_retracted, expected) in
+        [(true, true, &[][..]), (true, false, &[WriteOrder]), (false, true, &[WriteOrder])]
+    {
+        assert_slot_failures(expected, |builder| {
+            builder.add_guarded(if is_replaced { 40.0 } else { 45.0 }, builder.build_push(5));
+            if is_retracted {
+                builder.add_write(
+                    WriteKind::Retraction,
+                    4,
+                    41.0,
+                    build_acknowledgement(&[0, 1, 2]),
+                );
+            }
+            builder.publish(3, 41.5, &[1, 3, 7]);
+            (0..3).for_each(|node| {
+                builder.publish(node, 41.5, if is_replaced { &[1, 5, 7] } else { &[1, 7] })
+            });
+            builder.publish_everywhere(45.5, &[1, 5, 7]);
         });
     }
 }
