@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use mergemesh_crdt::{
-    Add, Operation, PoolDefinition, Record, SlotKey, SlotName, Stage, split_batch,
+    Add, Operation, PoolDefinition, Pools, Record, SlotKey, SlotName, Stage, split_batch,
 };
 use mergemesh_types::{
     BlobFile, BlobRef, CHUNK_SIZE, Hash, StoredBlob, Weight, derive_contribution_id,
@@ -113,11 +113,11 @@ macro_rules! assert_effects {
 
 /// Returns the records of one batch, in which each named slot selects its payload.
 pub fn create_slot_records(
-    records: &Records,
+    pools: &Pools,
     pool_id: Hash,
     selections: &[(&str, BlobRef)],
 ) -> Vec<Record> {
-    let set = &records.get_pools().get_pool(&pool_id).unwrap().contributions;
+    let set = &pools.get_pool(&pool_id).unwrap().contributions;
     let (mut operations, mut writes) = (Vec::new(), Vec::new());
     for &(name, payload) in selections {
         let slot = SlotKey { team: "a".into(), name: SlotName::Named(name.into()) };

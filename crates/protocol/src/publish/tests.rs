@@ -88,7 +88,7 @@ impl Node {
     fn write_slots(&mut self, selections: &[(&str, u8)]) {
         let selections: Vec<_> =
             selections.iter().map(|&(name, number)| (name, create_payload(number))).collect();
-        for record in create_slot_records(&self.records, self.pool_id, &selections) {
+        for record in create_slot_records(self.records.get_pools(), self.pool_id, &selections) {
             self.apply_record(&record);
         }
     }

@@ -58,13 +58,6 @@ impl Builder {
         }
     }
 
-    /// Makes the node's last version, which has `set`, the first of a new event stream.
-    fn mark_last_version_as_snapshot(&mut self, node: usize, set: &[u32]) {
-        let ids = set.iter().map(|&delta| self.get_id(delta)).collect();
-        let version = self.history.nodes[node].versions.last_mut().unwrap();
-        (version.is_snapshot, version.added, version.removed) = (true, ids, Default::default());
-    }
-
     fn add_promotion(&mut self, seconds: f64, set: &[u32]) {
         let (channel, version) = ("production".into(), self.build_version(set));
         self.add_guarded(seconds, Promote { channel, version, is_previous: false });
@@ -191,8 +184,7 @@ fn detects_a_gap_after_a_restart_whatever_happened_to_the_own_disk() {
         assert_slot_failures(&[NoGap], |builder| {
             builder.publish_everywhere(45.0, &[1, 4, 7]);
             faults.into_iter().for_each(|fault| builder.add_fault(50.0, 60.0, fault));
-            builder.publish(node, 75.0, &[1, 7]);
-            builder.mark_last_version_as_snapshot(node, &[1, 7]);
+            builder.publish_snapshot(node, 75.0, &[1, 7]);
             builder.publish(node, 80.0, &[1, 4, 7]);
         });
     }

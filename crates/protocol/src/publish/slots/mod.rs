@@ -4,6 +4,10 @@
 //! deactivation. Only the other slots have an entry here, and an event reevaluates only those that it
 //! concerns. So the cost follows the writes in progress, and not the pool's size or history.
 
+#[cfg(test)]
+mod tests;
+mod view;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -12,24 +16,13 @@ use std::{
 use mergemesh_crdt::{AppliedWrite, OrSet, Selection, SlotChange, SlotKey, SlotOrder};
 use mergemesh_types::{Contribution, ContributionSet, Hash, PayloadId, defects::Defect};
 
-use super::{
-    PublishView,
-    selection::{
-        Blocker, ContributionState, LastVersion, SlotInput, SlotValue, blocks_rollback,
-        select_value,
-    },
+pub(super) use self::view::PoolView;
+use self::view::{Payloads, Value};
+use super::selection::{
+    Blocker, ContributionState, LastVersion, SlotInput, SlotValue, blocks_rollback, select_value,
 };
-use crate::UNAVAILABLE_TIMEOUT;
 
-/// What the slots of one pool read.
-#[derive(Clone, Copy)]
-pub(super) struct PoolView<'a> {
-    pub now: Duration,
-    pub node: PublishView<'a>,
-    pub set: &'a OrSet,
-}
-
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Slots {
     /// The last published set. Until `is_serving`, it is from before the start or the deletion.
     last_version: Option<ContributionSet>,
@@ -50,13 +43,7 @@ pub(super) struct Slots {
     affected_ids: BTreeSet<Hash>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-struct Value {
-    order: SlotOrder,
-    selection: Option<Selection>,
-}
-
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct UnsettledSlot {
     published: Value,
     next: Value,
@@ -69,6 +56,7 @@ struct UnsettledSlot {
     missing: Vec<MissingContribution>,
 }
 
+#[derive(Clone)]
 struct MissingContribution {
     id: Hash,
     /// `None` until its add arrives.
@@ -77,90 +65,16 @@ struct MissingContribution {
     state: ContributionState,
 }
 
-impl Value {
-    fn get_id(&self) -> Option<Hash> {
-        self.selection.map(|selection| selection.contribution_id)
-    }
-}
-
-impl PoolView<'_> {
-    fn get_payload_id(&self, id: &Hash) -> Option<PayloadId> {
-        self.set.get_tag(id).map(|tag| PayloadId(tag.payload_hash))
-    }
-
-    /// `start_time` is given for a slot's winner.
-    fn get_state(&self, id: &Hash, start_time: Option<Duration>) -> ContributionState {
-        match self.set.get_tag(id) {
-            Some(tag) if self.set.is_removed(&tag.payload_hash, tag.revision) => {
-                ContributionState::Retracted
-            }
-            tag => self.get_payload_state(tag.map(|tag| PayloadId(tag.payload_hash)), start_time),
-        }
-    }
-
-    fn get_payload_state(
-        &self,
-        payload_id: Option<PayloadId>,
-        start_time: Option<Duration>,
-    ) -> ContributionState {
-        let PublishView { pools, blobs, transfers } = self.node;
-        // A replaced payload raises no alarm, but has the same timeout.
-        let has_timed_out = |payload_id: PayloadId| {
-            transfers.is_unavailable(blobs, &payload_id)
-                || transfers.is_idle(blobs, self.now, &payload_id, UNAVAILABLE_TIMEOUT)
-                    && !pools.is_referenced(&payload_id)
-        };
-        if payload_id.is_some_and(|id| blobs.is_held(&id) || Defect::PublishUnverified.is_active())
-        {
-            ContributionState::Held
-        } else if start_time.is_some_and(|time| self.now <= time + UNAVAILABLE_TIMEOUT)
-            || !payload_id.is_none_or(has_timed_out)
-        {
-            ContributionState::Pending
-        } else if payload_id.is_some_and(|id| transfers.is_refused_by_disk(&id)) {
-            ContributionState::RefusedByDisk
-        } else {
-            ContributionState::Unavailable
-        }
-    }
-
-    /// Returns whether a peer offers the contribution's payload, or has sent a part of it.
-    fn is_arriving(&self, id: &Hash) -> bool {
-        self.set.get_saved_by_id(id).map(|saved| saved.get_payload()).is_some_and(|payload| {
-            self.node.transfers.has_holder(&payload.get_payload_id())
-                || self.node.transfers.count_present_chunks(&payload) > 0
-        })
-    }
-
-    fn get_winner(&self, key: &SlotKey) -> Value {
-        let order = self.set.get_head_write(key).map_or_else(SlotOrder::default, |head| head.order);
-        Value { order, selection: self.set.get_selection(key) }
-    }
-
-    /// Lists the slot's values from the winner down, each with whether a rollback wrote it.
-    fn list_values(&self, key: &SlotKey, slot: &UnsettledSlot) -> Vec<(Value, bool)> {
-        let writes = self.set.list_recent_writes(key);
-        let mut values = Vec::from_iter(writes.iter().map(|applied| {
-            let value = Value { order: applied.order, selection: applied.get_selection() };
-            (value, applied.batch.is_rollback())
-        }));
-        let initial = self.set.get_initial_selection(key);
-        let initial = Value { order: SlotOrder::default(), selection: initial };
-        // The published value may be older than the recent writes.
-        let known = slot.predecessor.into_iter().chain([slot.published]);
-        let older = known.filter(|_| !writes.is_empty()).chain([initial]);
-        values.extend(older.filter(|value| value.selection.is_some()).map(|value| (value, false)));
-        values.sort_by_key(|(value, _)| std::cmp::Reverse(value.order));
-        values.dedup_by_key(|(value, _)| *value);
-        values.truncate(if Defect::DropBeforeFetch.is_active() { 1 } else { usize::MAX });
-        values
+impl UnsettledSlot {
+    fn iter_known_values(&self) -> impl Iterator<Item = Value> + use<> {
+        self.predecessor.into_iter().chain([self.published])
     }
 }
 
 /// The events that change a slot's inputs.
 impl Slots {
     /// Starts the pool. `last_version` is the set that the node had published before, if it knows it.
-    pub fn new(view: PoolView, last_version: Option<ContributionSet>) -> Self {
+    pub fn new(view: PoolView<impl Payloads>, last_version: Option<ContributionSet>) -> Self {
         let required: ContributionSet =
             view.set.iter_live().map(|live| live.contribution).collect();
         let mut slots = Self { required: required.clone(), last_version, ..Self::default() };
@@ -172,14 +86,20 @@ impl Slots {
                 slots.restore_slot(view, key, entry, is_previous);
             }
         }
-        for (key, slot) in &slots.unsettled {
-            // The version does not say when the slot became empty, so it may have been just now.
-            if slots.get_last_version(slot) == LastVersion::LacksSlot {
-                let winner_order = Some(view.get_winner(key).order);
-                let emptied_order = winner_order.filter(|order| *order != SlotOrder::default());
-                slots.emptied_orders.extend(emptied_order.map(|order| (key.clone(), order)));
-            }
-        }
+        // The last version does not say when a slot was last empty. That may have been just now if it
+        // lacks the slot, and otherwise at any earlier write whose payload the node does not hold.
+        let restored = slots.unsettled.iter().filter(|_| slots.last_version.is_some());
+        let emptied_values = Vec::from_iter(restored.filter_map(|(key, slot)| {
+            let may_have_been_empty = |value: &Value| {
+                let is_held = |id| view.get_state(&id, None) == ContributionState::Held;
+                slot.published.selection.is_none()
+                    || value.order < slot.published.order && !value.get_id().is_some_and(is_held)
+            };
+            let values = view.list_values(key, slot.iter_known_values());
+            let value = values.into_iter().map(|(value, _)| value).find(may_have_been_empty)?;
+            Some((key.clone(), Value { selection: None, ..value }))
+        }));
+        emptied_values.iter().for_each(|(key, value)| slots.record_empty_value(key, *value));
         slots.update_slots(view, slots.unsettled.keys().cloned().collect());
         slots
     }
@@ -187,7 +107,7 @@ impl Slots {
     /// Finds the value by which the slot had `entry` in the last version, if it `is_previous`.
     fn restore_slot(
         &mut self,
-        view: PoolView,
+        view: PoolView<impl Payloads>,
         key: SlotKey,
         entry: &Contribution,
         is_previous: bool,
@@ -201,7 +121,8 @@ impl Slots {
         if !is_previous {
             return;
         }
-        let values = view.list_values(&key, slot).into_iter().map(|(value, _)| value);
+        let values =
+            view.list_values(&key, slot.iter_known_values()).into_iter().map(|(value, _)| value);
         let selecting = values.filter(|value| value.get_id() == Some(contribution_id));
         let recent = selecting.max_by_key(|value| {
             (value.selection.is_some_and(|selection| selection.weight == weight), value.order)
@@ -217,23 +138,26 @@ impl Slots {
     }
 
     /// Applies a record. It must be called after the transfers of the record's payloads have started.
-    pub fn apply_change(&mut self, view: PoolView, heads: Vec<SlotChange>, ids: &BTreeSet<Hash>) {
+    pub fn apply_change(
+        &mut self,
+        view: PoolView<impl Payloads>,
+        heads: Vec<SlotChange>,
+        ids: &BTreeSet<Hash>,
+    ) {
         let mut keys = BTreeSet::new();
         for SlotChange { previous_selection, previous_order, head } in heads {
             let key = head.write.slot.clone();
             let previous = Value { order: previous_order, selection: previous_selection };
             let slot = self.unsettle_slot(view.now, &key, previous);
             slot.start_time = view.now;
-            if previous_selection.is_some_and(|first| first.order == SlotOrder::default()) {
-                slot.predecessor = Some(Value {
-                    // It follows a write that has emptied the slot, if there is one.
-                    order: SlotOrder { id: Hash([255; 32]), ..previous_order },
-                    ..previous
-                })
-                .filter(|value| {
-                    value.order < head.order
-                        && view.set.get_initial_selection(&key) != previous_selection
-                });
+            let is_absorbed = previous_selection.is_some_and(|plain| {
+                plain.order == SlotOrder::default()
+                    && view.set.get_initial_selection(&key) != Some(plain)
+            });
+            // Its missing move follows the previous head, and every write concurrent with that.
+            let order = SlotOrder { id: Hash([u8::MAX; 32]), ..previous_order };
+            if is_absorbed && order < head.order {
+                slot.predecessor = Some(Value { order, ..previous });
             }
             keys.insert(key);
         }
@@ -242,13 +166,13 @@ impl Slots {
     }
 
     /// Notes that the node has gained or lost the contribution's payload.
-    pub fn update_contribution(&mut self, view: PoolView, id: &Hash) {
+    pub fn update_contribution(&mut self, view: PoolView<impl Payloads>, id: &Hash) {
         let keys = self.unsettle_contribution(view, id);
         self.update_slots(view, keys);
     }
 
     /// Reevaluates the slots with a missing payload whose timeout has passed or started again.
-    pub fn check_timeouts(&mut self, view: PoolView) {
+    pub fn check_timeouts(&mut self, view: PoolView<impl Payloads>) {
         let outdated = self.unsettled.iter().filter(|(_, slot)| {
             slot.missing.iter().any(|missing| {
                 let start_time = missing.is_winner.then_some(slot.start_time);
@@ -268,7 +192,7 @@ impl Slots {
     }
 
     /// Notes that `set`, that of the last job, is published.
-    pub fn record_publication(&mut self, view: PoolView, set: &ContributionSet) {
+    pub fn record_publication(&mut self, view: PoolView<impl Payloads>, set: &ContributionSet) {
         (self.last_version, self.required, self.is_serving) =
             (Some(set.clone()), set.clone(), true);
         let job_values = std::mem::take(&mut self.job_values);
@@ -306,7 +230,11 @@ impl Slots {
     }
 
     /// Returns the slots whose decision may depend on the contribution.
-    fn unsettle_contribution(&mut self, view: PoolView, id: &Hash) -> BTreeSet<SlotKey> {
+    fn unsettle_contribution(
+        &mut self,
+        view: PoolView<impl Payloads>,
+        id: &Hash,
+    ) -> BTreeSet<SlotKey> {
         self.affected_ids.insert(*id);
         let mut keys = view.set.list_slots(id);
         for key in &keys {
@@ -330,7 +258,7 @@ impl Slots {
     }
 
     /// Reevaluates `keys`, and every slot if that blocks or unblocks the pending rollbacks.
-    fn update_slots(&mut self, view: PoolView, mut keys: BTreeSet<SlotKey>) {
+    fn update_slots(&mut self, view: PoolView<impl Payloads>, mut keys: BTreeSet<SlotKey>) {
         loop {
             let is_rollback_blocked = !self.rollback_blockers.is_empty();
             keys.iter().for_each(|key| self.update_slot(view, key, is_rollback_blocked));
@@ -355,9 +283,14 @@ impl Slots {
         }
     }
 
-    fn update_slot(&mut self, view: PoolView, key: &SlotKey, is_rollback_blocked: bool) {
+    fn update_slot(
+        &mut self,
+        view: PoolView<impl Payloads>,
+        key: &SlotKey,
+        is_rollback_blocked: bool,
+    ) {
         let slot = &self.unsettled[key];
-        let history = view.list_values(key, slot);
+        let history = view.list_values(key, slot.iter_known_values());
         let values =
             Vec::from_iter(history.iter().enumerate().map(|(index, (value, is_rollback))| {
                 let start_time = (index == 0).then_some(slot.start_time);

@@ -1,0 +1,415 @@
+//! Compares the selection with a simple model, on every short history of a pool with two slots.
+
+use mergemesh_crdt::{
+    Change, Operation, Pools, Record, SlotAction, SlotName, derive_rollback_id, split_batch,
+};
+use mergemesh_types::{BlobRef, Weight, derive_contribution_id};
+
+use super::{ContributionState::*, *};
+use crate::{
+    UNAVAILABLE_TIMEOUT,
+    test_support::{
+        create_payload, create_pool_record, create_retraction_record, create_slot_records,
+    },
+};
+
+/// Contributions are numbered in the order of their pushes. Each has the payload of its number.
+type Numbers = BTreeSet<u8>;
+type States = BTreeMap<u8, ContributionState>;
+
+/// `age` selects one of a slot's writes: 0 is the winner, and 1 the write before it.
+#[derive(Clone, Copy, Debug)]
+enum Event {
+    Push {
+        slot: usize,
+    },
+    Deactivate {
+        slot: usize,
+    },
+    SetState {
+        slot: usize,
+        age: usize,
+        state: ContributionState,
+    },
+    /// Gives slot 0 its first contribution, and slot 1 its first one or none.
+    RollBack {
+        keeps_second_slot: bool,
+    },
+    Restart,
+}
+
+const EVENTS: &[Event] = &[
+    Event::Push { slot: 0 },
+    Event::Push { slot: 1 },
+    Event::Deactivate { slot: 0 },
+    Event::RollBack { keeps_second_slot: true },
+    Event::RollBack { keeps_second_slot: false },
+    Event::Restart,
+    Event::SetState { slot: 0, age: 0, state: Held },
+    Event::SetState { slot: 0, age: 0, state: Pending },
+    Event::SetState { slot: 0, age: 0, state: Unavailable },
+    Event::SetState { slot: 0, age: 0, state: RefusedByDisk },
+    Event::SetState { slot: 0, age: 0, state: Retracted },
+    Event::SetState { slot: 0, age: 1, state: Held },
+    Event::SetState { slot: 0, age: 1, state: Pending },
+    Event::SetState { slot: 0, age: 1, state: Unavailable },
+    Event::SetState { slot: 0, age: 1, state: Retracted },
+    Event::SetState { slot: 1, age: 0, state: Held },
+];
+
+#[derive(Clone, Debug, Default)]
+struct ModelSlot {
+    /// The contribution that each write has selected, and whether the write is a rollback.
+    writes: Vec<(Option<u8>, bool)>,
+    /// The number of writes that a version has covered.
+    published_count: usize,
+    /// The index of the write at which the slot was last served empty.
+    first_index: usize,
+    served: Option<u8>,
+    /// The served contribution or, after a restart, the one that was live then.
+    required: Option<u8>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Model {
+    slots: [ModelSlot; 2],
+    states: States,
+    is_starting: bool,
+}
+
+impl Model {
+    fn get_state(&self, slot: &ModelSlot, index: usize) -> Option<ContributionState> {
+        slot.writes[index].0.map(|number| self.states[&number])
+    }
+
+    fn get_live(&self, slot: &ModelSlot) -> Option<u8> {
+        slot.writes.last()?.0.filter(|number| self.states[number] != Retracted)
+    }
+
+    /// Returns the index of the write that the slot shows.
+    fn find_write(&self, slot: &ModelSlot, has_rollbacks: bool) -> Option<usize> {
+        let is_due =
+            |index: usize| has_rollbacks || !slot.writes[index].1 || index < slot.published_count;
+        let winner = slot.writes.len().checked_sub(1)?;
+        if is_due(winner) && matches!(self.get_state(slot, winner), Some(Retracted | Unavailable)) {
+            return Some(winner);
+        }
+        (slot.first_index..=winner).rfind(|&index| {
+            is_due(index) && matches!(self.get_state(slot, index), None | Some(Held))
+        })
+    }
+
+    /// Returns whether the slot may show the write `index` although it requires a contribution.
+    fn is_permitted(&self, slot: &ModelSlot, index: Option<usize>, shown: Option<u8>) -> bool {
+        let Some(required) = slot.required else { return true };
+        let required_index = slot.writes.iter().rposition(|write| write.0 == Some(required));
+        let state = match self.states[&required] {
+            Retracted => return true,
+            _ if index >= required_index => return true,
+            Held if !self.is_starting => return true,
+            Unavailable => self.get_state(slot, slot.writes.len() - 1),
+            state => Some(state),
+        };
+        self.is_starting && state != Some(Pending) && (shown.is_some() || slot.served.is_none())
+    }
+
+    /// Returns the next version, or `None` if no set is permitted.
+    fn publish_version(&mut self) -> Option<Numbers> {
+        let has_rollbacks = self.slots.iter().all(|slot| {
+            let index =
+                (slot.published_count..slot.writes.len()).rfind(|&index| slot.writes[index].1);
+            self.find_write(slot, true) >= index
+        });
+        let mut slots = self.slots.clone();
+        for slot in &mut slots {
+            let index = self.find_write(slot, has_rollbacks);
+            let shown = index.and_then(|index| slot.writes[index].0);
+            let shown = shown.filter(|number| self.states[number] == Held);
+            self.is_permitted(slot, index, shown).then_some(())?;
+            (slot.served, slot.required) = (shown, shown);
+            slot.published_count = index.map_or(slot.published_count, |index| index + 1);
+            if shown.is_none() {
+                slot.first_index = slot.first_index.max(slot.published_count.saturating_sub(1));
+            }
+        }
+        (self.slots, self.is_starting) = (slots, false);
+        Some(self.slots.iter().filter_map(|slot| slot.served).collect())
+    }
+
+    /// Only the served set survives, so a slot may have been empty at any write without a held payload.
+    fn restart_node(&mut self) {
+        let mut slots = self.slots.clone();
+        for slot in &mut slots {
+            slot.required = self.get_live(slot);
+            let served_index =
+                slot.writes.iter().rposition(|write| write.0.is_some() && write.0 == slot.served);
+            (slot.published_count, slot.first_index) = match served_index {
+                Some(index) => {
+                    let gap = (0..index).rfind(|&index| self.get_state(slot, index) != Some(Held));
+                    (index + 1, gap.unwrap_or(0))
+                }
+                None => {
+                    let count = slot.writes.len();
+                    (if slot.required.is_some() { 0 } else { count }, count - 1)
+                }
+            };
+        }
+        (self.slots, self.is_starting) = (slots, true);
+    }
+}
+
+impl Payloads for &States {
+    fn get_state(self, _: Duration, payload_id: &PayloadId) -> ContributionState {
+        self[&payload_id.0.0[0]]
+    }
+
+    fn is_arriving(self, _: &BlobRef) -> bool {
+        true
+    }
+}
+
+/// The model, and the implementation with real records.
+#[derive(Clone)]
+struct Node {
+    model: Model,
+    pools: Pools,
+    pool_id: Hash,
+    slots: Slots,
+    ready: ContributionSet,
+    now: Duration,
+}
+
+fn get_id(number: u8) -> Hash {
+    derive_contribution_id(&create_payload(number).hash, 0)
+}
+
+const SLOT_NAMES: [&str; 2] = ["a", "b"];
+
+macro_rules! get_view {
+    ($node:ident) => {
+        PoolView {
+            now: $node.now,
+            node: &$node.model.states,
+            set: &$node.pools.get_pool(&$node.pool_id).unwrap().contributions,
+        }
+    };
+}
+
+impl Node {
+    /// Returns a node that serves contribution 1 in slot 0, and contribution 2 in slot 1.
+    fn new() -> Self {
+        let (pool_id, creation) = create_pool_record(create_payload(0));
+        let (model, pools, slots, ready, now) = Default::default();
+        let mut node = Self { model, pools, pool_id, slots, ready, now };
+        node.apply_record(&creation);
+        for slot in 0..2 {
+            node.run_events(&[Event::Push { slot }, Event::SetState { slot, age: 0, state: Held }]);
+        }
+        node
+    }
+
+    fn apply_record(&mut self, record: &Record) {
+        for change in self.pools.apply(record) {
+            if let Change::Contributions(_, change) = change {
+                self.slots.apply_change(get_view!(self), change.slots, &change.contribution_ids);
+            }
+        }
+    }
+
+    /// Writes one batch that gives each listed slot its contribution, unless it has that already.
+    fn write_slots(&mut self, selections: &[(usize, Option<u8>)], is_rollback: bool) -> Option<()> {
+        let (set, mut writes) = (get_view!(self).set, Vec::new());
+        for &(index, number) in selections {
+            let live = self.model.get_live(&self.model.slots[index]);
+            number.is_none_or(|number| self.model.states[&number] != Retracted).then_some(())?;
+            if number != live {
+                let name = SlotName::Named(SLOT_NAMES[index].into());
+                let action = number.map_or(SlotAction::Deselect, |_| SlotAction::Select);
+                let (key, id) = (SlotKey { team: "a".into(), name }, get_id(number.or(live)?));
+                writes.push(set.create_minor_write(key, action, id, Weight::ONE));
+                self.model.slots[index].writes.push((number, is_rollback));
+            }
+        }
+        let write_id =
+            if is_rollback { derive_rollback_id(Hash::default()) } else { Hash::default() };
+        let part = split_batch(self.pool_id, write_id, writes).pop()?;
+        self.apply_record(&Record::new(1, &Operation::WriteSlots(part)));
+        Some(())
+    }
+
+    /// Returns `None` if the event is impossible or changes nothing.
+    fn apply_event(&mut self, event: Event) -> Option<()> {
+        match event {
+            Event::Push { slot } => {
+                let number = self.model.states.len() as u8 + 1;
+                self.model.states.insert(number, Pending);
+                self.model.slots[slot].writes.push((Some(number), false));
+                let selections = [(SLOT_NAMES[slot], create_payload(number))];
+                let records = create_slot_records(&self.pools, self.pool_id, &selections);
+                records.iter().for_each(|record| self.apply_record(record));
+            }
+            Event::Deactivate { slot } => self.write_slots(&[(slot, None)], false)?,
+            Event::RollBack { keeps_second_slot } => {
+                self.write_slots(&[(0, Some(1)), (1, keeps_second_slot.then_some(2))], true)?
+            }
+            Event::SetState { slot, age, state } => {
+                let number = self.model.slots[slot].writes.iter().nth_back(age)?.0?;
+                let old_state = self.model.states.insert(number, state)?;
+                (old_state != state && old_state != Retracted).then_some(())?;
+                if state == Retracted {
+                    self.apply_record(&create_retraction_record(
+                        self.pool_id,
+                        create_payload(number),
+                    ));
+                } else if state == Held || old_state == Held {
+                    self.slots.update_contribution(get_view!(self), &get_id(number));
+                }
+            }
+            Event::Restart => {
+                self.model.restart_node();
+                let last_version = std::mem::take(&mut self.slots).into_last_version();
+                self.slots = Slots::new(get_view!(self), last_version);
+                self.ready = ContributionSet::default();
+            }
+        }
+        self.now += 2 * UNAVAILABLE_TIMEOUT;
+        self.slots.check_timeouts(get_view!(self));
+        Some(())
+    }
+
+    /// Publishes the next version like a publisher whose merges take no time.
+    fn publish_version(&mut self) -> Option<Numbers> {
+        let (view, ids) = (get_view!(self), self.slots.take_affected_ids());
+        let entries = ids.iter().filter_map(|id| self.slots.get_next_entry(view.set, id));
+        self.ready.apply_changes(ids.iter().copied(), entries);
+        (!self.slots.is_blocked()).then_some(())?;
+        self.slots.record_job();
+        self.slots.record_publication(view, &self.ready);
+        Some(self.ready.iter().map(|entry| entry.payload_hash.0[0]).collect())
+    }
+
+    /// Returns the version after the last event of `history`, which must be the model's.
+    fn check_version(&mut self, history: &[Event]) -> Option<Numbers> {
+        let version = self.publish_version();
+        assert_eq!(version, self.model.publish_version(), "{history:?}\n{:?}", self.model);
+        version
+    }
+
+    fn run_events(&mut self, events: &[Event]) -> Option<Vec<u8>> {
+        let mut version = None;
+        for event in events {
+            self.apply_event(*event).expect("the event is possible");
+            version = self.check_version(events);
+        }
+        version.map(Vec::from_iter)
+    }
+
+    /// Checks every continuation of `history` with up to `depth` events, and returns their count.
+    fn check_histories(&self, history: &mut Vec<Event>, depth: usize) -> usize {
+        let mut history_count = 1;
+        for &event in EVENTS.iter().filter(|_| depth > 0) {
+            let mut node = self.clone();
+            history.push(event);
+            if node.apply_event(event).is_some() {
+                node.check_version(history);
+                history_count += node.check_histories(history, depth - 1);
+            }
+            history.pop();
+        }
+        history_count
+    }
+}
+
+const PUSH: Event = Event::Push { slot: 0 };
+
+fn set_state(age: usize, state: ContributionState) -> Event {
+    Event::SetState { slot: 0, age, state }
+}
+
+#[test]
+fn every_short_history_gives_the_versions_of_the_model() {
+    let history_count = Node::new().check_histories(&mut Vec::new(), 5);
+    assert!(history_count > 50_000, "only {history_count} histories are possible");
+}
+
+#[test]
+fn every_short_history_after_two_replacements_gives_the_versions_of_the_model() {
+    let mut node = Node::new();
+    let hold_second = Event::SetState { slot: 1, age: 0, state: Held };
+    node.run_events(&[PUSH, set_state(0, Held), Event::Push { slot: 1 }, hold_second]);
+    let history_count = node.check_histories(&mut Vec::new(), 5);
+    assert!(history_count > 50_000, "only {history_count} histories are possible");
+}
+
+#[test]
+fn the_retraction_of_a_replaced_contribution_leaves_the_latest_held_one() {
+    let skipped = [PUSH, PUSH, set_state(1, Retracted)];
+    assert_eq!(Node::new().run_events(&skipped), Some(vec![1, 2]));
+    let served = [PUSH, set_state(0, Held), PUSH, set_state(1, Retracted)];
+    assert_eq!(Node::new().run_events(&served), Some(vec![1, 2]));
+}
+
+#[test]
+fn no_contribution_returns_from_before_the_slot_was_empty() {
+    for emptying in
+        [set_state(0, Retracted), set_state(0, Unavailable), Event::Deactivate { slot: 0 }]
+    {
+        for last_events in [&[][..], &[Event::Restart, set_state(0, RefusedByDisk)]] {
+            let mut node = Node::new();
+            node.run_events(&[PUSH, emptying, PUSH, set_state(0, Held), PUSH]);
+            node.run_events(last_events);
+            assert_eq!(node.run_events(&[set_state(1, Retracted)]).unwrap_or(vec![2]), [2]);
+        }
+    }
+}
+
+#[test]
+fn a_start_waits_for_the_winner_unless_the_disk_refuses_it() {
+    let mut node = Node::new();
+    assert_eq!(node.run_events(&[PUSH, Event::Restart]), None);
+    assert_eq!(node.run_events(&[set_state(0, RefusedByDisk)]), Some(vec![1, 2]));
+    assert_eq!(node.run_events(&[set_state(1, Unavailable), Event::Restart]), None);
+    assert_eq!(node.slots.find_refused_payload(), Some(create_payload(3).get_payload_id()));
+}
+
+#[test]
+fn a_second_rollback_is_not_published_without_the_first() {
+    let mut node = Node::new();
+    node.run_events(&[PUSH, set_state(0, Held), set_state(1, Pending)]);
+    let rollbacks = [true, false].map(|keeps_second_slot| Event::RollBack { keeps_second_slot });
+    assert_eq!(node.run_events(&rollbacks), Some(vec![2, 3]));
+    assert_eq!(node.run_events(&[set_state(0, Held)]), Some(vec![1]));
+}
+
+#[test]
+fn a_slot_advances_under_replacements_that_are_faster_than_transfers() {
+    let mut node = Node::new();
+    node.run_events(&[PUSH; 3]);
+    let is_fetching = |number| node.slots.is_fetching(get_view!(node).set, &get_id(number));
+    assert_eq!([3, 4, 5].map(is_fetching), [true, false, true]);
+    assert_eq!(node.run_events(&[set_state(2, Held)]), Some(vec![2, 3]));
+}
+
+#[test]
+fn a_slot_keeps_its_contribution_through_any_number_of_missed_replacements() {
+    let mut node = Node::new();
+    node.run_events(&[PUSH; 200]);
+    assert_eq!(node.run_events(&[Event::Restart, set_state(0, RefusedByDisk)]), Some(vec![1, 2]));
+    assert_eq!(node.run_events(&[set_state(0, Held)]), Some(vec![2, 202]));
+    assert!(node.slots.unsettled.is_empty());
+}
+
+#[test]
+fn a_write_is_published_with_the_first_job_that_has_it_or_a_later_one() {
+    let mut node = Node::new();
+    node.apply_event(PUSH);
+    let key = SlotKey { team: "a".into(), name: SlotName::Named("a".into()) };
+    let write = get_view!(node).set.get_head_write(&key).unwrap().clone();
+    node.slots.record_job();
+    node.apply_event(PUSH);
+    node.apply_event(set_state(0, Held));
+    node.slots.record_publication(get_view!(node), &node.ready);
+    assert!(!node.slots.is_write_published(&write));
+    node.publish_version();
+    assert!(node.slots.is_write_published(&write));
+}

@@ -1,0 +1,131 @@
+//! Reads a slot's values from the records, and their states from the node's blobs and transfers.
+
+use std::{cmp::Reverse, time::Duration};
+
+use mergemesh_crdt::{OrSet, Selection, SlotKey, SlotOrder};
+use mergemesh_types::{BlobRef, Hash, PayloadId, defects::Defect};
+
+use crate::{
+    UNAVAILABLE_TIMEOUT,
+    publish::{PublishView, selection::ContributionState},
+};
+
+/// What a node knows about payloads. Tests implement it without transfers.
+pub(in crate::publish) trait Payloads: Copy {
+    fn get_state(self, now: Duration, payload_id: &PayloadId) -> ContributionState;
+    /// Returns whether a peer offers the missing payload, or has sent a part of it.
+    fn is_arriving(self, payload: &BlobRef) -> bool;
+}
+
+/// What the slots of one pool read.
+#[derive(Clone, Copy)]
+pub(in crate::publish) struct PoolView<'a, P = PublishView<'a>> {
+    pub now: Duration,
+    pub node: P,
+    pub set: &'a OrSet,
+}
+
+/// What a slot selects from the write with `order` on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Value {
+    pub order: SlotOrder,
+    pub selection: Option<Selection>,
+}
+
+impl Value {
+    pub fn get_id(&self) -> Option<Hash> {
+        self.selection.map(|selection| selection.contribution_id)
+    }
+}
+
+impl Payloads for PublishView<'_> {
+    fn get_state(self, now: Duration, payload_id: &PayloadId) -> ContributionState {
+        let Self { pools, blobs, transfers } = self;
+        // A replaced payload raises no alarm, but has the same timeout.
+        let has_timed_out = || {
+            transfers.is_unavailable(blobs, payload_id)
+                || transfers.is_idle(blobs, now, payload_id, UNAVAILABLE_TIMEOUT)
+                    && !pools.is_referenced(payload_id)
+        };
+        if blobs.is_held(payload_id) || Defect::PublishUnverified.is_active() {
+            ContributionState::Held
+        } else if !has_timed_out() {
+            ContributionState::Pending
+        } else if transfers.is_refused_by_disk(payload_id) {
+            ContributionState::RefusedByDisk
+        } else {
+            ContributionState::Unavailable
+        }
+    }
+
+    fn is_arriving(self, payload: &BlobRef) -> bool {
+        self.transfers.has_holder(&payload.get_payload_id())
+            || self.transfers.count_present_chunks(payload) > 0
+    }
+}
+
+impl<P: Payloads> PoolView<'_, P> {
+    /// Returns `None` until an add or a retraction of the contribution has arrived.
+    pub(super) fn get_payload_id(&self, id: &Hash) -> Option<PayloadId> {
+        self.set.get_tag(id).map(|tag| PayloadId(tag.payload_hash))
+    }
+
+    /// `start_time` is given for a slot's winner, whose timeout starts no earlier.
+    pub(super) fn get_state(&self, id: &Hash, start_time: Option<Duration>) -> ContributionState {
+        let tag = self.set.get_tag(id);
+        if tag.is_some_and(|tag| self.set.is_removed(&tag.payload_hash, tag.revision)) {
+            return ContributionState::Retracted;
+        }
+        self.get_payload_state(self.get_payload_id(id), start_time)
+    }
+
+    pub(super) fn get_payload_state(
+        &self,
+        payload_id: Option<PayloadId>,
+        start_time: Option<Duration>,
+    ) -> ContributionState {
+        match payload_id.map(|payload_id| self.node.get_state(self.now, &payload_id)) {
+            Some(ContributionState::Held) => ContributionState::Held,
+            _ if start_time.is_some_and(|time| self.now <= time + UNAVAILABLE_TIMEOUT) => {
+                ContributionState::Pending
+            }
+            state => state.unwrap_or(ContributionState::Unavailable),
+        }
+    }
+
+    pub(super) fn is_arriving(&self, id: &Hash) -> bool {
+        self.set
+            .get_saved_by_id(id)
+            .is_some_and(|saved| self.node.is_arriving(&saved.get_payload()))
+    }
+
+    pub(super) fn get_winner(&self, key: &SlotKey) -> Value {
+        let order = self.set.get_head_write(key).map_or_else(SlotOrder::default, |head| head.order);
+        Value { order, selection: self.set.get_selection(key) }
+    }
+
+    /// Lists the slot's values from the winner down, each with whether a rollback wrote it.
+    /// `known_values` are those that the node has seen, and that the recent writes may lack.
+    pub(super) fn list_values(
+        &self,
+        key: &SlotKey,
+        known_values: impl Iterator<Item = Value>,
+    ) -> Vec<(Value, bool)> {
+        let writes = self.set.list_recent_writes(key);
+        let mut values = Vec::from_iter(writes.iter().map(|applied| {
+            let value = Value { order: applied.order, selection: applied.get_selection() };
+            (value, applied.batch.is_rollback())
+        }));
+        let initial =
+            Value { order: SlotOrder::default(), selection: self.set.get_initial_selection(key) };
+        // An implicit slot without writes has lost its push if another slot has absorbed it.
+        let older = known_values.filter(|_| !writes.is_empty()).chain([initial]);
+        values.extend(older.filter(|value| value.selection.is_some()).map(|value| (value, false)));
+        values.sort_by_key(|(value, _)| Reverse(value.order));
+        values.dedup_by_key(|(value, _)| *value);
+        if Defect::DropBeforeFetch.is_active() {
+            values.truncate(1);
+        }
+        values
+    }
+}
