@@ -40,7 +40,8 @@ its step is ready, and a later write is a step of its own. Waiting only for the 
 a team's replacements, and fetching every intermediate would multiply the bytes after a partition. A slot waits for at most two: the
 head, and the oldest one that is already arriving.
 
-The overrides are not stored. After a start, a missing head is awaited like any payload that may have been published.
+The overrides were not stored, and after a start a missing head was awaited like any payload that may have been published.
+[selecting-sets.md](selecting-sets.md) has what replaced the steps and the overrides, and why.
 
 ## Retention
 

@@ -24,7 +24,7 @@ silent host). 60 s leaves nothing of the convergence promise. Kept: 20 s without
 | Wait the 20 s | The retraction waits |
 | Omit the payload at once | Every flipped bit that coincides with a retraction would drop a contribution, although its repair takes milliseconds |
 | Subtract from the accumulators, which still hold the payload | The node would publish a set whose payload it does not hold, and differ from nodes without accumulators |
-| Omit it if no neighbor offers it within 1 s | Kept. If a neighbor does supply it, but for more than 5 s, the node withdraws its version instead |
+| Omit it if no neighbor offers it within 1 s | Kept at first. It publishes a gap that the next second may have filled, so [the node now withdraws its version](selecting-sets.md) |
 
 **Surviving a kill.** An fsync before each publication would put the disk on the critical path of every node. The page cache is
 enough: the check of a finished transfer now writes the hash into the trailer, and a merge ends by writing the staged
