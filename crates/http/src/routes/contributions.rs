@@ -1,9 +1,10 @@
 use axum::{
     Extension, Json,
-    body::{Body, HttpBody},
-    http::StatusCode,
+    body::Body,
+    http::{HeaderMap, StatusCode},
     response::Response,
 };
+use headers::{ContentLength, HeaderMapExt};
 use mergemesh_api::{
     ContributionEntry, ContributionPage, PageParameters, Principal, PushParameters, PushResponse,
     RetractResponse, Role,
@@ -33,11 +34,12 @@ pub async fn push_contribution(
     Extension(principal): Extension<Principal>,
     PoolPath { pool }: PoolPath,
     QueryParameters(parameters): QueryParameters<PushParameters>,
+    headers: HeaderMap,
     body: Body,
 ) -> HttpResult<(StatusCode, Json<PushResponse>)> {
     principal.require_role(Role::Write)?;
     parameters.validate()?;
-    let body_size = body.size_hint().exact();
+    let body_size = headers.typed_get::<ContentLength>().map(|length| length.0);
     let body = stream_upload(body, state.limits);
     let pushed = state
         .run_write(async move |node| {
