@@ -1,4 +1,4 @@
-use mergemesh_types::{Hash, Weight};
+use mergemesh_types::{Hash, Norm, Weight};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -71,6 +71,10 @@ pub struct PushParameters {
     /// gets `not_found` if the node needs the bytes.
     #[param(value_type = Option<String>)]
     pub duplicate_of: Option<Hash>,
+    /// The delta's L2 norm, so that a policy can refuse it before the upload. The node computes
+    /// the norm itself in any case.
+    #[param(value_type = Option<f32>)]
+    pub norm: Option<Norm>,
 }
 
 impl PushParameters {
@@ -106,6 +110,9 @@ pub struct PushResponse {
 pub struct RetractResponse {
     #[schema(value_type = String)]
     pub contribution_id: Hash,
+    /// The other pools, such as forks, in which the payload is live. It is not retracted there.
+    #[serde(default)]
+    pub live_in: Vec<String>,
     #[schema(value_type = Vec<String>)]
     pub replicas: Vec<Hash>,
 }
@@ -155,6 +162,9 @@ pub struct ContributionEntry {
     /// True if concurrent pushes of this contribution had different weights, or if it is
     /// inactive because a concurrent write won its slot.
     pub conflict: bool,
+    /// The L2 norm of the delta, without its weight. Null if an earlier release took the push.
+    #[schema(value_type = Option<f32>)]
+    pub norm: Option<Norm>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, strum::Display)]

@@ -5,13 +5,16 @@ mod channel;
 mod contribution;
 mod error;
 mod fleet;
+mod fork;
 mod history;
 mod name;
 mod pin;
+mod policy;
 mod pool;
 mod principal;
 mod slot;
 mod status;
+mod team;
 mod token;
 mod version;
 mod wait;
@@ -32,6 +35,7 @@ pub use fleet::{
     FleetNode, FleetPool, FleetStatus, FleetVersion, NodePoolStatus, NodeState, RecentPush,
     TeamContributions,
 };
+pub use fork::{ForkParameters, ForkPlan, ForkResponse};
 pub use history::{DiffParameters, LogParameters, VersionDiff, VersionEntry, VersionPage};
 pub use name::{
     MAX_LABEL_LENGTH, MAX_NAME_LENGTH, PoolAddress, parse_hash, quote_text, validate_channel_name,
@@ -41,6 +45,7 @@ pub use name::{
 pub use pin::{
     PinCreated, PinDeleted, PinEntry, PinList, PinParameters, PinState, UnpinParameters,
 };
+pub use policy::{PolicyEntry, PolicyParameters, PolicyResponse, validate_policy};
 pub use pool::{
     ConflictingFiles, DeleteParameters, DeletionSummary, PoolCreated, PoolDeleted, PoolList,
     PoolListParameters, PoolParameters, PoolRestored, PoolSummary, RestoreParameters,
@@ -51,6 +56,7 @@ pub use slot::{
     RollbackParameters, RollbackPlan, RollbackPlanParameters, RollbackResponse, SlotOutcome,
 };
 pub use status::{ByteCounts, NodeStatus};
+pub use team::{MAX_TEAM_PLAN_LENGTH, TeamAction, TeamPlan, TeamResponse};
 pub use token::{
     RevocationEntry, RevocationList, RevocationParameters, RevocationResponse, TokenClaims,
     format_time, get_unix_time_ms, parse_time,

@@ -1,4 +1,4 @@
-use mergemesh_types::Hash;
+use mergemesh_types::{Hash, Policy};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -67,6 +67,9 @@ pub struct PoolSummary {
     pub conflicting_files: Vec<ConflictingFiles>,
     /// Null unless the pool is deleted.
     pub deletion: Option<DeletionSummary>,
+    /// Null if the pool has never had a policy.
+    #[schema(value_type = Option<Object>)]
+    pub policy: Option<Policy>,
 }
 
 impl PoolSummary {

@@ -67,7 +67,9 @@ fn measure_input(base_source: &Source, base: &Arc<Base>, path: &str) -> Result<(
                 .try_for_each(|i| canonical.read_chunk(i, buffer).map(drop))?)
         })?;
         let verify_rate = measure_rate(size, || {
-            Ok(decoder.verify_payload(Some((base.get_layout().clone(), Weight::ONE)), 1)?)
+            Ok(decoder
+                .verify_payload(Some((base.get_layout().clone(), Weight::ONE)), 1)
+                .map(drop)?)
         })?;
         println!(
             "  {codec:?}: {encoded_size} bytes, {:.3} bits an element, {:.3} of the file; \

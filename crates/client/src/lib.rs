@@ -10,6 +10,7 @@ mod download;
 mod endpoint;
 mod error;
 mod failover;
+mod governance;
 mod operations;
 mod output;
 mod partial;

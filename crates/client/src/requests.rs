@@ -48,6 +48,22 @@ impl Client {
         .await
     }
 
+    /// Sends `body` as JSON.
+    pub(crate) async fn send_json<T: DeserializeOwned>(
+        &self,
+        operation: Operation,
+        method: Method,
+        segments: &[&str],
+        query: &(impl Serialize + ?Sized),
+        body: &impl Serialize,
+    ) -> Result<T, ClientError> {
+        self.run_with_failover(operation, |endpoint| {
+            let request = endpoint.build_request(method.clone(), segments).query(query).json(body);
+            async move { endpoint.read_json(endpoint.send_request(request).await?).await }
+        })
+        .await
+    }
+
     pub(crate) async fn get_json<T: DeserializeOwned>(
         &self,
         segments: &[&str],

@@ -81,10 +81,6 @@ impl Client {
             self.call_json(Operation::Read, Method::GET, &segments, &query, None).await?;
         let version = plan.set_digest.map_or(query.version, |digest| digest.to_string());
         let query = RollbackParameters { version, request_id: generate_request_id() };
-        self.run_with_failover(Operation::IdempotentWrite, |endpoint| {
-            let request = endpoint.build_request(Method::POST, &segments).query(&query).json(&plan);
-            async move { endpoint.read_json(endpoint.send_request(request).await?).await }
-        })
-        .await
+        self.send_json(Operation::IdempotentWrite, Method::POST, &segments, &query, &plan).await
     }
 }

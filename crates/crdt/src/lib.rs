@@ -9,6 +9,7 @@ mod files;
 mod lifecycle;
 mod or_set;
 mod pins;
+mod policy;
 mod pools;
 mod record;
 mod record_set;
@@ -24,8 +25,9 @@ pub use or_set::{
     Status, Tag, TeamSummary,
 };
 pub use pins::{Pin, PinElement, PinOwner, PinSet, PinnedVersion};
+pub use policy::{PolicyRegister, PolicyWrite};
 pub use pools::{Change, Pool, Pools};
-pub use record::{Add, MAX_RECORD_SIZE, Operation, PoolDefinition, Record};
+pub use record::{Add, AddDetails, MAX_RECORD_SIZE, Operation, PoolDefinition, Record};
 pub use record_set::{RecordRoot, RecordSet};
 pub use retention::BlobUse;
 pub use revocations::{Revocation, Revocations, RevokedTokens};

@@ -17,8 +17,8 @@ pub use self::{
     selection::{Membership, Status},
 };
 use crate::{
-    Add, AppliedWrite, Record, Selection, SlotBatchPart, SlotKey, SlotName, SlotOrder, SlotWrite,
-    slots::Slots,
+    Add, AddDetails, AppliedWrite, Record, Selection, SlotBatchPart, SlotKey, SlotName, SlotOrder,
+    SlotWrite, slots::Slots,
 };
 
 /// One pool's observed-remove set. The element is a payload hash, and its tags are its revisions.
@@ -86,6 +86,15 @@ impl Tag {
         self.add_records
             .iter()
             .filter_map(|record| Some((record, record.decode_operation()?.into_add()?)))
+    }
+
+    /// Returns the first norm and the first parent that its adds have.
+    pub fn decode_details(&self) -> AddDetails {
+        let details = || self.add_records.iter().map(Record::decode_details);
+        AddDetails {
+            norm: details().find_map(|it| it.norm),
+            parent: details().find_map(|it| it.parent),
+        }
     }
 }
 
@@ -217,7 +226,13 @@ impl OrSet {
         let list_entries = |set: &Self| {
             Vec::from_iter(contribution_ids.iter().filter_map(|&id| {
                 let add = set.get_tag(&id)?.decode_adds().next().map(|(_, add)| add);
-                Some(IndexEntry { id, status: set.get_status(&id)?, add })
+                let status = set.get_status(&id)?;
+                let mut live_slots = Vec::new();
+                if status == Status::Live {
+                    let live = set.list_memberships(&id).into_iter().filter(Membership::is_live);
+                    live_slots.extend(live.map(|membership| membership.slot));
+                }
+                Some(IndexEntry { id, status, add, live_slots })
             }))
         };
         list_entries(self).into_iter().for_each(|entry| self.index.remove_entry(entry));
@@ -294,6 +309,10 @@ impl OrSet {
         Some(live)
     }
 
+    pub fn iter_live_ids(&self) -> impl Iterator<Item = &Hash> {
+        self.index.live_ids.iter()
+    }
+
     /// Iterates in contribution id order.
     pub fn iter_live(&self) -> impl Iterator<Item = LiveContribution> {
         self.index.live_ids.iter().filter_map(|id| self.get_live(&self.get_tag(id)?.payload_hash))
@@ -307,6 +326,16 @@ impl OrSet {
     /// Iterates in name order over the teams that have pushed a contribution first.
     pub fn iter_teams(&self) -> impl Iterator<Item = (&String, &TeamSummary)> {
         self.index.teams.iter()
+    }
+
+    /// Returns how many of the team's slots have a live contribution.
+    pub fn count_live_slots(&self, team: &str) -> usize {
+        self.index.live_slot_counts.get(team).copied().unwrap_or(0)
+    }
+
+    /// Returns whether the slot selects a contribution that is not retracted.
+    pub fn is_slot_live(&self, slot: &SlotKey) -> bool {
+        self.get_selection(slot).is_some_and(|it| self.index.live_ids.contains(&it.contribution_id))
     }
 
     /// Iterates over the contribution ids of the last few adds, the latest first.

@@ -4,7 +4,7 @@ use mergemesh_types::{BlobRef, Hash};
 
 use crate::{
     ChannelSet, ContributionChange, Lifecycle, Operation, OrSet, PinElement, PinSet,
-    PoolDefinition, PoolFiles, Record, Stage,
+    PolicyRegister, PoolDefinition, PoolFiles, Record, Stage,
 };
 
 /// The state that a set of records describes.
@@ -26,6 +26,7 @@ pub struct Pool {
     pub contributions: OrSet,
     pub pins: PinSet,
     pub channels: ChannelSet,
+    pub policy: PolicyRegister,
 }
 
 /// What a record changed. `Files`, `Contributions` and `Pin` concern only pools that exist.
@@ -128,6 +129,7 @@ impl Pool {
                 self.contributions.apply_restriction(record, payload_hash, revision)
             }
             Operation::Revoke(_) => {}
+            Operation::SetPolicy(write) => self.policy.apply_write(record, write),
             Operation::Promote(promotion) => {
                 let pool_id = promotion.pool_id;
                 self.channels.apply_promotion(record, promotion);
@@ -222,6 +224,32 @@ impl Pools {
         };
         let is_newly_purged = pool.lifecycle.is_purged() && !was_purged;
         change.into_iter().chain(is_newly_purged.then_some(Change::PoolPurged(pool_id))).collect()
+    }
+
+    /// Returns the definition of the pool with this name and recipe, or else of its next generation.
+    pub fn select_definition(
+        &self,
+        name: &str,
+        recipe: &[u8],
+        base: BlobRef,
+    ) -> Option<PoolDefinition> {
+        let generations = || {
+            self.iter_created().filter(|(_, other, _)| other.name == name && other.recipe == recipe)
+        };
+        if let Some((_, definition, _)) = generations().find(|(.., pool)| !pool.is_deleted()) {
+            return Some(definition.clone());
+        }
+        let generation = generations()
+            .map(|(_, other, _)| other.generation.saturating_add(1))
+            .max()
+            .unwrap_or(0);
+        let mut definition =
+            PoolDefinition { name: name.to_owned(), recipe: recipe.to_vec(), base, generation };
+        // A deletion may arrive before its pool's creation.
+        while self.get_pool(&definition.compute_pool_id()).is_some_and(Pool::is_deleted) {
+            definition.generation = definition.generation.checked_add(1)?;
+        }
+        Some(definition)
     }
 
     /// Returns the records of `pool_id`, whether or not the pool exists.

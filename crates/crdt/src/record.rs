@@ -1,10 +1,10 @@
 use std::{borrow::Borrow, fmt, hash};
 
-use mergemesh_types::{BlobRef, Hash, Weight};
+use mergemesh_types::{BlobRef, Hash, Norm, Weight};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use triomphe::ThinArc;
 
-use crate::{Deletion, Keep, Pin, PoolFiles, Promotion, SlotBatchPart, Stage};
+use crate::{Deletion, Keep, Pin, PolicyWrite, PoolFiles, Promotion, SlotBatchPart, Stage};
 
 /// The largest encoded record that the wire and disk formats carry.
 pub const MAX_RECORD_SIZE: usize = 64 * 1024;
@@ -57,6 +57,7 @@ pub enum Operation {
     WriteSlots(SlotBatchPart),
     Keep(Keep),
     Promote(Promotion),
+    SetPolicy(PolicyWrite),
 }
 
 impl Operation {
@@ -78,6 +79,7 @@ impl Operation {
             | Self::WriteSlots(SlotBatchPart { pool_id, .. })
             | Self::Keep(Keep { pool_id, .. })
             | Self::Promote(Promotion { pool_id, .. })
+            | Self::SetPolicy(PolicyWrite { pool_id, .. })
             | Self::Retract { pool_id, .. }
             | Self::SetFiles(PoolFiles { pool_id, .. })
             | Self::Pin(Pin { pool_id, .. })
@@ -125,6 +127,15 @@ pub struct Add {
     pub label: Option<String>,
 }
 
+/// What a listing shows of a push besides its [`Add`]. It follows the operation in the same record,
+/// where releases without it ignore it, and so costs no record of its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AddDetails {
+    pub norm: Option<Norm>,
+    /// The set digest of the version from which the delta was trained, unless that was the base.
+    pub parent: Option<Hash>,
+}
+
 /// An immutable, hash-addressed operation: a timestamp followed by an [`Operation`], in postcard.
 ///
 /// Any bytes are a record. One that does not decode is stored and replicated, and stops at most the
@@ -137,6 +148,12 @@ pub struct Record(ThinArc<Hash, u8>);
 impl Record {
     pub fn new(timestamp_ms: u64, operation: &Operation) -> Self {
         let bytes = postcard::to_stdvec(&(timestamp_ms, operation));
+        Self::from_bytes(&bytes.expect("every operation is serializable"))
+    }
+
+    /// Returns the record of an `Add` or a `Stage`.
+    pub fn with_details(timestamp_ms: u64, operation: &Operation, details: AddDetails) -> Self {
+        let bytes = postcard::to_stdvec(&(timestamp_ms, operation, details));
         Self::from_bytes(&bytes.expect("every operation is serializable"))
     }
 
@@ -164,6 +181,11 @@ impl Record {
 
     pub fn decode_operation(&self) -> Option<Operation> {
         postcard::from_bytes::<(u64, Operation)>(self.as_bytes()).ok().map(|decoded| decoded.1)
+    }
+
+    pub fn decode_details(&self) -> AddDetails {
+        let decoded = postcard::from_bytes::<(u64, Operation, AddDetails)>(self.as_bytes());
+        decoded.map_or_else(|_| AddDetails::default(), |(.., details)| details)
     }
 
     /// Returns the pool id of a record of an appended kind, whether or not this release knows it.

@@ -6,9 +6,10 @@ use std::{
 };
 
 use mergemesh_crdt::{
-    Add, Operation, OrSet, Pools, Record, RecordSet, SlotKey, SlotName, Stage, split_batch,
+    Add, AddDetails, Operation, OrSet, Pools, Record, RecordSet, SlotKey, SlotName, Stage,
+    split_batch,
 };
-use mergemesh_types::{BlobRef, ContributionSet, Hash, Weight, derive_contribution_id};
+use mergemesh_types::{BlobRef, ContributionSet, Hash, Norm, Weight, derive_contribution_id};
 
 const POOL_ID: Hash = Hash([1; 32]);
 const SLOT_COUNT: u32 = 40;
@@ -70,7 +71,8 @@ impl Replica {
             let weight = Weight::ONE;
             let add = Add { pool_id: POOL_ID, payload, revision: 0, weight, team, label: None };
             let stage = Operation::Stage(Stage { add, slot: slot.name.clone() });
-            self.store_record(Record::new(time_ms, &stage));
+            let details = AddDetails { norm: Some(Norm::from_square_sum(4.0)), parent: None };
+            self.store_record(Record::with_details(time_ms, &stage, details));
             let write = self.get_set().create_major_write(slot, id, weight);
             let part = split_batch(POOL_ID, id, vec![write]).remove(0);
             self.store_record(Record::new(time_ms, &Operation::WriteSlots(part)));

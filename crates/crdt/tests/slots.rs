@@ -277,6 +277,8 @@ proptest! {
         let set = shuffled.get_set();
         prop_assert_eq!(set.get_counts(), count_statuses(set));
         prop_assert_eq!(set.get_live_count(), set.iter_live().count());
+        let memberships = set.iter_live().flat_map(|live| set.list_memberships(&live.contribution.contribution_id));
+        prop_assert_eq!(set.count_live_slots("a"), memberships.filter(|it| it.is_live() && it.slot.team == "a").count());
         prop_assert_eq!(set.get_live_count() + set.get_counts().inactive, set.iter_required().count());
         prop_assert_eq!(set.get_live_count(), set.iter_teams().map(|(_, team)| team.counts.live).sum::<usize>());
     }

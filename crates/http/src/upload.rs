@@ -2,11 +2,15 @@
 
 use axum::body::Body;
 use bytes::Bytes;
-use futures::{StreamExt, stream, stream::BoxStream};
+use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use mergemesh_api::{ApiError, ErrorCode};
+use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout};
 
 use crate::limits::{Limits, TransferBudget};
+
+/// The largest body is that of a rollback, with fewer than 30,000 heads of 67 bytes.
+const MAX_JSON_SIZE: usize = 4 << 20;
 
 /// The authentication layer ends a body with an `ApiError` when its token becomes invalid.
 fn convert_body_error(error: axum::Error, byte_count: u64) -> ApiError {
@@ -46,11 +50,29 @@ pub(crate) fn stream_upload(
     .boxed()
 }
 
+/// Returns `None` for an empty body. `subject` names the request in errors.
+pub(crate) async fn read_json_body<T: DeserializeOwned>(
+    body: Body,
+    limits: Limits,
+    subject: &str,
+) -> Result<Option<T>, ApiError> {
+    let (mut chunks, mut bytes) = (stream_upload(body, limits), Vec::new());
+    while let Some(chunk) = chunks.try_next().await? {
+        bytes.extend_from_slice(&chunk);
+        if bytes.len() > MAX_JSON_SIZE {
+            let message = format!("the body of {subject} is limited to {MAX_JSON_SIZE} bytes");
+            return Err(ApiError::new(ErrorCode::TooLarge, message));
+        }
+    }
+    (!bytes.is_empty()).then(|| serde_json::from_slice(&bytes)).transpose().map_err(|error| {
+        ApiError::new(ErrorCode::InvalidParameter, format!("invalid body of {subject}: {error}"))
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use std::{convert::Infallible, time::Duration};
 
-    use futures::TryStreamExt;
     use tokio::time::sleep;
 
     use super::*;

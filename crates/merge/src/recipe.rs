@@ -128,6 +128,28 @@ impl Recipe {
         Ok(Self { statistics: self.statistics.clone(), ..other } == *self)
     }
 
+    /// Returns the recipe for the same base and spec version that `options` select. With a strategy,
+    /// the other parameters have their defaults, and without one they keep their values.
+    pub fn derive_recipe(&self, options: &RecipeOptions) -> Result<Self, RecipeError> {
+        let own =
+            if options.strategy.is_some() { RecipeOptions::default() } else { self.to_options() };
+        let RecipeOptions { strategy, density, lambda, normalize, mask, rounding, .. } =
+            options.clone();
+        // A recipe that drops nothing has no mask to keep.
+        let own_mask = own.mask.filter(|_| self.density != Density::FULL);
+        let options = RecipeOptions {
+            strategy: strategy.or(own.strategy),
+            density: density.or(own.density),
+            lambda: lambda.or(own.lambda),
+            normalize: normalize.or(own.normalize),
+            mask: mask.or(own_mask),
+            rounding: rounding.or(own.rounding),
+            spec_version: Some(self.spec_version),
+        };
+        let recipe = Self::new(self.base_payload_hash, &options, (*self.tie_groups).clone())?;
+        Ok(Self { statistics: self.statistics.clone(), ..recipe })
+    }
+
     /// Returns the options that name every parameter of this recipe.
     pub fn to_options(&self) -> RecipeOptions {
         RecipeFields::from(self.clone()).to_options()

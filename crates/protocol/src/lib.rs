@@ -62,9 +62,9 @@ pub use self::{
         Summary, compute_team_id,
     },
     write::{
-        BlobOwner, ChannelError, GONE_TIMEOUT, GoneBlobs, PinError, PoolError, PromoteRequest,
-        Requester, SlotAck, SlotError, SlotGuard, SlotPush, SlotTarget, WriteAck, WriteError,
-        WriteRequest,
+        Action, ActionKind, BlobOwner, ChannelError, ForkRequest, GONE_TIMEOUT, GoneBlobs,
+        PinError, PolicyError, PoolError, PromoteRequest, Requester, SlotAck, SlotError, SlotGuard,
+        SlotPush, SlotTarget, TeamRequest, WriteAck, WriteError, WriteRequest,
     },
 };
 

@@ -186,6 +186,39 @@ impl FloatDtype {
         accepted
     }
 
+    /// Returns the sum of the squares of the finite elements in `bytes`, to about 6 digits.
+    pub fn sum_squares(self, bytes: &[u8]) -> f64 {
+        const LANE_COUNT: usize = 32;
+        // Short f32 sums in separate lanes vectorize, and lose little precision.
+        #[inline(always)]
+        fn sum_blocks<const N: usize>(bytes: &[u8], decode: impl Fn([u8; N]) -> f32) -> f64 {
+            let sum_exactly = |elements: &[[u8; N]]| {
+                let values = elements.iter().map(|&element| f64::from(decode(element)));
+                values.filter(|value| value.is_finite()).map(|value| value * value).sum::<f64>()
+            };
+            let mut total = 0.0;
+            for block in bytes.as_chunks::<N>().0.chunks(64 * LANE_COUNT) {
+                let ((rows, remainder), mut lanes) =
+                    (block.as_chunks::<LANE_COUNT>(), [0f32; LANE_COUNT]);
+                for row in rows {
+                    for (lane, &element) in lanes.iter_mut().zip(row) {
+                        let value = decode(element);
+                        *lane += value * value;
+                    }
+                }
+                let sum: f64 = lanes.into_iter().map(f64::from).sum();
+                total +=
+                    if sum.is_finite() { sum + sum_exactly(remainder) } else { sum_exactly(block) };
+            }
+            total
+        }
+        dispatch!(Level::new(), _ => match self {
+            Self::F32 => sum_blocks(bytes, f32::from_le_bytes),
+            Self::BF16 => sum_blocks(bytes, |pair| f32::from_bits(u32::from(u16::from_le_bytes(pair)) << 16)),
+            Self::F16 => sum_blocks(bytes, |pair| f16::from_le_bytes(pair).to_f32_const()),
+        })
+    }
+
     /// Returns the index of the first element of `bytes` whose magnitude bits exceed `max_bits`.
     pub fn find_element_above(self, bytes: &[u8], max_bits: u32) -> Option<usize> {
         // The difference is negative for a refused element. The branch-free fold vectorizes.

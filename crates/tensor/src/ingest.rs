@@ -92,6 +92,12 @@ impl Ingest {
         self.body.as_ref().and_then(|body| body.validator.as_ref()).is_some_and(|v| v.has_change)
     }
 
+    /// Returns the sum of the squares of a delta's float elements so far, and 0 for a base.
+    pub fn get_square_sum(&self) -> f64 {
+        let validator = self.body.as_ref().and_then(|body| body.validator.as_ref());
+        validator.map_or(0.0, ElementValidator::get_square_sum)
+    }
+
     /// Ends the input, and fails if it is truncated or a delta that changes nothing.
     pub fn finish(self) -> Result<Arc<Layout>, IngestError> {
         self.check_not_failed()?;
@@ -177,6 +183,7 @@ pub struct ElementValidator {
     base: Arc<Layout>,
     /// Whether an element that a merge uses was not zero.
     has_change: bool,
+    square_sum: f64,
     weight: Weight,
     /// The largest accepted magnitude bits, indexed by [`FloatDtype`].
     max_bits: [u32; 3],
@@ -190,12 +197,17 @@ impl ElementValidator {
         for dtype in [FloatDtype::F32, FloatDtype::BF16, FloatDtype::F16] {
             max_bits[dtype as usize] = dtype.find_max_accepted_bits(weight);
         }
-        Self { base, has_change: false, weight, max_bits, partial_element: [0; 8] }
+        Self { base, has_change: false, square_sum: 0.0, weight, max_bits, partial_element: [0; 8] }
     }
 
     /// Returns whether a merged element was not zero.
     pub fn has_change(&self) -> bool {
         self.has_change
+    }
+
+    /// Returns the sum of the squares of the float elements that it has accepted.
+    pub fn get_square_sum(&self) -> f64 {
+        self.square_sum
     }
 
     /// Validates `piece`, which starts `offset` bytes into `tensor`: at an element, or where the
@@ -216,6 +228,7 @@ impl ElementValidator {
             self.has_change = self.has_change
                 || base.dtype.to_float().is_some() && tensor.dtype.has_nonzero_element(bytes);
             let Some(index) = dtype.find_element_above(bytes, self.max_bits[dtype as usize]) else {
+                self.square_sum += dtype.sum_squares(bytes);
                 return Ok(());
             };
             let value = dtype.decode_element(&bytes[index * size..]);

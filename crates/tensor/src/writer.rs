@@ -32,6 +32,8 @@ pub struct StoredPayload<K> {
     pub chunk_hashes: Vec<Hash>,
     pub layout: Arc<Layout>,
     pub sink: K,
+    /// See [`Ingest::get_square_sum`].
+    pub square_sum: f64,
 }
 
 impl<K: ChunkSink, S: SpillStore> PayloadWriter<K, S> {
@@ -69,10 +71,11 @@ impl<K: ChunkSink, S: SpillStore> PayloadWriter<K, S> {
 
     /// Ends the upload, and fails if it is truncated.
     pub fn finish(self) -> Result<StoredPayload<K>, IngestError> {
+        let square_sum = self.ingest.get_square_sum();
         let layout = self.ingest.finish()?;
         let (sink, assembler) = self.output.ok_or_else(describe_missing_sink)?;
         let (blob, chunk_hashes) = assembler.finish()?;
-        Ok(StoredPayload { blob, chunk_hashes, layout, sink })
+        Ok(StoredPayload { blob, chunk_hashes, layout, sink, square_sum })
     }
 }
 

@@ -32,3 +32,23 @@ fn rounds_to_nearest_even_between_every_pair_of_neighbours() {
         }
     }
 }
+
+#[test]
+fn sums_the_squares_of_any_count_and_magnitude_of_elements() {
+    use mergemesh_tensor::FloatDtype::{BF16, F16, F32};
+    for (dtype, scale) in [(F32, 1e-3), (F32, 1e20), (BF16, 1e-3), (BF16, 1e20), (F16, 1.0)] {
+        for element_count in [0, 31, 2048, 100_003] {
+            let mut bytes = vec![0; element_count * dtype.get_size()];
+            for (index, element) in bytes.chunks_mut(dtype.get_size()).enumerate() {
+                dtype.encode_element((index % 201) as f32 * scale - 100.0 * scale, element);
+            }
+            let values =
+                bytes.chunks(dtype.get_size()).map(|it| f64::from(dtype.decode_element(it)));
+            let expected: f64 = values.map(|value| value * value).sum();
+            assert!(
+                (dtype.sum_squares(&bytes) - expected).abs() <= 1e-6 * expected,
+                "{dtype:?} {element_count}"
+            );
+        }
+    }
+}

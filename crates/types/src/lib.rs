@@ -6,6 +6,7 @@ mod contribution_set;
 pub mod defects;
 mod hash;
 mod payload;
+mod policy;
 
 pub use blob::{
     BlobFile, BlobName, CHUNK_SIZE, MAX_BLOB_SIZE, StoredBlob, StoredForm, count_chunks,
@@ -15,3 +16,4 @@ pub use contribution::{Contribution, Weight, WeightError, derive_contribution_id
 pub use contribution_set::{ContributionSet, SetDifference};
 pub use hash::{Hash, ParseHashError};
 pub use payload::{BlobRef, PayloadId, UploadKey};
+pub use policy::{Norm, NormError, Policy};

@@ -88,6 +88,18 @@ impl World {
             (Some(Defect::RebindDeletion), WriteRequest::SoftDeletePool { pool_id, revision }) => {
                 *revision = self.hosts[node].disk.log.ledger.get_lifecycle(pool_id).get_revision();
             }
+            (
+                Some(Defect::IgnorePolicy),
+                WriteRequest::Push { requester, revision: Some(0), .. },
+            ) => requester.is_admin = true,
+            (Some(Defect::GrantTeamRights), WriteRequest::DeactivateTeam(request)) => {
+                request.requester.is_admin = true
+            }
+            (Some(Defect::DropForkEntry), WriteRequest::Fork(request)) => {
+                let first_id =
+                    request.contributions.iter().next().map(|entry| entry.contribution_id);
+                request.contributions.apply_changes(first_id, []);
+            }
             _ => {}
         }
         self.corrupt_slot_request(node, &mut request);
@@ -130,6 +142,7 @@ impl World {
                 | WriteError::WeightConflict { .. }
                 | WriteError::RecipeConflict { .. }
                 | WriteError::FilesConflict
+                | WriteError::ForeignTeam { .. }
                 | WriteError::Slot(SlotError::Replaced { .. } | SlotError::ReplacesItself { .. })
                 | WriteError::Channel(
                     ChannelError::Forbidden { .. } | ChannelError::Retracted { .. },

@@ -45,6 +45,8 @@ pub struct Scenario {
     pub mean_write_gap: Duration,
     /// The share of the requests that concern slots or channels.
     pub slot_request_share: f64,
+    /// The share of the requests that are policies, team-wide writes and forks.
+    pub governance_request_share: f64,
     pub max_payload_size: u64,
     /// The probability that an upload is slow, and again that it is aborted or out of order.
     pub odd_upload_probability: f64,
@@ -91,6 +93,12 @@ pub enum Defect {
     RebindDeletion,
     /// Lets every team act as an admin.
     GrantAdminRights,
+    /// Exempts plain pushes from the pool's policy.
+    IgnorePolicy,
+    /// Lets every team deactivate all contributions of another.
+    GrantTeamRights,
+    /// Leaves one contribution out of a fork.
+    DropForkEntry,
     /// Merges a served contribution beside its successor.
     KeepReplaced,
     /// Leaves a replaced contribution out before its successor is held.
@@ -172,6 +180,7 @@ impl Scenario {
             duration: Duration::from_secs(choose_option(rng, &[20, 60, 60, 150])),
             mean_write_gap: Duration::from_millis(choose_option(rng, &[300, 1200, 1200, 4000])),
             slot_request_share: choose_option(rng, &[0.0, 0.2, 0.5, 0.8]),
+            governance_request_share: [0.0, 0.05, 0.2][(seed % 3) as usize],
             max_payload_size: choose_option(rng, &[1_000, 600_000, 3_000_000, 20_000_000]),
             odd_upload_probability: choose_option(rng, &[0.0, 0.03, 0.2]),
             faults: Fault::list_all().filter(|_| rng.random_bool(fault_probability)).collect(),
@@ -207,6 +216,7 @@ impl Scenario {
             duration: Duration::from_secs(120),
             mean_write_gap: Duration::from_millis(1200),
             slot_request_share: 0.0,
+            governance_request_share: 0.0,
             max_payload_size: 1_000_000,
             odd_upload_probability: 0.0,
             faults: Vec::new(),

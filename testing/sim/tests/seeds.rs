@@ -27,6 +27,7 @@ fn create_small_scenario(seed: u64, faults: Vec<Fault>) -> Scenario {
         mean_write_gap: Duration::from_millis(700),
         merge_time: Duration::from_millis(30),
         slot_request_share: 0.0,
+        governance_request_share: 0.0,
         max_payload_size: 1_000_000,
         mean_fault_gap: Duration::from_secs(2),
         faults,
@@ -159,4 +160,38 @@ fn the_oracle_reports_each_deliberate_defect_of_slots_and_channels() {
     };
     let unreported: Vec<_> = cases.into_par_iter().filter(is_unreported).collect();
     assert_eq!(unreported, []);
+}
+
+fn create_governance_scenario(seed: u64, faults: Vec<Fault>) -> Scenario {
+    Scenario { governance_request_share: 0.25, ..create_slot_scenario(seed, faults) }
+}
+
+#[test]
+fn policies_team_writes_and_forks_keep_every_promise_under_partitions_and_restarts() {
+    (0..12).into_par_iter().for_each(|seed| {
+        let faults = vec![
+            Fault::RandomPartition,
+            Fault::Kill,
+            Fault::PowerLossAfterAck,
+            Fault::RestartOfAllNodes,
+        ];
+        run_scenario(create_governance_scenario(seed, faults), None).unwrap();
+    });
+}
+
+#[test]
+fn the_oracle_reports_each_deliberate_defect_of_governance() {
+    let cases = [
+        (Defect::IgnorePolicy, Check::PolicyIsEnforced),
+        (Defect::GrantTeamRights, Check::TeamRights),
+        (Defect::DropForkEntry, Check::ForkEqualsVersion),
+    ];
+    let is_unreported = |&(defect, check): &(Defect, Check)| {
+        !(0..20).any(|seed| {
+            let scenario =
+                Scenario { defect: Some(defect), ..create_governance_scenario(seed, Vec::new()) };
+            run_scenario(scenario, None).is_err_and(|violation| violation.check == check)
+        })
+    };
+    assert_eq!(Vec::from_iter(cases.into_iter().filter(is_unreported)), []);
 }

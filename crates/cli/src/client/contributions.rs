@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{
-    Args,
+    Args, ValueEnum,
     builder::{PossibleValuesParser, TypedValueParser},
 };
 use mergemesh_api::{
@@ -13,13 +13,14 @@ use mergemesh_api::{
 };
 use mergemesh_client::Client;
 use mergemesh_codec::Codec;
-use mergemesh_types::Weight;
+use mergemesh_types::{Norm, Weight};
 use serde_json::json;
 use strum::VariantNames;
 
 use super::{
     prefix::{resolve_contribution, resolve_generation, resolve_pool},
     slots::{format_outcome, select_condition},
+    teams::format_other_pools,
     upload::{format_report, prepare_upload},
     versions::{create_table, format_time},
     wait::WaitArguments,
@@ -148,23 +149,44 @@ pub async fn retract_contribution(
     let pool = resolve_generation(client, pool).await?;
     let contribution_id = resolve_contribution(client, &pool, id).await?;
     let retracted = client.retract_contribution(&pool, &contribution_id).await?;
-    let rows = format_fields!(
-        "retracted" => retracted.contribution_id,
-        "replicas" => join_values(&retracted.replicas, " "),
-    );
+    let mut rows = format_fields!("retracted" => retracted.contribution_id);
+    rows.extend(format_other_pools(&retracted.live_in));
+    rows.extend(format_fields!("replicas" => join_values(&retracted.replicas, " ")));
     let write = WaitParameters { excludes: Some(contribution_id), ..Default::default() };
     wait.finish_write(client, &pool, write, (retracted, rows), output).await
 }
 
-pub async fn list_contributions(client: &Client, pool: &str, output: Output) -> Result<()> {
-    let contributions = client.list_contributions(&resolve_pool(client, pool).await?).await?;
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum SortKey {
+    Id,
+    /// The highest L2 norm first
+    Norm,
+}
+
+pub async fn list_contributions(
+    client: &Client,
+    pool: &str,
+    sort: SortKey,
+    output: Output,
+) -> Result<()> {
+    let mut contributions = client.list_contributions(&resolve_pool(client, pool).await?).await?;
+    if sort == SortKey::Norm {
+        let get_norm = |entry: &ContributionEntry| entry.norm.map_or(-1.0, f32::from);
+        contributions.sort_by(|left, right| get_norm(right).total_cmp(&get_norm(left)));
+    }
     let rows =
         create_table(&CONTRIBUTION_HEADER, contributions.iter().map(format_contribution_row));
     output.print_result(&ContributionPage { contributions, next_cursor: None }, rows)
 }
 
-pub const CONTRIBUTION_HEADER: [&str; 8] =
-    ["ID", "STATE", "TEAM", "WEIGHT", "REVISION", "SLOT", "PUSHED", "LABEL"];
+pub const CONTRIBUTION_HEADER: [&str; 9] =
+    ["ID", "STATE", "TEAM", "WEIGHT", "REVISION", "SLOT", "PUSHED", "NORM", "LABEL"];
+
+/// Shows 4 significant digits.
+fn format_norm(norm: Norm) -> String {
+    let rounded: f32 = format!("{:.3e}", f32::from(norm)).parse().unwrap_or(norm.into());
+    rounded.to_string()
+}
 
 pub fn format_contribution_row(entry: &ContributionEntry) -> Vec<String> {
     vec![
@@ -175,6 +197,7 @@ pub fn format_contribution_row(entry: &ContributionEntry) -> Vec<String> {
         entry.revision.to_string(),
         entry.slot.clone().unwrap_or_else(|| "-".to_owned()),
         format_time(entry.pushed_at_ms),
+        entry.norm.map_or_else(|| "-".to_owned(), format_norm),
         entry.label.clone(),
     ]
 }

@@ -9,6 +9,7 @@ mod prefix;
 mod progress;
 mod pull;
 mod slots;
+mod teams;
 mod upload;
 mod versions;
 mod wait;
@@ -18,9 +19,10 @@ use std::{fs, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use mergemesh_api::{ApiError, ByteCounts, ErrorCode, EventParameters};
+use mergemesh_api::{ApiError, ByteCounts, ErrorCode, EventParameters, TeamAction};
 use mergemesh_client::{Client, ClientConfig};
 
+use self::teams::Target;
 use crate::output::{Output, format_fields};
 
 #[derive(Args)]
@@ -49,11 +51,11 @@ pub enum ClientCommand {
     Pool(pool::PoolCommand),
     /// Add a delta, a fine-tuned checkpoint or a LoRA adapter to a pool
     Push(contributions::PushArguments),
-    /// Remove a contribution from a pool for good
+    /// Remove a contribution, or all of a team, from a pool for good
     Retract {
         pool: String,
-        /// The contribution id, or a unique prefix of it
-        id: String,
+        #[command(flatten)]
+        target: teams::TargetArguments,
         #[command(flatten)]
         wait: wait::WaitArguments,
     },
@@ -73,7 +75,12 @@ pub enum ClientCommand {
     /// List a pool's channels
     Channels { pool: String },
     /// List a pool's contributions
-    List { pool: String },
+    List {
+        pool: String,
+        /// The order of the rows
+        #[arg(long, value_name = "KEY", default_value = "id")]
+        sort: contributions::SortKey,
+    },
     #[command(flatten)]
     Version(versions::VersionCommand),
     /// Show a node's status
@@ -95,9 +102,14 @@ pub async fn run_command(
         ClientCommand::Push(arguments) => {
             contributions::push_delta(client, arguments, output).await
         }
-        ClientCommand::Retract { pool, id, wait } => {
-            contributions::retract_contribution(client, &pool, &id, wait, output).await
-        }
+        ClientCommand::Retract { pool, target, wait } => match target.into() {
+            Target::Contribution(id) => {
+                contributions::retract_contribution(client, &pool, &id, wait, output).await
+            }
+            Target::Team(team) => {
+                teams::write_team(client, &pool, &team, TeamAction::Retract, wait, output).await
+            }
+        },
         ClientCommand::Slot(command) => slots::run_command(client, command, output).await,
         ClientCommand::Pull(arguments) => pull::pull_model(client, arguments, output).await,
         ClientCommand::Watch { pool, channel } => {
@@ -107,8 +119,8 @@ pub async fn run_command(
             channels::promote_version(client, arguments, output).await
         }
         ClientCommand::Channels { pool } => channels::list_channels(client, &pool, output).await,
-        ClientCommand::List { pool } => {
-            contributions::list_contributions(client, &pool, output).await
+        ClientCommand::List { pool, sort } => {
+            contributions::list_contributions(client, &pool, sort, output).await
         }
         ClientCommand::Version(command) => versions::run_command(client, command, output).await,
         ClientCommand::Status { fleet: true } => fleet::show_fleet_status(client, output).await,

@@ -2,12 +2,13 @@
 
 use anyhow::Result;
 use clap::Subcommand;
-use mergemesh_api::{ActivationResponse, PoolAddress, SlotOutcome, WaitParameters};
+use mergemesh_api::{ActivationResponse, PoolAddress, SlotOutcome, TeamAction, WaitParameters};
 use mergemesh_client::Client;
 use mergemesh_types::Weight;
 
 use super::{
     prefix::{resolve_contribution, resolve_generation, resolve_version},
+    teams::{Target, TargetArguments, write_team},
     wait::WaitArguments,
 };
 use crate::output::{Output, format_fields, join_values};
@@ -25,11 +26,11 @@ pub enum SlotCommand {
         #[command(flatten)]
         wait: WaitArguments,
     },
-    /// Take a contribution out of the model, and keep it until it is retracted
+    /// Take a contribution, or all of a team, out of the model, and keep it until it is retracted
     Deactivate {
         pool: String,
-        /// The contribution id, or a unique prefix of it
-        id: String,
+        #[command(flatten)]
+        target: TargetArguments,
         #[command(flatten)]
         wait: WaitArguments,
     },
@@ -52,7 +53,14 @@ pub async fn run_command(client: &Client, command: SlotCommand, output: Output) 
             let condition = WaitParameters { includes: Some(id), ..Default::default() };
             finish_activation(client, &pool, response, condition, wait, output).await
         }
-        SlotCommand::Deactivate { pool, id, wait } => {
+        SlotCommand::Deactivate { pool, target, wait } => {
+            let id = match target.into() {
+                Target::Contribution(id) => id,
+                Target::Team(team) => {
+                    return write_team(client, &pool, &team, TeamAction::Deactivate, wait, output)
+                        .await;
+                }
+            };
             let pool = resolve_generation(client, &pool).await?;
             let id = resolve_contribution(client, &pool, &id).await?;
             let response = client.deactivate_contribution(&pool, id).await?;

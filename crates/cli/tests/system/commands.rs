@@ -34,7 +34,10 @@ fn pushes_lists_pulls_and_retracts() {
     let row = listing.lines().find(|line| line.starts_with(&id[..12])).unwrap();
     let cells: Vec<_> = row.split_whitespace().collect();
     assert_eq!(cells[1..6], ["live", "admin", "3", "0", "-"]);
-    assert!(humantime::parse_rfc3339(cells[6]).is_ok() && cells[7..] == ["lr=1e-4&数学"], "{row}");
+    assert!(
+        humantime::parse_rfc3339(cells[6]).is_ok() && cells[7..] == ["2048", "lr=1e-4&数学"],
+        "{row}"
+    );
 
     let pulled = cluster.run_json("pull chat --output merged.safetensors");
     let model = fs::read(cluster.get_path("merged.safetensors")).unwrap();

@@ -226,7 +226,8 @@ fn describes_itself_in_metrics_and_openapi() {
             "stage",
             "head",
             "request_id",
-            "duplicate_of"
+            "duplicate_of",
+            "norm"
         ]
     );
     for suffix in document.to_string().split(r##""$ref":"#"##).skip(1) {

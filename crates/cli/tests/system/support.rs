@@ -216,6 +216,22 @@ impl TestCluster {
         serde_json::from_str(&run_command(self.build_command(arguments).arg("--json"))).unwrap()
     }
 
+    /// Returns a command with a token of `team` that has the role `write`.
+    pub fn build_team_command(&self, team: &str, arguments: &str) -> Command {
+        let mut command = self.build_command(arguments);
+        command.env("MERGEMESH_TOKEN", self.create_token(team, "write"));
+        command
+    }
+
+    /// Pushes a delta in which every element is `value` to `chat` as `team`, and returns its id.
+    #[track_caller]
+    pub fn push_as_team(&self, team: &str, value: f32, flags: &str) -> String {
+        self.write_checkpoint("delta.safetensors", value);
+        let arguments = format!("push chat delta.safetensors --json --wait fleet {flags}");
+        let output = run_command(&mut self.build_team_command(team, &arguments));
+        get_text(&serde_json::from_str::<Value>(&output).unwrap()["contribution_id"]).to_owned()
+    }
+
     /// Returns a request without a token. `request_line` is a method, a space and a path.
     pub fn build_anonymous_request(&self, node_index: usize, request_line: &str) -> RequestBuilder {
         let (method, path) = request_line.split_once(' ').unwrap();

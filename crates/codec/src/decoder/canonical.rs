@@ -40,18 +40,19 @@ impl<D: std::ops::Deref<Target = Decoder> + Send + Sync> ChunkSource for Canonic
 impl Decoder {
     /// Decodes every frame and matches the payload hash, on `thread_count` threads, or one for each
     /// core. With `delta`, the payload must also be a valid delta of that base and weight; its
-    /// layout is checked before anything is decoded.
+    /// layout is checked before anything is decoded. It returns the sum of a delta's squares.
     pub fn verify_payload(
         &self,
         delta: Option<(Arc<Layout>, Weight)>,
         thread_count: usize,
-    ) -> Result<(), IngestError> {
+    ) -> Result<f64, IngestError> {
         let layout = self.get_layout();
         if let Some((base, _)) = &delta {
             layout.get_tensors().iter().try_for_each(|t| base.match_delta_tensor(t).map(drop))?;
         }
         let validator = delta.map(|(base, weight)| ElementValidator::new(base, weight));
         let has_change = AtomicBool::new(validator.is_none());
+        let square_sum = std::sync::Mutex::new(0.0);
         let validate_chunk = |index: u32, bytes: &[u8]| -> Result<(), IngestError> {
             let Some(mut validator) = validator.clone() else { return Ok(()) };
             let range = get_chunk_range(layout.get_size(), index);
@@ -65,6 +66,7 @@ impl Decoder {
                     &bytes[piece],
                 )?;
             }
+            *square_sum.lock().expect("an addition does not panic") += validator.get_square_sum();
             has_change.fetch_or(validator.has_change(), Ordering::Relaxed);
             Ok(())
         };
@@ -78,6 +80,7 @@ impl Decoder {
             let cause = format!("it claims the payload hash {claimed_hash}, but decodes to {hash}");
             return Err(PayloadError::MalformedEncoding(cause).into());
         }
-        if has_change.into_inner() { Ok(()) } else { Err(PayloadError::ZeroDelta.into()) }
+        let square_sum = square_sum.into_inner().expect("an addition does not panic");
+        if has_change.into_inner() { Ok(square_sum) } else { Err(PayloadError::ZeroDelta.into()) }
     }
 }

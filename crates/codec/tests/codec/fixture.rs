@@ -138,7 +138,9 @@ pub fn open_decoder(encoded: &[u8], base: &Arc<Base>) -> Result<Decoder, IngestE
 
 /// Does what an entry node does.
 pub fn verify_delta(encoded: &[u8], base: &Arc<Base>) -> Result<(), IngestError> {
-    open_decoder(encoded, base)?.verify_payload(Some((base.get_layout().clone(), Weight::ONE)), 2)
+    open_decoder(encoded, base)?
+        .verify_payload(Some((base.get_layout().clone(), Weight::ONE)), 2)
+        .map(drop)
 }
 
 pub fn decode_payload(decoder: &Decoder) -> Vec<u8> {

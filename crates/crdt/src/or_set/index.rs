@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use mergemesh_types::Hash;
 
-use crate::{Add, Record, Status};
+use crate::{Add, Record, SlotKey, Status};
 
 /// The count of the latest adds that a pool remembers.
 const RECENT_ADD_COUNT: usize = 32;
@@ -32,6 +32,8 @@ pub(super) struct Index {
     /// The ids of the live and the inactive contributions.
     pub required_ids: BTreeSet<Hash>,
     pub teams: BTreeMap<String, TeamSummary>,
+    /// By team. A team without a live slot has no entry.
+    pub live_slot_counts: BTreeMap<String, usize>,
     /// The contribution ids of the latest adds, by the sort keys of their records.
     pub recent_adds: BTreeMap<(u64, Hash), Hash>,
 }
@@ -42,6 +44,7 @@ pub(super) struct IndexEntry {
     pub status: Status,
     /// The prevailing add. `None` while only the retraction has arrived.
     pub add: Option<Add>,
+    pub live_slots: Vec<SlotKey>,
 }
 
 impl ContributionCounts {
@@ -56,8 +59,11 @@ impl ContributionCounts {
 }
 
 impl Index {
-    pub fn insert_entry(&mut self, IndexEntry { id, status, add }: IndexEntry) {
+    pub fn insert_entry(&mut self, IndexEntry { id, status, add, live_slots }: IndexEntry) {
         *self.counts.get_count_mut(status) += 1;
+        for slot in live_slots {
+            *self.live_slot_counts.entry(slot.team).or_default() += 1;
+        }
         self.live_ids.extend((status == Status::Live).then_some(id));
         self.required_ids.extend(status.is_required().then_some(id));
         if let Some(add) = add {
@@ -68,8 +74,14 @@ impl Index {
     }
 
     /// `entry` must be one that was inserted.
-    pub fn remove_entry(&mut self, IndexEntry { id, status, add }: IndexEntry) {
+    pub fn remove_entry(&mut self, IndexEntry { id, status, add, live_slots }: IndexEntry) {
         *self.counts.get_count_mut(status) -= 1;
+        for slot in live_slots {
+            match self.live_slot_counts.get_mut(&slot.team) {
+                Some(count @ 2..) => *count -= 1,
+                _ => drop(self.live_slot_counts.remove(&slot.team)),
+            }
+        }
         self.live_ids.remove(&id);
         self.required_ids.remove(&id);
         let Some(add) = add else { return };

@@ -84,6 +84,32 @@ impl OrSet {
         writes.into_values().collect()
     }
 
+    /// Returns the slots that each contribution of `target` has after a rollback to it.
+    pub fn assign_slots(&self, target: &ContributionSet) -> BTreeMap<Hash, BTreeSet<SlotKey>> {
+        let list_live_slots = |id: &Hash| {
+            let live = self.list_memberships(id).into_iter().filter(Membership::is_live);
+            live.map(|membership| membership.slot).collect()
+        };
+        let ids = target.iter().map(|entry| entry.contribution_id);
+        let mut slots: BTreeMap<_, BTreeSet<_>> =
+            ids.map(|id| (id, list_live_slots(&id))).collect();
+        for write in
+            self.plan_rollback(target).into_iter().filter(|it| it.action == SlotAction::Select)
+        {
+            slots.entry(write.contribution_id).or_default().insert(write.slot);
+        }
+        slots
+    }
+
+    /// Returns whether `team` has pushed the contribution, and no other team has.
+    pub fn is_sole_owner(&self, contribution_id: &Hash, team: &str) -> bool {
+        let adds = self.get_tag(contribution_id).into_iter().flat_map(|tag| tag.decode_adds());
+        let mut teams = adds.map(|(_, add)| add.team).peekable();
+        teams.peek().is_some()
+            && teams.all(|other| other == team)
+            && self.list_memberships(contribution_id).iter().all(|own| own.slot.team == team)
+    }
+
     /// Two contributions of a version may have moved to one slot since. One then gets an implicit slot.
     fn find_free_slot(
         &self,

@@ -10,10 +10,12 @@ mod history;
 mod hub;
 mod hub_commit;
 mod pins;
+mod policy;
 mod pools;
 mod revocations;
 mod slots;
 mod status;
+mod teams;
 mod versions;
 
 use std::sync::Arc;
@@ -38,6 +40,9 @@ fn define_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(pools::list_pools))
         .routes(routes!(pools::create_pool, pools::get_pool, pools::delete_pool))
         .routes(routes!(pools::restore_pool))
+        .routes(routes!(pools::plan_fork, pools::fork_pool))
+        .routes(routes!(teams::plan_team_write, teams::write_team))
+        .routes(routes!(policy::get_policy, policy::set_policy))
         .routes(routes!(base::get_base))
         .routes(routes!(base::get_base_sample))
         .routes(routes!(base::store_files, base::list_files))

@@ -1,7 +1,8 @@
 use axum::{Extension, Json, body::Body, http::StatusCode};
 use mergemesh_api::{
-    DeleteParameters, PoolCreated, PoolDeleted, PoolList, PoolListParameters, PoolParameters,
-    PoolRestored, PoolSummary, Principal, RestoreParameters, Role, validate_pool_name,
+    DeleteParameters, ForkParameters, ForkPlan, ForkResponse, PoolCreated, PoolDeleted, PoolList,
+    PoolListParameters, PoolParameters, PoolRestored, PoolSummary, Principal, RestoreParameters,
+    Role, validate_pool_name,
 };
 
 use super::get_creation_status;
@@ -92,4 +93,36 @@ pub async fn restore_pool(
 ) -> HttpResult<Json<PoolRestored>> {
     principal.require_role(Role::Admin)?;
     Ok(Json(state.run_write(async move |node| node.restore_pool(&pool, parameters).await).await?))
+}
+
+/// Get the version and the generation that a fork names
+#[utoipa::path(
+    get, path = "/v1/pools/{pool}/fork", params(PoolPath, ForkParameters),
+    responses((status = 200, description = "The pool that the fork would create", body = ForkPlan)),
+)]
+pub async fn plan_fork(
+    state: RequestState,
+    PoolPath { pool }: PoolPath,
+    QueryParameters(parameters): QueryParameters<ForkParameters>,
+) -> HttpResult<Json<ForkPlan>> {
+    Ok(Json(state.node.plan_fork(&pool, parameters).await?))
+}
+
+/// Create a pool with the contributions of a version, and optionally another recipe (admin)
+#[utoipa::path(
+    post, path = "/v1/pools/{pool}/fork", params(PoolPath, ForkParameters),
+    responses(
+        (status = 201, description = "Durable on 3 nodes", body = ForkResponse),
+        (status = 200, description = "The same fork is durable on 3 nodes", body = ForkResponse),
+    ),
+)]
+pub async fn fork_pool(
+    state: RequestState,
+    Extension(principal): Extension<Principal>,
+    PoolPath { pool }: PoolPath,
+    QueryParameters(parameters): QueryParameters<ForkParameters>,
+) -> HttpResult<(StatusCode, Json<ForkResponse>)> {
+    principal.require_role(Role::Admin)?;
+    let forked = state.run_write(async move |node| node.fork_pool(&pool, parameters).await).await?;
+    Ok((get_creation_status(forked.duplicate), Json(forked)))
 }

@@ -1,22 +1,16 @@
 use axum::{Extension, Json, body::Body, response::Response};
-use futures::TryStreamExt;
 use mergemesh_api::{
-    ActivationParameters, ActivationResponse, ApiError, DeactivationParameters, ErrorCode,
-    HeadParameters, HeadResponse, Principal, Role, RollbackParameters, RollbackPlan,
-    RollbackPlanParameters, RollbackResponse,
+    ActivationParameters, ActivationResponse, DeactivationParameters, HeadParameters, HeadResponse,
+    Principal, Role, RollbackParameters, RollbackPlan, RollbackPlanParameters, RollbackResponse,
 };
 
 use crate::{
     download::create_json_response,
     error::HttpResult,
     extract::{ContributionPath, PoolPath, QueryParameters},
-    limits::Limits,
     state::RequestState,
-    upload::stream_upload,
+    upload::read_json_body,
 };
-
-/// A head takes 67 bytes, and a rollback changes fewer than 30,000 slots.
-const MAX_PLAN_SIZE: usize = 4 << 20;
 
 /// Get the head that a write to a slot or a contribution names
 #[utoipa::path(
@@ -84,20 +78,6 @@ pub async fn plan_rollback(
     Ok(create_json_response(&state.node.plan_rollback(&pool, parameters.version).await?, permit))
 }
 
-async fn read_plan(body: Body, limits: Limits) -> Result<Option<RollbackPlan>, ApiError> {
-    let (mut chunks, mut bytes) = (stream_upload(body, limits), Vec::new());
-    while let Some(chunk) = chunks.try_next().await? {
-        bytes.extend_from_slice(&chunk);
-        if bytes.len() > MAX_PLAN_SIZE {
-            let message = format!("the body of a rollback is limited to {MAX_PLAN_SIZE} bytes");
-            return Err(ApiError::new(ErrorCode::TooLarge, message));
-        }
-    }
-    (!bytes.is_empty()).then(|| serde_json::from_slice(&bytes)).transpose().map_err(|error| {
-        ApiError::new(ErrorCode::InvalidParameter, format!("invalid body of a rollback: {error}"))
-    })
-}
-
 /// Make the live set that of a version (admin)
 ///
 /// Without a body, the node uses the heads that it has now.
@@ -116,7 +96,8 @@ pub async fn roll_back_pool(
     principal.require_role(Role::Admin)?;
     let limits = state.limits;
     let write = state.run_write(async move |node| {
-        node.roll_back_pool(&pool, parameters, read_plan(body, limits).await?).await
+        node.roll_back_pool(&pool, parameters, read_json_body(body, limits, "a rollback").await?)
+            .await
     });
     Ok(Json(write.await?))
 }

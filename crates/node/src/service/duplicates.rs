@@ -6,10 +6,9 @@
 use std::time::Duration;
 
 use mergemesh_api::{ApiError, ErrorCode, Principal};
-use mergemesh_crdt::Tag;
 use mergemesh_protocol::{WriteAck, WriteRequest};
 use mergemesh_tensor::IngestError;
-use mergemesh_types::{BlobRef, Hash};
+use mergemesh_types::{BlobRef, Hash, Norm};
 
 use super::{
     slots::validate_payload,
@@ -27,30 +26,27 @@ fn describe_unknown_payload(payload_hash: Hash) -> ApiError {
 }
 
 impl Node {
-    /// Returns the payload, if the team has pushed it and its values fit the weight of `rules`.
+    /// Returns the payload and its norm, if the team has pushed it and its values fit the weight of `rules`.
     pub(super) async fn check_duplicate(
         &self,
         pool_id: Hash,
         principal: &Principal,
         payload_hash: Hash,
         rules: &DeltaRules,
-    ) -> Result<BlobRef, ApiError> {
+    ) -> Result<(BlobRef, Option<Norm>), ApiError> {
         let find_own_push = || {
             let state = self.read_state();
             let set = &state.core.get_pools().get_pool(&pool_id)?.contributions;
             let saved = set.get_saved(&payload_hash)?;
-            let adds = set
-                .get_tag(&saved.contribution.contribution_id)
-                .into_iter()
-                .flat_map(Tag::decode_adds);
-            let own_adds = adds.filter(|(_, add)| add.team == principal.team);
+            let tag = set.get_tag(&saved.contribution.contribution_id)?;
+            let own_adds = tag.decode_adds().filter(|(_, add)| add.team == principal.team);
             let weight = own_adds.map(|(_, add)| add.weight.to_f32()).reduce(f32::max)?;
-            Some((saved.get_payload(), weight))
+            Some((saved.get_payload(), weight, tag.decode_details().norm))
         };
-        let (payload, checked_weight) =
+        let (payload, checked_weight, norm) =
             find_own_push().ok_or_else(|| describe_unknown_payload(payload_hash))?;
-        if checked_weight >= rules.max_weight.to_f32() {
-            return Ok(payload);
+        if checked_weight >= rules.max_weight.to_f32() && norm.is_some() {
+            return Ok((payload, norm));
         }
         let blob = self
             .open_payload(payload_hash)
@@ -64,7 +60,7 @@ impl Node {
             }
             result => result.map_err(convert_ingest_error),
         };
-        self.run_decoding(payload.size, validate).await.map(|()| payload)
+        self.run_decoding(payload.size, validate).await.map(|norm| (payload, Some(norm)))
     }
 
     /// The write reads the payload back on 3 nodes, as that of any duplicate does.

@@ -54,7 +54,7 @@ pub(super) fn create_entry(
     for (_, Add { team, .. }) in adds {
         owners.extend((!owners.contains(&team)).then_some(team));
     }
-    let status = set.get_status(contribution_id)?;
+    let (status, details) = (set.get_status(contribution_id)?, tag.decode_details());
     let membership = set.get_deciding_membership(contribution_id);
     let is_pending =
         status == Status::Live && core.get_file(&PayloadId(tag.payload_hash)).is_none();
@@ -68,6 +68,7 @@ pub(super) fn create_entry(
         slot: membership.as_ref().and_then(|own| own.slot.get_name()).map(str::to_owned),
         weight: membership.as_ref().map_or(prevailing.weight, |own| own.weight),
         label: prevailing.label.unwrap_or_default(),
+        norm: details.norm,
         state: if is_pending { ContributionState::Pending } else { convert_status(status) },
         conflict: status == Status::Inactive { is_conflict: true }
             || membership.is_some_and(|own| own.is_plain()) && has_weight_conflict(tag),
@@ -105,6 +106,7 @@ fn create_summary(core: &Core, pool_id: &Hash, pool: &Pool) -> Option<PoolSummar
         retracted_count: set.get_counts().retracted as u64,
         problems: describe_pool_problems(core, pool_id),
         conflicting_files: conflicting_files.collect(),
+        policy: pool.policy.get_policy().cloned(),
         deletion: pool.is_deleted().then(|| DeletionSummary {
             deleted_at_ms: pool.lifecycle.get_deletion_time_ms(),
             unobserved_count: pool.count_unobserved_writes() as u64,

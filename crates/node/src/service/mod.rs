@@ -6,18 +6,21 @@ mod bundle;
 mod channels;
 mod duplicates;
 mod fleet;
+mod fork;
 mod limits;
 mod listing;
 mod log;
 mod monitoring;
 mod node;
 mod pins;
+mod policy;
 mod pools;
 mod promote;
 mod reads;
 mod resolve;
 mod revocations;
 mod slots;
+mod teams;
 mod upload;
 mod variants;
 mod versions;
@@ -48,7 +51,9 @@ fn convert_write_error(error: WriteError) -> ApiError {
         WriteError::DiskFull { .. } => ErrorCode::DiskFull,
         WriteError::OutcomeUnknown { .. } => ErrorCode::OutcomeUnknown,
         WriteError::PoolNotFound | WriteError::Pool(PoolError::Purged) => ErrorCode::PoolNotFound,
-        WriteError::Pool(PoolError::TooManyBlobs { .. }) => ErrorCode::TooLarge,
+        WriteError::Pool(PoolError::TooManyBlobs { .. } | PoolError::TooManyRecords { .. }) => {
+            ErrorCode::TooLarge
+        }
         WriteError::Slot(SlotError::TooManyChanges { .. }) => ErrorCode::TooLarge,
         WriteError::Slot(SlotError::PayloadsChanged) => ErrorCode::Refused,
         WriteError::Pool(_) | WriteError::Slot(_) => ErrorCode::Conflict,
@@ -61,9 +66,10 @@ fn convert_write_error(error: WriteError) -> ApiError {
         WriteError::RevisionNotObserved { .. } | WriteError::NotObserved { .. } => {
             ErrorCode::NotObserved
         }
-        WriteError::Forbidden { .. } | WriteError::ResubmissionForbidden { .. } => {
-            ErrorCode::Forbidden
-        }
+        WriteError::Policy(_)
+        | WriteError::ForeignTeam { .. }
+        | WriteError::Forbidden { .. }
+        | WriteError::ResubmissionForbidden { .. } => ErrorCode::Forbidden,
         WriteError::Pin(PinError::NotObserved { .. }) => ErrorCode::VersionNotFound,
         WriteError::Channel(ChannelError::Forbidden { .. }) => ErrorCode::Forbidden,
         WriteError::Channel(ChannelError::Retracted { .. }) => ErrorCode::Retracted,

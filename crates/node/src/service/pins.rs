@@ -7,7 +7,7 @@ use mergemesh_api::{
     PoolAddress, Principal, UnpinParameters, VersionSelector, validate_pin_name,
 };
 use mergemesh_crdt::{Pin, PinElement, PinSet, PinnedVersion};
-use mergemesh_protocol::{Core, WriteRequest};
+use mergemesh_protocol::{Action, ActionKind, Core, WriteRequest};
 use mergemesh_store::TemporaryPath;
 use mergemesh_tensor::{ChunkSink, ChunkSource, chunk::hash_chunk};
 use mergemesh_types::{BlobFile, BlobRef, Hash, PayloadId, StoredBlob, count_chunks};
@@ -117,6 +117,8 @@ impl Node {
         validate_pin_name(name)?;
         let selector = VersionSelector::parse(parameters.version.as_deref())?;
         let is_digest_explicit = matches!(selector, VersionSelector::Digest(_));
+        let describe_action = |_: &_| Action::new(ActionKind::Pin);
+        self.check_policy(self.resolve_pool(address).await?, principal, describe_action).await?;
         let version = self.select_written_version(address, parameters.version).await?;
         let resolved = self.resolve_version(address, &version, Access::New).await?;
         let VersionDescription { pool_id, model_hash, .. } = resolved.description;

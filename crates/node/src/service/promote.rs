@@ -7,7 +7,9 @@ use mergemesh_api::{
     VersionParameters, VersionSelector, validate_channel_name,
 };
 use mergemesh_crdt::{Channel, PinnedVersion, Promotion, Record};
-use mergemesh_protocol::{ChannelError, PromoteRequest, WriteError, WriteRequest};
+use mergemesh_protocol::{
+    Action, ActionKind, ChannelError, PromoteRequest, WriteError, WriteRequest,
+};
 use mergemesh_types::{ContributionSet, Hash};
 
 use super::{
@@ -117,6 +119,10 @@ impl Node {
             let (head, set_digest) = self.find_previous(pool_id, name)?;
             guard.head.get_or_insert(head);
             version = Some(set_digest.to_string());
+        }
+        // A request id tells that this is no retry, so a refusal need not wait for the model.
+        if repeated.is_none() && guard.request_id.is_some() {
+            self.check_policy(pool_id, principal, |_| Action::new(ActionKind::Promotion)).await?;
         }
         let mut skipped_blobs = BTreeSet::new();
         let (ack, requested) = loop {

@@ -8,9 +8,11 @@ use mergemesh_api::{
     RollbackPlan, RollbackResponse, SlotOutcome, validate_slot_name,
 };
 use mergemesh_crdt::{OrSet, SlotKey, SlotName, Status};
-use mergemesh_protocol::{REPLICA_COUNT, SlotAck, SlotGuard, WriteAck, WriteError, WriteRequest};
+use mergemesh_protocol::{
+    Action, ActionKind, REPLICA_COUNT, SlotAck, SlotGuard, WriteAck, WriteError, WriteRequest,
+};
 use mergemesh_tensor::{Ingest, IngestError, IngestLimits};
-use mergemesh_types::{Hash, Weight, count_chunks};
+use mergemesh_types::{Hash, Norm, Weight, count_chunks};
 
 use super::{
     convert_write_error, describe_missing_pool,
@@ -54,7 +56,8 @@ fn create_response(ack: WriteAck) -> ActivationResponse {
     }
 }
 
-fn convert_rollback_error(set_digest: Hash, error: WriteError) -> ApiError {
+/// Converts the error of a write that brings back the version `set_digest`.
+pub(super) fn convert_version_error(set_digest: Hash, error: WriteError) -> ApiError {
     let WriteError::Retracted { contribution_id, .. } = error else {
         return convert_write_error(error);
     };
@@ -64,17 +67,22 @@ fn convert_rollback_error(set_digest: Hash, error: WriteError) -> ApiError {
     ApiError::new(ErrorCode::Retracted, message)
 }
 
-pub(super) fn validate_payload(mut ingest: Ingest, payload: &OpenBlob) -> Result<(), IngestError> {
+/// Returns the norm of the payload.
+pub(super) fn validate_payload(
+    mut ingest: Ingest,
+    payload: &OpenBlob,
+) -> Result<Norm, IngestError> {
     let mut buffer = Vec::new();
     for index in 0..count_chunks(payload.get_blob().size) {
         let chunk = payload.get_reader().read_chunk(index, &mut buffer)?;
         ingest.consume_bytes(chunk, &mut |_, _| io::Result::Ok(()))?;
     }
-    ingest.finish().map(drop)
+    let norm = Norm::from_square_sum(ingest.get_square_sum());
+    ingest.finish().map(|_| norm)
 }
 
 impl Node {
-    fn read_set<T>(
+    pub(super) fn read_set<T>(
         &self,
         address: &PoolAddress,
         pool_id: &Hash,
@@ -128,14 +136,16 @@ impl Node {
     }
 
     /// A push has checked that its elements times its weight fit the merge's sums. A higher weight
-    /// needs that check again.
-    async fn validate_weight(
+    /// needs that check again, and so does a policy's limit on norms if the push recorded none. It
+    /// returns the norm if it has read the payload.
+    async fn validate_activation(
         &self,
         address: &PoolAddress,
         pool_id: Hash,
         contribution_id: Hash,
-        weight: Weight,
-    ) -> Result<(), ApiError> {
+        weight: Option<Weight>,
+        needs_norm: bool,
+    ) -> Result<Option<Norm>, ApiError> {
         if self.read_set(address, &pool_id, |set| set.get_saved_by_id(&contribution_id))?.is_none()
         {
             self.0.driver.refresh_records().await;
@@ -143,12 +153,16 @@ impl Node {
         let unchecked = self.read_set(address, &pool_id, |set| {
             let saved = set.get_saved_by_id(&contribution_id);
             let not_observed = WriteError::NotObserved { contribution_id };
-            set.get_tag(&contribution_id).ok_or_else(|| convert_write_error(not_observed))?;
+            let tag =
+                set.get_tag(&contribution_id).ok_or_else(|| convert_write_error(not_observed))?;
             let memberships = set.list_memberships(&contribution_id);
-            let is_checked = memberships.iter().any(|own| own.weight.to_f32() >= weight.to_f32());
+            let is_checked = weight.is_none_or(|weight| {
+                memberships.iter().any(|own| own.weight.to_f32() >= weight.to_f32())
+            }) && !(needs_norm && tag.decode_details().norm.is_none());
             Ok::<_, ApiError>(saved.filter(|_| !is_checked))
         })??;
-        let Some(saved) = unchecked else { return Ok(()) };
+        let Some(saved) = unchecked else { return Ok(None) };
+        let weight = weight.unwrap_or(Weight::MIN);
         let base_layout = self.load_base_layout(address, pool_id).await?;
         self.wait_for_payloads(pool_id, vec![saved.contribution]).await?;
         let convert_read_error =
@@ -163,7 +177,9 @@ impl Node {
                     payload.report_read_error(&*node.0.driver, &error);
                     Err(convert_read_error(&error))
                 }
-                result => result.map_err(|error| ApiError::new(ErrorCode::InvalidParameter, error)),
+                result => result
+                    .map(Some)
+                    .map_err(|error| ApiError::new(ErrorCode::InvalidParameter, error)),
             }
         })
         .await
@@ -177,8 +193,15 @@ impl Node {
         ActivationParameters { weight, head, request_id }: ActivationParameters,
     ) -> Result<ActivationResponse, ApiError> {
         let (pool_id, requester) = (self.resolve_pool(address).await?, create_requester(principal));
-        if let Some(weight) = weight {
-            self.validate_weight(address, pool_id, contribution_id, weight).await?;
+        let needs_norm = self.is_norm_limited(&pool_id, principal);
+        if (weight.is_some() || needs_norm)
+            && let norm @ Some(_) = self
+                .validate_activation(address, pool_id, contribution_id, weight, needs_norm)
+                .await?
+            && needs_norm
+        {
+            let describe_action = |_: &OrSet| Action { norm, ..Action::new(ActionKind::Selection) };
+            self.check_policy(pool_id, principal, describe_action).await?;
         }
         let guard = create_guard(head, request_id.as_deref());
         let request = WriteRequest::Activate { pool_id, contribution_id, weight, requester, guard };
@@ -202,7 +225,7 @@ impl Node {
         Ok(response)
     }
 
-    async fn describe_named_version(
+    pub(super) async fn describe_named_version(
         &self,
         address: &PoolAddress,
         version: String,
@@ -260,7 +283,7 @@ impl Node {
         let result = self.0.driver.prepare_write().start_write(request, Duration::ZERO);
         let WriteAck { replicas, is_duplicate, slots, .. } = wait_for_result(result)
             .await
-            .map_err(|error| convert_rollback_error(set_digest, error))?;
+            .map_err(|error| convert_version_error(set_digest, error))?;
         tracing::info!(pool = %address, %set_digest, slots.changed_count, "rolled back a pool");
         Ok(RollbackResponse {
             set_digest,

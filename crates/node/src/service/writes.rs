@@ -8,7 +8,7 @@ use mergemesh_api::{
     ApiError, ErrorCode, PoolAddress, PoolCreated, PoolParameters, Principal, PushParameters,
     PushResponse, RetractResponse, Revision, Role,
 };
-use mergemesh_crdt::Pool;
+use mergemesh_crdt::{AddDetails, Pool};
 use mergemesh_merge::{Recipe, RecipeOptions, TieGroups};
 use mergemesh_protocol::{
     BaseProblem, Requester, SlotPush, SlotTarget, WriteAck, WriteError, WriteRequest,
@@ -51,7 +51,7 @@ impl Node {
         upload: UploadedFile,
         request: WriteRequest,
     ) -> Result<WriteAck, ApiError> {
-        let (UploadedFile { file, mut path, mut progress }, mut is_durable) = (upload, false);
+        let (UploadedFile { file, mut path, mut progress, .. }, mut is_durable) = (upload, false);
         let result = loop {
             {
                 let mut write = self.0.driver.prepare_write();
@@ -150,34 +150,37 @@ impl Node {
         let pool_id = self.resolve_pool(address).await?;
         let (base, base_layout) = self.load_base(address, pool_id).await?;
         let PushParameters {
-            weight,
-            label,
-            revision,
-            slot,
-            replaces,
-            stage,
-            head,
-            request_id,
-            duplicate_of,
-        } = parameters;
+            weight, label, revision, slot, replaces, stage, head, request_id, ..
+        } = parameters.clone();
         let target = slot.map(SlotTarget::Named).or(replaces.map(SlotTarget::Replaces));
         // The slot's weight is known only at the commit, so the elements must fit with any.
         let max_weight = weight.unwrap_or(if target.is_some() { Weight::MAX } else { Weight::ONE });
         let rules = DeltaRules { base, base_layout, max_weight };
-        let (payload, upload) = match duplicate_of {
-            Some(hash) => (self.check_duplicate(pool_id, principal, hash, &rules).await?, None),
+        let duplicate = match parameters.duplicate_of {
+            Some(hash) => Some(self.check_duplicate(pool_id, principal, hash, &rules).await),
+            None => None,
+        };
+        // A known payload may be that of a retry, which only the write's plan recognizes.
+        if !matches!(duplicate, Some(Ok(_))) {
+            self.check_push_policy(pool_id, principal, &parameters).await?;
+        }
+        let ((payload, norm), upload) = match duplicate {
+            Some(result) => (result?, None),
             None => {
                 let upload = self.receive_delta(rules, body_size, body).await?;
-                (upload.file.blob.get_payload(), Some(upload))
+                ((upload.file.blob.get_payload(), upload.norm), Some(upload))
             }
         };
+        let details = AddDetails { norm, parent: None };
         let revision = match revision.unwrap_or(Revision::Number(0)) {
             Revision::Number(number) => Some(number),
             Revision::Next => None,
         };
         let requester = create_requester(principal);
         let request = match target.or(stage.then_some(SlotTarget::Implicit)) {
-            None => WriteRequest::Push { pool_id, payload, revision, weight, label, requester },
+            None => {
+                WriteRequest::Push { pool_id, payload, revision, weight, label, details, requester }
+            }
             Some(target) => {
                 // A staged push without a slot inherits no weight.
                 let weight = weight.or((target == SlotTarget::Implicit).then_some(max_weight));
@@ -188,6 +191,7 @@ impl Node {
                     revision,
                     weight,
                     label,
+                    details,
                     requester,
                     target,
                     is_staged: stage,
@@ -219,7 +223,8 @@ impl Node {
     ) -> Result<RetractResponse, ApiError> {
         let (pool_id, requester) = (self.resolve_pool(address).await?, create_requester(principal));
         let ack = self.write(WriteRequest::Retract { pool_id, contribution_id, requester }).await?;
-        Ok(RetractResponse { contribution_id, replicas: ack.replicas.to_vec() })
+        let live_in = self.list_pools_with_payloads(&pool_id, &[contribution_id]);
+        Ok(RetractResponse { contribution_id, live_in, replicas: ack.replicas.to_vec() })
     }
 
     async fn load_base(

@@ -202,6 +202,6 @@ impl Storage {
             let cause = format!("it has payload {}, not {}", claimed.hash, named.hash);
             return Err(PayloadError::MalformedEncoding(cause).into());
         }
-        decoder.verify_payload(None, self.thread_count)
+        decoder.verify_payload(None, self.thread_count).map(drop)
     }
 }

@@ -5,6 +5,7 @@ use std::fmt;
 use mergemesh_crdt::PinOwner;
 use mergemesh_types::{Hash, PayloadId, Weight};
 
+use super::policy::PolicyError;
 use super::tuning::{MAX_CHANNELS_PER_POOL, MAX_NAMED_OWNERS, MAX_PINS_PER_POOL};
 use crate::REPLICA_COUNT;
 
@@ -55,6 +56,8 @@ pub enum WriteError {
         "contribution {contribution_id} belongs to team {owner:?}; only that team or an admin may change or retract it"
     )]
     Forbidden { contribution_id: Hash, owner: String },
+    #[error("only team {team:?} or an admin may change all its contributions")]
+    ForeignTeam { team: String },
     #[error(
         "an admin retracted contribution {contribution_id}, so only an admin may resubmit these bytes"
     )]
@@ -65,6 +68,8 @@ pub enum WriteError {
     RequiresUpgrade,
     #[error("no reachable node supplies the bytes of {0}; nothing was changed")]
     PayloadsGone(GoneBlobs),
+    #[error("the pool's policy refuses the write: {0}")]
+    Policy(#[from] PolicyError),
     #[error(transparent)]
     Pool(#[from] PoolError),
     #[error(transparent)]
@@ -85,11 +90,15 @@ impl WriteError {
                 | Self::RevisionNotObserved { .. }
                 | Self::NotObserved { .. }
                 | Self::Forbidden { .. }
+                | Self::Policy(_)
                 | Self::ResubmissionForbidden { .. }
                 | Self::Pool(
                     PoolError::RevisionMismatch { .. }
                         | PoolError::NameConflict { .. }
                         | PoolError::NotDeleted
+                        | PoolError::ForkConflict { .. }
+                        | PoolError::GenerationMismatch { .. }
+                        | PoolError::PolicyChanged { .. }
                 )
                 | Self::Slot(SlotError::HeadMismatch { .. } | SlotError::Replaced { .. })
                 | Self::Pin(PinError::NotObserved { .. } | PinError::NameConflict { .. })
@@ -105,6 +114,20 @@ pub enum PoolError {
     RevisionMismatch { revision: u32, current_revision: u32 },
     #[error("another pool has this name, {name}@{recipe_hash}.{generation}; delete it first")]
     NameConflict { name: String, recipe_hash: Hash, generation: u32 },
+    #[error(
+        "another write has changed the policy, whose head is {current_head} instead of {head}; nothing was changed"
+    )]
+    PolicyChanged { head: Hash, current_head: Hash },
+    #[error("pool {name} exists, and is not a fork of this version; choose another name")]
+    ForkConflict { name: String },
+    #[error(
+        "the fork is for generation {generation} of pool {name}, which is not its next one; a pool of that name and recipe was created or deleted meanwhile"
+    )]
+    GenerationMismatch { name: String, generation: u32 },
+    #[error(
+        "the records of {contribution_count} contributions exceed the limit of {limit} bytes for one write"
+    )]
+    TooManyRecords { contribution_count: usize, limit: usize },
     #[error("the pool is not deleted")]
     NotDeleted,
     #[error("the pool was purged, so it cannot be restored")]

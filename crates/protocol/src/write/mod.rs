@@ -11,6 +11,7 @@
 mod coordinator;
 mod error;
 mod plan;
+mod policy;
 mod replica;
 mod request;
 #[cfg(test)]
@@ -25,8 +26,10 @@ pub(crate) use self::{
 };
 pub use self::{
     error::{BlobOwner, ChannelError, GoneBlobs, PinError, PoolError, SlotError, WriteError},
+    policy::{Action, ActionKind, PolicyError},
     request::{
-        PromoteRequest, Requester, SlotAck, SlotGuard, SlotPush, SlotTarget, WriteAck, WriteRequest,
+        ForkRequest, PromoteRequest, Requester, SlotAck, SlotGuard, SlotPush, SlotTarget,
+        TeamRequest, WriteAck, WriteRequest,
     },
     tuning::GONE_TIMEOUT,
 };

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use mergemesh_crdt::{Membership, Pin, PinnedVersion, PoolFiles};
-use mergemesh_types::{BlobRef, ContributionSet, Hash, Weight};
+use mergemesh_crdt::{AddDetails, Membership, Pin, PinnedVersion, PoolDefinition, PoolFiles};
+use mergemesh_types::{BlobRef, ContributionSet, Hash, Policy, Weight};
 use serde::Serialize;
 
 use crate::REPLICA_COUNT;
@@ -53,6 +53,7 @@ pub struct SlotPush {
     /// `None` selects the slot's weight.
     pub weight: Option<Weight>,
     pub label: Option<String>,
+    pub details: AddDetails,
     pub requester: Requester,
     pub target: SlotTarget,
     pub is_staged: bool,
@@ -94,6 +95,7 @@ pub enum WriteRequest {
         /// `None` selects 1, and lets a duplicate keep a weight that has been changed since.
         weight: Option<Weight>,
         label: Option<String>,
+        details: AddDetails,
         requester: Requester,
     },
     SlotPush(SlotPush),
@@ -129,6 +131,16 @@ pub enum WriteRequest {
         is_digest_explicit: bool,
     },
     Promote(Box<PromoteRequest>),
+    RetractTeam(TeamRequest),
+    DeactivateTeam(TeamRequest),
+    Fork(ForkRequest),
+    SetPolicy {
+        pool_id: Hash,
+        /// The policy's head that the client has read.
+        head: Hash,
+        team: String,
+        policy: Policy,
+    },
     /// `None` selects every digest, or the latest revision, that this node has observed.
     Unpin {
         pool_id: Hash,
@@ -136,6 +148,28 @@ pub enum WriteRequest {
         set_digest: Option<Hash>,
         revision: Option<u32>,
     },
+}
+
+/// One write to the contributions of a team. It leaves out those that another team also owns.
+#[derive(Clone, Debug)]
+pub struct TeamRequest {
+    pub pool_id: Hash,
+    pub team: String,
+    /// What the client has listed, so that a delayed attempt affects no later push.
+    pub contribution_ids: BTreeSet<Hash>,
+    /// The heads of their live slots. A deactivation leaves a slot with another head unchanged.
+    pub heads: BTreeSet<Hash>,
+    pub requester: Requester,
+}
+
+#[derive(Clone, Debug)]
+pub struct ForkRequest {
+    pub source_id: Hash,
+    /// The new pool. It has the generation that the client has read, so that a delayed attempt
+    /// cannot create a deleted fork again.
+    pub definition: PoolDefinition,
+    /// The set of a version of the source.
+    pub contributions: ContributionSet,
 }
 
 #[derive(Clone, Debug)]
@@ -194,6 +228,10 @@ impl WriteRequest {
             | Self::Activate { .. }
             | Self::Deactivate { .. }
             | Self::Rollback { .. }
+            | Self::SetPolicy { .. }
+            | Self::RetractTeam(_)
+            | Self::DeactivateTeam(_)
+            | Self::Fork(_)
             | Self::Unpin { .. } => Vec::new(),
         }
     }
@@ -211,6 +249,9 @@ impl WriteRequest {
                 | Self::Activate { guard: SlotGuard { head: None, .. }, .. }
                 | Self::Deactivate { guard: SlotGuard { head: None, .. }, .. }
                 | Self::Rollback { .. }
+                | Self::RetractTeam(_)
+                | Self::DeactivateTeam(_)
+                | Self::Fork(_)
                 | Self::Pin { .. }
                 | Self::Promote(_)
                 | Self::Unpin { revision: None, .. }

@@ -55,6 +55,7 @@ impl Node {
             revision: Some(0),
             weight: None,
             label: None,
+            details: Default::default(),
             requester: Requester { team: "t".into(), is_admin: false },
         };
         let mut coordinator = Coordinator::default();

@@ -7,6 +7,7 @@ use mergemesh_types::Hash;
 use super::{
     Ledger, Oracle,
     durability::Subject,
+    governance::is_promoter,
     ledger::{ChannelLedger, PINNED_COUNT, hash_name, iter_versions},
 };
 use crate::{Check, driver::Process, world::World};
@@ -40,7 +41,11 @@ impl Oracle {
             || Some(get_order(promotion)) <= head.map(get_order)
         {
             Err((Check::SlotOrder, "it does not follow its entry node's head"))
-        } else if promotion.owner != *owner || !requester.is_admin && requester.team != *owner {
+        } else if promotion.owner != *owner
+            || !requester.is_admin
+                && requester.team != *owner
+                && !is_promoter(ledger, pool_id, &requester.team)
+        {
             Err((Check::TeamRights, "the channel belongs to another team"))
         } else if ids.any(|id| self.is_removed(ledger, *pool_id, id)) {
             Err((Check::RetractionIsFinal, "its version has a retracted contribution"))

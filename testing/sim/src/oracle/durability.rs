@@ -45,6 +45,10 @@ pub(super) enum Subject {
         pool_id: Hash,
         bundle_hash: Hash,
     },
+    Policy {
+        pool_id: Hash,
+        id: Hash,
+    },
     Pin(PinTag),
     Unpin(PinTag),
     Revocation(Hash),
@@ -105,6 +109,7 @@ impl Subject {
             | Self::Purge(pool_id)
             | Self::Files { pool_id, .. }
             | Self::Batch { pool_id, .. }
+            | Self::Policy { pool_id, .. }
             | Self::Promotion { pool_id, .. }
             | Self::Push(Tag { pool_id, .. })
             | Self::Retraction(Tag { pool_id, .. })
@@ -160,6 +165,9 @@ impl Subject {
                     channel.filter(|it| it.find_promotion(id).is_some()).ok_or("the record")?;
                 let version = index.and_then(|index| channel.get_pinned(id, index));
                 version.map_or([None; 2], |version| version.get_blobs().map(|blob| Some(blob.hash)))
+            }
+            Self::Policy { id, .. } if ledger.iter_policies(&pool_id).any(|it| it.0 == id) => {
+                return Ok([None; 3]);
             }
             Self::Unpin(tag) if ledger.pins.is_removed(tag) => return Ok([None; 3]),
             Self::Pin(tag) if ledger.pins.is_removed(tag) => [None; 2],

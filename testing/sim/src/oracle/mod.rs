@@ -6,6 +6,7 @@
 mod channels;
 mod deletions;
 mod durability;
+mod governance;
 mod ledger;
 mod omissions;
 mod pinned_payloads;
@@ -56,6 +57,8 @@ pub enum Check {
     PromptRefusal,
     CorrectResponse,
     TeamRights,
+    PolicyIsEnforced,
+    ForkEqualsVersion,
     DelayedRequest,
     Availability,
     OneModelPerDigest,

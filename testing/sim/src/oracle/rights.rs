@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use mergemesh_crdt::{Operation, Stage};
 use mergemesh_protocol::{SlotPush, SlotTarget, WriteRequest};
+use mergemesh_types::Hash;
 
 use super::{Ledger, ledger::Tag};
 use crate::Check;
@@ -17,6 +18,12 @@ pub(super) struct Rights {
 impl Rights {
     pub fn is_owner(&self, tag: Tag, team: &str) -> bool {
         self.owners.get(&tag).is_some_and(|teams| teams.contains(team))
+    }
+
+    /// A fork's contribution has the owners that it has in the source.
+    pub fn copy_owners(&mut self, source: Tag, pool_id: Hash) {
+        let teams = self.owners.get(&source).cloned().unwrap_or_default();
+        self.owners.entry(Tag { pool_id, ..source }).or_default().extend(teams);
     }
 
     /// Checks a new record of `request`. `ledger` has the records of its entry node.

@@ -28,6 +28,9 @@ fn check_registers(ledger: &Ledger, pool_id: Hash, pool: &Pool) -> Result<(), St
     if let Some(head) = heads.find(|head| set.get_slot_head(&head.content.slot) != head.id) {
         return Err(format!("reports another head than {head:?}"));
     }
+    if pool.policy.get_policy() != ledger.iter_policies(&pool_id).next().map(|it| &it.1.policy) {
+        return Err(format!("reports another policy of pool {pool_id:?} than its records have"));
+    }
     let channels = pool.channels.iter_channels();
     let reported: BTreeSet<_> =
         channels.map(|(name, it)| (hash_name(name), it.get_head_id())).collect();

@@ -12,6 +12,7 @@ use mergemesh_types::{Hash, derive_contribution_id};
 use super::{
     deletions::StartState,
     durability::Subject,
+    governance::{check_policy, get_limited_requester, is_governance_origin},
     ledger::{PinTag, Tag, hash_tokens},
     slot_writes::is_batch_origin,
 };
@@ -155,9 +156,10 @@ impl World {
         let origins: BTreeSet<_> = (self.oracle.writes.pending.iter_mut())
             .filter(|(_, write)| write.attempt.node == node)
             .filter(|(_, write)| {
-                operation
-                    .as_ref()
-                    .is_some_and(|operation| is_origin(&write.attempt.request, operation))
+                operation.as_ref().is_some_and(|operation| {
+                    is_origin(&write.attempt.request, operation)
+                        || is_governance_origin(&write.attempt.request, operation)
+                })
             })
             .map(|(request_id, write)| {
                 write.has_record = true;
@@ -192,7 +194,11 @@ impl World {
         let Some(process) = &self.hosts[node].process else { return };
         let (oracle, ledger) = (&mut self.oracle, &process.observation.ledger);
         let results = origins.iter().map(|request_id| {
-            let request = &oracle.writes.pending[request_id].attempt.request;
+            let request = &oracle.writes.pending[request_id].attempt.request.clone();
+            check_policy(ledger, request, operation)?;
+            if let Some(result) = oracle.check_governance_operation(ledger, request, operation) {
+                return result;
+            }
             match (request, operation) {
                 (_, Operation::WriteSlots(part)) => oracle.check_batch(ledger, request, part),
                 (WriteRequest::Promote(request), Operation::Promote(promotion)) => {
@@ -267,7 +273,17 @@ impl World {
             || matches!(write.attempt.request, WriteRequest::Pin { .. });
         let mut other_subjects =
             VecDeque::from(self.list_slot_subjects(&write.attempt.request, ack));
+        other_subjects.extend(self.oracle.list_governance_subjects(&write.attempt.request, ack));
         let subject = match write.attempt.request {
+            WriteRequest::SetPolicy { pool_id, .. } => {
+                Some(Subject::Policy { pool_id, id: ack.subject_id })
+            }
+            // It needs no base, and may list nothing.
+            WriteRequest::RetractTeam(_) if other_subjects.is_empty() => return,
+            WriteRequest::RetractTeam(_) => other_subjects.pop_front(),
+            WriteRequest::DeactivateTeam(ref request) => Some(Subject::Pool(request.pool_id)),
+            WriteRequest::Fork(ref request) => Some(Subject::Pool(ack.subject_id))
+                .filter(|_| ack.subject_id == request.definition.compute_pool_id()),
             WriteRequest::Activate { pool_id, .. }
             | WriteRequest::Deactivate { pool_id, .. }
             | WriteRequest::Rollback { pool_id, .. } => Some(Subject::Pool(pool_id)),
@@ -407,6 +423,9 @@ impl World {
             ) => {
                 self.report.refusal_count += 1;
                 self.report.late_refusal_count += u64::from(duration > REFUSAL_TIMEOUT);
+            }
+            (WriteError::Policy(_), _) if get_limited_requester(request).is_none() => {
+                self.report_violation(Check::PolicyIsEnforced, message);
             }
             (WriteError::OutcomeUnknown { .. }, _) => self.report.unknown_outcome_count += 1,
             (WriteError::PayloadsGone(gone), _) if self.is_fault_free_since(write.start_time) => {

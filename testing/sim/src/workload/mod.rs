@@ -2,14 +2,15 @@
 
 mod admin;
 mod channels;
+mod governance;
 mod pools;
 mod slots;
 
 use std::time::Duration;
 
-use mergemesh_crdt::Pin;
+use mergemesh_crdt::{AddDetails, Pin};
 use mergemesh_protocol::{Requester, WriteAck, WriteRequest};
-use mergemesh_types::{BlobRef, Hash, Weight, derive_contribution_id};
+use mergemesh_types::{BlobRef, Hash, Norm, Weight, derive_contribution_id};
 use rand::{RngExt, seq::IndexedRandom};
 
 pub(crate) use self::pools::is_recipe_supported;
@@ -59,6 +60,11 @@ fn create_requester(team: u32) -> Requester {
     Requester { team: format!("team{team}"), is_admin: team == ADMIN_TEAM }
 }
 
+/// Gives each payload a norm from 0 to 3.
+fn describe_payload(payload: BlobRef) -> AddDetails {
+    AddDetails { norm: Norm::try_from(f32::from(payload.hash.0[0] % 4)).ok(), parent: None }
+}
+
 impl Push {
     pub fn create_request(&self, revision: Option<u32>) -> WriteRequest {
         let (Self { pool_id, payload, weight, .. }, requester) =
@@ -69,6 +75,7 @@ impl Push {
             revision,
             weight: Some(weight),
             label: None,
+            details: describe_payload(payload),
             requester,
         }
     }
@@ -87,9 +94,9 @@ impl Push {
 impl Workload {
     pub fn record_ack(&mut self, attempt: &Attempt, ack: &WriteAck, time: Duration) {
         match attempt.request {
-            WriteRequest::CreatePool { .. } | WriteRequest::RestorePool { .. } => {
-                self.add_pool(ack.subject_id)
-            }
+            WriteRequest::CreatePool { .. }
+            | WriteRequest::RestorePool { .. }
+            | WriteRequest::Fork(_) => self.add_pool(ack.subject_id),
             WriteRequest::PurgePool { pool_id, .. } => self.pool_ids.retain(|id| *id != pool_id),
             _ => {}
         }
@@ -167,6 +174,10 @@ impl World {
         let Some(&pool_id) = self.workload.pool_ids.choose(&mut self.rng) else {
             return self.create_pools();
         };
+        let governance_share = self.scenario.governance_request_share;
+        if governance_share > 0.0 && self.draw_bool(governance_share) {
+            return self.draw_governance_request(pool_id);
+        }
         if self.draw_bool(self.scenario.slot_request_share) {
             // Most writes go to one pool, so that they collide.
             let pool_id = if self.draw_bool(0.7) { self.workload.pool_ids[0] } else { pool_id };

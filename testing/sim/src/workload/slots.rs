@@ -10,7 +10,7 @@ use rand::{
     seq::{IndexedRandom, IteratorRandom},
 };
 
-use super::{ADMIN_TEAM, Push, RETRY_COUNT, create_requester};
+use super::{ADMIN_TEAM, Push, RETRY_COUNT, create_requester, describe_payload};
 use crate::{driver::Version, world::World};
 
 /// Few names, so that concurrent writes collide.
@@ -44,7 +44,7 @@ impl World {
         }
     }
 
-    fn record_served_version(&mut self, pool_id: Hash) {
+    pub(super) fn record_served_version(&mut self, pool_id: Hash) {
         let node = self.draw_node();
         let process = self.hosts[node].process.as_ref();
         let served = process.and_then(|process| process.pools.get(&pool_id)?.get_served());
@@ -57,7 +57,7 @@ impl World {
         versions.take(count).choose(&mut self.rng).map(|(_, version)| version.clone())
     }
 
-    fn get_contributions(&self, node: usize, pool_id: &Hash) -> Option<&OrSet> {
+    pub(super) fn get_contributions(&self, node: usize, pool_id: &Hash) -> Option<&OrSet> {
         let process = self.hosts[node].process.as_ref()?;
         Some(&process.core.get_pools().get_pool(pool_id)?.contributions)
     }
@@ -135,6 +135,7 @@ impl World {
             revision: Some(push.revision),
             weight: self.draw_optional_weight(),
             label: None,
+            details: describe_payload(push.payload),
             requester,
             target: target.clone(),
             is_staged: *target == SlotTarget::Implicit || self.draw_bool(0.15),

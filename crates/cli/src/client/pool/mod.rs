@@ -1,6 +1,8 @@
 //! `pool create`, `list` and `show`.
 
 mod deletion;
+mod fork;
+mod policy;
 
 use std::path::{Path, PathBuf};
 
@@ -38,6 +40,14 @@ pub enum PoolCommand {
     },
     /// Show a pool's recipe, counts and served version
     Show { pool: String },
+    /// Create a pool with the contributions of a version, and optionally another recipe (admin)
+    Fork(fork::ForkArguments),
+    /// Show a pool's policy, or change it (admin)
+    Policy {
+        pool: String,
+        #[command(flatten)]
+        changes: policy::PolicyChanges,
+    },
     /// Stop serving a pool on every node. Its bytes are retained for `pool restore` (admin)
     Delete {
         pool: String,
@@ -68,6 +78,10 @@ pub async fn run_command(client: &Client, command: PoolCommand, output: Output) 
         }
         PoolCommand::List { deleted: true } => deletion::list_deleted_pools(client, output).await,
         PoolCommand::Show { pool } => show_pool(client, &pool, output).await,
+        PoolCommand::Fork(arguments) => fork::fork_pool(client, arguments, output).await,
+        PoolCommand::Policy { pool, changes } => {
+            policy::run_command(client, &pool, changes, output).await
+        }
         PoolCommand::Delete { pool, purge } => {
             deletion::delete_pool(client, &pool, purge, output).await
         }

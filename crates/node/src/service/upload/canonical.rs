@@ -5,7 +5,7 @@ use std::io;
 use mergemesh_quota::Permit;
 use mergemesh_store::Upload;
 use mergemesh_tensor::{Ingest, IngestError, PayloadWriter, TemporarySpill};
-use mergemesh_types::StoredBlob;
+use mergemesh_types::{Norm, StoredBlob};
 
 use super::{BATCH_SIZE, BatchWriter, Progress, UploadedFile, reserve_disk_space};
 
@@ -49,6 +49,11 @@ impl BatchWriter for CanonicalWriter {
     fn finish(self) -> Result<UploadedFile, IngestError> {
         let stored = self.writer.finish()?;
         let (file, path) = stored.sink.finish(StoredBlob::for_payload(stored.blob))?;
-        Ok(UploadedFile { file, path, progress: self.progress })
+        Ok(UploadedFile {
+            file,
+            path,
+            progress: self.progress,
+            norm: Some(Norm::from_square_sum(stored.square_sum)),
+        })
     }
 }

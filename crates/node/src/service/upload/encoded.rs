@@ -8,6 +8,7 @@ use std::{
 use mergemesh_codec::{CanonicalSource, Decoder, Header, compute_max_size};
 use mergemesh_store::MAX_PACKED_SIZE;
 use mergemesh_tensor::{ChunkSource, IngestError, IngestLimits, PayloadError};
+use mergemesh_types::Norm;
 
 use super::{
     BatchWriter, CanonicalWriter, DeltaRules, Progress, UploadedFile, growing::GrowingUpload,
@@ -79,8 +80,9 @@ pub(super) fn verify_upload(
     let verify = || {
         let (uploaded, decoder) = upload.finish(rules)?;
         let delta = (rules.base_layout.clone(), rules.max_weight);
-        decoder.verify_payload(Some(delta), node.0.components.storage.get_thread_count())?;
-        Ok((uploaded, decoder))
+        let square_sum =
+            decoder.verify_payload(Some(delta), node.0.components.storage.get_thread_count())?;
+        Ok((UploadedFile { norm: Some(Norm::from_square_sum(square_sum)), ..uploaded }, decoder))
     };
     verify().inspect_err(|error| report_base_error(&node, rules, error))
 }

@@ -161,7 +161,7 @@ impl GrowingUpload {
         let open_base = |base: BlobRef| components.storage.open_base(&base.get_payload_id());
         let base = base.map(open_base).transpose()?.map(|(_, base)| base);
         Ok((
-            UploadedFile { file, path, progress },
+            UploadedFile { file, path, progress, norm: None },
             Decoder::new(Arc::new(reader), container, base)?,
         ))
     }

@@ -22,7 +22,7 @@ use mergemesh_store::{TemporaryPath, is_disk_full};
 use mergemesh_tensor::{
     Ingest, IngestError, IngestLimits, Layout, MAX_HEADER_SIZE, TemporarySpill,
 };
-use mergemesh_types::{BlobFile, BlobRef, Hash, UploadKey, Weight};
+use mergemesh_types::{BlobFile, BlobRef, Hash, Norm, UploadKey, Weight};
 use tokio::sync::mpsc;
 
 use self::{canonical::CanonicalWriter, encoded::EncodedWriter, plain::PlainWriter};
@@ -40,6 +40,8 @@ pub(super) struct UploadedFile {
     pub file: BlobFile,
     pub path: TemporaryPath,
     pub progress: Progress,
+    /// The L2 norm of a delta, once it is verified.
+    pub norm: Option<Norm>,
 }
 
 /// Reports an upload's chunks, so that they spread before it ends. Dropping it reports an abort.

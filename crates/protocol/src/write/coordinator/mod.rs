@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use mergemesh_crdt::SlotKey;
 use mergemesh_types::{BlobRef, Hash, PayloadId};
 
 use self::deadline::Deadline;
@@ -247,6 +248,12 @@ impl Coordinator {
         write.is_some_and(|write| write.record_status(now, link, poll_ms, status))
     }
 
+    /// Lists the slots that writes in phase two add to those which a policy counts.
+    fn list_pending_slots(&self) -> Vec<(Hash, SlotKey)> {
+        let committing = self.writes.values().filter(|write| write.phase == Phase::Committing);
+        committing.filter_map(|write| write.plan.limited_slot.clone()).collect()
+    }
+
     /// Ends the write or its phase if that is due, and replaces replicas that are slow.
     pub fn advance_write(
         &mut self,
@@ -254,8 +261,10 @@ impl Coordinator {
         view: WriteView,
         write_id: RequestId,
     ) -> Option<WriteOutput> {
+        let is_limited = self.writes.get(&write_id)?.plan.limited_slot.is_some();
+        let pending_slots = if is_limited { self.list_pending_slots() } else { Vec::new() };
         let write = self.writes.get_mut(&write_id)?;
-        if let Some(result) = write.check_result(context, view) {
+        if let Some(result) = write.check_result(context, view, &pending_slots) {
             return Some(self.writes.remove(&write_id)?.finish_write(context, view.links, result));
         }
         (write.phase != Phase::Refreshing)

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use mergemesh_crdt::SlotKey;
 use mergemesh_types::Hash;
 
 use super::{Phase, Replica, Write};
@@ -59,6 +60,7 @@ impl Write {
         &mut self,
         context: &mut Context,
         view: WriteView,
+        pending_slots: &[(Hash, SlotKey)],
     ) -> Option<Result<WriteAck, WriteError>> {
         self.deadline.record_check(context.now);
         let (mut node_ids, spans_regions) = self.list_finished_nodes();
@@ -88,6 +90,11 @@ impl Write {
                 Ok(plan) => plan,
                 Err(error) => return Some(Err(error)),
             };
+            if let Err(error) =
+                self.plan.check_pending_slots(view.records.get_pools(), pending_slots)
+            {
+                return Some(Err(error.into()));
+            }
             self.phase = Phase::Committing;
             self.quorum_time = None;
             self.deadline.record_quorum(context.now, context.now);

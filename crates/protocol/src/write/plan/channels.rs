@@ -23,16 +23,25 @@ fn find_duplicate<'a>(
     repeated.or(is_redundant.then_some(head))
 }
 
-fn check_owner(channel: &Channel, request: &PromoteRequest) -> Result<(), ChannelError> {
+fn check_owner(
+    pool: &Pool,
+    channel: &Channel,
+    request: &PromoteRequest,
+) -> Result<(), ChannelError> {
     let (owner, requester) = (&channel.get_head().1.owner, &request.requester);
-    if requester.is_admin || requester.team == *owner {
+    let is_promoter = pool.policy.get_policy().is_some_and(|it| it.is_promoter(&requester.team));
+    if requester.is_admin || requester.team == *owner || is_promoter {
         return Ok(());
     }
     Err(ChannelError::Forbidden { name: request.name.clone(), owner: owner.clone() })
 }
 
-fn check_move(channel: &Channel, request: &PromoteRequest) -> Result<(), ChannelError> {
-    check_owner(channel, request)?;
+fn check_move(
+    pool: &Pool,
+    channel: &Channel,
+    request: &PromoteRequest,
+) -> Result<(), ChannelError> {
+    check_owner(pool, channel, request)?;
     let (name, head) = (request.name.clone(), channel.get_head_id());
     let current_digest = channel.get_head().1.current.version.set_digest;
     let set_digest = request.version.set_digest;
@@ -96,7 +105,7 @@ impl Planner<'_> {
         let (promotion, head) = if let Some((channel, (record, promotion))) = duplicate {
             // An unguarded request matches any team's promotion.
             if !request.is_guarded() {
-                check_owner(channel, request)?;
+                check_owner(pool, channel, request)?;
             }
             let (head_record, head) = channel.get_head();
             plan.records.push(head_record.clone());
@@ -105,7 +114,7 @@ impl Planner<'_> {
         } else {
             channel.map_or_else(
                 || check_creation(pool, request),
-                |channel| check_move(channel, request),
+                |channel| check_move(pool, channel, request),
             )?;
             self.check_retractions(pool, request)?;
             let write_id = request.compute_write_id().unwrap_or_default();

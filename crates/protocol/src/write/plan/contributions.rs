@@ -3,10 +3,12 @@
 //! A contribution belongs to the team of its prevailing add. Only the entry node checks rights, so
 //! every stored record stays valid.
 
-use mergemesh_crdt::{Add, Membership, Operation, OrSet, Record, SlotKey, SlotOrder, Status, Tag};
+use mergemesh_crdt::{
+    Add, AddDetails, Membership, Operation, OrSet, Record, SlotKey, SlotOrder, Status, Tag,
+};
 use mergemesh_types::{Hash, Weight, derive_contribution_id};
 
-use super::{Plan, Planner, slots::SlotPlanner};
+use super::{Plan, slots::SlotPlanner};
 use crate::write::{error::WriteError, request::Requester};
 
 fn get_prevailing_add<'a>(set: &'a OrSet, contribution_id: &Hash) -> Option<(&'a Record, Add)> {
@@ -74,7 +76,12 @@ impl SlotPlanner<'_> {
         self.unix_ms.max(prevailing.map_or(0, |(record, _)| record.get_timestamp_ms() + 1))
     }
 
-    pub(super) fn plan_push(mut self, add: Add, requester: &Requester) -> Result<Plan, WriteError> {
+    pub(super) fn plan_push(
+        mut self,
+        add: Add,
+        details: AddDetails,
+        requester: &Requester,
+    ) -> Result<Plan, WriteError> {
         let (set, add) = (self.set, self.check_add(add, requester)?);
         let Add { payload, revision, weight, .. } = add;
         let contribution_id = derive_contribution_id(&payload.hash, revision);
@@ -100,7 +107,7 @@ impl SlotPlanner<'_> {
         let own_add =
             adds.iter().find(|(_, other)| other.team == add.team && other.weight == weight);
         let timestamp_ms = self.get_add_time_ms(&contribution_id);
-        let create_record = || Record::new(timestamp_ms, &Operation::Add(add));
+        let create_record = || Record::with_details(timestamp_ms, &Operation::Add(add), details);
         self.plan.records.push(own_add.map_or_else(create_record, |own| own.0.clone()));
         let live = current.filter(Membership::is_live);
         self.plan.is_duplicate = live.is_some();
@@ -109,37 +116,41 @@ impl SlotPlanner<'_> {
         self.plan.slots.membership = live.or(Some(own));
         Ok(self.plan)
     }
-}
 
-impl Planner<'_> {
+    /// Adds the records that retract `tag`, and returns whether it was retracted before.
+    pub(super) fn add_retraction(&mut self, tag: &Tag, requester: &Requester) -> bool {
+        let (pool_id, payload_hash, revision) = (self.pool_id, tag.payload_hash, tag.revision);
+        // The restriction is first, so that no node applies the retraction without it.
+        if requester.is_admin {
+            let restriction = Operation::RestrictResubmission { pool_id, payload_hash, revision };
+            let existing = self.set.get_restriction(&payload_hash, revision).cloned();
+            self.plan.records.push(existing.unwrap_or_else(|| self.create_record(&restriction)));
+        }
+        let existing = self.set.get_retraction(&payload_hash, revision);
+        self.plan.records.push(existing.cloned().unwrap_or_else(|| {
+            let team = requester.team.clone();
+            self.create_record(&Operation::Retract { pool_id, payload_hash, revision, team })
+        }));
+        existing.is_some()
+    }
+
     pub(super) fn plan_retraction(
-        &self,
-        pool_id: Hash,
+        mut self,
         contribution_id: Hash,
         requester: &Requester,
     ) -> Result<Plan, WriteError> {
-        let (mut plan, set) = self.plan_pool_copy(&pool_id)?;
-        plan.omit_base();
-        let tag =
-            set.get_tag(&contribution_id).ok_or(WriteError::NotObserved { contribution_id })?;
+        self.plan.omit_base();
+        let tag = self
+            .set
+            .get_tag(&contribution_id)
+            .ok_or(WriteError::NotObserved { contribution_id })?;
         let (add_record, add) = tag.decode_adds().next().unzip();
         if let Some(add) = add.filter(|add| !requester.is_admin && add.team != requester.team) {
             return Err(WriteError::Forbidden { contribution_id, owner: add.team });
         }
-        let (payload_hash, revision) = (tag.payload_hash, tag.revision);
-        // The restriction is first, so that no node applies the retraction without it.
-        if requester.is_admin {
-            let restriction = Operation::RestrictResubmission { pool_id, payload_hash, revision };
-            let existing = set.get_restriction(&payload_hash, revision).cloned();
-            plan.records.push(existing.unwrap_or_else(|| self.create_record(&restriction)));
-        }
-        let existing = set.get_retraction(&payload_hash, revision);
-        plan.records.push(existing.cloned().unwrap_or_else(|| {
-            let team = requester.team.clone();
-            self.create_record(&Operation::Retract { pool_id, payload_hash, revision, team })
-        }));
+        let is_duplicate = self.add_retraction(tag, requester);
         // The listing and a resubmission need the add. It is last, so that it never becomes live.
-        plan.records.extend(add_record.cloned());
-        Ok(Plan { subject_id: contribution_id, is_duplicate: existing.is_some(), ..plan })
+        self.plan.records.extend(add_record.cloned());
+        Ok(Plan { subject_id: contribution_id, is_duplicate, ..self.plan })
     }
 }

@@ -5,14 +5,16 @@
 mod channels;
 mod contributions;
 mod files;
+mod fork;
 mod pins;
+mod policy;
 mod pools;
 mod recall;
 mod slots;
 #[cfg(test)]
 mod tests;
 
-use mergemesh_crdt::{Add, Operation, Pools, Record};
+use mergemesh_crdt::{Add, Operation, Pools, Record, SlotKey};
 use mergemesh_types::{BlobRef, Hash, Weight};
 
 use self::{contributions::check_weight, slots::SlotPlanner};
@@ -36,6 +38,8 @@ pub(super) struct Plan {
     pub revision: u32,
     pub is_duplicate: bool,
     pub slots: SlotAck,
+    /// The pool id and the slot that the write adds to those which a policy counts.
+    pub limited_slot: Option<(Hash, SlotKey)>,
 }
 
 impl Plan {
@@ -79,21 +83,28 @@ impl<'a> Planner<'a> {
             WriteRequest::RestorePool { pool_id, revision, skipped_blobs } => {
                 self.plan_restore(*pool_id, *revision, skipped_blobs)?
             }
-            WriteRequest::Push { pool_id, payload, revision, weight, label, requester } => self
-                .plan_slots(*pool_id, |planner| {
-                    let revision =
-                        revision.unwrap_or_else(|| (planner.get_open_revision)(&payload.hash));
-                    let (team, label) = (requester.team.clone(), label.clone());
-                    let add = Add {
-                        pool_id: *pool_id,
-                        payload: *payload,
-                        revision,
-                        weight: weight.unwrap_or(Weight::ONE),
-                        team,
-                        label,
-                    };
-                    check_weight(planner.plan_push(add, requester)?, *weight)
-                })?,
+            WriteRequest::Push {
+                pool_id,
+                payload,
+                revision,
+                weight,
+                label,
+                details,
+                requester,
+            } => self.plan_slots(*pool_id, |planner| {
+                let revision =
+                    revision.unwrap_or_else(|| (planner.get_open_revision)(&payload.hash));
+                let (team, label) = (requester.team.clone(), label.clone());
+                let add = Add {
+                    pool_id: *pool_id,
+                    payload: *payload,
+                    revision,
+                    weight: weight.unwrap_or(Weight::ONE),
+                    team,
+                    label,
+                };
+                check_weight(planner.plan_push(add, *details, requester)?, *weight)
+            })?,
             WriteRequest::SlotPush(push) => {
                 self.plan_slots(push.pool_id, |planner| planner.plan_slot_push(push))?
             }
@@ -114,13 +125,25 @@ impl<'a> Planner<'a> {
                 self.plan_pin(pin, *is_digest_explicit)?
             }
             WriteRequest::Promote(request) => self.plan_promotion(request)?,
+            WriteRequest::RetractTeam(request) => {
+                self.plan_slots(request.pool_id, |planner| planner.plan_team_retraction(request))?
+            }
+            WriteRequest::DeactivateTeam(request) => {
+                self.plan_slots(request.pool_id, |planner| planner.plan_team_deactivation(request))?
+            }
+            WriteRequest::Fork(request) => self.plan_fork(request)?,
+            WriteRequest::SetPolicy { pool_id, head, team, policy } => {
+                self.plan_policy(*pool_id, *head, team, policy)?
+            }
             WriteRequest::Unpin { pool_id, name, set_digest, revision } => {
                 self.plan_unpin(*pool_id, name, *set_digest, *revision)?
             }
-            WriteRequest::Retract { pool_id, contribution_id, requester } => {
-                self.plan_retraction(*pool_id, *contribution_id, requester)?
-            }
+            WriteRequest::Retract { pool_id, contribution_id, requester } => self
+                .plan_slots(*pool_id, |planner| {
+                    planner.plan_retraction(*contribution_id, requester)
+                })?,
         };
+        self.check_policy(request, &mut plan)?;
         plan.blobs.extend(
             request
                 .list_uploaded_blobs()

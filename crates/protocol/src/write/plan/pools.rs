@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use mergemesh_crdt::{Operation, OrSet, Pool, PoolDefinition, Record};
+use mergemesh_crdt::{Operation, OrSet, Pool, Record};
 use mergemesh_types::{BlobRef, Hash};
 
 use super::{Plan, Planner};
@@ -70,34 +70,17 @@ impl Planner<'_> {
         recipe: &[u8],
         base: BlobRef,
     ) -> Result<Plan, WriteError> {
-        let iter_same_name_pools =
-            || self.pools.iter_created().filter(|(_, other, _)| other.name == name);
-        let iter_generations =
-            || iter_same_name_pools().filter(|(_, other, _)| other.recipe == recipe);
-        if let Some((pool_id, ..)) = iter_generations().find(|(.., pool)| !pool.is_deleted()) {
-            let records = self.plan_pool_copy(pool_id)?.0.records;
-            return Ok(Plan {
-                records,
-                subject_id: *pool_id,
-                is_duplicate: true,
-                ..Plan::default()
-            });
+        let definition =
+            self.pools.select_definition(name, recipe, base).ok_or(WriteError::PoolNotFound)?;
+        let subject_id = definition.compute_pool_id();
+        if self.pools.get_pool(&subject_id).and_then(Pool::get_definition).is_some() {
+            let records = self.plan_pool_copy(&subject_id)?.0.records;
+            return Ok(Plan { records, subject_id, is_duplicate: true, ..Plan::default() });
         } else if let Some((_, other, _)) =
-            iter_same_name_pools().find(|(.., pool)| !pool.is_deleted())
+            self.pools.iter_existing().find(|(_, it, _)| it.name == name)
         {
             return Err(WriteError::RecipeConflict { recipe_hash: other.compute_recipe_hash() });
         }
-        let generations =
-            iter_generations().map(|(_, other, _)| other.generation.saturating_add(1));
-        let generation = generations.max().unwrap_or(0);
-        let mut definition =
-            PoolDefinition { name: name.to_owned(), recipe: recipe.to_vec(), base, generation };
-        // A deletion may arrive before its pool's creation.
-        while self.pools.get_pool(&definition.compute_pool_id()).is_some_and(Pool::is_deleted) {
-            definition.generation =
-                definition.generation.checked_add(1).ok_or(WriteError::PoolNotFound)?;
-        }
-        let subject_id = definition.compute_pool_id();
         let mut records = self.list_same_name_deletions(name, &subject_id);
         records.push(self.create_record(&Operation::CreatePool(definition)));
         Ok(Plan { records, subject_id, ..Plan::default() })

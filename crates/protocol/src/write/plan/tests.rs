@@ -34,7 +34,15 @@ fn create_requester(team: &str) -> Requester {
 
 fn create_push(pool_id: Hash, revision: u32, team: &str) -> WriteRequest {
     let (revision, requester) = (Some(revision), create_requester(team));
-    WriteRequest::Push { pool_id, payload: BLOB, revision, weight: None, label: None, requester }
+    WriteRequest::Push {
+        pool_id,
+        payload: BLOB,
+        revision,
+        weight: None,
+        label: None,
+        details: Default::default(),
+        requester,
+    }
 }
 
 fn create_retraction(pool_id: Hash, contribution_id: Hash, team: &str) -> WriteRequest {

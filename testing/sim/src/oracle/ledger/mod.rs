@@ -11,8 +11,8 @@ use std::{
 };
 
 use mergemesh_crdt::{
-    Add, Keep, Operation, Pin, PoolDefinition, PoolFiles, Promotion, Record, RevokedTokens,
-    SlotBatchPart, SlotName, Stage,
+    Add, Keep, Operation, Pin, PolicyWrite, PoolDefinition, PoolFiles, Promotion, Record,
+    RevokedTokens, SlotBatchPart, SlotName, Stage,
 };
 use mergemesh_types::{BlobRef, Contribution, Hash, Weight, derive_contribution_id};
 
@@ -45,6 +45,8 @@ struct PoolEntry {
     channels: BTreeMap<Hash, ChannelLedger>,
     /// The hashes of the bundles of config files, by their records' sort keys.
     bundles: BTreeMap<(u64, Hash), Hash>,
+    /// By sequence and id, so the last is in effect.
+    policies: BTreeMap<(u64, Hash), Arc<PolicyWrite>>,
 }
 
 #[derive(Clone, Default)]
@@ -155,6 +157,10 @@ impl Ledger {
             Some(Operation::Revoke(revocation)) => {
                 self.revocations.insert(hash_tokens(&revocation.tokens));
             }
+            Some(Operation::SetPolicy(write)) => {
+                let policies = &mut self.pools.entry(write.pool_id).or_default().policies;
+                policies.insert((write.sequence, write.compute_id()), write.into());
+            }
             Some(Operation::Pin(pin)) => self.pins.apply_pin(&pin),
             Some(Operation::Unpin { pool_id, name, set_digest, revision }) => {
                 self.pins.apply_unpin(PinTag::new(pool_id, &name, set_digest, revision));
@@ -191,6 +197,16 @@ impl Ledger {
 
     pub fn get_slots(&self, pool_id: &Hash) -> Option<&SlotLedger> {
         Some(&self.pools.get(pool_id)?.slots)
+    }
+
+    /// Iterates over the id and the content of each write of a policy, the one in effect first.
+    pub fn iter_policies(
+        &self,
+        pool_id: &Hash,
+    ) -> impl Iterator<Item = (Hash, &PolicyWrite)> + use<'_> {
+        let policies =
+            self.pools.get(pool_id).into_iter().flat_map(|pool| pool.policies.iter().rev());
+        policies.map(|((_, id), write)| (*id, &**write))
     }
 
     pub fn get_channel(&self, pool_id: &Hash, name_hash: &Hash) -> Option<&ChannelLedger> {

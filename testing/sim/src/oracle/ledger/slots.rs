@@ -214,6 +214,21 @@ impl SlotLedger {
         self.iter_pushes(id).filter(|push| !push.is_staged && !self.heads.contains_key(&push.slot))
     }
 
+    /// Lists the teams that have pushed the contribution, or have a write that names it as its own.
+    pub fn list_teams(&self, id: Hash) -> BTreeSet<&str> {
+        let pushes = self.pushes.get(&id).into_iter().flatten().map(|push| &push.slot);
+        let writes = self.iter_writes(&id).map(|write| &write.content);
+        let slots = writes
+            .filter(|write| write.contribution_id == id && write.action != SlotAction::Vacate);
+        pushes.chain(slots.map(|write| &write.slot)).map(|slot| slot.team.as_str()).collect()
+    }
+
+    /// Lists the slots that select the contribution.
+    pub fn list_selecting_slots(&self, id: Hash) -> BTreeSet<&SlotKey> {
+        let heads = self.iter_selecting_heads(id).map(|head| &head.content.slot);
+        heads.chain(self.iter_plain_pushes(id).map(|push| &push.slot)).collect()
+    }
+
     pub fn get_plain_weight(&self, id: Hash) -> Option<Weight> {
         self.iter_plain_pushes(id).next().map(|push| push.weight)
     }

@@ -7,6 +7,7 @@
 mod activation;
 mod push;
 mod rollback;
+mod team;
 #[cfg(test)]
 mod tests;
 
@@ -35,7 +36,7 @@ pub(super) struct SlotPlanner<'a> {
     pub get_open_revision: &'a dyn Fn(&Hash) -> u32,
 }
 
-fn compute_write_id(request: &impl Serialize) -> Hash {
+pub(super) fn compute_write_id(request: &impl Serialize) -> Hash {
     let bytes = postcard::to_stdvec(request).expect("a request's parameters are serializable");
     Hash::hash_parts(&[b"mergemesh slot request v1\0", &bytes])
 }
@@ -61,7 +62,7 @@ impl SlotPlanner<'_> {
         Ok(())
     }
 
-    fn get_saved(&self, contribution_id: Hash) -> Result<LiveContribution, WriteError> {
+    pub(super) fn get_saved(&self, contribution_id: Hash) -> Result<LiveContribution, WriteError> {
         self.check_saved(contribution_id)?;
         self.set
             .get_saved_by_id(&contribution_id)
@@ -118,7 +119,7 @@ impl SlotPlanner<'_> {
         }
     }
 
-    fn create_record(&self, operation: &Operation) -> Record {
+    pub(super) fn create_record(&self, operation: &Operation) -> Record {
         Record::new(self.unix_ms, operation)
     }
 
@@ -132,7 +133,10 @@ impl SlotPlanner<'_> {
         adds.map(|(record, _)| record.clone()).collect()
     }
 
-    fn recall_payloads(&mut self, contributions: &[LiveContribution]) -> Result<(), WriteError> {
+    pub(super) fn recall_payloads(
+        &mut self,
+        contributions: &[LiveContribution],
+    ) -> Result<(), WriteError> {
         let blobs = contributions.iter().map(|saved| {
             (saved.get_payload(), BlobOwner::Contribution(saved.contribution.contribution_id))
         });

@@ -1,7 +1,7 @@
 //! A push with a slot, or a staged one.
 
 use mergemesh_crdt::{
-    Add, BatchKey, Membership, Operation, Record, SlotKey, SlotName, Stage, Status,
+    Add, AddDetails, BatchKey, Membership, Operation, Record, SlotKey, SlotName, Stage, Status,
 };
 use mergemesh_types::{Hash, Weight, defects::Defect, derive_contribution_id};
 
@@ -43,7 +43,7 @@ impl SlotPlanner<'_> {
             // A later write may have changed the weight that an earlier attempt has set.
             let requested_weight = push.weight.filter(|_| batch.is_none());
             return check_weight(
-                self.confirm_push(add, slots.swap_remove(0), batch),
+                self.confirm_push(add, push.details, slots.swap_remove(0), batch),
                 requested_weight,
             );
         }
@@ -53,7 +53,7 @@ impl SlotPlanner<'_> {
         {
             let add =
                 Add { team: slot.team.clone(), weight: self.select_push_weight(push, slot), ..add };
-            return self.plan_staging(add, slot.clone(), push.weight);
+            return self.plan_staging(add, slot.clone(), push);
         }
         let current_head = match *target {
             SlotTarget::Replaces(replaced_id) => {
@@ -65,7 +65,7 @@ impl SlotPlanner<'_> {
         let weight = self.select_push_weight(push, &slots[0]);
         let add = Add { team: slots[0].team.clone(), weight, ..add };
         if push.is_staged && !Defect::SelectStaged.is_active() {
-            return self.plan_staging(add, slots.swap_remove(0), push.weight);
+            return self.plan_staging(add, slots.swap_remove(0), push);
         }
         let is_selected = |slot| {
             let selection = self.set.get_head_write(slot).and_then(|head| head.get_selection());
@@ -83,12 +83,12 @@ impl SlotPlanner<'_> {
         self.check_shared_weight(id, weight, requester)?;
         self.check_other_slots(id, weight, &slots)?;
         if is_redundant {
-            return Ok(self.confirm_push(add, slots.swap_remove(0), None));
+            return Ok(self.confirm_push(add, push.details, slots.swap_remove(0), None));
         }
         self.plan.records.extend(self.list_add_records(&id));
         let mut adds = self.set.get_tag(&id).into_iter().flat_map(|tag| tag.decode_adds());
         if adds.all(|(_, other)| other.team != add.team) {
-            self.plan.records.push(self.create_stage(add, slots[0].name.clone()));
+            self.plan.records.push(self.create_stage(add, push.details, slots[0].name.clone()));
         }
         Ok(self.select_contribution(write_id, id, weight, slots))
     }
@@ -123,10 +123,18 @@ impl SlotPlanner<'_> {
     }
 
     /// An earlier attempt's write may have arrived without its add, which each replica needs.
-    fn confirm_push(self, add: Add, slot: SlotKey, batch: Option<BatchKey>) -> Plan {
+    fn confirm_push(
+        self,
+        add: Add,
+        details: AddDetails,
+        slot: SlotKey,
+        batch: Option<BatchKey>,
+    ) -> Plan {
         let id = self.plan.subject_id;
-        let stage =
-            self.list_add_records(&id).is_empty().then(|| self.create_stage(add, slot.name));
+        let stage = self
+            .list_add_records(&id)
+            .is_empty()
+            .then(|| self.create_stage(add, details, slot.name));
         let mut plan = self.confirm_contribution(id, batch);
         plan.records.extend(stage);
         plan
@@ -193,12 +201,7 @@ impl SlotPlanner<'_> {
     }
 
     /// Makes the contribution inactive, unless it is live.
-    fn plan_staging(
-        self,
-        add: Add,
-        slot: SlotKey,
-        requested_weight: Option<Weight>,
-    ) -> Result<Plan, WriteError> {
+    fn plan_staging(self, add: Add, slot: SlotKey, push: &SlotPush) -> Result<Plan, WriteError> {
         let contribution_id = self.plan.subject_id;
         let memberships = self.set.list_memberships(&contribution_id);
         let is_implicit = slot.name == SlotName::Implicit(contribution_id);
@@ -213,7 +216,7 @@ impl SlotPlanner<'_> {
         });
         let is_vacated = existing.is_none() && self.set.has_slot_write(&contribution_id, &slot);
         let stage = (!has_add || existing.is_none() && !is_vacated)
-            .then(|| self.create_stage(add, slot.name));
+            .then(|| self.create_stage(add, push.details, slot.name));
         let is_replaced = |own: &&Membership| matches!(own.status, Status::Replaced { .. });
         let replaced: Vec<_> = memberships.iter().filter(is_replaced).cloned().collect();
         let is_required = memberships.iter().any(|other| !is_replaced(&other));
@@ -225,11 +228,11 @@ impl SlotPlanner<'_> {
         plan.records.extend(stage);
         let live = plan.slots.membership.take().filter(Membership::is_live);
         plan.slots.membership = live.or(Some(Membership { status: INACTIVE, ..own }));
-        check_weight(plan, requested_weight)
+        check_weight(plan, push.weight)
     }
 
-    fn create_stage(&self, add: Add, slot: SlotName) -> Record {
+    fn create_stage(&self, add: Add, details: AddDetails, slot: SlotName) -> Record {
         let timestamp_ms = self.get_add_time_ms(&self.plan.subject_id);
-        Record::new(timestamp_ms, &Operation::Stage(Stage { add, slot }))
+        Record::with_details(timestamp_ms, &Operation::Stage(Stage { add, slot }), details)
     }
 }

@@ -37,6 +37,7 @@ fn create_push(payload: u8, team: &str, target: SlotTarget) -> SlotPush {
         revision: Some(0),
         weight: None,
         label: None,
+        details: Default::default(),
         requester: create_requester(team),
         target,
         is_staged: false,
@@ -105,7 +106,8 @@ impl Node {
             team: team.into(),
             label: None,
         };
-        self.write(|planner| planner.plan_push(add, &create_requester(team))).unwrap()
+        self.write(|planner| planner.plan_push(add, Default::default(), &create_requester(team)))
+            .unwrap()
     }
 
     fn activate(

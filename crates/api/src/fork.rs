@@ -1,0 +1,55 @@
+//! Forks of pools.
+
+use mergemesh_types::Hash;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ForkParameters {
+    /// The name of the new pool.
+    pub name: String,
+    /// `latest` (default), a set digest, or the name of a pin or a channel.
+    pub version: Option<String>,
+    /// From `GET fork`, so that a delayed request cannot create a deleted fork again.
+    pub generation: Option<u32>,
+    /// With it, the other parameters have the defaults of a new pool. Without it, they have the
+    /// values of the source's recipe.
+    pub strategy: Option<String>,
+    pub density: Option<String>,
+    pub lambda: Option<String>,
+    pub normalize: Option<String>,
+    pub mask: Option<String>,
+    pub rounding: Option<String>,
+}
+
+/// The pool that a fork creates.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ForkPlan {
+    pub pool: String,
+    #[schema(value_type = String)]
+    pub recipe_hash: Hash,
+    pub generation: u32,
+    /// The set digest of the source's version.
+    #[schema(value_type = String)]
+    pub source_digest: Hash,
+    /// The set digest of the same contributions in the new pool.
+    #[schema(value_type = String)]
+    pub set_digest: Hash,
+    pub contribution_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ForkResponse {
+    #[serde(flatten)]
+    pub plan: ForkPlan,
+    /// The `write` parameter of a wait in the new pool. Null if it has no contribution.
+    #[schema(value_type = Option<String>)]
+    pub write_id: Option<Hash>,
+    /// True if this fork existed. The status is then 200 instead of 201.
+    pub duplicate: bool,
+    /// The nodes on which the pool and its payloads are durable.
+    #[schema(value_type = Vec<String>)]
+    pub replicas: Vec<Hash>,
+}

@@ -1,0 +1,60 @@
+//! Writes to all the contributions of one team.
+
+use mergemesh_types::Hash;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The records of a write to this many contributions fit in one message, with the longest names.
+pub const MAX_TEAM_PLAN_LENGTH: usize = 5000;
+
+/// What a team-wide write affects. As its body, it keeps a retry from affecting a later push.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TeamPlan {
+    /// At most 5,000, the live ones first.
+    #[schema(value_type = Vec<String>)]
+    pub contribution_ids: Vec<Hash>,
+    /// The heads of their live slots. A deactivation leaves out a slot whose head has changed.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub heads: Vec<Hash>,
+    /// The contributions that stay, because another team also owns them.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub shared_ids: Vec<Hash>,
+    /// The contributions beyond the first 5,000, which need another write.
+    #[serde(default)]
+    pub omitted_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TeamResponse {
+    pub team: String,
+    /// The contributions of the plan that are now retracted or, for a deactivation, not live.
+    #[schema(value_type = Vec<String>)]
+    pub contribution_ids: Vec<Hash>,
+    /// Those that stay: another team also owns them, or their slots have later writes.
+    #[schema(value_type = Vec<String>)]
+    pub kept_ids: Vec<Hash>,
+    /// As in the plan.
+    pub omitted_count: u64,
+    /// The team's slots that still have a live contribution, such as one pushed since the plan.
+    pub live_count: u64,
+    /// The other pools in which one of the retracted payloads is live.
+    pub live_in: Vec<String>,
+    /// The `write` parameter of a wait. Null if none of the contributions was live.
+    #[schema(value_type = Option<String>)]
+    pub write_id: Option<Hash>,
+    /// True if the request changed nothing.
+    pub duplicate: bool,
+    /// The nodes on which the write is durable.
+    #[schema(value_type = Vec<String>)]
+    pub replicas: Vec<Hash>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum TeamAction {
+    Retract,
+    Deactivate,
+}

@@ -1,0 +1,69 @@
+//! `retract --team` and `deactivate --team`.
+
+use anyhow::Result;
+use clap::Args;
+use mergemesh_api::{TeamAction, WaitParameters};
+use mergemesh_client::Client;
+
+use super::{prefix::resolve_generation, wait::WaitArguments};
+use crate::output::{Output, format_fields, join_values};
+
+/// What `retract` and `deactivate` apply to.
+#[derive(Args)]
+pub struct TargetArguments {
+    /// The contribution id, or a unique prefix of it
+    #[arg(required_unless_present = "team")]
+    id: Option<String>,
+    /// All contributions of this team instead, except those that another team also owns
+    #[arg(long, value_name = "TEAM", conflicts_with = "id")]
+    team: Option<String>,
+}
+
+pub enum Target {
+    Contribution(String),
+    Team(String),
+}
+
+impl From<TargetArguments> for Target {
+    fn from(TargetArguments { id, team }: TargetArguments) -> Self {
+        team.map_or_else(|| Self::Contribution(id.unwrap_or_default()), Self::Team)
+    }
+}
+
+/// A retraction belongs to one pool, so the user may need to repeat it in these.
+pub fn format_other_pools(pools: &[String]) -> Vec<Vec<String>> {
+    pools.iter().flat_map(|pool| format_fields!("still live in" => pool)).collect()
+}
+
+pub async fn write_team(
+    client: &Client,
+    pool: &str,
+    team: &str,
+    action: TeamAction,
+    wait: WaitArguments,
+    output: Output,
+) -> Result<()> {
+    let pool = resolve_generation(client, pool).await?;
+    let response = client.write_team(&pool, team, action).await?;
+    let mut rows =
+        format_fields!("team" => team, "contributions" => response.contribution_ids.len());
+    for id in &response.contribution_ids {
+        rows.extend(match action {
+            TeamAction::Retract => format_fields!("retracted" => id),
+            TeamAction::Deactivate => format_fields!("deactivated" => id),
+        });
+    }
+    for id in &response.kept_ids {
+        rows.extend(format_fields!("kept" => format!("{id} (another team also owns it, or its slot has changed)")));
+    }
+    if let count @ 1.. = response.omitted_count {
+        rows.extend(format_fields!("remaining" => format!("{count} more; repeat the command")));
+    }
+    rows.extend(format_other_pools(&response.live_in));
+    rows.extend(format_fields!(
+        "live slots" => response.live_count,
+        "replicas" => join_values(&response.replicas, " "),
+    ));
+    let condition = WaitParameters { write: response.write_id, ..Default::default() };
+    wait.finish_write(client, &pool, condition, (response, rows), output).await
+}

@@ -1,0 +1,81 @@
+//! `retract --team` and `deactivate --team`.
+
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+fn list_states<const COUNT: usize>(cluster: &TestCluster, ids: [&String; COUNT]) -> [Value; COUNT] {
+    ids.map(|id| {
+        cluster.get_json(0, &format!("/v1/pools/chat/contributions/{id}"))["state"].clone()
+    })
+}
+
+fn list_sequences(cluster: &TestCluster) -> [u64; NODE_COUNT] {
+    std::array::from_fn(|index| {
+        cluster.get_json(index, "/v1/pools/chat/version")["sequence"].as_u64().unwrap()
+    })
+}
+
+#[test]
+fn retracts_a_team_in_one_version_and_keeps_shared_contributions() {
+    let cluster = TestCluster::start_with_pool();
+    let replaced_id = cluster.push_as_team("a", 2.0, "--slot run");
+    let live_ids = [(3.0, "--slot run"), (4.0, ""), (5.0, "")]
+        .map(|(value, flags)| cluster.push_as_team("a", value, flags));
+    let staged_id = cluster.push_as_team("a", 6.0, "--stage");
+    let [shared_id, _] = ["a", "b"].map(|team| cluster.push_as_team(team, 7.0, ""));
+    let other_id = cluster.push_as_team("b", 8.0, "");
+    assert_command_fails(
+        &mut cluster.build_team_command("b", "retract chat --team a"),
+        "only team \"a\" or an admin",
+    );
+
+    let sequences = list_sequences(&cluster);
+    let response = cluster.run_json("retract chat --team a --wait fleet");
+    assert_eq!(list_sequences(&cluster), sequences.map(|sequence| sequence + 1));
+    assert_eq!((&response["kept_ids"], &response["live_count"]), (&json!([shared_id]), &json!(1)));
+    assert_eq!(response["contribution_ids"].as_array().unwrap().len(), 5);
+    assert_eq!(list_states(&cluster, [&replaced_id, &staged_id]), ["retracted"; 2]);
+    assert_eq!(list_states(&cluster, live_ids.each_ref()), ["retracted"; 3]);
+    assert_eq!(list_states(&cluster, [&shared_id, &other_id]), ["live"; 2]);
+    cluster.write_checkpoint("delta.safetensors", 4.0);
+    assert_command_fails(
+        &mut cluster.build_team_command("a", "push chat delta.safetensors --resubmit"),
+        "only an admin may resubmit",
+    );
+}
+
+#[test]
+fn a_delayed_request_affects_no_later_write_of_the_team() {
+    let cluster = TestCluster::start_with_pool();
+    let send_plan = |action: &str, plan: &Value| {
+        let (status, response) = send_request(
+            cluster.build_request(0, &format!("POST /v1/pools/chat/teams/a/{action}")).json(plan),
+        );
+        assert_eq!(status, 200, "{response}");
+        response
+    };
+    let [first_id, second_id] = [(2.0, "--slot run"), (3.0, "")]
+        .map(|(value, flags)| cluster.push_as_team("a", value, flags));
+    let [retraction, deactivation] = ["retract", "deactivate"]
+        .map(|action| cluster.get_json(1, &format!("/v1/pools/chat/teams/a/{action}")));
+    let later_id = cluster.push_as_team("a", 4.0, "--slot run");
+    assert_eq!(send_plan("deactivate", &deactivation)["live_count"], 1);
+    assert_eq!(
+        list_states(&cluster, [&first_id, &second_id, &later_id]),
+        ["replaced", "inactive", "live"]
+    );
+    cluster.run_json(&format!("activate chat {second_id}"));
+    assert_eq!(send_plan("deactivate", &deactivation)["kept_ids"], json!([second_id]));
+
+    assert_eq!(
+        [(); 2].map(|()| send_plan("retract", &retraction)["duplicate"].clone()),
+        [false, true]
+    );
+    assert_eq!(
+        list_states(&cluster, [&first_id, &second_id, &later_id]),
+        ["retracted", "retracted", "live"]
+    );
+    run_command(&mut cluster.build_team_command("a", "deactivate chat --team a --wait fleet"));
+    cluster.wait_for_contribution_count(0);
+}

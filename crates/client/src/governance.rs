@@ -1,0 +1,54 @@
+//! Policies, team-wide writes and forks. Each write fixes what it changes before its first attempt.
+
+use mergemesh_api::{
+    ForkParameters, ForkPlan, ForkResponse, PolicyEntry, PolicyParameters, PolicyResponse,
+    PoolAddress, TeamAction, TeamPlan, TeamResponse, validate_policy, validate_team_name,
+};
+use mergemesh_types::{Hash, Policy};
+use reqwest::Method;
+
+use crate::{Client, ClientError, failover::Operation, requests::NO_QUERY};
+
+impl Client {
+    pub async fn get_policy(&self, pool: &PoolAddress) -> Result<PolicyEntry, ClientError> {
+        self.get_json(&["pools", &pool.to_string(), "policy"]).await
+    }
+
+    /// Replaces the policy whose head is `head`.
+    pub async fn set_policy(
+        &self,
+        pool: &PoolAddress,
+        head: Hash,
+        policy: &Policy,
+    ) -> Result<PolicyResponse, ClientError> {
+        validate_policy(policy)?;
+        let (segments, query) = (["pools", &pool.to_string(), "policy"], PolicyParameters { head });
+        self.send_json(Operation::IdempotentWrite, Method::PUT, &segments, &query, policy).await
+    }
+
+    /// Retracts or deactivates the contributions that `team` has now.
+    pub async fn write_team(
+        &self,
+        pool: &PoolAddress,
+        team: &str,
+        action: TeamAction,
+    ) -> Result<TeamResponse, ClientError> {
+        validate_team_name(team)?;
+        let segments = ["pools", &pool.to_string(), "teams", team, &action.to_string()];
+        let plan: TeamPlan = self.get_json(&segments).await?;
+        self.send_json(Operation::IdempotentWrite, Method::POST, &segments, NO_QUERY, &plan).await
+    }
+
+    pub async fn fork_pool(
+        &self,
+        pool: &PoolAddress,
+        mut parameters: ForkParameters,
+    ) -> Result<ForkResponse, ClientError> {
+        let segments = ["pools", &pool.to_string(), "fork"];
+        let plan: ForkPlan =
+            self.call_json(Operation::Read, Method::GET, &segments, &parameters, None).await?;
+        (parameters.version, parameters.generation) =
+            (Some(plan.source_digest.to_string()), Some(plan.generation));
+        self.call_json(Operation::IdempotentWrite, Method::POST, &segments, &parameters, None).await
+    }
+}

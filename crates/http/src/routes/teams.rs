@@ -1,0 +1,50 @@
+use axum::{Extension, Json, body::Body, response::Response};
+use mergemesh_api::{PoolAddress, Principal, Role, TeamAction, TeamPlan, TeamResponse};
+
+use crate::{
+    download::create_json_response,
+    error::HttpResult,
+    extract::{EmptyQuery, PathParameters},
+    state::RequestState,
+    upload::read_json_body,
+};
+
+/// Get the contributions that a team-wide retraction or deactivation affects
+#[utoipa::path(
+    get, path = "/v1/pools/{pool}/teams/{team}/{action}",
+    params(("pool" = String, Path), ("team" = String, Path), ("action" = inline(TeamAction), Path)),
+    responses((status = 200, description = "The body of the write", body = TeamPlan)),
+)]
+pub async fn plan_team_write(
+    state: RequestState,
+    PathParameters((pool, team, action)): PathParameters<(String, String, TeamAction)>,
+    _: EmptyQuery,
+) -> HttpResult<Response> {
+    let (pool, permit) = (pool.parse()?, state.acquire_permit(&state.listing_limit)?);
+    Ok(create_json_response(&state.node.plan_team_write(&pool, &team, action).await?, permit))
+}
+
+/// Retract or deactivate a team's contributions in one write (write for the own team, otherwise admin)
+///
+/// Without a body, the write affects the contributions that the node has now.
+#[utoipa::path(
+    post, path = "/v1/pools/{pool}/teams/{team}/{action}",
+    params(("pool" = String, Path), ("team" = String, Path), ("action" = inline(TeamAction), Path)),
+    request_body(content = Option<TeamPlan>, content_type = "application/json"),
+    responses((status = 200, description = "Durable on 3 nodes", body = TeamResponse)),
+)]
+pub async fn write_team(
+    state: RequestState,
+    Extension(principal): Extension<Principal>,
+    PathParameters((pool, team, action)): PathParameters<(String, String, TeamAction)>,
+    _: EmptyQuery,
+    body: Body,
+) -> HttpResult<Json<TeamResponse>> {
+    principal.require_role(Role::Write)?;
+    let (pool, limits): (PoolAddress, _) = (pool.parse()?, state.limits);
+    let write = state.run_write(async move |node| {
+        let plan = read_json_body(body, limits, "a team-wide write").await?;
+        node.write_team(&pool, &principal, team, action, plan).await
+    });
+    Ok(Json(write.await?))
+}

@@ -1,0 +1,106 @@
+//! Forks a version of a pool into a new pool.
+
+use std::time::Duration;
+
+use mergemesh_api::{
+    ApiError, ErrorCode, ForkParameters, ForkPlan, ForkResponse, PoolAddress, validate_pool_name,
+};
+use mergemesh_crdt::Pool;
+use mergemesh_merge::{RecipeOptions, hash_set};
+use mergemesh_protocol::{ForkRequest, WriteRequest};
+
+use super::{describe_missing_pool, slots::convert_version_error, writes::wait_for_result};
+use crate::Node;
+
+impl Node {
+    async fn prepare_fork(
+        &self,
+        address: &PoolAddress,
+        parameters: ForkParameters,
+    ) -> Result<(ForkPlan, ForkRequest), ApiError> {
+        let ForkParameters {
+            name,
+            version,
+            generation,
+            strategy,
+            density,
+            lambda,
+            normalize,
+            mask,
+            rounding,
+        } = parameters;
+        validate_pool_name(&name)?;
+        let version = self
+            .describe_named_version(address, version.unwrap_or_else(|| "latest".to_owned()))
+            .await?;
+        let options = RecipeOptions {
+            strategy,
+            density,
+            lambda,
+            normalize,
+            mask,
+            rounding,
+            spec_version: None,
+        };
+        let recipe = (version.recipe.derive_recipe(&options))
+            .map_err(|error| ApiError::new(ErrorCode::InvalidParameter, error))?;
+        let definition = {
+            let state = self.read_state();
+            let pools = state.core.get_pools();
+            let source = pools.get_pool(&version.pool_id).and_then(Pool::get_definition);
+            source
+                .and_then(|source| pools.select_definition(&name, &recipe.to_bytes(), source.base))
+        };
+        let mut definition = definition.ok_or_else(|| describe_missing_pool(address))?;
+        definition.generation = generation.unwrap_or(definition.generation);
+        let plan = ForkPlan {
+            pool: name,
+            recipe_hash: recipe.compute_hash(),
+            generation: definition.generation,
+            source_digest: version.set_digest,
+            set_digest: hash_set(&recipe.compute_hash(), &version.contributions),
+            contribution_count: version.contributions.len() as u64,
+        };
+        Ok((
+            plan,
+            ForkRequest {
+                source_id: version.pool_id,
+                definition,
+                contributions: version.contributions,
+            },
+        ))
+    }
+
+    /// Asks the peers first, since the client's fork names this generation.
+    pub async fn plan_fork(
+        &self,
+        address: &PoolAddress,
+        parameters: ForkParameters,
+    ) -> Result<ForkPlan, ApiError> {
+        self.refresh_heads().await?;
+        Ok(self.prepare_fork(address, parameters).await?.0)
+    }
+
+    pub async fn fork_pool(
+        &self,
+        address: &PoolAddress,
+        parameters: ForkParameters,
+    ) -> Result<ForkResponse, ApiError> {
+        if parameters.generation.is_none() {
+            self.0.driver.refresh_records().await;
+        }
+        let (plan, request) = self.prepare_fork(address, parameters).await?;
+        let result =
+            self.0.driver.prepare_write().start_write(WriteRequest::Fork(request), Duration::ZERO);
+        let ack = wait_for_result(result)
+            .await
+            .map_err(|error| convert_version_error(plan.source_digest, error))?;
+        tracing::info!(pool = plan.pool, source = %address, %plan.source_digest, "forked a pool");
+        Ok(ForkResponse {
+            plan,
+            write_id: ack.slots.write_id,
+            duplicate: ack.is_duplicate,
+            replicas: ack.replicas.to_vec(),
+        })
+    }
+}

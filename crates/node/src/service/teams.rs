@@ -1,0 +1,144 @@
+//! Retracts or deactivates the contributions of one team.
+
+use std::collections::BTreeSet;
+
+use mergemesh_api::{
+    ApiError, MAX_TEAM_PLAN_LENGTH, PoolAddress, Principal, TeamAction, TeamPlan, TeamResponse,
+    validate_team_name,
+};
+use mergemesh_crdt::{Membership, OrSet, Status};
+use mergemesh_protocol::{Core, TeamRequest, WriteRequest};
+use mergemesh_types::Hash;
+
+use super::{list_pool_addresses, writes::create_requester};
+use crate::Node;
+
+/// A contribution that a team has pushed.
+struct TeamContribution {
+    id: Hash,
+    is_shared: bool,
+    /// The heads of the slots in which it is live.
+    heads: Vec<Hash>,
+}
+
+fn describe_contribution(set: &OrSet, team: &str, id: Hash) -> Option<TeamContribution> {
+    let tag = set.get_tag(&id).filter(|tag| !set.is_removed(&tag.payload_hash, tag.revision))?;
+    tag.decode_adds().find(|(_, add)| add.team == team)?;
+    let live = set.list_memberships(&id).into_iter().filter(Membership::is_live);
+    let heads = live.map(|own| set.get_slot_head(&own.slot)).collect();
+    Some(TeamContribution { id, is_shared: !set.is_sole_owner(&id, team), heads })
+}
+
+impl Node {
+    /// Lists the other pools in which the payload of one of `contribution_ids` is live.
+    pub(super) fn list_pools_with_payloads(
+        &self,
+        pool_id: &Hash,
+        contribution_ids: &[Hash],
+    ) -> Vec<String> {
+        let core = &self.read_state().core;
+        let get_set = |pool_id: &Hash| Some(&core.get_pools().get_pool(pool_id)?.contributions);
+        let tags = contribution_ids.iter().filter_map(|id| get_set(pool_id)?.get_tag(id));
+        let payload_hashes: Vec<_> = tags.map(|tag| tag.payload_hash).collect();
+        let has_live_payload = |set: &OrSet| {
+            payload_hashes.iter().any(|hash| set.is_required(hash) && set.get_live(hash).is_some())
+        };
+        let pools = list_pool_addresses(core).into_iter();
+        let others =
+            pools.filter(|(_, id)| id != pool_id && get_set(id).is_some_and(has_live_payload));
+        others.map(|(address, _)| address).collect()
+    }
+
+    /// A retraction also covers the inactive and the replaced contributions, which could return.
+    pub async fn plan_team_write(
+        &self,
+        address: &PoolAddress,
+        team: &str,
+        action: TeamAction,
+    ) -> Result<TeamPlan, ApiError> {
+        validate_team_name(team)?;
+        let pool_id = self.resolve_pool(address).await?;
+        self.refresh_heads().await?;
+        let ids: Vec<_> = self.read_set(address, &pool_id, |set| match action {
+            TeamAction::Retract => set.iter_tags(None).map(|(id, _)| *id).collect(),
+            TeamAction::Deactivate => set.iter_live_ids().copied().collect(),
+        })?;
+        let describe = |_: &Core, set: &OrSet, id: &Hash| describe_contribution(set, team, *id);
+        let (shared, mut owned): (Vec<_>, Vec<_>) = self
+            .map_in_batches(pool_id, &ids, describe)
+            .await
+            .into_iter()
+            .partition(|it| it.is_shared);
+        owned.sort_by_key(|contribution| contribution.heads.is_empty());
+        let omitted_count = owned.len().saturating_sub(MAX_TEAM_PLAN_LENGTH) as u64;
+        owned.truncate(MAX_TEAM_PLAN_LENGTH);
+        Ok(TeamPlan {
+            contribution_ids: owned.iter().map(|contribution| contribution.id).collect(),
+            heads: owned.into_iter().flat_map(|contribution| contribution.heads).collect(),
+            shared_ids: shared
+                .iter()
+                .take(MAX_TEAM_PLAN_LENGTH)
+                .map(|contribution| contribution.id)
+                .collect(),
+            omitted_count,
+        })
+    }
+
+    pub async fn write_team(
+        &self,
+        address: &PoolAddress,
+        principal: &Principal,
+        team: String,
+        action: TeamAction,
+        plan: Option<TeamPlan>,
+    ) -> Result<TeamResponse, ApiError> {
+        validate_team_name(&team)?;
+        let plan = match plan {
+            Some(plan) => plan,
+            None => self.plan_team_write(address, &team, action).await?,
+        };
+        let (pool_id, ids) =
+            (self.resolve_pool(address).await?, BTreeSet::from_iter(plan.contribution_ids));
+        let request = TeamRequest {
+            pool_id,
+            team: team.clone(),
+            contribution_ids: ids.clone(),
+            heads: BTreeSet::from_iter(plan.heads),
+            requester: create_requester(principal),
+        };
+        let ack = match action {
+            TeamAction::Retract => self.write(WriteRequest::RetractTeam(request)).await?,
+            TeamAction::Deactivate => self.write(WriteRequest::DeactivateTeam(request)).await?,
+        };
+        // This node may still defer a retraction that three others have stored.
+        let ((contribution_ids, mut kept_ids), live_count) =
+            self.read_set(address, &pool_id, |set| {
+                let is_removed = |id: &Hash| match action {
+                    TeamAction::Retract => {
+                        set.get_status(id) == Some(Status::Retracted)
+                            || set.is_sole_owner(id, &team)
+                    }
+                    TeamAction::Deactivate => set.get_status(id) != Some(Status::Live),
+                };
+                (
+                    ids.into_iter().partition::<Vec<_>, _>(is_removed),
+                    set.count_live_slots(&team) as u64,
+                )
+            })?;
+        kept_ids.extend(plan.shared_ids);
+        let retracted_ids = if action == TeamAction::Retract { &contribution_ids[..] } else { &[] };
+        let (count, by) = (contribution_ids.len(), &principal.team);
+        tracing::info!(pool = %address, team, %action, count, by, "changed a team's contributions");
+        Ok(TeamResponse {
+            team,
+            live_in: self.list_pools_with_payloads(&pool_id, retracted_ids),
+            contribution_ids,
+            kept_ids,
+            omitted_count: plan.omitted_count,
+            live_count,
+            write_id: ack.slots.write_id,
+            duplicate: ack.is_duplicate,
+            replicas: ack.replicas.to_vec(),
+        })
+    }
+}

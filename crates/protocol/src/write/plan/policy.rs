@@ -1,0 +1,112 @@
+//! The plan that sets a pool's policy, and the check of other plans against it.
+
+use mergemesh_crdt::{Operation, Pools, SlotKey};
+use mergemesh_types::{Hash, Policy};
+
+use super::{Plan, Planner};
+use crate::write::{
+    error::{PoolError, WriteError},
+    policy::{Action, ActionKind, PolicyError, check_live_count},
+    request::{Requester, WriteRequest},
+};
+
+impl Plan {
+    /// Checks `max-live` again, with the `pending_slots` of the writes that this node is committing.
+    pub(in crate::write) fn check_pending_slots(
+        &self,
+        pools: &Pools,
+        pending_slots: &[(Hash, SlotKey)],
+    ) -> Result<(), PolicyError> {
+        let Some((pool_id, slot)) = &self.limited_slot else { return Ok(()) };
+        let slots = pending_slots.iter().filter(|(id, _)| id == pool_id).map(|(_, slot)| slot);
+        pools.get_pool(pool_id).map_or(Ok(()), |pool| check_live_count(pool, slot, slots))
+    }
+}
+
+/// Returns the pool, the requester and the kind of a request that a policy may refuse.
+fn classify_request(request: &WriteRequest) -> Option<(Hash, &Requester, ActionKind)> {
+    let (pool_id, requester, kind) = match request {
+        WriteRequest::SlotPush(push) if push.is_staged => {
+            (&push.pool_id, &push.requester, ActionKind::Staging)
+        }
+        WriteRequest::SlotPush(push) => (&push.pool_id, &push.requester, ActionKind::Selection),
+        WriteRequest::Push { pool_id, requester, .. }
+        | WriteRequest::Activate { pool_id, requester, .. } => {
+            (pool_id, requester, ActionKind::Selection)
+        }
+        WriteRequest::Deactivate { pool_id, requester, .. } => {
+            (pool_id, requester, ActionKind::Deactivation)
+        }
+        WriteRequest::DeactivateTeam(request) => {
+            (&request.pool_id, &request.requester, ActionKind::Deactivation)
+        }
+        WriteRequest::Promote(request) => {
+            (&request.pool_id, &request.requester, ActionKind::Promotion)
+        }
+        _ => return None,
+    };
+    Some((*pool_id, requester, kind))
+}
+
+impl Planner<'_> {
+    pub(super) fn plan_policy(
+        &self,
+        pool_id: Hash,
+        head: Hash,
+        team: &str,
+        policy: &Policy,
+    ) -> Result<Plan, WriteError> {
+        let (mut plan, _) = self.plan_pool_copy(&pool_id)?;
+        plan.omit_base();
+        let register = &self.pools.get_pool(&pool_id).ok_or(WriteError::PoolNotFound)?.policy;
+        let write = register.create_write(pool_id, head, team, policy.clone());
+        let (subject_id, current_head) = (write.compute_id(), register.get_head_id());
+        let attempt = register.get_write(&subject_id);
+        if attempt.is_none() && head != current_head {
+            return Err(PoolError::PolicyChanged { head, current_head }.into());
+        }
+        // A retry confirms the head too, so that a sole survivor does not go back to this write.
+        let record = attempt
+            .map_or_else(|| self.create_record(&Operation::SetPolicy(write)), |it| it.0.clone());
+        let later_head = attempt.and(register.get_head()).filter(|(other, _)| *other != record);
+        plan.records.extend(later_head.map(|(record, _)| record.clone()));
+        plan.records.push(record);
+        Ok(Plan { subject_id, is_duplicate: attempt.is_some(), ..plan })
+    }
+
+    /// A plan without a new record passes, so that the retry of a saved write is never refused.
+    pub(super) fn check_policy(
+        &self,
+        request: &WriteRequest,
+        plan: &mut Plan,
+    ) -> Result<(), PolicyError> {
+        let Some((pool_id, requester, kind)) = classify_request(request) else { return Ok(()) };
+        let Some(pool) = self.pools.get_pool(&pool_id) else { return Ok(()) };
+        let stored = self.records.get_stored();
+        if requester.is_admin
+            || pool.policy.get_policy().is_none()
+            || plan.records.iter().all(|record| stored.get_record(record.get_id()).is_some())
+        {
+            return Ok(());
+        }
+        let (set, id, mut action) = (&pool.contributions, plan.subject_id, Action::new(kind));
+        if let (ActionKind::Selection | ActionKind::Staging, Some(membership)) =
+            (kind, &plan.slots.membership)
+        {
+            let mut new_norms = plan.records.iter().map(|record| record.decode_details().norm);
+            action.norm =
+                new_norms.find_map(|norm| norm).or_else(|| set.get_tag(&id)?.decode_details().norm);
+            action.weight = Some(membership.weight);
+            // The membership of a plain push may be that of another team with the same bytes.
+            let slot = match request {
+                WriteRequest::Push { .. } => SlotKey::for_implicit(requester.team.clone(), id),
+                _ => membership.slot.clone(),
+            };
+            action.filled_slot =
+                Action::find_filled_slot(set, slot, &id).filter(|_| kind == ActionKind::Selection);
+        }
+        action.check_policy(pool, requester)?;
+        plan.limited_slot = action.filled_slot.map(|slot| (pool_id, slot));
+        Ok(())
+    }
+}

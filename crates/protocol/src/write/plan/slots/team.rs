@@ -1,0 +1,107 @@
+//! Writes to all the contributions of one team. Each empties their slots in one batch, which nodes
+//! publish as one version.
+
+use mergemesh_crdt::{Membership, SlotAction};
+use mergemesh_types::Hash;
+
+use super::{INACTIVE, SlotPlanner, compute_write_id};
+use crate::write::{
+    error::{PoolError, WriteError},
+    plan::{Plan, pools::limit_record_size},
+    request::TeamRequest,
+    tuning::MAX_BULK_RECORD_SIZE,
+};
+
+impl SlotPlanner<'_> {
+    /// Returns the requested contributions that no other team owns.
+    fn select_team_ids(&self, request: &TeamRequest) -> Result<Vec<Hash>, WriteError> {
+        let TeamRequest { team, contribution_ids, requester, .. } = request;
+        if !requester.is_admin && requester.team != *team {
+            return Err(WriteError::ForeignTeam { team: team.clone() });
+        }
+        let has_add =
+            |id: &&Hash| self.set.get_tag(id).is_some_and(|tag| tag.decode_adds().next().is_some());
+        if let Some(&contribution_id) = contribution_ids.iter().find(|id| !has_add(id)) {
+            return Err(WriteError::NotObserved { contribution_id });
+        }
+        Ok(contribution_ids.iter().copied().filter(|id| self.set.is_sole_owner(id, team)).collect())
+    }
+
+    /// Empties the live slots of `ids` whose heads are `is_observed`, unless an earlier attempt has.
+    fn add_deselections(
+        &mut self,
+        write_id: Hash,
+        ids: &[Hash],
+        is_observed: impl Fn(&Hash) -> bool,
+    ) {
+        let set = self.set;
+        if let Some(batch) = set.find_batch(write_id) {
+            self.plan.records.extend(set.iter_batch_records(batch).cloned());
+            self.plan.slots.write_id = Some(write_id);
+            return;
+        }
+        let mut writes = Vec::new();
+        for id in ids.iter().filter(|id| self.check_saved(**id).is_ok()) {
+            let live = set.list_memberships(id).into_iter().filter(Membership::is_live);
+            writes.extend(live.map(|own| {
+                set.create_minor_write(own.slot, SlotAction::Deselect, *id, own.weight)
+            }));
+        }
+        writes.retain(|write| is_observed(&write.observed_head));
+        if !writes.is_empty() {
+            self.add_batch(write_id, writes, INACTIVE);
+        }
+    }
+
+    /// Adds as many of the adds as fit. They are last, so that none becomes live on a sole survivor.
+    fn finish_team_plan(mut self, ids: &[Hash], is_duplicate: bool) -> Result<Plan, WriteError> {
+        let required_count = self.plan.records.len();
+        let records = std::mem::take(&mut self.plan.records).into_iter();
+        let add_records = ids.iter().flat_map(|id| self.list_add_records(id));
+        let records: Vec<_> = limit_record_size(records.chain(add_records)).collect();
+        if records.len() < required_count {
+            let (contribution_count, limit) = (ids.len(), MAX_BULK_RECORD_SIZE);
+            return Err(PoolError::TooManyRecords { contribution_count, limit }.into());
+        }
+        Ok(Plan { records, subject_id: self.pool_id, is_duplicate, ..self.plan })
+    }
+
+    pub(in crate::write) fn plan_team_retraction(
+        mut self,
+        request: &TeamRequest,
+    ) -> Result<Plan, WriteError> {
+        self.plan.omit_base();
+        let (set, ids) = (self.set, self.select_team_ids(request)?);
+        let write_id =
+            compute_write_id(&("retract team", &request.team, &request.contribution_ids));
+        self.add_deselections(write_id, &ids, |_| true);
+        let mut is_duplicate = true;
+        for tag in ids.iter().filter_map(|id| set.get_tag(id)) {
+            is_duplicate &= self.add_retraction(tag, &request.requester);
+        }
+        self.finish_team_plan(&ids, is_duplicate)
+    }
+
+    pub(in crate::write) fn plan_team_deactivation(
+        mut self,
+        request: &TeamRequest,
+    ) -> Result<Plan, WriteError> {
+        let ids = self.select_team_ids(request)?;
+        let TeamRequest { team, contribution_ids, heads, .. } = request;
+        let write_id = compute_write_id(&("deactivate team", team, contribution_ids, heads));
+        self.add_deselections(write_id, &ids, |head| heads.contains(head));
+        let is_duplicate = self.plan.slots.changed_count == 0;
+        // The add of a plain push would make it live on a node without the write that emptied its slot.
+        let is_deselected = |id: &Hash| {
+            self.set
+                .list_memberships(id)
+                .iter()
+                .all(|own| own.is_live() && heads.contains(&self.set.get_slot_head(&own.slot)))
+        };
+        let ids: Vec<_> = ids
+            .into_iter()
+            .filter(|id| !is_duplicate && self.check_saved(*id).is_ok() && is_deselected(id))
+            .collect();
+        self.finish_team_plan(&ids, is_duplicate)
+    }
+}

@@ -1,0 +1,133 @@
+//! What a pool's policy permits. Only the entry node checks it, so every stored record stays valid.
+
+use std::collections::BTreeSet;
+
+use mergemesh_crdt::{OrSet, Pool, SlotKey};
+use mergemesh_types::{Hash, Norm, Policy, Weight};
+
+use super::request::Requester;
+
+/// Names the rule, its limit and the request's value.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PolicyError {
+    #[error("block lists team {team:?}, which may only retract its contributions")]
+    Blocked { team: String },
+    #[error("freeze is set, so team {team:?} may only retract its contributions")]
+    Frozen { team: String },
+    #[error("{rule} is {teams:?}, which lacks team {team:?}")]
+    NotListed { rule: &'static str, teams: Vec<String>, team: String },
+    #[error(
+        "require-stage is set, so team {team:?} must push with --stage, and only an admin activates"
+    )]
+    StageRequired { team: String },
+    #[error("max-weight is {limit}, and the contribution's weight would be {weight}")]
+    WeightExceeded { limit: Weight, weight: Weight },
+    #[error("max-norm is {limit}, and the delta's L2 norm is {norm}")]
+    NormExceeded { limit: Norm, norm: Norm },
+    #[error(
+        "max-live is {limit}, and team {team:?} would have {live_count} live contributions; replace one with --slot or --replaces, or deactivate one"
+    )]
+    LiveCountExceeded { limit: u32, team: String, live_count: usize },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ActionKind {
+    /// A push that is not staged, or an activation.
+    Selection,
+    Staging,
+    Deactivation,
+    Pin,
+    Promotion,
+}
+
+/// What a policy considers of a write. A value that is not known yet passes.
+#[derive(Clone, Debug)]
+pub struct Action {
+    pub kind: ActionKind,
+    pub weight: Option<Weight>,
+    pub norm: Option<Norm>,
+    /// The slot that gets a live contribution, if that raises its team's count of them.
+    pub filled_slot: Option<SlotKey>,
+}
+
+fn check_listed(
+    rule: &'static str,
+    teams: &Option<BTreeSet<String>>,
+    team: &str,
+) -> Result<(), PolicyError> {
+    let Some(teams) = teams.as_ref().filter(|teams| !teams.contains(team)) else { return Ok(()) };
+    Err(PolicyError::NotListed {
+        rule,
+        teams: teams.iter().cloned().collect(),
+        team: team.to_owned(),
+    })
+}
+
+/// Fails unless the team has room for `slot` and for the `pending_slots` that are its own.
+pub(super) fn check_live_count<'a>(
+    pool: &Pool,
+    slot: &'a SlotKey,
+    pending_slots: impl Iterator<Item = &'a SlotKey>,
+) -> Result<(), PolicyError> {
+    let Some(limit) = pool.policy.get_policy().and_then(|policy| policy.max_live) else {
+        return Ok(());
+    };
+    let set = &pool.contributions;
+    let is_added = |other: &&SlotKey| other.team == slot.team && !set.is_slot_live(other);
+    let added_slots: BTreeSet<_> = pending_slots.filter(is_added).chain([slot]).collect();
+    let live_count = set.count_live_slots(&slot.team) + added_slots.len();
+    if live_count > limit as usize {
+        return Err(PolicyError::LiveCountExceeded { limit, team: slot.team.clone(), live_count });
+    }
+    Ok(())
+}
+
+impl Action {
+    pub fn new(kind: ActionKind) -> Self {
+        Self { kind, weight: None, norm: None, filled_slot: None }
+    }
+
+    /// Returns `slot` unless it is live, or the contribution only moves there from an implicit one.
+    pub fn find_filled_slot(set: &OrSet, slot: SlotKey, contribution_id: &Hash) -> Option<SlotKey> {
+        let is_moved = (set.list_memberships(contribution_id).iter()).any(|own| {
+            own.is_live() && own.slot.team == slot.team && own.slot.get_name().is_none()
+        });
+        (!is_moved && !set.is_slot_live(&slot)).then_some(slot)
+    }
+
+    fn check_team(&self, policy: &Policy, team: &str) -> Result<(), PolicyError> {
+        if policy.block.contains(team) {
+            return Err(PolicyError::Blocked { team: team.to_owned() });
+        } else if policy.freeze {
+            return Err(PolicyError::Frozen { team: team.to_owned() });
+        }
+        match self.kind {
+            ActionKind::Promotion if policy.promoters.is_some() => {
+                check_listed("promoters", &policy.promoters, team)?
+            }
+            ActionKind::Pin if policy.is_promoter(team) => {}
+            _ => check_listed("writers", &policy.writers, team)?,
+        }
+        if policy.require_stage && self.kind == ActionKind::Selection {
+            return Err(PolicyError::StageRequired { team: team.to_owned() });
+        }
+        Ok(())
+    }
+
+    pub fn check_policy(&self, pool: &Pool, requester: &Requester) -> Result<(), PolicyError> {
+        let Some(policy) = pool.policy.get_policy().filter(|_| !requester.is_admin) else {
+            return Ok(());
+        };
+        self.check_team(policy, &requester.team)?;
+        if let Some((limit, weight)) = policy.max_weight.zip(self.weight)
+            && weight.to_f32() > limit.to_f32()
+        {
+            return Err(PolicyError::WeightExceeded { limit, weight });
+        } else if let Some((limit, norm)) = policy.max_norm.zip(self.norm)
+            && norm > limit
+        {
+            return Err(PolicyError::NormExceeded { limit, norm });
+        }
+        self.filled_slot.iter().try_for_each(|slot| check_live_count(pool, slot, [].into_iter()))
+    }
+}
