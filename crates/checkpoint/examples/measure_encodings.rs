@@ -8,6 +8,7 @@ use mergemesh_codec::{
     Base, CanonicalSource, Codec, Container, Decoder, EncodeOptions, PayloadSource,
     compute_payload_hash, encode_payload,
 };
+use mergemesh_merge::Density;
 use mergemesh_tensor::ChunkSource;
 use mergemesh_types::{Hash, Weight, count_chunks};
 
@@ -50,6 +51,7 @@ fn measure_input(base_source: &Source, base: &Arc<Base>, path: &str) -> Result<(
     for codec in [Codec::Huffman, Codec::ZstdPlanes, Codec::BitPacking] {
         let options = EncodeOptions {
             base: Some(base.clone()),
+            trim_density: Density::from_percent(20),
             codec,
             thread_count: 1,
             ..Default::default()

@@ -84,7 +84,13 @@ impl Upload {
         let Self { source, payload_hash, options } = self.clone();
         let count_bytes = move || {
             let mut counter = SizeCounter(0);
-            encode_with_progress(&*source, payload_hash, &options, &mut counter, drop)?;
+            encode_with_progress(
+                &*source,
+                || Ok(Some(payload_hash)),
+                &options,
+                &mut counter,
+                drop,
+            )?;
             Ok(counter.0)
         };
         let result = tokio::task::spawn_blocking(count_bytes).await;
@@ -116,7 +122,7 @@ impl Upload {
             let Self { source, payload_hash, options } = self;
             return encode_with_progress(
                 &**source,
-                *payload_hash,
+                || Ok(Some(*payload_hash)),
                 options,
                 output,
                 report_position,

@@ -131,7 +131,7 @@ async fn sends_each_node_the_form_of_an_upload_that_it_needs() {
     assert!(requests[3].1 == bytes);
     let encoded = Arc::new(requests[1].1.to_vec());
     let container = Container::read(&*encoded).unwrap();
-    assert!(encoded.len() < 10_000 && container.get_payload().hash == upload.payload_hash);
+    assert!(encoded.len() < 10_000 && container.get_claimed_hash() == Some(upload.payload_hash));
     Decoder::new(encoded, container, None).unwrap().verify_payload(None, 1).unwrap();
 }
 

@@ -13,7 +13,7 @@ use crate::error::BaseError;
 pub struct Base {
     hash: Hash,
     layout: Arc<Layout>,
-    source: Arc<dyn ChunkSource>,
+    source: Option<Arc<dyn ChunkSource>>,
 }
 
 impl Base {
@@ -24,7 +24,12 @@ impl Base {
 
     /// Like [`Self::open`], for a caller that has parsed the `layout` of `source`.
     pub fn new(hash: Hash, layout: Arc<Layout>, source: Arc<dyn ChunkSource>) -> Arc<Self> {
-        Arc::new(Self { hash, layout, source })
+        Arc::new(Self { hash, layout, source: Some(source) })
+    }
+
+    /// Returns a base that a container names, but of which no tensor is a difference.
+    pub fn without_elements(hash: Hash, layout: Arc<Layout>) -> Arc<Self> {
+        Arc::new(Self { hash, layout, source: None })
     }
 
     pub fn get_hash(&self) -> Hash {
@@ -39,7 +44,8 @@ impl Base {
     pub(crate) fn find_tensor(&self, tensor: &Tensor) -> Option<BaseTensor<'_>> {
         let Tensor { dtype, shape, range, .. } = self.layout.find_tensor(&tensor.name)?;
         let dtype = dtype.to_float().filter(|_| tensor.dtype == Dtype::F32)?;
-        (*shape == tensor.shape).then_some(BaseTensor { base: self, dtype, offset: range.start })
+        let (hash, source) = (&self.hash, self.source.as_deref()?);
+        (*shape == tensor.shape).then_some(BaseTensor { hash, source, dtype, offset: range.start })
     }
 }
 
@@ -52,7 +58,8 @@ pub(crate) struct Floats<'a> {
 
 #[derive(Clone, Copy)]
 pub(crate) struct BaseTensor<'a> {
-    base: &'a Base,
+    hash: &'a Hash,
+    source: &'a dyn ChunkSource,
     dtype: FloatDtype,
     offset: u64,
 }
@@ -64,7 +71,7 @@ impl BaseTensor<'_> {
     }
 
     fn describe_error(&self, cause: io::Error) -> io::Error {
-        io::Error::new(cause.kind(), BaseError { hash: self.base.hash, cause })
+        io::Error::new(cause.kind(), BaseError { hash: *self.hash, cause })
     }
 
     /// The caller verifies the result, by the checksum of the frame that it decodes.
@@ -75,13 +82,13 @@ impl BaseTensor<'_> {
     ) -> io::Result<Floats<'a>> {
         let range = self.get_byte_range(elements);
         let bytes = buffer.ensure_length((range.end - range.start) as usize);
-        self.base.source.read_unverified(range.start, bytes).map_err(|e| self.describe_error(e))?;
+        self.source.read_unverified(range.start, bytes).map_err(|e| self.describe_error(e))?;
         Ok(Floats { dtype: self.dtype, bytes })
     }
 
     /// Fails if the chunks that hold `elements` are damaged.
     pub fn verify_elements(&self, elements: &Range<u64>) -> io::Result<()> {
-        verify_range(&*self.base.source, self.get_byte_range(elements))
+        verify_range(self.source, self.get_byte_range(elements))
             .map_err(|error| self.describe_error(error))
     }
 }

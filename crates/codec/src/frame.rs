@@ -27,8 +27,13 @@ const RAW: u8 = 0;
 const PLANES: u8 = 1;
 const DIFFERENCE: u8 = 2;
 
+/// Returns whether the frame that starts with `header` needs the base.
+pub(crate) fn is_difference(header: &[u8]) -> bool {
+    header[FRAME_HEADER_SIZE - 1] == DIFFERENCE
+}
+
 /// Divides `element_count` elements into frames, of which the first is shorter by `phase`.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct FrameGrid {
     pub element_count: u64,
     pub phase: u64,

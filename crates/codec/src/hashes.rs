@@ -1,40 +1,40 @@
-//! One parallel pass over the chunks of a canonical form.
+//! One parallel pass over chunks of a canonical form.
 
-use std::io;
+use std::{io, ops::Range};
 
-use mergemesh_merge::AlignedBuffer;
+use mergemesh_merge::{AlignedBuffer, map_in_parallel};
 use mergemesh_tensor::{ChunkSource, chunk::hash_chunk};
-use mergemesh_types::{Hash, count_chunks, get_chunk_range};
+use mergemesh_types::{Hash, get_chunk_range};
 
-use crate::parallel::map_in_order;
+use crate::parallel::resolve_thread_count;
 
-/// The consecutive chunks that one thread takes. Only the frame at the start of such a run is
-/// decoded twice, which is under 2% of it.
-const RUN_LENGTH: u32 = 16;
+/// The bounds of the consecutive chunks that one thread takes. The frame at the start of a run is
+/// decoded twice, and threads that start one tensor together wait for its sample.
+const RUN_LENGTHS: [usize; 2] = [8, 64];
+/// Starting a thread and filling its buffers takes as long as hashing a few chunks.
+const MIN_CHUNKS_PER_THREAD: usize = 16;
 
-/// Returns the hash of each chunk, and passes its index and bytes to `visit` while they are cached.
-pub(crate) fn hash_chunks<E: From<io::Error> + Send>(
+/// Returns the hash of each of `chunks`, and passes its index and bytes to `visit` while they are
+/// cached. Each thread has its own state.
+pub(crate) fn hash_chunks<S: Default, E: From<io::Error> + Send>(
     source: &dyn ChunkSource,
+    chunks: Range<u32>,
     thread_count: usize,
-    visit: impl Fn(u32, &[u8]) -> Result<(), E> + Sync,
+    visit: impl Fn(&mut S, u32, &[u8]) -> Result<(), E> + Sync,
 ) -> Result<Vec<Hash>, E> {
-    let (size, mut hashes) = (source.get_size(), Vec::new());
-    let chunk_count = count_chunks(size);
-    let hash_run = |buffer: &mut AlignedBuffer, run_index: usize| {
-        let start = run_index as u32 * RUN_LENGTH;
+    let (size, count) = (source.get_size(), chunks.len());
+    let thread_count = resolve_thread_count(thread_count).min(count / MIN_CHUNKS_PER_THREAD).max(1);
+    let run_length = (count / (4 * thread_count)).clamp(RUN_LENGTHS[0], RUN_LENGTHS[1]);
+    let hash_run = |(buffer, state): &mut (AlignedBuffer, S), run_index: usize| {
         let hash_one_chunk = |index| {
             let range = get_chunk_range(size, index);
             let bytes = buffer.ensure_length((range.end - range.start) as usize);
             source.read_unverified(range.start, bytes)?;
-            visit(index, bytes).map(|()| hash_chunk(size, index, bytes))
+            visit(state, index, bytes).map(|()| hash_chunk(size, index, bytes))
         };
-        (start..chunk_count.min(start + RUN_LENGTH))
-            .map(hash_one_chunk)
-            .collect::<Result<Vec<_>, E>>()
+        let indexes = chunks.clone().skip(run_index * run_length).take(run_length);
+        indexes.map(hash_one_chunk).collect::<Result<Vec<_>, E>>()
     };
-    map_in_order(thread_count, chunk_count.div_ceil(RUN_LENGTH) as usize, hash_run, |run| {
-        hashes.extend(run);
-        Ok(())
-    })?;
-    Ok(hashes)
+    let run_count = count.div_ceil(run_length);
+    Ok(map_in_parallel(thread_count, run_count, Default::default, hash_run)?.concat())
 }

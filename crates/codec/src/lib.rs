@@ -31,7 +31,7 @@ mod ranges;
 
 pub use base::Base;
 pub use container::{CONTENT_TYPE, Container, Header, MAGIC_SIZE, compute_max_size, is_encoded};
-pub use decoder::{CanonicalSource, Decoder};
+pub use decoder::{CanonicalSource, Decoder, DeltaLimits, EarlyVerification, VerifiedPayload};
 pub use difference::subtract_elements;
 pub use encoder::{
     Codec, EncodeOptions, PayloadSource, StreamEncoder, compute_payload_hash, encode_payload,

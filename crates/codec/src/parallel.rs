@@ -9,6 +9,11 @@ const QUEUE_CAPACITY: usize = 4;
 pub(crate) static CORE_COUNT: LazyLock<usize> =
     LazyLock::new(|| thread::available_parallelism().map_or(1, NonZero::get));
 
+/// Returns `thread_count`, or for 0 the count of cores.
+pub(crate) fn resolve_thread_count(thread_count: usize) -> usize {
+    if thread_count == 0 { *CORE_COUNT } else { thread_count }
+}
+
 /// Passes `compute(state, index)` to `consume` for each index below `item_count`, and returns the
 /// first error in that order. Each thread has its own state. A `thread_count` of 0 is one per core.
 pub(crate) fn map_in_order<S: Default, T: Send, E: Send>(
@@ -17,7 +22,7 @@ pub(crate) fn map_in_order<S: Default, T: Send, E: Send>(
     compute: impl Fn(&mut S, usize) -> Result<T, E> + Sync,
     mut consume: impl FnMut(T) -> Result<(), E>,
 ) -> Result<(), E> {
-    let thread_count = if thread_count == 0 { *CORE_COUNT } else { thread_count }.min(item_count);
+    let thread_count = resolve_thread_count(thread_count).min(item_count);
     if thread_count <= 1 {
         let mut state = S::default();
         return (0..item_count).try_for_each(|index| consume(compute(&mut state, index)?));

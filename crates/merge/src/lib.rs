@@ -21,8 +21,8 @@ mod tie_groups;
 
 pub use buffer::AlignedBuffer;
 pub use engine::{
-    CancellationFlag, Engine, EngineOptions, MemoryBudget, MergedModel, ReuseChunk,
-    TEMPORARY_SNAPSHOT_SUFFIX, Tuning, list_simd_levels,
+    CancellationFlag, Engine, EngineOptions, MemoryBudget, MergedModel, ReuseChunk, ScanSummary,
+    Summarizer, TEMPORARY_SNAPSHOT_SUFFIX, TensorReader, Tuning, list_simd_levels, map_in_parallel,
 };
 pub use error::MergeError;
 pub use manifest::{Manifest, compute_set_digest, hash_set};
@@ -32,7 +32,7 @@ pub use offline::{
 pub use parameters::{Density, MaskMode, RecipeError, Rounding, Strategy};
 pub use payload::{
     ElementRange, OpenPayload, PayloadReader, PayloadScan, PayloadTensor, ScanDigests,
-    VisitElements,
+    VisitElements, select_sample_indexes,
 };
 pub use plan::{MAX_CONTRIBUTION_COUNT, compute_model_size};
 pub use recipe::{Recipe, RecipeOptions, SPEC_VERSION};

@@ -163,6 +163,12 @@ impl Recipe {
         self.strategy
     }
 
+    /// Returns the density of the trim, if the recipe is `ties` and drops anything.
+    pub fn get_trim_density(&self) -> Option<Density> {
+        let density = self.get_density();
+        (self.get_strategy() == Strategy::Ties && density != Density::FULL).then_some(density)
+    }
+
     pub fn get_density(&self) -> Density {
         self.density
     }

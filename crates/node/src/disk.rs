@@ -48,6 +48,8 @@ pub(crate) fn open_disk(directory: DataDirectory) -> Result<(Disk, RecordLog, Re
     let (record_log, records) = RecordLog::open(&directory.get_path("records.log"))?;
     let members = directory.read_checked_file(MEMBERS_FILE)?;
     let ages = directory.read_checked_file(RETENTION_FILE)?;
+    let disk = Disk { directory, reserve, blobs };
+    disk.delete_summaries(files.durable.iter());
     let restored = RestoredState {
         records,
         members: members.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default(),
@@ -57,7 +59,7 @@ pub(crate) fn open_disk(directory: DataDirectory) -> Result<(Disk, RecordLog, Re
         durable_files: files.durable,
         damaged_files: files.damaged,
         partial_files: files.partial,
-        last_versions: read_last_versions(&directory),
+        last_versions: read_last_versions(&disk.directory),
     };
-    Ok((Disk { directory, reserve, blobs }, record_log, restored))
+    Ok((disk, record_log, restored))
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use mergemesh_merge::Density;
 use mergemesh_tensor::{Layout, MAX_HEADER_SIZE, PayloadError};
 use mergemesh_types::Hash;
 
@@ -10,9 +11,10 @@ pub const MAGIC_SIZE: usize = 8;
 
 /// As a safetensors file's header length, this is far past the limit.
 pub(super) const MAGIC: [u8; MAGIC_SIZE] = *b"\x89MMESH\r\n";
-const VERSION: u32 = 1;
-/// The magic, the version, the canonical header's size, the canonical size and the base's hash.
-pub(super) const PREFIX_SIZE: usize = 56;
+const VERSION: u32 = 2;
+/// By version from 1 on. The magic, the version, the canonical header's size, the canonical size and
+/// the base's hash; and from version 2 on, the trim's density.
+pub(super) const PREFIX_SIZES: [usize; VERSION as usize] = [56, 64];
 
 /// Returns whether the bytes that start with `prefix` are an encoded payload.
 pub fn is_encoded(prefix: &[u8]) -> bool {
@@ -20,27 +22,37 @@ pub fn is_encoded(prefix: &[u8]) -> bool {
 }
 
 /// What the first bytes of an encoded payload say.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Header {
     /// Of the canonical form.
     pub layout: Arc<Layout>,
     /// The base that the encoder had. [`crate::Container::get_base_hash`] says whether it was used.
     pub base_hash: Option<Hash>,
+    /// The density of `ties` in the payload's pool. It only tells which trims are worth finding.
+    pub trim_density: Option<Density>,
+    /// Whether each section and each frame has a prefix, as from version 2 on.
+    pub(crate) has_prefixes: bool,
 }
 
 impl Header {
+    /// Fails unless each tensor is one that a delta of `base` may have.
+    pub fn match_base(&self, base: &Layout) -> Result<(), PayloadError> {
+        let mut tensors = self.layout.get_tensors().iter();
+        tensors.try_for_each(|tensor| base.match_delta_tensor(tensor).map(drop))
+    }
+
     /// Returns the size of the header that starts with `prefix`, or `None` if that is too short.
     pub fn parse_size(prefix: &[u8]) -> Result<Option<usize>, PayloadError> {
         let Some(prefix) = prefix.first_chunk::<16>() else { return Ok(None) };
         let [version, size] = [2, 3].map(|index| u32::from_le_bytes(prefix.as_chunks().0[index]));
         let cause = if !is_encoded(prefix) {
             "it does not start with the magic number".to_owned()
-        } else if version != VERSION {
-            format!("its format version is {version}; this program reads version {VERSION}")
+        } else if !(1..=VERSION).contains(&version) {
+            format!("its format version is {version}; this program reads 1 to {VERSION}")
         } else if u64::from(size) > MAX_HEADER_SIZE + 8 {
             return Err(PayloadError::HeaderTooLarge { size: size.into() });
         } else {
-            return Ok(Some(PREFIX_SIZE + size as usize));
+            return Ok(Some(PREFIX_SIZES[version as usize - 1] + size as usize));
         };
         Err(PayloadError::MalformedEncoding(cause))
     }
@@ -52,9 +64,13 @@ impl Header {
         };
         let canonical_size = u64::from_le_bytes(header.as_chunks().0[2]);
         let base_hash = Hash(header[24..].as_chunks().0[0]);
+        let version = usize::from(header[MAGIC_SIZE]);
+        let (fields, canonical_header) = header.split_at(PREFIX_SIZES[version - 1]);
         Ok(Some(Self {
-            layout: Arc::new(Layout::parse(&header[PREFIX_SIZE..], canonical_size)?),
+            layout: Arc::new(Layout::parse(canonical_header, canonical_size)?),
             base_hash: (base_hash != Hash::default()).then_some(base_hash),
+            trim_density: fields.get(PREFIX_SIZES[0]).copied().and_then(Density::from_percent),
+            has_prefixes: version > 1,
         }))
     }
 
@@ -66,6 +82,7 @@ impl Header {
             &(canonical_header.len() as u32).to_le_bytes(),
             &self.layout.get_size().to_le_bytes(),
             &self.base_hash.unwrap_or_default().0,
+            &u64::from(self.trim_density.map_or(0, Density::get_percent)).to_le_bytes(),
             canonical_header,
         ];
         fields.concat()

@@ -1,16 +1,21 @@
 //! Says what each tensor's frames hold, and where they are.
 
-use std::{io, ops::Range};
+use std::{io, ops::Range, sync::Arc};
 
-use mergemesh_tensor::{Dtype, Layout, Tensor};
+use mergemesh_tensor::{Dtype, Tensor};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    FRAME_LENGTH,
+    FRAME_LENGTH, Header,
     error::{add_context, describe_malformed},
     frame::{FRAME_HEADER_SIZE, FrameGrid},
     low_rank::{MAX_FACTOR_COUNT, MAX_RANK, count_factor_elements},
 };
+
+/// Before a tensor's first frame: its index, the rank or 0, the phase, and the scale.
+pub(super) const SECTION_PREFIX_SIZE: u64 = 16;
+/// Before each frame: its size.
+pub(super) const FRAME_PREFIX_SIZE: u64 = 4;
 
 /// What the frames of one tensor hold.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -21,7 +26,40 @@ pub(crate) enum Content {
     Factors { rank: u32, scale: f64 },
 }
 
+/// Compares bits, since the scales 0 and -0 give different elements.
+impl PartialEq for Content {
+    fn eq(&self, other: &Self) -> bool {
+        self.create_prefix(0) == other.create_prefix(0)
+    }
+}
+
 impl Content {
+    /// A valid rank fits 16 bits.
+    pub(super) fn create_prefix(self, tensor_index: u32) -> Vec<u8> {
+        let (rank, phase, scale) = match self {
+            Self::Elements { phase } => (0, phase, 0.0),
+            Self::Factors { rank, scale } => (rank as u16, 0, scale),
+        };
+        let fields: [&[u8]; _] = [
+            &tensor_index.to_le_bytes(),
+            &rank.to_le_bytes(),
+            &phase.to_le_bytes(),
+            &scale.to_le_bytes(),
+        ];
+        fields.concat()
+    }
+
+    /// Reverses [`Self::create_prefix`].
+    pub(super) fn parse_prefix(prefix: [u8; SECTION_PREFIX_SIZE as usize]) -> (u32, Self) {
+        let [rank, phase] = [2, 3].map(|index| u16::from_le_bytes(prefix.as_chunks().0[index]));
+        let scale = f64::from_le_bytes(prefix.as_chunks().0[1]);
+        let content = match rank {
+            0 => Self::Elements { phase },
+            _ => Self::Factors { rank: rank.into(), scale },
+        };
+        (u32::from_le_bytes(prefix.as_chunks().0[0]), content)
+    }
+
     pub fn create_grid(self, tensor: &Tensor) -> io::Result<FrameGrid> {
         match self {
             Self::Elements { phase } if u64::from(phase) < FRAME_LENGTH => {
@@ -63,22 +101,30 @@ pub(super) struct Index {
 }
 
 /// The frames of one tensor.
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub(crate) struct Section {
     pub content: Content,
     pub grid: FrameGrid,
-    /// Where each frame starts, and the last one ends.
+    /// Where the prefix of each frame starts, and the last frame ends.
     offsets: Vec<u64>,
+    frame_prefix_size: u64,
 }
 
 impl Section {
-    fn new(entry: &IndexEntry, tensor: &Tensor, start: u64) -> io::Result<Self> {
+    pub(super) fn new(
+        entry: &IndexEntry,
+        tensor: &Tensor,
+        start: u64,
+        has_prefixes: bool,
+    ) -> io::Result<Self> {
         let (content, grid) = (entry.content, entry.content.create_grid(tensor)?);
         let (count, expected_count) = (entry.frame_sizes.len(), grid.count_frames());
         if count != expected_count {
             return Err(describe_malformed(format!("it has {count} frames, not {expected_count}")));
         }
-        let mut offsets = vec![start];
+        let [section_prefix_size, frame_prefix_size] =
+            if has_prefixes { [SECTION_PREFIX_SIZE, FRAME_PREFIX_SIZE] } else { [0; 2] };
+        let mut offsets = vec![start + section_prefix_size];
         for (index, &size) in entry.frame_sizes.iter().enumerate() {
             let (elements, min_size) = (grid.get_elements(index), FRAME_HEADER_SIZE as u64);
             let sizes = min_size
@@ -87,24 +133,24 @@ impl Section {
                 let cause = format!("frame {index} has {size} bytes; the range is {sizes:?}");
                 return Err(describe_malformed(cause));
             }
-            offsets.push(offsets[index] + u64::from(size));
+            offsets.push(offsets[index] + frame_prefix_size + u64::from(size));
         }
-        Ok(Self { content, grid, offsets })
+        Ok(Self { content, grid, offsets, frame_prefix_size })
     }
 
     pub fn get_frame_range(&self, frame_index: usize) -> Range<u64> {
-        self.offsets[frame_index]..self.offsets[frame_index + 1]
+        self.offsets[frame_index] + self.frame_prefix_size..self.offsets[frame_index + 1]
     }
 }
 
 /// Fails unless `entries` describe each tensor of `layout` once, and exactly the bytes of `frames`.
 pub(super) fn create_sections(
-    layout: &Layout,
+    Header { layout, has_prefixes, .. }: &Header,
     entries: &[IndexEntry],
     frames: Range<u64>,
-) -> io::Result<Vec<Option<Section>>> {
+) -> io::Result<Vec<Option<Arc<Section>>>> {
     let (tensors, mut offset) = (layout.get_tensors(), frames.start);
-    let mut sections: Vec<Option<Section>> = tensors.iter().map(|_| None).collect();
+    let mut sections: Vec<Option<Arc<Section>>> = tensors.iter().map(|_| None).collect();
     for entry in entries {
         let index = entry.tensor_index as usize;
         let tensor =
@@ -112,10 +158,10 @@ pub(super) fn create_sections(
         let tensor = tensor.ok_or_else(|| {
             describe_malformed(format!("tensor {index} of its index is unknown, empty or repeated"))
         })?;
-        let section = Section::new(entry, tensor, offset)
+        let section = Section::new(entry, tensor, offset, *has_prefixes)
             .map_err(|error| add_context(error, &format!("tensor {:?}", tensor.name)))?;
         offset = section.offsets[section.offsets.len() - 1];
-        sections[index] = Some(section);
+        sections[index] = Some(Arc::new(section));
     }
     let mut pairs = tensors.iter().zip(&sections);
     if let Some((tensor, _)) = pairs.find(|(t, section)| !t.range.is_empty() && section.is_none()) {

@@ -1,23 +1,25 @@
 //! An encoded payload: a header, frames, their index, and a trailer. The writer needs to know
-//! neither the size nor the payload hash before the end.
+//! neither the size nor the payload hash, and a reader can start before the end.
 
 mod header;
 mod index;
+mod partial;
 mod writer;
 
 use std::{io, ops::Range, sync::Arc};
 
 use mergemesh_tensor::{ChunkSource, IngestError, Layout, chunk::visit_ranges};
-use mergemesh_types::{BlobRef, Hash};
+use mergemesh_types::Hash;
 use twox_hash::XxHash3_64;
 
 pub use self::header::{Header, MAGIC_SIZE, is_encoded};
 use self::{
-    header::{MAGIC, PREFIX_SIZE},
-    index::{Index, IndexEntry, create_sections},
+    header::{MAGIC, PREFIX_SIZES},
+    index::{FRAME_PREFIX_SIZE, Index, IndexEntry, SECTION_PREFIX_SIZE, create_sections},
 };
 pub(crate) use self::{
     index::{Content, Section},
+    partial::PartialContainer,
     writer::ContainerWriter,
 };
 use crate::{
@@ -29,7 +31,7 @@ use crate::{
 
 /// The media type of an encoded upload.
 pub const CONTENT_TYPE: &str = "application/vnd.mergemesh.payload";
-/// The payload hash, the index's size, a checksum and the magic.
+/// The claimed payload hash, the index's size, a checksum and the magic.
 const TRAILER_SIZE: usize = 56;
 /// Bounds the index's bytes for a section without its frames, for a frame, and for the rest.
 const MAX_INDEX_SIZES: [u64; 3] = [24, 3, 8];
@@ -47,8 +49,10 @@ fn compute_max_index_size(layout: &Layout) -> u64 {
 
 /// Returns a size that no encoding of a payload with `layout` exceeds.
 pub fn compute_max_size(layout: &Layout) -> u64 {
-    let frame_header_size = count_max_frames(layout) * FRAME_HEADER_SIZE as u64;
-    let fixed_size = (PREFIX_SIZE + TRAILER_SIZE) as u64;
+    let frame_header_size =
+        count_max_frames(layout) * (FRAME_PREFIX_SIZE + FRAME_HEADER_SIZE as u64);
+    let fixed_size = (PREFIX_SIZES[1] + TRAILER_SIZE) as u64
+        + layout.get_tensors().len() as u64 * SECTION_PREFIX_SIZE;
     layout.get_size() + frame_header_size + compute_max_index_size(layout) + fixed_size
 }
 
@@ -60,11 +64,11 @@ fn compute_checksum(header: &[u8], index_and_trailer: &[u8]) -> [u8; 8] {
 /// The checked metadata of an encoded payload. Its memory is bounded by the stored size.
 #[derive(Debug)]
 pub struct Container {
-    layout: Arc<Layout>,
-    payload_hash: Hash,
-    base_hash: Option<Hash>,
+    header: Header,
+    claimed_hash: Option<Hash>,
+    needs_base: bool,
     /// By tensor index. A tensor without elements has none.
-    sections: Vec<Option<Section>>,
+    sections: Vec<Option<Arc<Section>>>,
 }
 
 fn read_range(source: &dyn ChunkSource, range: Range<u64>) -> io::Result<Vec<u8>> {
@@ -74,6 +78,15 @@ fn read_range(source: &dyn ChunkSource, range: Range<u64>) -> io::Result<Vec<u8>
         io::Result::Ok(())
     })?;
     Ok(bytes)
+}
+
+/// Returns the header and its bytes, unless `source` ends within them.
+fn read_header(source: &dyn ChunkSource) -> io::Result<Option<(Header, Vec<u8>)>> {
+    let prefix = read_range(source, 0..source.get_size().min(PREFIX_SIZES[0] as u64))?;
+    let size = Header::parse_size(&prefix).map_err(io::Error::other)?;
+    let Some(size) = size.filter(|size| *size as u64 <= source.get_size()) else { return Ok(None) };
+    let bytes = read_range(source, 0..size as u64)?;
+    Ok(Header::parse_prefix(&bytes).map_err(io::Error::other)?.map(|header| (header, bytes)))
 }
 
 impl Container {
@@ -87,14 +100,10 @@ impl Container {
         let describe_truncation = || {
             describe_malformed(format!("it is truncated: its {size} bytes end without a trailer"))
         };
-        let prefix = read_range(source, 0..size.min(PREFIX_SIZE as u64))?;
-        let header_size = Header::parse_size(&prefix).map_err(io::Error::other)?;
-        let header_size = header_size.ok_or_else(describe_truncation)? as u64;
+        let (header, header_bytes) = read_header(source)?.ok_or_else(describe_truncation)?;
+        let header_size = header_bytes.len() as u64;
         let body_size = size.checked_sub(header_size + TRAILER_SIZE as u64);
         let body_size = body_size.ok_or_else(describe_truncation)?;
-        let header_bytes = read_range(source, 0..header_size)?;
-        let header = Header::parse_prefix(&header_bytes).map_err(io::Error::other)?;
-        let Header { layout, base_hash } = header.ok_or_else(describe_truncation)?;
 
         let trailer = read_range(source, size - TRAILER_SIZE as u64..size)?;
         let mut fields = Input(&trailer);
@@ -104,7 +113,7 @@ impl Container {
         if fields.0 != MAGIC {
             return Err(describe_truncation());
         }
-        let limit = body_size.min(compute_max_index_size(&layout));
+        let limit = body_size.min(compute_max_index_size(&header.layout));
         if index_size > limit {
             let cause = format!("its index has {index_size} bytes; the limit is {limit}");
             return Err(describe_malformed(cause));
@@ -116,34 +125,35 @@ impl Container {
         }
         let index: Index = postcard::from_bytes(&checked_bytes[..index_size as usize])
             .map_err(|cause| describe_malformed(format!("its index does not parse: {cause}")))?;
-        if index.needs_base && base_hash.is_none() {
+        if index.needs_base && header.base_hash.is_none() {
             return Err(describe_malformed("it needs a base, but names none"));
         }
-        let sections = create_sections(&layout, &index.entries, frames)?;
-        Ok(Self {
-            layout,
-            payload_hash,
-            base_hash: base_hash.filter(|_| index.needs_base),
-            sections,
-        })
+        let sections = create_sections(&header, &index.entries, frames)?;
+        let claimed_hash = (payload_hash != Hash::default()).then_some(payload_hash);
+        Ok(Self { header, claimed_hash, needs_base: index.needs_base, sections })
+    }
+
+    pub fn get_header(&self) -> &Header {
+        &self.header
     }
 
     /// Returns the layout of the canonical form.
     pub fn get_layout(&self) -> &Arc<Layout> {
-        &self.layout
+        &self.header.layout
     }
 
-    /// Returns the payload that this claims to encode. [`crate::Decoder::verify_payload`] checks it.
-    pub fn get_payload(&self) -> BlobRef {
-        BlobRef { hash: self.payload_hash, size: self.layout.get_size() }
+    /// Returns the payload hash that the writer gave, if any. [`crate::Decoder::verify_payload`]
+    /// checks it.
+    pub fn get_claimed_hash(&self) -> Option<Hash> {
+        self.claimed_hash
     }
 
     /// Returns the base that decoding needs, if any.
     pub fn get_base_hash(&self) -> Option<Hash> {
-        self.base_hash
+        self.header.base_hash.filter(|_| self.needs_base)
     }
 
     pub(crate) fn get_section(&self, tensor_index: usize) -> Option<&Section> {
-        self.sections.get(tensor_index)?.as_ref()
+        self.sections.get(tensor_index)?.as_deref()
     }
 }

@@ -27,24 +27,30 @@ impl<W: Write> ContainerWriter<W> {
         &mut self,
         (tensor_index, content): (usize, Content),
         frame_sizes: &[u32],
-        bytes: &[u8],
+        mut bytes: &[u8],
         needs_base: bool,
     ) -> io::Result<()> {
         let (tensor_index, entries) = (tensor_index as u32, &mut self.index.entries);
         match entries.last_mut().filter(|entry| entry.tensor_index == tensor_index) {
             Some(entry) => entry.frame_sizes.extend(frame_sizes),
             None => {
+                self.output.write_all(&content.create_prefix(tensor_index))?;
                 entries.push(IndexEntry { tensor_index, content, frame_sizes: frame_sizes.into() })
             }
         }
         self.index.needs_base |= needs_base;
-        self.output.write_all(bytes)
+        frame_sizes.iter().try_for_each(|size| {
+            self.output.write_all(&size.to_le_bytes())?;
+            self.output.write_all(
+                bytes.split_off(..*size as usize).expect("the sizes are those of the bytes"),
+            )
+        })
     }
 
-    pub fn finish(mut self, payload_hash: Hash) -> io::Result<W> {
+    pub fn finish(mut self, claimed_hash: Option<Hash>) -> io::Result<W> {
         let mut bytes = postcard::to_stdvec(&self.index).map_err(io::Error::other)?;
         let index_size = bytes.len() as u64;
-        bytes.extend(payload_hash.0);
+        bytes.extend(claimed_hash.unwrap_or_default().0);
         bytes.extend(index_size.to_le_bytes());
         bytes.extend(compute_checksum(&self.header, &bytes));
         bytes.extend(MAGIC);

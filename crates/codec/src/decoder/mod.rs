@@ -2,8 +2,10 @@
 //! read gives what [`Decoder::verify_payload`] once accepted, or an error.
 
 mod canonical;
+mod early;
 mod factors;
 mod reader;
+mod verification;
 
 use std::{
     cell::RefCell,
@@ -19,8 +21,12 @@ use fearless_simd::Level;
 use mergemesh_merge::AlignedBuffer;
 use mergemesh_tensor::{ChunkSource, IngestError, Layout, PayloadError};
 
-pub use self::canonical::CanonicalSource;
 use self::factors::{FactorParts, FactorTensor};
+pub use self::{
+    canonical::CanonicalSource,
+    early::EarlyVerification,
+    verification::{DeltaLimits, VerifiedPayload},
+};
 use crate::{
     Base, Container,
     base::verify_range,

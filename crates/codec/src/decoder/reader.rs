@@ -4,12 +4,19 @@ use std::io;
 
 use mergemesh_merge::{
     AlignedBuffer, ElementRange, PayloadReader, PayloadScan, PayloadTensor, ScanDigests,
-    VisitElements,
+    VisitElements, select_sample_indexes,
 };
 use mergemesh_tensor::{ChunkSource, IngestError, chunk::hash_chunk};
 use mergemesh_types::{count_chunks, get_chunk_range};
 
 use super::{CanonicalSource, Decoder};
+use crate::{FRAME_LENGTH, container::Content};
+
+/// A sample decodes one in this many frames, but at least [`MIN_SAMPLED_FRAME_COUNT`].
+const FRAMES_PER_SAMPLE: u64 = 32;
+const MIN_SAMPLED_FRAME_COUNT: u64 = 6;
+/// It takes one in this many elements of each. A prime does not stay in a few columns.
+const SAMPLE_STEP: usize = 11;
 
 impl PayloadReader for Decoder {
     fn start_scan<'a>(
@@ -34,6 +41,30 @@ impl PayloadReader for Decoder {
             offset += output.len();
         }
         Ok(bytes)
+    }
+
+    fn read_sample(&self, tensor: &PayloadTensor, visit: &mut dyn FnMut(&[u8])) -> io::Result<()> {
+        let Some(section) = self.container.get_section(tensor.index) else { return Ok(()) };
+        let (groups, step): (Vec<_>, _) = match section.content {
+            Content::Factors { .. } => (tensor.select_sample_groups().collect(), 1),
+            // One element of a frame costs as much as all of them.
+            Content::Elements { .. } => {
+                let frame_count = tensor.element_count / FRAME_LENGTH;
+                let count = (frame_count / FRAMES_PER_SAMPLE).max(MIN_SAMPLED_FRAME_COUNT);
+                let indexes = select_sample_indexes(frame_count, count);
+                (indexes.map(|i| section.grid.get_elements(i as usize)).collect(), SAMPLE_STEP)
+            }
+        };
+        let (mut buffer, mut sample) = (AlignedBuffer::default(), Vec::new());
+        for elements in groups {
+            let bytes =
+                self.read_elements(&[ElementRange { tensor, elements }], &[], &mut buffer)?;
+            sample.clear();
+            (bytes.chunks(tensor.element_size).step_by(step))
+                .for_each(|e| sample.extend_from_slice(e));
+            visit(&sample);
+        }
+        Ok(())
     }
 }
 

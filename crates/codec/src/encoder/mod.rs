@@ -9,12 +9,11 @@ use std::{
 };
 
 use fearless_simd::Level;
-use mergemesh_merge::AlignedBuffer;
-use mergemesh_merge::compute_model_size;
+use mergemesh_merge::{AlignedBuffer, Density, compute_model_size};
 use mergemesh_tensor::{
     CheckpointReader, ChunkSource, Dtype, Layout, Tensor, chunk::combine_chunk_hashes,
 };
-use mergemesh_types::Hash;
+use mergemesh_types::{Hash, count_chunks};
 
 pub use self::stream::StreamEncoder;
 use crate::{
@@ -48,6 +47,8 @@ pub enum Codec {
 pub struct EncodeOptions {
     /// With a base, a checkpoint's delta is encoded as its difference, and frames fit the tiles.
     pub base: Option<Arc<Base>>,
+    /// The density of `ties` in the pool, for which nodes find the trims while they verify.
+    pub trim_density: Option<Density>,
     pub codec: Codec,
     /// 0 is one for each core.
     pub thread_count: usize,
@@ -57,7 +58,13 @@ pub struct EncodeOptions {
 
 impl Default for EncodeOptions {
     fn default() -> Self {
-        Self { base: None, codec: Codec::default(), thread_count: 0, simd_level: Level::new() }
+        Self {
+            base: None,
+            trim_density: None,
+            codec: Codec::default(),
+            thread_count: 0,
+            simd_level: Level::new(),
+        }
     }
 }
 
@@ -84,7 +91,10 @@ impl PayloadSource for CheckpointReader {
 
 /// Returns the BLAKE3 hash of `source`, computed on `thread_count` threads, or one for each core.
 pub fn compute_payload_hash(source: &dyn ChunkSource, thread_count: usize) -> io::Result<Hash> {
-    let hashes = hash_chunks(source, thread_count, |_, _| io::Result::Ok(()))?;
+    let hashes =
+        hash_chunks(source, 0..count_chunks(source.get_size()), thread_count, |(), _, _| {
+            io::Result::Ok(())
+        })?;
     Ok(combine_chunk_hashes(&hashes))
 }
 
@@ -97,11 +107,13 @@ struct Planner {
 }
 
 impl Planner {
-    fn new(layout: Arc<Layout>, base: Option<Arc<Base>>) -> Self {
+    fn new(layout: Arc<Layout>, options: &EncodeOptions) -> Self {
+        let (base, trim_density) = (options.base.clone(), options.trim_density);
         // Without the base, the best guess is that it has the delta's layout.
         let model = base.as_ref().map_or(&layout, |base| base.get_layout());
         let metadata_size = compute_model_size(model).map_or(0, |size| size - model.get_size());
-        let header = Header { layout, base_hash: base.as_ref().map(|base| base.get_hash()) };
+        let base_hash = base.as_ref().map(|base| base.get_hash());
+        let header = Header { layout, base_hash, trim_density, has_prefixes: true };
         Self { header, base, metadata_size }
     }
 
@@ -236,27 +248,28 @@ fn run_job(
     }
 }
 
-/// Writes the encoding of `source`, whose hash is `payload_hash`. The bytes do not depend on the
-/// thread count, and memory holds a few batches of frames for each thread.
+/// Writes the encoding of `source`, which is refused unless it has any `claimed_hash`. The bytes do
+/// not depend on the thread count, and memory holds a few batches of frames for each thread.
 pub fn encode_payload(
     source: &dyn PayloadSource,
-    payload_hash: Hash,
+    claimed_hash: impl Into<Option<Hash>>,
     options: &EncodeOptions,
     output: impl Write,
 ) -> io::Result<()> {
-    encode_with_progress(source, payload_hash, options, output, drop)
+    encode_with_progress(source, || Ok(claimed_hash.into()), options, output, drop)
 }
 
 /// Like [`encode_payload`]. Before each write, `report_position` gets the canonical offset that the
-/// write reaches.
+/// write reaches. `confirm_payload` is called after the last frame, and returns the hash to claim; if
+/// it fails, the output has no trailer, and no node accepts it.
 pub fn encode_with_progress(
     source: &dyn PayloadSource,
-    payload_hash: Hash,
+    confirm_payload: impl FnOnce() -> io::Result<Option<Hash>>,
     options: &EncodeOptions,
     output: impl Write,
     report_position: impl Fn(u64),
 ) -> io::Result<()> {
-    let planner = Planner::new(Arc::new(source.get_layout().clone()), options.base.clone());
+    let planner = Planner::new(Arc::new(source.get_layout().clone()), options);
     let mut writer = ContainerWriter::new(&planner.header, output)?;
     let jobs = list_jobs(source, &planner);
     let encode_batch = |(encoder, buffer): &mut (Option<FrameEncoder>, AlignedBuffer),
@@ -270,5 +283,6 @@ pub fn encode_with_progress(
         written_jobs.next().into_iter().for_each(|job| report_position(job.find_end(&planner)));
         batch.write_to(&mut writer)
     })?;
-    writer.finish(payload_hash)?.flush()
+    writer.get_output().flush()?;
+    writer.finish(confirm_payload()?)?.flush()
 }

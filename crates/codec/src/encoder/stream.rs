@@ -28,7 +28,7 @@ impl<W: Write> StreamEncoder<W> {
     /// Writes the header of a payload with `layout`.
     pub fn new(layout: Arc<Layout>, options: &EncodeOptions, output: W) -> io::Result<Self> {
         let remaining_size = layout.get_size() - layout.get_header().len() as u64;
-        let planner = Planner::new(layout, options.base.clone());
+        let planner = Planner::new(layout, options);
         Ok(Self {
             writer: ContainerWriter::new(&planner.header, output)?,
             planner,
@@ -90,11 +90,11 @@ impl<W: Write> StreamEncoder<W> {
     }
 
     /// Writes the index and the trailer, and returns the output.
-    pub fn finish(self, payload_hash: Hash) -> io::Result<W> {
+    pub fn finish(self, claimed_hash: impl Into<Option<Hash>>) -> io::Result<W> {
         if self.remaining_size != 0 {
             let message = "the writes did not cover each tensor of the payload once";
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
-        self.writer.finish(payload_hash)
+        self.writer.finish(claimed_hash.into())
     }
 }

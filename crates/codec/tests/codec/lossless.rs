@@ -154,6 +154,7 @@ proptest! {
         let options = EncodeOptions {
             base: rng.random_bool(0.9).then(|| base.clone()),
             codec: choose_item(rng, &CODECS),
+            trim_density: None,
             thread_count: 3,
             simd_level: choose_item(rng, &levels),
         };

@@ -1,3 +1,4 @@
+mod early;
 mod factors;
 mod fixture;
 mod format_1;

@@ -59,7 +59,7 @@ fn edit_metadata(
     let header = layout.map_or(header.to_vec(), |layout| {
         let sizes =
             ((layout.get_header().len() as u32).to_le_bytes(), layout.get_size().to_le_bytes());
-        [&header[..12], &sizes.0, &sizes.1, &header[24..56], layout.get_header()].concat()
+        [&header[..12], &sizes.0, &sizes.1, &header[24..64], layout.get_header()].concat()
     });
     let mut index = index.to_vec();
     edit(&mut index);
@@ -154,7 +154,7 @@ fn a_size_past_the_base_is_refused_before_decoding() {
     let header_size = Header::parse_size(&encoded).unwrap().unwrap();
     let mut trailer = encoded[encoded.len() - TRAILER_SIZE..].to_vec();
     trailer[32..40].fill(0);
-    let empty = [&encoded[..header_size], &[0; 49 * 9], &trailer].concat();
+    let empty = [&encoded[..header_size], &[0; 16 + 49 * 13], &trailer].concat();
     let huge = edit_metadata(&empty, Some(Layout::new(vec![spec]).unwrap()), |old| *old = index);
     assert_refused(&huge, &base, "but [24, 40] in the base model");
 }
@@ -165,8 +165,8 @@ fn a_delta_of_zeros_and_another_version_or_base_are_refused() {
     let zeros = TestPayload::new(&[create_tensor("a", F32, &SHAPE, &[0.0; COUNT])]);
     assert_refused(&zeros.encode_for(&base), &base, "is zero");
     assert_refused(&encoded, &zeros.open_as_base(), "a difference from another base");
-    encoded[8] = 2;
-    assert_refused(&encoded, &base, "format version is 2");
+    encoded[8] = 3;
+    assert_refused(&encoded, &base, "format version is 3");
 }
 
 /// Fails a verified read, as a stored blob with a damaged chunk does.

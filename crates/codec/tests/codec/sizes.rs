@@ -40,8 +40,12 @@ fn a_checkpoint_is_smaller_than_its_byte_planes_under_zstd() {
             (create_payload(base_dtype, &base).open_as_base(), create_payload(F32, &values));
         for simd_level in list_simd_levels() {
             let [size, plane_size] = [Codec::Huffman, Codec::ZstdPlanes].map(|codec| {
-                let options =
-                    EncodeOptions { base: Some(base.clone()), codec, thread_count: 1, simd_level };
+                let options = EncodeOptions {
+                    base: Some(base.clone()),
+                    codec,
+                    simd_level,
+                    ..Default::default()
+                };
                 count_bits_per_element(&delta.encode_with(&options))
             });
             let case =

@@ -10,7 +10,7 @@ pub struct CancellationFlag(AtomicBool);
 
 impl CancellationFlag {
     /// Returns the flag of work that cannot be cancelled.
-    pub(super) fn get_unset() -> &'static Self {
+    pub fn get_unset() -> &'static Self {
         static FLAG: CancellationFlag = CancellationFlag(AtomicBool::new(false));
         &FLAG
     }

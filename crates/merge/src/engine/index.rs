@@ -1,12 +1,12 @@
 //! The result of a payload's scan, which later reads of it need.
 
-use std::{io, sync::Arc};
+use std::sync::Arc;
 
 use mergemesh_tensor::FloatDtype;
-use mergemesh_types::{CHUNK_SIZE, Hash};
+use mergemesh_types::Hash;
 
-use super::{CancellationFlag, kernels::decode_values, trim::Trim, workers::Scratch};
-use crate::{ElementRange, PayloadReader, PayloadTensor};
+use super::{CancellationFlag, TensorReader, trim::Trim};
+use crate::{PayloadReader, PayloadTensor};
 
 pub(super) struct DeltaTensor {
     pub base_index: usize,
@@ -25,6 +25,16 @@ pub(super) struct TensorTable {
 }
 
 impl TensorTable {
+    pub fn open_tensor<'a>(
+        &'a self,
+        index: usize,
+        reader: &'a dyn PayloadReader,
+        cancellation: &'a CancellationFlag,
+    ) -> TensorReader<'a> {
+        let (tensor, dtype) = (&self.payload_tensors[index], self.tensors[index].dtype);
+        TensorReader { reader, tensor, dtype, cancellation }
+    }
+
     /// Returns the index in `tensors` of the base's tensor `base_index`.
     pub fn find_tensor(&self, base_index: usize) -> Option<usize> {
         let Self { tensors, indexes_by_base, .. } = self;
@@ -57,27 +67,5 @@ impl PayloadIndex {
         let own_size =
             size_of::<Self>() + size_of_val(&*self.checksums) + size_of_val(&*self.trims);
         own_size + table_size / Arc::strong_count(&self.table)
-    }
-
-    /// Passes all values of the table's tensor `tensor_index` to `visit`, in order.
-    pub(super) fn visit_values(
-        &self,
-        reader: &dyn PayloadReader,
-        tensor_index: usize,
-        cancellation: &CancellationFlag,
-        scratch: &mut Scratch,
-        visit: &mut dyn FnMut(&[f32]),
-    ) -> io::Result<()> {
-        let (tensor, dtype) =
-            (&self.table.payload_tensors[tensor_index], self.table.tensors[tensor_index].dtype);
-        let step = CHUNK_SIZE / tensor.element_size;
-        for start in (0..tensor.element_count).step_by(step) {
-            cancellation.ensure_not_cancelled().map_err(io::Error::other)?;
-            let elements = start..tensor.element_count.min(start + step as u64);
-            let ranges = [ElementRange { tensor, elements }];
-            let bytes = reader.read_elements(&ranges, &self.checksums, &mut scratch.input)?;
-            visit(decode_values(dtype, bytes, &mut scratch.batch.decoded));
-        }
-        Ok(())
     }
 }

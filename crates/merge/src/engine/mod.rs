@@ -6,6 +6,7 @@
 //! a direct merge are one code path.
 
 mod accumulators;
+mod bracket;
 mod cache;
 mod cancellation;
 mod derive;
@@ -20,6 +21,7 @@ mod reuse;
 mod scan;
 mod shared;
 mod snapshot;
+mod summary;
 mod summed_set;
 mod sums;
 mod tile;
@@ -55,8 +57,10 @@ use self::{
 pub use self::{
     cancellation::CancellationFlag,
     options::{EngineOptions, MemoryBudget, Tuning, list_simd_levels},
+    parallel::map_in_parallel,
     reuse::ReuseChunk,
     snapshot::TEMPORARY_SNAPSHOT_SUFFIX,
+    summary::{ScanSummary, Summarizer, TensorReader},
 };
 pub(crate) use self::{
     index::PayloadIndex,

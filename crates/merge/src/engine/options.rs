@@ -34,8 +34,7 @@ pub struct Tuning {
     pub tile_size: Option<usize>,
     /// A thread is started for each this many bytes of memory traffic.
     pub bytes_per_thread: u64,
-    /// A tensor of more bytes is read again for each step of its trim instead of being buffered.
-    /// By default it follows the memory budget.
+    /// A tensor of more bytes is sampled for its trim instead of being buffered.
     pub max_buffered_tensor_size: Option<u64>,
     /// Keeps accumulators and snapshots even where a direct merge is cheaper.
     pub must_accumulate: bool,

@@ -9,7 +9,7 @@ use std::{
 
 /// Returns `map_item` of each index below `item_count`, computed on up to `thread_count` threads
 /// that each have one result of `create_state`. An error stops the remaining items.
-pub(super) fn map_in_parallel<S, T: Send, E: Send>(
+pub fn map_in_parallel<S, T: Send, E: Send>(
     thread_count: usize,
     item_count: usize,
     create_state: impl Fn() -> S + Sync,

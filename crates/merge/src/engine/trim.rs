@@ -1,29 +1,27 @@
 //! The trim of `ties`: finds the last element kept, in bounded memory.
 //!
-//! A sample gives two magnitudes that almost surely bracket the threshold. One vectorized pass counts
-//! the values above the bracket and collects the few inside it, and the search continues among those.
+//! A sample gives a [`Bracket`] of the threshold, and the search continues among the values inside it.
 //! Short inputs, and a sample that misleads, are bisected by counting, until the count is the rank.
 
 use std::{convert::Infallible, hint::select_unpredictable, io, ops::RangeInclusive};
 
 use fearless_simd::{Level, dispatch, prelude::*};
+use serde::{Deserialize, Serialize};
 
-use super::vector::{MAX_LANE_COUNT, Selector};
-use crate::plan::get_magnitude;
+use super::{bracket::Bracket, vector::Selector};
+use crate::{plan::get_magnitude, select_sample_indexes};
 
 /// Bisection is faster than sampling for at most this many values.
 const MAX_BISECTED_LENGTH: usize = 2048;
 const MAX_SAMPLE_LENGTH: u64 = 1 << 18;
-/// The bracket's half-width in standard deviations. It misses about once in 16,000 tensors.
-const BRACKET_DEVIATIONS: f64 = 4.0;
 const PIECE_LENGTH: usize = 1024;
-const MAX_MAGNITUDE: u32 = u32::MAX >> 1;
+pub(super) const MAX_MAGNITUDE: u32 = u32::MAX >> 1;
 
 /// Passes all of a tensor's values to its argument, in index order, whenever it is called.
 pub(super) type Scan<'a, E> = dyn FnMut(&mut dyn FnMut(&[f32])) -> Result<(), E> + 'a;
 
 /// Keeps magnitudes above `magnitude`, and those equal to it up to `last_index`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Trim {
     magnitude: u32,
     last_index: u64,
@@ -32,10 +30,10 @@ pub(super) struct Trim {
 /// A magnitude that `count` values reach, which is at least some rank. If `count` exceeds the rank
 /// by more than the search's tolerance, this is the rank's own magnitude and `larger_count` values
 /// are above it.
-struct Threshold {
-    magnitude: u32,
-    count: u64,
-    larger_count: u64,
+pub(super) struct Threshold {
+    pub magnitude: u32,
+    pub count: u64,
+    pub larger_count: u64,
 }
 
 impl Trim {
@@ -46,13 +44,25 @@ impl Trim {
         kept_count: u64,
         scan: &mut Scan<'_, io::Error>,
     ) -> io::Result<Self> {
-        let Threshold { magnitude, count, larger_count } =
-            find_threshold(level, length, kept_count, 0, scan)?;
+        let threshold = find_threshold(level, length, kept_count, 0, scan)?;
+        Self::for_threshold(level, &threshold, kept_count, |tie_count| Ok((0, tie_count, scan)))
+    }
+
+    /// If only the first values that equal the threshold are kept, `locate_tie` gets their count. It
+    /// returns the first index of values that include the last kept one, how many of those are kept,
+    /// and their scan.
+    pub fn for_threshold<S: FnMut(&mut dyn FnMut(&[f32])) -> io::Result<()>>(
+        level: Level,
+        &Threshold { magnitude, count, larger_count }: &Threshold,
+        kept_count: u64,
+        locate_tie: impl FnOnce(u64) -> io::Result<(u64, u64, S)>,
+    ) -> io::Result<Self> {
         // A zero adds nothing, whether or not it is kept.
         if count == kept_count || magnitude == 0 {
             return Ok(Self { magnitude, last_index: u64::MAX });
         }
-        let (mut remaining_count, mut next_index) = (kept_count - larger_count, 0);
+        let (mut next_index, mut remaining_count, mut scan) =
+            locate_tie(kept_count - larger_count)?;
         let is_equal = |value: &f32| get_magnitude(*value) == magnitude;
         scan(&mut |values| {
             for piece in values.chunks(PIECE_LENGTH) {
@@ -89,7 +99,7 @@ impl Trim {
 
 /// `values` has fewer than 2^32 elements, so that the count fits a 32-bit lane.
 #[inline(always)]
-fn count_values(values: &[f32], is_counted: impl Fn(u32) -> bool) -> u64 {
+pub(super) fn count_values(values: &[f32], is_counted: impl Fn(u32) -> bool) -> u64 {
     let flags = values.iter().map(|&value| u32::from(is_counted(get_magnitude(value))));
     flags.fold(0, u32::wrapping_add).into()
 }
@@ -102,7 +112,12 @@ fn count_from<E>(level: Level, minimum: u32, scan: &mut Scan<'_, E>) -> Result<u
     Ok(count)
 }
 
-fn find_threshold_in(level: Level, values: &[f32], rank: u64, tolerance: u64) -> Threshold {
+pub(super) fn find_threshold_in(
+    level: Level,
+    values: &[f32],
+    rank: u64,
+    tolerance: u64,
+) -> Threshold {
     let scan = &mut |visit: &mut dyn FnMut(&[f32])| {
         visit(values);
         Ok::<_, Infallible>(())
@@ -112,7 +127,7 @@ fn find_threshold_in(level: Level, values: &[f32], rank: u64, tolerance: u64) ->
 }
 
 /// `rank` is 1 for the largest magnitude and `length` for the smallest.
-fn find_threshold<E>(
+pub(super) fn find_threshold<E>(
     level: Level,
     length: u64,
     rank: u64,
@@ -208,102 +223,31 @@ fn search_bracket<E>(
 ) -> Result<Option<Threshold>, E> {
     let sample = collect_sample(length, scan)?;
     let (sample_length, fraction) = (sample.len() as f64, rank as f64 / length as f64);
-    let margin = BRACKET_DEVIATIONS * (sample_length * fraction * (1.0 - fraction)).sqrt() + 2.0;
-    let tolerance = margin / 4.0;
-    let find_magnitude = |sample_rank: f64| match sample_rank {
-        ..1.0 => MAX_MAGNITUDE,
-        _ if sample_rank > sample_length => 0,
-        _ => find_threshold_in(level, &sample, sample_rank as u64, tolerance as u64).magnitude,
-    };
-    let expected_count = length as f64 * (2.0 * margin + tolerance) / sample_length;
-    let max_candidate_count = (2.0 * expected_count).min(0.75 * length as f64) as usize;
-    let mut bracket = Bracket {
-        high: find_magnitude(sample_length * fraction - margin - tolerance),
-        low: find_magnitude(sample_length * fraction + margin),
-        high_count: 0,
-        candidates: Vec::with_capacity(max_candidate_count + PIECE_LENGTH),
-        max_candidate_count,
-    };
-    scan(&mut |values| dispatch!(level, simd => bracket.add_values(simd, values)))?;
-    let Bracket { high, low, high_count, candidates, .. } = bracket;
-    let above_low_count = high_count + candidates.len() as u64;
-    let threshold = if rank <= high_count {
-        Threshold {
-            magnitude: high,
-            count: high_count,
-            larger_count: count_from(level, high + 1, scan)?,
+    let deviation = (sample_length * fraction * (1.0 - fraction)).sqrt();
+    let mut bracket = Bracket::for_sample(level, &sample, fraction, deviation);
+    // Several times the expected count. It bounds the memory, and the depth of the recursion.
+    let max_count = (length as f64 * (20.0 * (deviation + 1.0) / sample_length).min(0.75)) as usize;
+    scan(&mut |values| {
+        if bracket.count_candidates() <= max_count {
+            bracket.add_values(level, values);
         }
-    } else if candidates.len() > max_candidate_count {
-        return Ok(None);
-    } else if rank > above_low_count {
-        let count = if low == 0 { length } else { count_from(level, low, scan)? };
-        Threshold { magnitude: low, count, larger_count: above_low_count }
-    } else {
-        let Threshold { magnitude, count, larger_count } =
-            find_threshold_in(level, &candidates, rank - high_count, 0);
-        Threshold { magnitude, count: count + high_count, larger_count: larger_count + high_count }
-    };
-    Ok((threshold.larger_count < rank && rank <= threshold.count).then_some(threshold))
+    })?;
+    let is_complete = bracket.count_candidates() <= max_count;
+    Ok(is_complete.then(|| Bracket::find_threshold(level, &[&bracket], rank)).flatten())
 }
 
-/// Takes one value from each stride, at a varying offset so that a matrix's columns don't alias.
 fn collect_sample<E>(length: u64, scan: &mut Scan<'_, E>) -> Result<Vec<f32>, E> {
-    let stride = length / (length.isqrt() * 3).min(MAX_SAMPLE_LENGTH);
-    let get_index = |number: u64| {
-        let fraction = (number * number).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-        number * stride + ((fraction * stride) >> 32)
-    };
-    let (mut sample, mut first_index) = (Vec::with_capacity((length / stride) as usize + 1), 0);
+    let count = (length.isqrt() * 3).min(MAX_SAMPLE_LENGTH);
+    let mut indexes = select_sample_indexes(length, count).peekable();
+    let (mut sample, mut first_index) = (Vec::with_capacity(count as usize), 0);
     scan(&mut |values| {
-        while let Some(&value) = values.get((get_index(sample.len() as u64) - first_index) as usize)
-        {
-            sample.push(value);
+        let end = first_index + values.len() as u64;
+        while let Some(index) = indexes.next_if(|&index| index < end) {
+            sample.push(values[(index - first_index) as usize]);
         }
-        first_index += values.len() as u64;
+        first_index = end;
     })?;
     Ok(sample)
-}
-
-struct Bracket {
-    high: u32,
-    low: u32,
-    /// The count of magnitudes that are at least `high`.
-    high_count: u64,
-    /// The magnitudes strictly between `low` and `high`. Copies of either bound are not collected,
-    /// since a sparse or low-precision tensor has very many.
-    candidates: Vec<f32>,
-    max_candidate_count: usize,
-}
-
-impl Bracket {
-    #[inline(always)]
-    fn add_values<S: Simd>(&mut self, simd: S, values: &[f32]) {
-        let (low, below_high) = (self.low as i32, self.high as i32 - 1);
-        let mut inside = [0; PIECE_LENGTH + MAX_LANE_COUNT];
-        for piece in bytemuck::cast_slice::<f32, i32>(values).chunks(PIECE_LENGTH) {
-            let (mut high_counts, mut inside_count) = (S::i32s::splat(simd, 0), 0);
-            let mut vectors = piece.chunks_exact(S::i32s::LEN);
-            for vector in &mut vectors {
-                let magnitudes = S::i32s::from_slice(simd, vector) & i32::MAX;
-                let is_high = magnitudes.simd_gt(below_high);
-                let is_inside = magnitudes.simd_gt(low) & !is_high;
-                high_counts -= is_high.to_vector();
-                // The remainder only removes the bounds check.
-                let targets = &mut inside[inside_count % PIECE_LENGTH..][..S::i32s::LEN];
-                magnitudes.compress(is_inside).store_slice(targets);
-                inside_count += is_inside.to_bitmask().count_ones() as usize;
-            }
-            self.high_count += high_counts.reduce_sum() as u64;
-            for magnitude in vectors.remainder().iter().map(|bits| bits & i32::MAX) {
-                inside[inside_count] = magnitude;
-                inside_count += usize::from(low < magnitude && magnitude <= below_high);
-                self.high_count += u64::from(magnitude > below_high);
-            }
-            if self.candidates.len() <= self.max_candidate_count {
-                self.candidates.extend_from_slice(bytemuck::cast_slice(&inside[..inside_count]));
-            }
-        }
-    }
 }
 
 #[cfg(test)]

@@ -11,8 +11,6 @@ use crate::AlignedBuffer;
 
 /// A tile needs at most its accumulators and their gathered sums at once.
 const MAX_SPARE_SUMS_COUNT: usize = 2;
-/// That of a projection in a model of a few GB. An embedding is larger, and one of a kind.
-const MAX_KEPT_TENSOR_SIZE: usize = 32 << 20;
 
 /// The buffers of one thread. They outlive a merge, since faulting in new pages for each one
 /// costs more than merging a small delta.
@@ -21,8 +19,6 @@ pub(super) struct Scratch {
     /// What a scan keeps from its start.
     pub scan_start: Vec<u8>,
     pub segment: Vec<u8>,
-    /// The elements of a tensor whose trim is selected.
-    pub tensor: AlignedBuffer,
     pub input: AlignedBuffer,
     pub output: AlignedBuffer,
     /// For the sums of tiles that do not stay in memory.
@@ -62,9 +58,6 @@ pub(super) struct ScratchGuard<'a>(pub Scratch, &'a Workers);
 
 impl Drop for ScratchGuard<'_> {
     fn drop(&mut self) {
-        if self.0.tensor.as_slice::<u8>().len() > MAX_KEPT_TENSOR_SIZE {
-            self.0.tensor = AlignedBuffer::default();
-        }
         self.1.budget.resources.idle_scratches.lock().push(std::mem::take(&mut self.0));
     }
 }
@@ -77,11 +70,6 @@ impl Workers {
         };
         let bytes_per_thread = options.tuning.bytes_per_thread.max(1);
         Self { max_thread_count, bytes_per_thread, budget: options.memory_budget.clone() }
-    }
-
-    /// Returns each thread's part of the memory budget.
-    pub fn divide_budget(&self) -> usize {
-        self.budget.get_limit() / self.max_thread_count
     }
 
     /// Returns the threads that are worth starting for `traffic_size` bytes of memory traffic.

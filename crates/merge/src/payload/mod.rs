@@ -9,7 +9,7 @@ use std::{io, ops::Range, sync::Arc};
 use mergemesh_tensor::{IngestError, Tensor};
 use mergemesh_types::Hash;
 
-use crate::AlignedBuffer;
+use crate::{AlignedBuffer, ScanSummary};
 
 /// Opens the payload with a given hash. It may be called many times for one payload.
 pub type OpenPayload<'a> = dyn Fn(&Hash) -> io::Result<Arc<dyn PayloadReader>> + Sync + 'a;
@@ -32,6 +32,34 @@ pub trait PayloadReader: Send + Sync {
         checksums: &[u64],
         buffer: &'a mut AlignedBuffer,
     ) -> io::Result<&'a mut [u8]>;
+
+    /// Passes groups of nearby elements from all parts of `tensor` to `visit`, in order, for a few
+    /// percent of the cost of reading it. They only guide a search, so they need no verification.
+    fn read_sample(
+        &self,
+        _tensor: &PayloadTensor,
+        _visit: &mut dyn FnMut(&[u8]),
+    ) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Returns the summary of an earlier scan of this stored form, which makes another unnecessary.
+    fn load_summary(&self) -> Option<ScanSummary> {
+        None
+    }
+
+    /// Offers the summary of a scan for [`Self::load_summary`].
+    fn save_summary(&self, _summary: &ScanSummary) {}
+}
+
+/// Returns one index from each of about `count` equal parts of `0..length`. Its offset in the part varies,
+/// so that a matrix's columns don't alias.
+pub fn select_sample_indexes(length: u64, count: u64) -> impl Iterator<Item = u64> {
+    let stride = (length / count).max(1);
+    (0..length / stride).map(move |number| {
+        let fraction = (number * number + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        number * stride + (fraction.wrapping_mul(stride) >> 32)
+    })
 }
 
 /// One pass over a payload, in segments that different threads can scan.
@@ -79,7 +107,15 @@ pub struct PayloadTensor {
 }
 
 impl PayloadTensor {
-    pub(crate) fn new(index: usize, tensor: &Tensor) -> Self {
+    /// Returns the groups of a sample, for a reader that can read any element at the same cost.
+    pub fn select_sample_groups(&self) -> impl Iterator<Item = Range<u64>> {
+        const GROUP_LENGTH: u64 = 32;
+        let group_count = (self.element_count / 8192).clamp(128, 4096);
+        select_sample_indexes(self.element_count / GROUP_LENGTH, group_count)
+            .map(|index| index * GROUP_LENGTH..(index + 1) * GROUP_LENGTH)
+    }
+
+    pub fn new(index: usize, tensor: &Tensor) -> Self {
         Self {
             index,
             element_size: tensor.dtype.get_size(),

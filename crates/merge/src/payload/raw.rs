@@ -36,7 +36,7 @@ fn read_blocks(
     checksums: &[u64],
     target: &mut [u8],
 ) -> io::Result<()> {
-    // The scan was of an encoded form of the payload, which leaves no checksums.
+    // The scan is still running, or was of an encoded form, which leaves no checksums.
     if checksums.is_empty() {
         let range = offset..offset + target.len() as u64;
         return visit_ranges(source, [((), range)], &mut Vec::new(), |(), offset, piece| {
@@ -94,6 +94,17 @@ impl<S: ChunkSource> PayloadReader for S {
             }
         }
         Ok(&mut buffer.ensure_length(result.end)[result])
+    }
+
+    fn read_sample(&self, tensor: &PayloadTensor, visit: &mut dyn FnMut(&[u8])) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        for elements in tensor.select_sample_groups() {
+            let range = ElementRange { tensor, elements };
+            bytes.resize(range.get_size(), 0);
+            self.read_unverified(get_byte_range(&range).start, &mut bytes)?;
+            visit(&bytes);
+        }
+        Ok(())
     }
 }
 

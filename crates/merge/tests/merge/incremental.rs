@@ -526,32 +526,6 @@ fn a_large_snapshot_has_sums_that_are_in_memory_only_for_a_large_set() {
 }
 
 #[test]
-fn a_large_tensor_is_trimmed_from_its_scan_if_the_memory_budget_allows() {
-    let (rng, length) = (&mut StdRng::seed_from_u64(1), 5 << 18);
-    let mut set = TestSet::new("ties density=0.2", build_vector(&vec![0.0; length]));
-    let values: Vec<f32> = (0..length).map(|_| rng.random()).collect();
-    let payload_hash = set.add_delta(build_vector(&values), 1.0);
-    let mut subject = Subject::new(set, 1, 0, Tuning::default());
-    subject.add_contribution();
-    let read_counts = [0, 64 << 20].map(|memory_limit| {
-        subject.options.memory_budget = MemoryBudget::new(memory_limit);
-        subject.restart_engine();
-        let read_count = Arc::new(AtomicUsize::new(0));
-        let counter = read_count.clone();
-        let count_read = move |hash: &Hash| {
-            counter.fetch_add(usize::from(*hash == payload_hash), Ordering::Relaxed);
-            Ok(())
-        };
-        subject.merge_observed(&CancellationFlag::default(), count_read).unwrap();
-        read_count.load(Ordering::Relaxed)
-    });
-    assert!(
-        read_counts[1] + 2 * 20 <= read_counts[0],
-        "each pass reads 20 chunks: {read_counts:?}"
-    );
-}
-
-#[test]
 fn every_flipped_bit_of_a_snapshot_is_detected() {
     let mut subject = Subject::with_vectors("average", 10, usize::MAX);
     // The last four are in the manifest, its size and its hash.

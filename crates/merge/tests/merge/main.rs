@@ -9,4 +9,5 @@ mod partial;
 mod recipe;
 mod spec;
 mod spec_2;
+mod summaries;
 mod theory;

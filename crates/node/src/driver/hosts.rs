@@ -82,11 +82,20 @@ impl TransportHost for DriverHandle {
         self.call_driver(|driver| {
             let mut state = driver.lock_state();
             for event in &events {
-                if let Event::ChunkStored { file, index, .. } = *event
-                    && storage::is_writeback_due(index)
-                    && state.core.is_likely_replica(&file.get_payload_id())
+                let Event::ChunkStored { file, index, .. } = *event else { continue };
+                let (core, storage) = (&state.core, &driver.components.storage);
+                if storage::is_writeback_due(index)
+                    && core.is_likely_replica(&file.get_payload_id())
                 {
-                    driver.components.storage.start_writeback(file);
+                    storage.start_writeback(file);
+                }
+                // The file may have been deleted or completed since the chunk was written.
+                let target = core.get_chunk_target(&file.blob.get_name(), index);
+                if let Some(target) =
+                    target.filter(|t| t.file_id == file.file_id && !t.blob.is_canonical())
+                {
+                    let find_team_id = || core.find_team_id(&target.get_payload_id());
+                    storage.record_received_chunk(target, index, find_team_id);
                 }
             }
             state.handle_events(events);

@@ -24,7 +24,7 @@ use tokio::sync::Semaphore;
 pub(crate) use self::snapshots::delete_incomplete_snapshots;
 use self::{queue::MergeQueue, scheduling::MergeTask, snapshots::get_snapshot_path};
 use crate::{
-    blob::{OpenBlob, PayloadContent, SpareModel, UnservedModels},
+    blob::{OpenBlob, OpenPayload, SpareModel, UnservedModels},
     config::NodeConfig,
     disk::Disk,
     events::EventSink,
@@ -246,16 +246,16 @@ impl Merger {
         self.lock_counters().damaged_snapshots += count;
     }
 
-    fn open_blob(&self, hash: &Hash) -> io::Result<PayloadContent> {
+    fn open_blob(&self, hash: &Hash) -> io::Result<OpenPayload> {
         let hash = &defects::replace_missing_payload(self, *hash);
         let payload =
             self.storage.open_held_payload(&PayloadId(*hash), BlobStore::open_lazy_reader);
-        Ok(payload.ok_or(io::ErrorKind::NotFound)??.content)
+        payload.ok_or(io::ErrorKind::NotFound)?
     }
 
     /// Every merge opens its payloads here.
     pub fn open_payload(&self, hash: &Hash) -> io::Result<Arc<dyn PayloadReader>> {
-        self.open_blob(hash).map(PayloadContent::into_reader)
+        Ok(self.storage.create_merge_reader(self.open_blob(hash)?))
     }
 
     fn open_engine(&self, pool: &PoolMerger, recipe: &Recipe) -> Result<Arc<Engine>, MergeError> {
@@ -300,6 +300,8 @@ impl Merger {
             failure
         };
         if job.must_rebuild {
+            // A wrong trim may be what made this node diverge.
+            self.disk.delete_summaries([].iter());
             self.reset_engine(pool);
         }
         self.replace_unusable_snapshot(pool);
@@ -342,7 +344,8 @@ impl Merger {
             counters.merged_deltas += merged.delta_count as u64;
             counters.snapshot_reads += u64::from(merged.is_restored);
         }
-        let wrong_hash = defects::corrupt_model(&writer, job, &|hash| self.open_blob(hash));
+        let wrong_hash =
+            defects::corrupt_model(&writer, job, &|hash| Ok(self.open_blob(hash)?.content));
         let reader = writer
             .into_reader(wrong_hash.unwrap_or(merged.model.hash))
             .map_err(describe_failure)?;

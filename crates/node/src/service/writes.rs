@@ -9,7 +9,7 @@ use mergemesh_api::{
     PushResponse, RetractResponse, Revision, Role,
 };
 use mergemesh_crdt::{AddDetails, Pool};
-use mergemesh_merge::{Recipe, RecipeOptions, TieGroups};
+use mergemesh_merge::{Density, Recipe, RecipeOptions, TieGroups};
 use mergemesh_protocol::{
     BaseProblem, Requester, SlotPush, SlotTarget, WriteAck, WriteError, WriteRequest,
 };
@@ -148,14 +148,14 @@ impl Node {
         body: impl Stream<Item = Result<Bytes, ApiError>>,
     ) -> Result<PushResponse, ApiError> {
         let pool_id = self.resolve_pool(address).await?;
-        let (base, base_layout) = self.load_base(address, pool_id).await?;
+        let (base, base_layout, trim_density) = self.load_base(address, pool_id).await?;
         let PushParameters {
             weight, label, revision, slot, replaces, stage, head, request_id, ..
         } = parameters.clone();
         let target = slot.map(SlotTarget::Named).or(replaces.map(SlotTarget::Replaces));
         // The slot's weight is known only at the commit, so the elements must fit with any.
         let max_weight = weight.unwrap_or(if target.is_some() { Weight::MAX } else { Weight::ONE });
-        let rules = DeltaRules { base, base_layout, max_weight };
+        let rules = DeltaRules { base, base_layout, max_weight, trim_density };
         let duplicate = match parameters.duplicate_of {
             Some(hash) => Some(self.check_duplicate(pool_id, principal, hash, &rules).await),
             None => None,
@@ -231,11 +231,13 @@ impl Node {
         &self,
         address: &PoolAddress,
         pool_id: Hash,
-    ) -> Result<(BlobRef, Arc<Layout>), ApiError> {
+    ) -> Result<(BlobRef, Arc<Layout>, Option<Density>), ApiError> {
         let layout = self.load_base_layout(address, pool_id).await?;
         let state = self.read_state();
         let definition = state.core.get_pools().get_pool(&pool_id).and_then(Pool::get_definition);
-        Ok((definition.ok_or_else(|| describe_missing_pool(address))?.base, layout))
+        let definition = definition.ok_or_else(|| describe_missing_pool(address))?;
+        let recipe = Recipe::from_bytes(&definition.recipe).ok();
+        Ok((definition.base, layout, recipe.and_then(|recipe| recipe.get_trim_density())))
     }
 
     /// Returns the layout that deltas must match, and waits for the base if it is still arriving.

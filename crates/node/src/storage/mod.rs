@@ -1,9 +1,11 @@
 //! Executes the state machine's disk effects, on threads that may block.
 
+mod arrivals;
 mod decode_queue;
 mod manifests;
 mod payloads;
 mod records;
+mod summaries;
 
 use std::{
     io,
@@ -20,8 +22,11 @@ use mergemesh_protocol::{ChunkSet, Event, MAX_SPACE_WAIT, Member, RetentionAge};
 use mergemesh_store::{MAX_PACKED_SIZE, Purpose, TemporaryPath, Upload};
 use mergemesh_types::{BlobFile, PayloadId};
 
-pub(crate) use self::manifests::read_contributions;
-use self::{decode_queue::DecodeQueue, payloads::MetadataCache};
+use self::{arrivals::ReceivedFiles, decode_queue::DecodeQueue, payloads::MetadataCache};
+pub(crate) use self::{
+    arrivals::{Arrival, ArrivedBytes},
+    manifests::read_contributions,
+};
 use crate::{
     disk::{Disk, MEMBERS_FILE, RETENTION_FILE},
     events::EventSink,
@@ -67,6 +72,7 @@ pub(crate) struct Storage {
     metadata: MetadataCache,
     thread_count: usize,
     pub decode_queue: DecodeQueue,
+    received_files: ReceivedFiles,
 }
 
 #[derive(Default)]
@@ -123,6 +129,7 @@ impl Storage {
             metadata,
             thread_count,
             decode_queue: DecodeQueue::default(),
+            received_files: ReceivedFiles::default(),
         })
     }
 
@@ -191,6 +198,8 @@ impl Storage {
     }
 
     pub fn scan_file(self: &Arc<Self>, file: BlobFile) {
+        // Chunks that have been verified early may be replaced.
+        self.received_files.take_arrival(file);
         self.spawn_operation(move |storage| {
             let valid_chunks = storage.disk.blobs.scan_file(file).map(ChunkSet::from_iter);
             Event::FileScanned { file, valid_chunks }
@@ -217,11 +226,13 @@ impl Storage {
 
     pub fn delete_file(self: &Arc<Self>, file: BlobFile) {
         self.metadata.remove_file(file.file_id);
+        self.received_files.take_arrival(file);
         if self.disk.blobs.try_delete_packed(file) {
             return self.queue_pack_commit(None);
         }
         self.space.run_deletion(&self.disk, move |disk| {
             report_result("delete a payload file", disk.blobs.delete_file(file));
+            disk.delete_summary(file);
         });
     }
 
@@ -287,11 +298,6 @@ impl Storage {
 
     pub fn is_blob_held(&self, payload_id: &PayloadId) -> bool {
         self.host.get_file(payload_id).is_some()
-    }
-
-    /// Returns the threads that one decoding may use.
-    pub fn get_thread_count(&self) -> usize {
-        self.thread_count
     }
 
     /// Creates the empty file of an upload that takes its space chunk by chunk. `size` is as in

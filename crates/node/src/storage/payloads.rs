@@ -3,16 +3,17 @@
 use std::{
     collections::HashMap,
     io,
-    sync::{Arc, Mutex, MutexGuard, PoisonError, Weak},
+    sync::{Arc, Weak},
 };
 
-use mergemesh_codec::{Base, Container, Decoder};
+use mergemesh_codec::{Base, Container, Decoder, VerifiedPayload};
 use mergemesh_protocol::{DecodeFailure, Event};
 use mergemesh_store::{BlobReader, BlobStore};
 use mergemesh_tensor::{ChunkSource, IngestError, Layout, PayloadError};
 use mergemesh_types::{BlobFile, PayloadId};
+use parking_lot::Mutex;
 
-use super::Storage;
+use super::{Arrival, Storage};
 use crate::blob::{OpenPayload, PayloadContent, UnreadableBase, find_damaged_payload};
 
 /// The metadata of about 400 encoded deltas of 2 GB. A merge of many deltas opens each for every tile.
@@ -46,12 +47,8 @@ impl Metadata {
 }
 
 impl MetadataCache {
-    fn lock_metadata(&self) -> MutexGuard<'_, Metadata> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     fn insert_container(&self, file_id: u64, container: Arc<Container>) {
-        let mut metadata = self.lock_metadata();
+        let mut metadata = self.0.lock();
         metadata.remove_container(file_id);
         // Merges read in cycles, for which an arbitrary victim is better than the oldest.
         while metadata.container_size > MAX_CACHE_SIZE
@@ -64,7 +61,7 @@ impl MetadataCache {
     }
 
     pub fn remove_file(&self, file_id: u64) {
-        let mut metadata = self.lock_metadata();
+        let mut metadata = self.0.lock();
         metadata.remove_container(file_id);
         metadata.bases.remove(&file_id);
     }
@@ -99,7 +96,7 @@ impl Storage {
             let content = PayloadContent::Canonical(reader);
             return Ok(OpenPayload { file, base_file: None, content });
         }
-        let cached = self.metadata.lock_metadata().containers.get(&file.file_id).cloned();
+        let cached = self.metadata.0.lock().containers.get(&file.file_id).cloned();
         let container = match cached {
             Some(container) => container,
             None => {
@@ -126,8 +123,7 @@ impl Storage {
 
     /// Opens a held payload as the base of encodings. An error has the cause [`UnreadableBase`].
     pub fn open_base(&self, base_id: &PayloadId) -> io::Result<(BlobFile, Arc<Base>)> {
-        let find_cached =
-            |file: BlobFile| self.metadata.lock_metadata().bases.get(&file.file_id).cloned();
+        let find_cached = |file: BlobFile| self.metadata.0.lock().bases.get(&file.file_id).cloned();
         let open_base = || {
             let file = self.host.get_file(base_id).ok_or(io::ErrorKind::NotFound)?;
             if let Some(base) = find_cached(file).and_then(|(_, base)| base.upgrade()) {
@@ -139,10 +135,7 @@ impl Storage {
                 None => Arc::new(Layout::read(&*source).map_err(convert_to_io_error)?),
             };
             let base = Base::new(base_id.0, layout.clone(), source);
-            self.metadata
-                .lock_metadata()
-                .bases
-                .insert(file.file_id, (layout, Arc::downgrade(&base)));
+            self.metadata.0.lock().bases.insert(file.file_id, (layout, Arc::downgrade(&base)));
             Ok((file, base))
         };
         open_base().map_err(|error: io::Error| io::Error::new(error.kind(), UnreadableBase(error)))
@@ -173,10 +166,10 @@ impl Storage {
     }
 
     pub fn decode_file(self: &Arc<Self>, file: BlobFile, team_id: u64) {
-        let storage = self.clone();
+        let (storage, arrival) = (self.clone(), self.received_files.take_arrival(file));
         self.tasks.spawn_task(async move {
             let (verifier, size) = (storage.clone(), file.blob.get_payload().size);
-            let verify = move || verifier.verify_encoding(file);
+            let verify = move || verifier.verify_encoding(file, arrival);
             let result = storage.decode_queue.run_decoding(team_id, size, verify).await;
             let result = result.map_err(|error| {
                 tracing::warn!(%error, payload_hash = %file.get_payload_id(), "cannot decode a payload file");
@@ -191,17 +184,19 @@ impl Storage {
         });
     }
 
-    fn verify_encoding(&self, file: BlobFile) -> Result<(), IngestError> {
+    fn verify_encoding(&self, file: BlobFile, arrival: Option<Arrival>) -> Result<(), IngestError> {
         let PayloadContent::Encoded(decoder) =
             self.open_payload(file, BlobStore::open_reader)?.content
         else {
             return Ok(());
         };
-        let (named, claimed) = (file.blob.get_payload(), decoder.get_container().get_payload());
-        if claimed != named {
-            let cause = format!("it has payload {}, not {}", claimed.hash, named.hash);
+        let VerifiedPayload { payload, summary, .. } =
+            self.verify_payload(&decoder, None, arrival)?;
+        if payload != file.blob.get_payload() {
+            let cause = format!("it has payload {}, not {}", payload.hash, file.get_payload_id());
             return Err(PayloadError::MalformedEncoding(cause).into());
         }
-        decoder.verify_payload(None, self.thread_count).map(drop)
+        self.disk.save_summary(file, &summary);
+        Ok(())
     }
 }

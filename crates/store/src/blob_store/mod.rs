@@ -135,6 +135,11 @@ impl BlobStore {
         if is_not_found(&result) { open_partial() } else { result }
     }
 
+    /// Opens a file that has not been synced yet, for unverified reads. Its bytes start at offset 0.
+    pub fn open_partial_file(&self, file_id: u64) -> io::Result<File> {
+        File::open(self.get_partial_path(file_id))
+    }
+
     fn allocate_partial_file(
         &self,
         file_id: u64,

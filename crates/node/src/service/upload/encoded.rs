@@ -5,15 +5,13 @@ use std::{
     sync::Arc,
 };
 
-use mergemesh_codec::{CanonicalSource, Decoder, Header, compute_max_size};
+use mergemesh_codec::{CanonicalSource, Header, compute_max_size};
 use mergemesh_store::MAX_PACKED_SIZE;
 use mergemesh_tensor::{ChunkSource, IngestError, IngestLimits, PayloadError};
-use mergemesh_types::Norm;
 
 use super::{
     BatchWriter, CanonicalWriter, DeltaRules, Progress, UploadedFile, growing::GrowingUpload,
 };
-use crate::{Node, blob::is_caused_by_base};
 
 pub(super) struct EncodedWriter {
     rules: DeltaRules,
@@ -41,16 +39,12 @@ impl EncodedWriter {
     }
 
     /// Bounds the stored and the decoded size by the base's layout, before anything is stored.
-    fn check_header(&self, Header { layout, .. }: &Header) -> Result<(), PayloadError> {
-        let (size, limit) = (layout.get_size(), IngestLimits::default().max_payload_size);
+    fn check_header(&self, header: &Header) -> Result<(), PayloadError> {
+        let (size, limit) = (header.layout.get_size(), IngestLimits::default().max_payload_size);
         if size > limit {
             return Err(PayloadError::TooLarge { size, limit });
         }
-        let base_layout = &self.rules.base_layout;
-        layout
-            .get_tensors()
-            .iter()
-            .try_for_each(|tensor| base_layout.match_delta_tensor(tensor).map(drop))
+        header.match_base(&self.rules.base_layout)
     }
 
     fn write_header(&mut self, batch: &[u8]) -> Result<(), IngestError> {
@@ -66,31 +60,8 @@ impl EncodedWriter {
         let size = self.body_size.map(|size| size.min(max_size));
         // An upload that cannot fit is refused before it fills the disk.
         size.map(|size| progress.node.0.components.storage.admit_size(size)).transpose()?;
-        let upload = GrowingUpload::create(progress, max_size, size)?;
+        let upload = GrowingUpload::create(progress, self.rules.clone(), &header.layout, size)?;
         self.upload.insert(upload).write_all(&prefix).map_err(classify_error)
-    }
-}
-
-/// Decodes the finished upload, matches its hash and validates its values.
-pub(super) fn verify_upload(
-    upload: GrowingUpload,
-    rules: &DeltaRules,
-) -> Result<(UploadedFile, Decoder), IngestError> {
-    let node = upload.get_node().clone();
-    let verify = || {
-        let (uploaded, decoder) = upload.finish(rules)?;
-        let delta = (rules.base_layout.clone(), rules.max_weight);
-        let square_sum =
-            decoder.verify_payload(Some(delta), node.0.components.storage.get_thread_count())?;
-        Ok((UploadedFile { norm: Some(Norm::from_square_sum(square_sum)), ..uploaded }, decoder))
-    };
-    verify().inspect_err(|error| report_base_error(&node, rules, error))
-}
-
-/// Starts the repair of the base, if that is the cause of `error`.
-pub(super) fn report_base_error(node: &Node, rules: &DeltaRules, error: &IngestError) {
-    if matches!(error, IngestError::Io(error) if is_caused_by_base(error)) {
-        node.0.components.storage.report_unreadable_blob(&rules.base.get_payload_id());
     }
 }
 
@@ -116,7 +87,7 @@ impl BatchWriter for EncodedWriter {
         let describe_truncation =
             || PayloadError::MalformedEncoding("it ends within its header".to_owned());
         let upload = self.upload.ok_or_else(describe_truncation)?;
-        let (uploaded, decoder) = verify_upload(upload, &self.rules)?;
+        let (uploaded, decoder) = upload.finish()?;
         if uploaded.file.blob.get_payload().size > MAX_PACKED_SIZE {
             return Ok(uploaded);
         }

@@ -2,19 +2,23 @@
 
 use std::{io, sync::Arc};
 
-use mergemesh_codec::{Container, Decoder};
+use mergemesh_codec::{Container, Decoder, VerifiedPayload, compute_max_size};
 use mergemesh_quota::Permit;
 use mergemesh_store::{TemporaryPath, get_file_size};
 use mergemesh_tensor::{
-    ChunkSource, IngestError, PayloadError,
+    ChunkSource, IngestError, Layout, PayloadError,
     chunk::{combine_chunk_hashes, hash_chunk},
 };
 use mergemesh_types::{
-    BlobFile, BlobRef, CHUNK_SIZE, Hash, StoredBlob, StoredForm, UploadKey, get_chunk_range,
+    BlobFile, CHUNK_SIZE, Hash, Norm, StoredBlob, StoredForm, UploadKey, get_chunk_range,
 };
 
 use super::{DeltaRules, Progress, UploadedFile, reserve_disk_space};
-use crate::Node;
+use crate::{
+    blob::is_caused_by_base,
+    driver::Components,
+    storage::{Arrival, ArrivedBytes},
+};
 
 /// An upload of unknown size is charged to its team in steps of 16 MiB, since each reads the free space.
 const PERMIT_CHUNK_COUNT: usize = 64;
@@ -23,6 +27,8 @@ const PERMIT_CHUNK_COUNT: usize = 64;
 /// differs from that of its first.
 pub(super) struct GrowingUpload {
     progress: Progress,
+    rules: DeltaRules,
+    arrival: Option<Arrival>,
     /// Its hash is a placeholder.
     file: BlobFile,
     path: TemporaryPath,
@@ -36,25 +42,27 @@ pub(super) struct GrowingUpload {
 
 /// Reads the complete upload before its file has its final layout.
 struct UploadSource {
-    node: Node,
-    file: BlobFile,
-    size: u64,
+    bytes: ArrivedBytes,
     chunk_hashes: Vec<Hash>,
 }
 
 impl ChunkSource for UploadSource {
     fn get_size(&self) -> u64 {
-        self.size
+        self.bytes.size
     }
 
     fn read_chunk<'a>(&'a self, index: u32, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
-        buffer.clear();
-        self.node.0.components.disk.blobs.append_unverified_chunk(self.file, index, buffer)?;
-        if self.chunk_hashes.get(index as usize) != Some(&hash_chunk(self.size, index, buffer)) {
+        let bytes = self.bytes.read_chunk(index, buffer)?;
+        if self.chunk_hashes.get(index as usize) != Some(&hash_chunk(self.get_size(), index, bytes))
+        {
             let message = format!("chunk {index} of the upload changed on the disk");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
-        Ok(buffer)
+        Ok(bytes)
+    }
+
+    fn read_unverified(&self, offset: u64, target: &mut [u8]) -> io::Result<()> {
+        self.bytes.read_unverified(offset, target)
     }
 }
 
@@ -62,22 +70,24 @@ impl GrowingUpload {
     /// It blocks.
     pub fn create(
         progress: Progress,
-        max_size: u64,
+        rules: DeltaRules,
+        layout: &Layout,
         expected_size: Option<u64>,
     ) -> io::Result<Self> {
-        let blob = StoredBlob::for_growing_upload(UploadKey(Hash::default()), max_size);
+        let blob =
+            StoredBlob::for_growing_upload(UploadKey(Hash::default()), compute_max_size(layout));
         let file = BlobFile { blob, file_id: rand::random() };
         let permit = expected_size.map(|size| reserve_disk_space(&progress.node, size));
         let space_permits = Vec::from_iter(permit.transpose().map_err(io::Error::other)?);
-        let path = progress
-            .node
-            .0
-            .components
-            .storage
-            .create_growing_upload(file.file_id, expected_size)?;
+        let storage = &progress.node.0.components.storage;
+        let path = storage.create_growing_upload(file.file_id, expected_size)?;
+        let team_id = progress.node.compute_team_id();
+        let arrival = Some(storage.start_arrival(file.file_id, team_id, Some(rules.get_limits())));
         let (last_chunk, chunk_hashes) = Default::default();
         Ok(Self {
             progress,
+            rules,
+            arrival,
             file,
             path,
             expected_size,
@@ -88,8 +98,12 @@ impl GrowingUpload {
         })
     }
 
-    pub fn get_node(&self) -> &Node {
-        &self.progress.node
+    /// Starts the repair of the base, if that is the cause of `error`.
+    pub fn report_base_error(&self, error: &IngestError) {
+        if matches!(error, IngestError::Io(error) if is_caused_by_base(error)) {
+            let storage = &self.progress.node.0.components.storage;
+            storage.report_unreadable_blob(&self.rules.base.get_payload_id());
+        }
     }
 
     fn get_size(&self) -> u64 {
@@ -127,7 +141,7 @@ impl GrowingUpload {
         Ok(())
     }
 
-    /// Lets the chunks that have been written spread.
+    /// Lets the chunks that have been written spread, and be verified.
     pub fn report_chunks(&mut self) {
         let chunks = (0..).zip(self.chunk_hashes.iter().copied()).skip(self.reported_count);
         let BlobFile { blob, file_id } = self.file;
@@ -135,35 +149,45 @@ impl GrowingUpload {
             |key| BlobFile { blob: StoredBlob::for_growing_upload(key, blob.size), file_id };
         self.progress.report_chunks(&chunks.collect::<Vec<_>>(), get_file);
         self.reported_count = self.chunk_hashes.len();
+        self.arrival.iter().for_each(|arrival| arrival.set_chunk_count(self.reported_count as u32));
     }
 
-    /// Gives the file its final layout, and returns it with its decoder. Nothing is verified yet.
-    pub fn finish(mut self, rules: &DeltaRules) -> Result<(UploadedFile, Decoder), IngestError> {
+    /// Verifies what the arrival has not, of the file with `size` bytes.
+    fn verify_file(&mut self, size: u64) -> Result<(VerifiedPayload, Decoder), IngestError> {
+        let Components { disk, storage, .. } = &self.progress.node.0.components;
+        let bytes = ArrivedBytes { file: disk.blobs.open_partial_file(self.file.file_id)?, size };
+        let source = UploadSource { bytes, chunk_hashes: self.chunk_hashes.clone() };
+        let container = Container::read(&source)?;
+        let open_base = |_| storage.open_base(&self.rules.base.get_payload_id());
+        let base = container.get_base_hash().map(open_base).transpose()?.map(|(_, base)| base);
+        let decoder = Decoder::new(Arc::new(source), container, base)?;
+        let limits = Some(self.rules.get_limits());
+        Ok((storage.verify_payload(&decoder, limits, self.arrival.take())?, decoder))
+    }
+
+    /// Verifies the upload, gives its file the final layout, and returns it with its decoder. It must
+    /// run in the decode queue.
+    pub fn finish(mut self) -> Result<(UploadedFile, Decoder), IngestError> {
         let size = self.get_size();
         self.write_last_chunk(size)?;
         // The last chunks spread while this node verifies the upload.
         if self.reported_count > 0 {
             self.report_chunks();
         }
-        let Self { progress, file, path, expected_size, chunk_hashes, .. } = self;
-        let (node, hash) = (progress.node.clone(), combine_chunk_hashes(&chunk_hashes));
-        let container =
-            Container::read(&UploadSource { node: node.clone(), file, size, chunk_hashes })?;
-        let base = container.get_base_hash().map(|_| rules.base);
-        let form = StoredForm::Encoded { payload: container.get_payload(), base };
+        let (VerifiedPayload { payload, summary, square_sum }, decoder) =
+            self.verify_file(size).inspect_err(|error| self.report_base_error(error))?;
+        let Self { mut progress, rules, file, path, expected_size, chunk_hashes, .. } = self;
+        let base = decoder.get_container().get_base_hash().map(|_| rules.base);
+        let (hash, form) =
+            (combine_chunk_hashes(&chunk_hashes), StoredForm::Encoded { payload, base });
         let file = BlobFile { blob: StoredBlob { hash, size, form }, ..file };
-        let components = &node.0.components;
+        let Components { disk, storage, .. } = &progress.node.0.components;
         // The chunk hashes and the trailer take the last space.
         let remaining_size = expected_size.map(|_| get_file_size(size) - size);
-        let reader = components
-            .storage
-            .allocate_upload_space(remaining_size, || components.disk.blobs.open_reader(file))?;
-        let open_base = |base: BlobRef| components.storage.open_base(&base.get_payload_id());
-        let base = base.map(open_base).transpose()?.map(|(_, base)| base);
-        Ok((
-            UploadedFile { file, path, progress, norm: None },
-            Decoder::new(Arc::new(reader), container, base)?,
-        ))
+        storage.allocate_upload_space(remaining_size, || disk.blobs.open_reader(file))?;
+        progress.summary_path = disk.write_summary(file, &summary);
+        let norm = Some(Norm::from_square_sum(square_sum));
+        Ok((UploadedFile { file, path, progress, norm }, decoder))
     }
 }
 

@@ -15,7 +15,8 @@ use std::{
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use mergemesh_api::{ApiError, ErrorCode};
-use mergemesh_codec::{Header, is_encoded};
+use mergemesh_codec::{DeltaLimits, Header, is_encoded};
+use mergemesh_merge::Density;
 use mergemesh_protocol::{Event, WriteError};
 use mergemesh_quota::Permit;
 use mergemesh_store::{TemporaryPath, is_disk_full};
@@ -48,12 +49,19 @@ pub(super) struct UploadedFile {
 pub(super) struct Progress {
     node: Node,
     upload_key: Option<UploadKey>,
+    /// Deletes the summary of an upload that the state machine never gets.
+    summary_path: Option<TemporaryPath>,
     pub start_time: Instant,
 }
 
 impl Progress {
     fn new(node: &Node) -> Self {
-        Self { node: node.clone(), upload_key: None, start_time: Instant::now() }
+        Self {
+            node: node.clone(),
+            upload_key: None,
+            summary_path: None,
+            start_time: Instant::now(),
+        }
     }
 
     fn create_spill(&self) -> TemporarySpill {
@@ -79,6 +87,7 @@ impl Progress {
 
     /// Returns the upload's key, if it was reported, and reports no abort.
     pub fn finish(&mut self) -> Option<UploadKey> {
+        self.summary_path.take().into_iter().for_each(TemporaryPath::keep_file);
         self.upload_key.take()
     }
 }
@@ -127,9 +136,14 @@ pub(super) struct DeltaRules {
     pub base: BlobRef,
     pub base_layout: Arc<Layout>,
     pub max_weight: Weight,
+    pub trim_density: Option<Density>,
 }
 
 impl DeltaRules {
+    fn get_limits(&self) -> DeltaLimits {
+        (self.base_layout.clone(), self.max_weight)
+    }
+
     pub fn create_ingest(&self) -> Ingest {
         Ingest::for_delta(self.base_layout.clone(), self.max_weight, IngestLimits::default())
     }

@@ -1,20 +1,14 @@
 //! Stores a safetensors delta in an encoded form if a sample of it shrinks, and otherwise as it is.
 
-use std::{
-    io,
-    sync::{Arc, Mutex, PoisonError},
-};
+use std::{io, sync::Arc};
 
-use mergemesh_codec::{Base, EncodeOptions, FRAME_LENGTH, StreamEncoder, compute_max_size};
-use mergemesh_tensor::{
-    ChunkAssembler, ChunkSink, ChunkSource, Ingest, IngestError, Layout, TemporarySpill,
-};
-use mergemesh_types::{CHUNK_SIZE, Hash};
+use mergemesh_codec::{Base, EncodeOptions, FRAME_LENGTH, StreamEncoder};
+use mergemesh_tensor::{ChunkSource, Ingest, IngestError, Layout};
+use mergemesh_types::CHUNK_SIZE;
+use parking_lot::Mutex;
 
 use super::{
-    BatchWriter, CanonicalWriter, DeltaRules, Progress, UploadedFile,
-    encoded::{report_base_error, verify_upload},
-    growing::GrowingUpload,
+    BatchWriter, CanonicalWriter, DeltaRules, Progress, UploadedFile, growing::GrowingUpload,
 };
 
 /// Every node must decode the payload once and then for each merge. That costs more than it saves
@@ -31,17 +25,7 @@ pub(super) struct PlainWriter {
 
 struct EncodingWriter {
     ingest: Ingest,
-    /// It only computes the payload hash.
-    assembler: ChunkAssembler<TemporarySpill>,
     encoder: StreamEncoder<GrowingUpload>,
-}
-
-struct DiscardingSink;
-
-impl ChunkSink for DiscardingSink {
-    fn write_chunk(&self, _: u32, _: &[u8], _: &Hash) -> io::Result<()> {
-        Ok(())
-    }
 }
 
 /// Verifies every read of the base. A difference from a damaged base would decode on this node only.
@@ -61,8 +45,7 @@ impl ChunkSource for VerifiedSource {
     }
 
     fn read_unverified(&self, mut offset: u64, mut target: &mut [u8]) -> io::Result<()> {
-        let (last_index, bytes) =
-            &mut *self.last_chunk.lock().unwrap_or_else(PoisonError::into_inner);
+        let (last_index, bytes) = &mut *self.last_chunk.lock();
         while !target.is_empty() {
             let (index, start) =
                 ((offset / CHUNK_SIZE as u64) as u32, offset as usize % CHUNK_SIZE);
@@ -92,7 +75,11 @@ impl PlainWriter {
         let source = storage.open_base_source(&base.get_payload_id())?.1;
         let source = Arc::new(VerifiedSource { source, last_chunk: Mutex::default() });
         let base = Base::new(base.hash, self.rules.base_layout.clone(), source);
-        Ok(EncodeOptions { base: Some(base), ..EncodeOptions::default() })
+        Ok(EncodeOptions {
+            base: Some(base),
+            trim_density: self.rules.trim_density,
+            ..EncodeOptions::default()
+        })
     }
 
     /// Returns the layout and the options if the data of `first_batch` shrinks enough. The canonical
@@ -120,12 +107,11 @@ impl PlainWriter {
             self.canonical = Some(CanonicalWriter::new(progress, ingest));
             return Ok(());
         };
-        let assembler = ChunkAssembler::new(layout.get_size(), progress.create_spill());
         // This client cannot know the encoded size, so the canonical one stands in for it.
         let upload =
-            GrowingUpload::create(progress, compute_max_size(&layout), Some(layout.get_size()))?;
+            GrowingUpload::create(progress, self.rules.clone(), &layout, Some(layout.get_size()))?;
         let encoder = StreamEncoder::new(layout, &options, upload)?;
-        self.encoding = Some(EncodingWriter { ingest, assembler, encoder });
+        self.encoding = Some(EncodingWriter { ingest, encoder });
         Ok(())
     }
 }
@@ -135,13 +121,11 @@ impl BatchWriter for PlainWriter {
         if let Some(progress) = self.progress.take() {
             self.select_writer(progress, batch)?;
         }
-        if let Some(EncodingWriter { ingest, assembler, encoder }) = &mut self.encoding {
-            let result = ingest.consume_bytes(batch, &mut |offset, bytes| {
-                assembler.write_at(offset, bytes, &DiscardingSink)?;
-                encoder.write_at(offset, bytes)
-            });
+        if let Some(EncodingWriter { ingest, encoder }) = &mut self.encoding {
+            let result =
+                ingest.consume_bytes(batch, &mut |offset, bytes| encoder.write_at(offset, bytes));
             let upload = encoder.get_output();
-            result.inspect_err(|error| report_base_error(upload.get_node(), &self.rules, error))?;
+            result.inspect_err(|error| upload.report_base_error(error))?;
             upload.report_chunks();
         }
         self.canonical.iter_mut().try_for_each(|writer| writer.write_batch(batch, should_spread))
@@ -156,11 +140,11 @@ impl BatchWriter for PlainWriter {
     }
 
     fn finish(self) -> Result<UploadedFile, IngestError> {
-        let Some(EncodingWriter { ingest, assembler, encoder }) = self.encoding else {
+        let Some(EncodingWriter { ingest, encoder }) = self.encoding else {
             return self.canonical.expect("the first batch has selected a writer").finish();
         };
         ingest.finish()?;
-        let upload = encoder.finish(assembler.finish()?.0.hash)?;
-        verify_upload(upload, &self.rules).map(|(uploaded, _)| uploaded)
+        let upload = encoder.finish(None)?;
+        upload.finish().map(|(uploaded, _)| uploaded)
     }
 }

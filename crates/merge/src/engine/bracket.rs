@@ -1,0 +1,188 @@
+//! Two magnitudes between which a threshold is expected. One vectorized pass counts the values at
+//! and above them, and collects the few between them, among which the search continues.
+
+use std::convert::Infallible;
+
+use fearless_simd::{Level, dispatch, prelude::*};
+use mergemesh_tensor::FloatDtype;
+
+use super::{
+    trim::{MAX_MAGNITUDE, Threshold, count_values, find_threshold, find_threshold_in},
+    vector::MAX_LANE_COUNT,
+};
+
+/// The bracket's half-width in standard deviations. It misses about once in 16,000 tensors.
+const BRACKET_DEVIATIONS: f64 = 4.0;
+const PIECE_LENGTH: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct Bracket {
+    high: u32,
+    low: u32,
+    /// The counts of magnitudes above `high`, at least `high`, and at least `low`.
+    above_count: u64,
+    high_count: u64,
+    low_count: u64,
+    /// The magnitudes strictly between `low` and `high`. Copies of either bound are only counted,
+    /// since a sparse or low-precision tensor has very many.
+    candidates: Vec<f32>,
+}
+
+impl Bracket {
+    /// Brackets the magnitude that `fraction` of the values reach. `deviation` is the standard
+    /// deviation of the count of `sample` values that reach it.
+    pub fn for_sample(level: Level, sample: &[f32], fraction: f64, deviation: f64) -> Self {
+        let (length, margin) = (sample.len() as f64, BRACKET_DEVIATIONS * deviation + 2.0);
+        let tolerance = margin / 4.0;
+        let find_magnitude = |rank: f64| match rank {
+            ..1.0 => MAX_MAGNITUDE,
+            _ if rank > length => 0,
+            _ => find_threshold_in(level, sample, rank as u64, tolerance as u64).magnitude,
+        };
+        Self {
+            high: find_magnitude(length * fraction - margin - tolerance),
+            low: find_magnitude(length * fraction + margin),
+            ..Self::default()
+        }
+    }
+
+    /// Returns a bracket with these bounds, to which `values` have been added.
+    pub fn count_values(&self, level: Level, values: &[f32]) -> Self {
+        let mut bracket = Self { high: self.high, low: self.low, ..Self::default() };
+        bracket.add_values(level, values);
+        bracket.candidates.shrink_to_fit();
+        bracket
+    }
+
+    pub fn count_candidates(&self) -> usize {
+        self.candidates.len()
+    }
+
+    pub fn add_values(&mut self, level: Level, values: &[f32]) {
+        dispatch!(level, simd => self.add_vectors(simd, values));
+    }
+
+    #[inline(always)]
+    fn add_vectors<S: Simd>(&mut self, simd: S, values: &[f32]) {
+        let (low, high) = (self.low as i32, self.high as i32);
+        let mut inside = [0; PIECE_LENGTH + MAX_LANE_COUNT];
+        for piece in bytemuck::cast_slice::<f32, i32>(values).chunks(PIECE_LENGTH) {
+            let (mut counts, mut inside_count) = ([S::i32s::splat(simd, 0); 3], 0);
+            let mut vectors = piece.chunks_exact(S::i32s::LEN);
+            for vector in &mut vectors {
+                let magnitudes = S::i32s::from_slice(simd, vector) & i32::MAX;
+                let is_high = magnitudes.simd_gt(high - 1);
+                let is_inside = magnitudes.simd_gt(low) & !is_high;
+                // A true lane is -1.
+                counts[0] -= magnitudes.simd_gt(high).to_vector();
+                counts[1] -= is_high.to_vector();
+                counts[2] -= magnitudes.simd_gt(low - 1).to_vector();
+                // The remainder only removes the bounds check.
+                let targets = &mut inside[inside_count % PIECE_LENGTH..][..S::i32s::LEN];
+                magnitudes.compress(is_inside).store_slice(targets);
+                inside_count += is_inside.to_bitmask().count_ones() as usize;
+            }
+            self.above_count += counts[0].reduce_sum() as u64;
+            self.high_count += counts[1].reduce_sum() as u64;
+            self.low_count += counts[2].reduce_sum() as u64;
+            for magnitude in vectors.remainder().iter().map(|bits| bits & i32::MAX) {
+                inside[inside_count] = magnitude;
+                inside_count += usize::from(low < magnitude && magnitude < high);
+                self.above_count += u64::from(magnitude > high);
+                self.high_count += u64::from(magnitude >= high);
+                self.low_count += u64::from(magnitude >= low);
+            }
+            self.candidates.extend_from_slice(bytemuck::cast_slice(&inside[..inside_count]));
+        }
+    }
+
+    /// Returns the threshold of `rank` among the values of all `pieces`, which have the same bounds,
+    /// unless it lies outside those.
+    pub fn find_threshold(level: Level, pieces: &[&Self], rank: u64) -> Option<Threshold> {
+        let sum_counts = |count: fn(&Self) -> u64| pieces.iter().copied().map(count).sum::<u64>();
+        let (high_count, candidate_count) = (
+            sum_counts(|piece| piece.high_count),
+            sum_counts(|piece| piece.candidates.len() as u64),
+        );
+        let threshold = if rank <= high_count {
+            let larger_count = sum_counts(|piece| piece.above_count);
+            Threshold { magnitude: pieces[0].high, count: high_count, larger_count }
+        } else if rank > high_count + candidate_count {
+            let count = sum_counts(|piece| piece.low_count);
+            Threshold {
+                magnitude: pieces[0].low,
+                count,
+                larger_count: high_count + candidate_count,
+            }
+        } else {
+            let scan = &mut |visit: &mut dyn FnMut(&[f32])| {
+                pieces.iter().for_each(|piece| visit(&piece.candidates));
+                Ok::<_, Infallible>(())
+            };
+            let Ok(Threshold { magnitude, count, larger_count }) =
+                find_threshold(level, candidate_count, rank - high_count, 0, scan);
+            let (count, larger_count) = (count + high_count, larger_count + high_count);
+            // Any magnitude up to the smallest candidate is reached by all of them.
+            Threshold { magnitude: magnitude.max(pieces[0].low + 1), count, larger_count }
+        };
+        (threshold.larger_count < rank && rank <= threshold.count).then_some(threshold)
+    }
+
+    /// Returns how many values have `magnitude`, which is within the bounds.
+    pub fn count_equal(&self, level: Level, magnitude: u32) -> u64 {
+        if magnitude == self.high {
+            self.high_count - self.above_count
+        } else if magnitude == self.low {
+            self.low_count - self.high_count - self.candidates.len() as u64
+        } else {
+            dispatch!(level, _ => count_values(&self.candidates, |other| other == magnitude))
+        }
+    }
+}
+
+/// Groups of nearby values, in the order of their tensor. The values of one group are alike, since
+/// they share rows, so the groups and not the values determine how exact the sample is.
+#[derive(Default)]
+pub(super) struct Sample {
+    values: Vec<f32>,
+    group_ends: Vec<usize>,
+}
+
+impl Sample {
+    pub fn add_group(&mut self, dtype: FloatDtype, bytes: &[u8]) {
+        dtype.decode_elements(bytes, &mut self.values);
+        self.group_ends.push(self.values.len());
+    }
+
+    /// Returns the variance of the count of values that reach `magnitude`. Each group stands for its
+    /// own part of the tensor, so only the differences between neighbors are noise.
+    fn estimate_variance(&self, level: Level, magnitude: u32) -> f64 {
+        let starts = [0].iter().chain(&self.group_ends);
+        let compute_fraction = |(&start, &end): (&usize, &usize)| {
+            let group = &self.values[start..end];
+            let count = dispatch!(level, _ => count_values(group, |other| other >= magnitude));
+            count as f64 / group.len().max(1) as f64
+        };
+        let fractions: Vec<f64> = starts.zip(&self.group_ends).map(compute_fraction).collect();
+        let differences = fractions.windows(2).map(|pair| pair[1] - pair[0]);
+        let squares: f64 = differences.map(|difference| difference * difference).sum();
+        let (group_count, length) = (fractions.len() as f64, self.values.len() as f64);
+        // An estimate from few groups is itself uncertain.
+        let variance = squares / (2.0 * (group_count - 1.0)) * (1.0 + 12.0 / group_count);
+        variance / group_count * length * length
+    }
+
+    /// Returns the bounds of the magnitude that `fraction` of the tensor reaches.
+    pub fn estimate_bracket(&self, level: Level, fraction: f64) -> Bracket {
+        let length = self.values.len() as f64;
+        if self.group_ends.len() < 2 || self.values.is_empty() {
+            return Bracket { high: MAX_MAGNITUDE, ..Bracket::default() };
+        }
+        let rank = ((fraction * length) as u64).max(1);
+        let magnitude = find_threshold_in(level, &self.values, rank, 0).magnitude;
+        // The two differ if many values equal the threshold.
+        let variances = [magnitude, magnitude + 1].map(|m| self.estimate_variance(level, m));
+        let variance = variances.into_iter().fold(length * fraction * (1.0 - fraction), f64::max);
+        Bracket::for_sample(level, &self.values, fraction, variance.sqrt())
+    }
+}

@@ -1,0 +1,203 @@
+//! Verifies encoded files while their chunks arrive, from a client or from peers.
+//!
+//! It only saves time. The verification of the complete file continues from what it has done, or
+//! starts again if it has failed.
+
+use std::{
+    collections::HashMap,
+    fs::File,
+    io,
+    os::unix::fs::FileExt,
+    sync::{Arc, Weak},
+};
+
+use mergemesh_codec::{Decoder, DeltaLimits, EarlyVerification, VerifiedPayload};
+use mergemesh_protocol::ChunkSet;
+use mergemesh_tensor::{ChunkSource, IngestError, chunk::fill_chunk};
+use mergemesh_types::{BlobFile, CHUNK_SIZE, PayloadId};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::Storage;
+use crate::threads::run_and_wait;
+
+/// The canonical bytes that are worth a turn in the decode queue and the start of its threads.
+const MIN_STEP_SIZE: u64 = 32 << 20;
+
+/// The first `size` bytes of a file that is not complete. Reads are not verified.
+pub(crate) struct ArrivedBytes {
+    pub file: File,
+    pub size: u64,
+}
+
+impl ChunkSource for ArrivedBytes {
+    fn get_size(&self) -> u64 {
+        self.size
+    }
+
+    fn read_chunk<'a>(&'a self, index: u32, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
+        fill_chunk(self, index, buffer)
+    }
+
+    fn read_unverified(&self, offset: u64, target: &mut [u8]) -> io::Result<()> {
+        self.file.read_exact_at(target, offset)
+    }
+}
+
+enum State {
+    /// The header is incomplete. An upload has the limits of a delta.
+    Starting(Option<DeltaLimits>),
+    Running(Box<EarlyVerification>),
+    Ended,
+}
+
+/// The early verification of one file. Dropping it ends that.
+pub(crate) struct Arrival {
+    chunk_count: watch::Sender<u32>,
+    state: Arc<Mutex<State>>,
+}
+
+impl Arrival {
+    /// Reports that the file has its first `count` chunks.
+    pub fn set_chunk_count(&self, count: u32) {
+        self.chunk_count.send_if_modified(|old| std::mem::replace(old, count) != count);
+    }
+}
+
+/// What the task of one file uses.
+struct Follower {
+    storage: Arc<Storage>,
+    file_id: u64,
+    chunk_count: watch::Receiver<u32>,
+    state: Weak<Mutex<State>>,
+}
+
+impl Follower {
+    /// Calls `step` with the bytes so far. Returns `None` once the early verification has ended.
+    fn run_step<T>(
+        &self,
+        step: impl FnOnce(&mut State, ArrivedBytes) -> Result<T, IngestError>,
+    ) -> Option<T> {
+        let state = self.state.upgrade()?;
+        let mut state = Some(state.lock()).filter(|state| !matches!(**state, State::Ended))?;
+        let size = u64::from(*self.chunk_count.borrow()) * CHUNK_SIZE as u64;
+        let file = self.storage.disk.blobs.open_partial_file(self.file_id);
+        let result =
+            file.map_err(Into::into).and_then(|file| step(&mut state, ArrivedBytes { file, size }));
+        let end_verification = |error: &IngestError| {
+            tracing::debug!(%error, "a payload is verified only once it is complete");
+            *state = State::Ended;
+        };
+        result.inspect_err(end_verification).ok()
+    }
+
+    /// Returns the payload's size if enough tensors wait for their verification.
+    fn find_due_step(
+        &self,
+        state: &mut State,
+        bytes: ArrivedBytes,
+    ) -> Result<Option<u64>, IngestError> {
+        if let State::Starting(limits) = state {
+            let open_base = |hash| Ok(self.storage.open_base(&PayloadId(hash))?.1);
+            if let Some(early) = EarlyVerification::start(&bytes, limits.clone(), open_base)? {
+                *state = State::Running(Box::new(early));
+            }
+        }
+        let State::Running(early) = state else { return Ok(None) };
+        let size = early.find_ready_size(&bytes)?;
+        Ok((size >= MIN_STEP_SIZE || size > 0 && early.is_complete())
+            .then(|| early.get_payload_size()))
+    }
+
+    fn verify_tensors(&self, state: &mut State, bytes: ArrivedBytes) -> Result<(), IngestError> {
+        let State::Running(early) = state else { return Ok(()) };
+        early.verify_ready_tensors(Arc::new(bytes), self.storage.thread_count)
+    }
+
+    async fn follow_file(self: Arc<Self>, team_id: u64) -> Option<()> {
+        let mut changes = self.chunk_count.clone();
+        loop {
+            changes.changed().await.ok()?;
+            let follower = self.clone();
+            let find_step =
+                move || follower.run_step(|state, bytes| follower.find_due_step(state, bytes));
+            let Some(payload_size) = run_and_wait(find_step).await? else { continue };
+            let follower = self.clone();
+            let verify =
+                move || follower.run_step(|state, bytes| follower.verify_tensors(state, bytes));
+            self.storage.decode_queue.run_decoding(team_id, payload_size, verify).await?;
+        }
+    }
+}
+
+/// A file that peers are sending.
+struct ReceivedFile {
+    chunks: ChunkSet,
+    arrival: Arrival,
+}
+
+/// By file id, which stays the same when an upload gets its hash.
+#[derive(Default)]
+pub(super) struct ReceivedFiles(Mutex<HashMap<u64, ReceivedFile>>);
+
+impl ReceivedFiles {
+    pub fn take_arrival(&self, file: BlobFile) -> Option<Arrival> {
+        self.0.lock().remove(&file.file_id).map(|received| received.arrival)
+    }
+}
+
+impl Storage {
+    /// Starts to verify the partial file `file_id`, in the turns of `team_id`.
+    pub fn start_arrival(
+        self: &Arc<Self>,
+        file_id: u64,
+        team_id: u64,
+        limits: Option<DeltaLimits>,
+    ) -> Arrival {
+        let (sender, chunk_count) = watch::channel(0);
+        let arrival =
+            Arrival { chunk_count: sender, state: Arc::new(Mutex::new(State::Starting(limits))) };
+        let state = Arc::downgrade(&arrival.state);
+        let follower = Arc::new(Follower { storage: self.clone(), file_id, chunk_count, state });
+        self.tasks.spawn_task(async move { _ = follower.follow_file(team_id).await });
+        arrival
+    }
+
+    /// Notes that a peer's chunk has been written to `file`, which is encoded and lacked it.
+    pub fn record_received_chunk(
+        self: &Arc<Self>,
+        file: BlobFile,
+        index: u32,
+        find_team_id: impl FnOnce() -> u64,
+    ) {
+        let mut files = self.received_files.0.lock();
+        let ReceivedFile { chunks, arrival } = files.entry(file.file_id).or_insert_with(|| {
+            let arrival = self.start_arrival(file.file_id, find_team_id(), None);
+            ReceivedFile { chunks: ChunkSet::new(), arrival }
+        });
+        chunks.insert(index);
+        let mut count = *arrival.chunk_count.borrow();
+        while chunks.remove(count) {
+            count += 1;
+        }
+        arrival.set_chunk_count(count);
+    }
+
+    /// Verifies what `arrival` has not, of the complete file that `decoder` reads. It must run in
+    /// the decode queue.
+    pub fn verify_payload(
+        &self,
+        decoder: &Decoder,
+        limits: Option<DeltaLimits>,
+        arrival: Option<Arrival>,
+    ) -> Result<VerifiedPayload, IngestError> {
+        let state =
+            arrival.map(|arrival| std::mem::replace(&mut *arrival.state.lock(), State::Ended));
+        if let Some(State::Running(early)) = state
+            && let Some(verified) = early.finish(decoder, self.thread_count)
+        {
+            return Ok(verified);
+        }
+        decoder.verify_payload(limits, self.thread_count)
+    }
+}
