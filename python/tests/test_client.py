@@ -203,6 +203,24 @@ def test_watch_continues_on_another_node(tmp_path):
             assert (event.added, event.removed) == ([], [first.contribution_id])
 
 
+def test_follow_leaves_the_output_alone_until_the_next_item_is_requested(cluster, tmp_path):
+    client = create_client(cluster.nodes[0])
+    client.create_pool("followed", BASE, strategy="average")
+    with closing(client.follow("followed", tmp_path / "model")) as updates:
+        first = next(updates)
+        first_bytes = first.path.read_bytes()
+        retracted = client.push("followed", DELTA, wait="fleet")
+        client.retract("followed", retracted.contribution_id, wait="fleet")
+        client.push("followed", DELTA, resubmit=True, wait="fleet")
+        assert first.path.read_bytes() == first_bytes
+
+        second = next(updates)
+        expected = client.pull("followed", tmp_path / "expected")
+        assert (first.patched, second.patched, second.patch_error) == (False, True, None)
+        assert second.set_digest == expected.set_digest
+        assert second.path.read_bytes() == expected.path.read_bytes()
+
+
 def test_a_node_that_cannot_fetch_a_new_model_serves_the_old_one(tmp_path):
     with start_cluster(tmp_path / "cluster", node_count=4) as cluster:
         *others, lagging = cluster.nodes

@@ -62,7 +62,8 @@ pub use token::{
     format_time, get_unix_time_ms, parse_time,
 };
 pub use version::{
-    IdList, MODEL_HASH_HEADER, Manifest, RETRACTED_COUNT_HEADER, RETRACTED_HEADER,
-    SET_DIGEST_HEADER, VersionEvent, VersionInfo, VersionParameters, VersionSelector,
+    ACCEPTED_DELTA_HEADER, DELTA_HEADER, IdList, MODEL_HASH_HEADER, Manifest, PATCH_COUNT_HEADER,
+    PATCH_ENCODING, RETRACTED_COUNT_HEADER, RETRACTED_HEADER, SET_DIGEST_HEADER, VersionEvent,
+    VersionInfo, VersionParameters, VersionSelector,
 };
 pub use wait::{MAX_WAIT_SECONDS, NodeIdentity, WaitParameters, WaitResult, WaitScope};

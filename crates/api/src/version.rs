@@ -9,6 +9,13 @@ pub const MODEL_HASH_HEADER: &str = "x-model-hash";
 /// The first few of a version's contributions that have been retracted, comma-separated.
 pub const RETRACTED_HEADER: &str = "x-retracted";
 pub const RETRACTED_COUNT_HEADER: &str = "x-retracted-count";
+/// Names the delta encodings that a request accepts (RFC 3229).
+pub const ACCEPTED_DELTA_HEADER: &str = "a-im";
+/// Names the delta encoding of a response with status 226.
+pub const DELTA_HEADER: &str = "im";
+pub const PATCH_ENCODING: &str = "mergemesh-patch";
+/// The length of the chain of patches in such a response.
+pub const PATCH_COUNT_HEADER: &str = "x-patch-count";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]

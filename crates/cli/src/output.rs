@@ -71,6 +71,11 @@ impl Output {
     }
 }
 
+pub fn print_warning(text: &str) {
+    // There is nowhere to report a failure of this write.
+    let _ = writeln!(io::stderr(), "warning: {}", escape_controls(text));
+}
+
 fn format_table(rows: &[Vec<String>]) -> Result<String> {
     let mut table = TabWriter::new(Vec::new());
     for row in rows {

@@ -4,7 +4,10 @@ use std::{io, num::NonZeroUsize};
 
 use anyhow::{Result, bail};
 pub use mergemesh_launcher::raise_open_file_limit;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::{
+    io::{Interest, unix::AsyncFd},
+    signal::unix::{SignalKind, signal},
+};
 
 pub fn get_core_count() -> usize {
     std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
@@ -34,4 +37,17 @@ pub async fn run_until_terminated<T>(task: impl Future<Output = Result<T>>) -> R
         result = task => result,
         () = termination => bail!("interrupted by a signal"),
     }
+}
+
+/// Returns once the reader of standard output has exited.
+pub async fn wait_until_stdout_closes() {
+    // SAFETY: this process never closes or replaces its standard output.
+    let stdout = unsafe { AsyncFd::register_with_interest(io::stdout(), Interest::ERROR) };
+    // Registration fails for a regular file, which has no reader to exit.
+    if let Ok(stdout) = stdout
+        && stdout.ready(Interest::ERROR).await.is_ok()
+    {
+        return;
+    }
+    std::future::pending().await
 }

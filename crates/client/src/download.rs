@@ -1,10 +1,16 @@
 //! Downloads of models.
 
-use std::{path::Path, sync::Mutex};
+use std::{
+    path::Path,
+    sync::{
+        Mutex, OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
+};
 
 use mergemesh_api::{
-    ErrorCode, MODEL_HASH_HEADER, Manifest, PoolAddress, RETRACTED_COUNT_HEADER, SET_DIGEST_HEADER,
-    VersionParameters, VersionSelector,
+    ACCEPTED_DELTA_HEADER, ErrorCode, MODEL_HASH_HEADER, Manifest, PATCH_ENCODING, PoolAddress,
+    RETRACTED_COUNT_HEADER, SET_DIGEST_HEADER, VersionParameters, VersionSelector,
 };
 use mergemesh_types::{BlobRef, Hash};
 use reqwest::{Method, StatusCode, header::IF_NONE_MATCH};
@@ -14,14 +20,15 @@ use crate::{
     Client, ClientError, StagedFile,
     endpoint::Endpoint,
     output::hash_file,
-    transfer::{Transfer, persist_download},
+    patch::stage_patched_model,
+    transfer::{Transfer, parse_header, persist_download},
 };
 
 /// How often a node may publish a newer version between a manifest's response and the request for
 /// its model.
 const MAX_VERSION_RACE_COUNT: usize = 100;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct DownloadedModel {
     pub set_digest: Hash,
     /// The verified hash of the bytes that were written.
@@ -31,6 +38,12 @@ pub struct DownloadedModel {
     pub retracted_count: u64,
     /// Whether the output file already had these bytes, so that none were transferred.
     pub unchanged: bool,
+    /// Whether the model was built from the output file and patches.
+    pub patched: bool,
+    /// Why a patch failed, so that the whole model was downloaded instead.
+    pub patch_error: Option<String>,
+    /// The bytes of models and patches that were received, over all attempts.
+    pub transferred_size: u64,
 }
 
 /// Selects the model to download.
@@ -40,6 +53,9 @@ pub struct ModelRequest<'a> {
     pub parameters: &'a VersionParameters,
     /// Whether to also fetch the manifest of that same version.
     pub needs_manifest: bool,
+    /// What the caller last wrote to the output file, which saves hashing it. If the file has been
+    /// edited, the patch fails and the model is downloaded.
+    pub known_file: Option<BlobRef>,
 }
 
 /// A verified model that has not replaced the output file yet.
@@ -58,7 +74,7 @@ impl Client {
         parameters: &VersionParameters,
         output_path: &Path,
     ) -> Result<DownloadedModel, ClientError> {
-        let request = ModelRequest { pool, parameters, needs_manifest: false };
+        let request = ModelRequest { pool, parameters, needs_manifest: false, known_file: None };
         let StagedModel { model, file, .. } = self.stage_model(request, output_path).await?;
         persist_download(file, output_path).map(|()| model)
     }
@@ -84,6 +100,9 @@ struct ModelDownload<'a> {
     /// The version of the last transfer that was cut off. The next attempt continues it, since
     /// `latest` may change more often than one download takes.
     interrupted_version: Mutex<Option<(Hash, Option<Manifest>)>>,
+    /// Once this is set, no attempt asks for a patch.
+    patch_error: OnceLock<String>,
+    received_size: AtomicU64,
 }
 
 fn is_version_unavailable(error: &ClientError) -> bool {
@@ -92,51 +111,90 @@ fn is_version_unavailable(error: &ClientError) -> bool {
 
 impl<'a> ModelDownload<'a> {
     async fn new(request: ModelRequest<'a>, output_path: &'a Path) -> Self {
-        let ModelRequest { pool, parameters, needs_manifest } = request;
-        let (pool, interrupted_version) = (pool.to_string(), Mutex::default());
-        let existing_file = hash_file(output_path).await;
-        Self { pool, parameters, output_path, existing_file, needs_manifest, interrupted_version }
+        let ModelRequest { pool, parameters, needs_manifest, known_file } = request;
+        Self {
+            pool: pool.to_string(),
+            parameters,
+            output_path,
+            existing_file: if known_file.is_some() {
+                known_file
+            } else {
+                hash_file(output_path).await
+            },
+            needs_manifest,
+            interrupted_version: Mutex::default(),
+            patch_error: OnceLock::new(),
+            received_size: AtomicU64::default(),
+        }
+    }
+
+    /// Returns the output file's content, unless a patch from it has failed.
+    fn get_reference(&self) -> Option<BlobRef> {
+        self.existing_file.filter(|_| self.patch_error.get().is_none())
     }
 
     async fn run_attempt(&self, endpoint: &Endpoint) -> Result<StagedModel, ClientError> {
-        let (transfer, manifest) = self.start_version(endpoint).await?;
+        loop {
+            let (transfer, manifest) = self.start_version(endpoint).await?;
+            let is_patch = transfer.response.status() == StatusCode::IM_USED;
+            match self.save_response(endpoint, transfer, manifest).await {
+                Err(error) if is_patch && self.patch_error.set(error.to_string()).is_ok() => {}
+                result => return result,
+            }
+        }
+    }
+
+    async fn save_response(
+        &self,
+        endpoint: &Endpoint,
+        transfer: Transfer,
+        manifest: Option<Manifest>,
+    ) -> Result<StagedModel, ClientError> {
         let get_hash_header = |name: &str| {
-            let value = transfer.response.headers().get(name);
-            let hash = value.and_then(|value| value.to_str().ok()?.parse().ok());
-            hash.ok_or_else(|| endpoint.create_transport_error(format!("no valid {name} header")))
+            parse_header(&transfer.response, name)
+                .ok_or_else(|| endpoint.create_transport_error(format!("no valid {name} header")))
         };
         let set_digest = get_hash_header(SET_DIGEST_HEADER)?;
         let model_hash = match &manifest {
             Some(manifest) => manifest.model_hash,
             None => get_hash_header(MODEL_HASH_HEADER)?,
         };
-        let retracted_count = transfer
-            .response
-            .headers()
-            .get(RETRACTED_COUNT_HEADER)
-            .and_then(|value| value.to_str().ok()?.parse().ok())
-            .unwrap_or(0);
-        let unchanged = transfer.response.status() == StatusCode::NOT_MODIFIED;
-        let result = match self.existing_file.filter(|_| unchanged) {
-            Some(file) if file.hash == model_hash => Ok((file.size, None)),
-            Some(file) => {
+        let retracted_count = parse_header(&transfer.response, RETRACTED_COUNT_HEADER).unwrap_or(0);
+        let (status, received_size) = (transfer.response.status(), &self.received_size);
+        let file = match (status, self.get_reference()) {
+            (StatusCode::NOT_MODIFIED, Some(file)) if file.hash == model_hash => None,
+            (StatusCode::NOT_MODIFIED, Some(file)) => {
                 let (url, expected, actual) = (endpoint.url.to_string(), model_hash, file.hash);
-                Err(ClientError::HashMismatch { url, expected, actual })
+                return Err(ClientError::HashMismatch { url, expected, actual });
             }
-            None => (transfer.save_body(endpoint, model_hash).await)
-                .map(|file| (file.get_size(), Some(file))),
+            (StatusCode::IM_USED, _) => {
+                let (response, path) = (transfer.response, self.output_path);
+                Some(
+                    stage_patched_model(endpoint, response, path, model_hash, received_size)
+                        .await?,
+                )
+            }
+            _ => {
+                let result = transfer.save_body(endpoint, model_hash, received_size).await;
+                if result.is_err() {
+                    *self.interrupted_version.lock().unwrap() =
+                        Some((set_digest, manifest.clone()));
+                }
+                Some(result?)
+            }
         };
-        match result {
-            Ok((size, file)) => {
-                let model =
-                    DownloadedModel { set_digest, model_hash, size, retracted_count, unchanged };
-                Ok(StagedModel { model, manifest, file })
-            }
-            Err(error) => {
-                *self.interrupted_version.lock().unwrap() = Some((set_digest, manifest));
-                Err(error)
-            }
-        }
+        let existing_size = self.existing_file.map_or(0, |file| file.size);
+        let model = DownloadedModel {
+            set_digest,
+            model_hash,
+            size: file.as_ref().map_or(existing_size, StagedFile::get_size),
+            retracted_count,
+            unchanged: file.is_none(),
+            patched: status == StatusCode::IM_USED,
+            patch_error: self.patch_error.get().cloned(),
+            transferred_size: received_size.load(Ordering::Relaxed),
+        };
+        Ok(StagedModel { model, manifest, file })
     }
 
     async fn start_version(
@@ -178,7 +236,9 @@ impl<'a> ModelDownload<'a> {
         query: &(impl Serialize + ?Sized),
     ) -> Result<Transfer, ClientError> {
         let mut request = endpoint.build_request(Method::GET, &["pools", &self.pool, "model"]);
-        if let Some(file) = self.existing_file {
+        // Even without a reference, this makes the node keep one for the next pull.
+        request = request.header(ACCEPTED_DELTA_HEADER, PATCH_ENCODING);
+        if let Some(file) = self.get_reference() {
             request = request.header(IF_NONE_MATCH, format!("\"{}\"", file.hash));
         }
         Transfer::start(endpoint, request.query(query), self.output_path).await

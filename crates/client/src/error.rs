@@ -23,6 +23,8 @@ pub enum ClientError {
     OlderNode { url: String, cause: String },
     #[error("the model from {url} has hash {actual}, expected {expected}")]
     HashMismatch { url: String, expected: Hash, actual: Hash },
+    #[error("cannot apply the patch from {url}: {cause}")]
+    Patch { url: String, cause: io::Error },
     #[error("cannot read {0:?}: {1}")]
     ReadFile(PathBuf, io::Error),
     #[error("cannot read the payload: {0}")]

@@ -21,7 +21,7 @@ pub(crate) enum Operation {
 }
 
 /// Returns true if another node, or the same node later, may succeed.
-fn is_transient(error: &ClientError) -> bool {
+pub fn is_transient(error: &ClientError) -> bool {
     use ErrorCode::*;
     match error {
         ClientError::Api(error) => matches!(
@@ -37,6 +37,7 @@ fn is_transient(error: &ClientError) -> bool {
         ClientError::Connect { .. }
         | ClientError::Transport { .. }
         | ClientError::OlderNode { .. }
+        | ClientError::Patch { .. }
         | ClientError::HashMismatch { .. } => true,
         ClientError::Configuration(_)
         | ClientError::ReadFile(..)

@@ -12,9 +12,23 @@ use mergemesh_tensor::{ChunkSource, chunk::fill_chunk};
 use mergemesh_types::{BlobRef, MAX_BLOB_SIZE};
 
 /// A file that several threads read.
-struct FileSource {
+pub(crate) struct FileSource {
     file: File,
     size: u64,
+}
+
+impl FileSource {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        // Opening a FIFO would block.
+        let metadata = fs::metadata(path)?;
+        if !metadata.is_file() || metadata.len() > MAX_BLOB_SIZE {
+            return Err(io::Error::other(format!(
+                "not a regular file of up to {MAX_BLOB_SIZE} bytes"
+            )));
+        }
+        let file = File::open(path)?;
+        Ok(Self { size: file.metadata()?.len(), file })
+    }
 }
 
 impl ChunkSource for FileSource {
@@ -35,9 +49,8 @@ impl ChunkSource for FileSource {
 pub async fn hash_file(path: &Path) -> Option<BlobRef> {
     let path = path.to_owned();
     let compute_hash = move || {
-        let file = File::open(Some(path).filter(|path| path.is_file())?).ok()?;
-        let size = file.metadata().ok().filter(|metadata| metadata.len() <= MAX_BLOB_SIZE)?.len();
-        Some(BlobRef { hash: compute_payload_hash(&FileSource { file, size }, 0).ok()?, size })
+        let source = FileSource::open(&path).ok()?;
+        Some(BlobRef { hash: compute_payload_hash(&source, 0).ok()?, size: source.size })
     };
     tokio::task::spawn_blocking(compute_hash).await.ok()?
 }

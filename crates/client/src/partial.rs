@@ -4,10 +4,10 @@
 //! writes it holds its lock, so concurrent downloads to one path never share a file.
 
 use std::{
-    fs::{self, File, Permissions},
-    io::{self, Seek, SeekFrom, Write},
+    fs::{self, File, Permissions, TryLockError},
+    io::{self, Seek, Write},
     os::fd::AsRawFd,
-    os::unix::fs::{MetadataExt, PermissionsExt},
+    os::unix::fs::{FileExt, MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::mpsc::sync_channel,
     thread,
@@ -37,24 +37,44 @@ fn get_location(output_path: &Path) -> io::Result<(PathBuf, String)> {
     Ok((get_output_directory(&path)?, format!(".mergemesh-{name_hash:.12}-")))
 }
 
+/// Writes bytes at an offset of a file.
+pub(crate) type WriteChunk<'a> = &'a (dyn Fn(u64, &[u8]) -> io::Result<()> + Sync);
+
 fn start_writeback(file: &File) {
     // SAFETY: the descriptor is open, and the call reads no memory. A later sync reports any error.
     unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+}
+
+/// Runs `write` while another thread keeps the disk busy, so that the final sync has little to do.
+fn write_with_writeback<T>(file: &File, write: impl FnOnce(WriteChunk<'_>) -> T) -> T {
+    thread::scope(|scope| {
+        let (writeback_sender, writeback_requests) = sync_channel(1);
+        scope.spawn(move || writeback_requests.iter().for_each(|()| start_writeback(file)));
+        write(&move |offset, bytes| {
+            file.write_all_at(bytes, offset)?;
+            if offset / WRITEBACK_SIZE != (offset + bytes.len() as u64) / WRITEBACK_SIZE {
+                let _ = writeback_sender.try_send(());
+            }
+            Ok(())
+        })
+    })
 }
 
 impl PartialFile {
     pub fn create(output_path: &Path, expected_hash: Hash) -> io::Result<Self> {
         let (directory, prefix) = get_location(output_path)?;
         create_directory(&directory)?;
-        let (file, path) = tempfile::Builder::new()
-            .prefix(&format!("{prefix}{expected_hash}-"))
-            .suffix(SUFFIX)
-            .permissions(Permissions::from_mode(0o666))
-            .tempfile_in(directory)?
-            .keep()?;
-        // On a file system without locks, `find` fails too and downloads merely restart.
-        let _ = file.try_lock();
-        Ok(Self { file, path, expected_hash, offset: 0 })
+        let prefix = format!("{prefix}{expected_hash}-");
+        let mut builder = tempfile::Builder::new();
+        builder.prefix(&prefix).suffix(SUFFIX).permissions(Permissions::from_mode(0o666));
+        loop {
+            let (file, path) = builder.tempfile_in(&directory)?.keep()?;
+            // Another download may delete the file before it is locked. On a file system without
+            // locks, `find` fails too and downloads merely restart.
+            if !matches!(file.try_lock(), Err(TryLockError::WouldBlock)) && path.exists() {
+                return Ok(Self { file, path, expected_hash, offset: 0 });
+            }
+        }
     }
 
     /// Returns the partial file of an earlier download to `output_path` that is no longer running.
@@ -68,46 +88,50 @@ impl PartialFile {
     }
 
     fn open(path: PathBuf, expected_hash: Hash) -> Option<Self> {
-        // An empty file may not be locked yet. Another user could alter a file after its
-        // verification.
+        // Another user could alter a file after its verification.
         let user_id = rustix::process::geteuid().as_raw();
         let get_metadata = || {
             let metadata = fs::symlink_metadata(&path).ok();
-            metadata.filter(|entry| entry.is_file() && entry.len() > 0 && entry.uid() == user_id)
+            metadata.filter(|entry| entry.is_file() && entry.uid() == user_id)
         };
         get_metadata()?;
         let file = File::options().read(true).write(true).open(&path).ok()?;
         file.try_lock().ok()?;
         // The previous holder of the lock may have renamed the file to the output path.
         let metadata = get_metadata()?;
+        if metadata.ino() != file.metadata().ok()?.ino() {
+            return None;
+        } else if metadata.len() == 0 {
+            let _ = fs::remove_file(path);
+            return None;
+        }
         // Fetching the last byte again keeps the range satisfiable if the file is complete.
-        let offset = metadata.len() - 1;
-        let is_same_file = metadata.ino() == file.metadata().ok()?.ino();
-        is_same_file.then_some(Self { file, path, expected_hash, offset })
+        Some(Self { file, path, expected_hash, offset: metadata.len() - 1 })
     }
 
     /// Writes every chunk, and returns the file's hash unless it is a resumed one.
     pub fn write_chunks(&mut self, mut chunks: mpsc::Receiver<Bytes>) -> io::Result<Option<Hash>> {
         let mut hasher = (self.offset == 0).then(blake3::Hasher::new);
-        self.file.seek(SeekFrom::Start(self.offset))?;
         self.file.set_len(self.offset)?;
-        let Self { file, offset, .. } = self;
-        let mut file = &*file;
-        thread::scope(|scope| {
-            // The disk works during the transfer, so that the final sync has little left to do.
-            let (writeback_sender, writeback_requests) = sync_channel(1);
-            scope.spawn(move || writeback_requests.iter().for_each(|()| start_writeback(file)));
+        write_with_writeback(&self.file, |write_chunk| {
             while let Some(chunk) = chunks.blocking_recv() {
-                file.write_all(&chunk)?;
+                write_chunk(self.offset, &chunk)?;
                 hasher.as_mut().map(|hasher| hasher.update(&chunk));
-                let previous_offset = std::mem::replace(offset, *offset + chunk.len() as u64);
-                if previous_offset / WRITEBACK_SIZE != *offset / WRITEBACK_SIZE {
-                    let _ = writeback_sender.try_send(());
-                }
+                self.offset += chunk.len() as u64;
             }
-            io::Result::Ok(())
-        })?;
-        Ok(hasher.map(|hasher| hasher.finalize().into()))
+            Ok(hasher.map(|hasher| hasher.finalize().into()))
+        })
+    }
+
+    /// Lets `write` fill a file of `size` bytes in any order.
+    pub fn write_in_parallel<T>(
+        &mut self,
+        size: u64,
+        write: impl FnOnce(WriteChunk<'_>) -> io::Result<T>,
+    ) -> io::Result<T> {
+        self.file.set_len(size)?;
+        self.offset = size;
+        write_with_writeback(&self.file, write)
     }
 
     pub fn compute_hash(&mut self) -> io::Result<Hash> {

@@ -3,8 +3,11 @@
 use std::{
     path::{Path, PathBuf},
     pin::pin,
+    str::FromStr,
+    sync::atomic::{AtomicU64, Ordering},
 };
 
+use bytes::Bytes;
 use futures::TryStreamExt;
 use mergemesh_api::{ErrorCode, FileEntry, PoolAddress, validate_file_name};
 use mergemesh_types::Hash;
@@ -27,6 +30,29 @@ pub(crate) struct Transfer {
     pub response: Response,
     partial_file: Option<PartialFile>,
     output_path: PathBuf,
+}
+
+pub(crate) fn parse_header<T: FromStr>(response: &Response, name: &str) -> Option<T> {
+    response.headers().get(name)?.to_str().ok()?.parse().ok()
+}
+
+/// Sends the body's pieces to `sender` until that is closed, and adds their sizes to `received_size`.
+pub(crate) async fn forward_body(
+    endpoint: &Endpoint,
+    response: Response,
+    sender: mpsc::Sender<Bytes>,
+    received_size: &AtomicU64,
+    mut report_piece: impl FnMut(u64),
+) -> Result<(), ClientError> {
+    let mut body = pin!(endpoint.stream_body(response));
+    while let Some(piece) = body.try_next().await? {
+        received_size.fetch_add(piece.len() as u64, Ordering::Relaxed);
+        report_piece(piece.len() as u64);
+        if sender.send(piece).await.is_err() {
+            break;
+        }
+    }
+    Ok(())
 }
 
 impl Transfer {
@@ -67,6 +93,7 @@ impl Transfer {
         self,
         endpoint: &Endpoint,
         expected: Hash,
+        received_size: &AtomicU64,
     ) -> Result<StagedFile, ClientError> {
         let Self { response, partial_file, output_path } = self;
         let create_write_error = |error| ClientError::WriteFile(output_path.clone(), error);
@@ -78,18 +105,12 @@ impl Transfer {
 
         let (sender, receiver) = mpsc::channel(QUEUE_CAPACITY);
         let writer = spawn_blocking(move || (file.write_chunks(receiver), file));
-        let transfer_result = async move {
-            let mut body = pin!(endpoint.stream_body(response));
-            while let Some(chunk) = body.try_next().await? {
-                position += chunk.len() as u64;
-                endpoint.report_progress(position, size);
-                if sender.send(chunk).await.is_err() {
-                    break;
-                }
-            }
-            Ok(())
-        }
-        .await;
+        let report_piece = |piece_size| {
+            position += piece_size;
+            endpoint.report_progress(position, size);
+        };
+        let transfer_result =
+            forward_body(endpoint, response, sender, received_size, report_piece).await;
         let (write_result, mut file) = writer.await.expect("the writer panicked");
         if let Err(error) = transfer_result {
             if file.offset == 0 {
@@ -140,7 +161,7 @@ impl Client {
             let request = endpoint.build_request(Method::GET, segments);
             Transfer::start(endpoint, request, path)
                 .await?
-                .save_body(endpoint, hash)
+                .save_body(endpoint, hash, &AtomicU64::default())
                 .await
                 .map(Some)
         })

@@ -237,8 +237,12 @@ async fn returns_the_manifest_of_the_downloaded_version() {
     ])
     .await;
     let directory = tempfile::tempdir().unwrap();
-    let request =
-        ModelRequest { pool: &get_pool(), parameters: &Default::default(), needs_manifest: true };
+    let request = ModelRequest {
+        pool: &get_pool(),
+        parameters: &Default::default(),
+        needs_manifest: true,
+        known_file: None,
+    };
     let client = create_client(&[&server.url], Duration::ZERO);
     let staged = client.stage_model(request, &directory.path().join("model")).await.unwrap();
     let (model, manifest) = (staged.model, staged.manifest.unwrap());

@@ -5,18 +5,14 @@
 use std::{env, fs, time::Instant};
 
 use mergemesh_codec::{PatchDecoder, PatchEncoder};
-use mergemesh_tensor::CheckpointReader;
+use mergemesh_tensor::Layout;
 use mergemesh_types::CHUNK_SIZE;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let paths: Vec<_> = env::args().skip(1).collect();
     let [old_path, new_path] = &paths[..] else { return Err("expected two model files".into()) };
     let (mut bytes, target) = (fs::read(old_path)?, fs::read(new_path)?);
-    let reader = CheckpointReader::open(&[new_path])?;
-    // That layout has no metadata, so its header is shorter than the file's.
-    let layout = reader.get_layout();
-    let skipped_size = target.len() - layout.get_size() as usize;
-    let (bytes, target) = (&mut bytes[skipped_size..], &target[skipped_size..]);
+    let layout = &Layout::read_model(&target)?;
 
     let (mut encoder, start) = (PatchEncoder::default(), Instant::now());
     let (mut patches, mut offsets) = (Vec::new(), vec![0]);

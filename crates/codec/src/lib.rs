@@ -41,7 +41,10 @@ pub use error::is_base_error;
 pub use factor_cache::FactorCache;
 pub use frame::FRAME_LENGTH;
 pub use low_rank::Factors;
-pub use patch::{MAX_PATCH_SIZE, MIN_PATCH_SIZE, PatchDecoder, PatchEncoder};
+pub use patch::{
+    MAX_CHAIN_LENGTH, MAX_PATCH_SIZE, MIN_PATCH_SIZE, PatchDecoder, PatchEncoder,
+    apply_model_patches, encode_model_patch, interleave_frames,
+};
 pub use ranges::read_canonical_range;
 
 #[cfg(target_endian = "big")]

@@ -13,7 +13,7 @@ use axum::{
 };
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use headers::{ContentLength, ContentRange, ETag, HeaderMapExt};
+use headers::{ContentLength, ContentRange, HeaderMapExt};
 use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_node::{BlobPart, ModuleFile, OpenBlob};
 use mergemesh_quota::Permit;
@@ -22,7 +22,7 @@ use serde::Serialize;
 
 use crate::{
     error::{HttpError, HttpResult},
-    range::{Selection, select_range},
+    range::{Selection, create_etag, select_range},
     sendfile::ConnectionSegments,
     state::RequestState,
 };
@@ -100,7 +100,7 @@ fn create_range_response<S: Stream<Item = io::Result<BlobPart>> + Send + 'static
         Ok::<_, ApiError>(response)
     };
 
-    let etag: ETag = format!("\"{}\"", blob.hash).parse().expect("hex is a valid entity tag");
+    let etag = create_etag(blob.hash);
     let mut response = match select_range(&request.headers, &etag, blob.size) {
         Selection::PreconditionFailed => {
             let message = format!("the If-Match header does not name the ETag \"{}\"", blob.hash);

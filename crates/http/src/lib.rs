@@ -12,6 +12,7 @@ mod limits;
 mod metrics;
 mod middleware;
 mod openapi;
+mod patches;
 mod priority;
 mod range;
 mod routes;

@@ -191,6 +191,7 @@ impl Metrics {
             ("merged_deltas", "Deltas that merges read", merge_counters.merged_deltas),
             ("checkpoints", "Snapshots written", merge_counters.snapshots),
             ("checkpoint_reads", "Merges that read a snapshot", merge_counters.snapshot_reads),
+            ("patch_encodings", "Patches encoded for clients", internals.patch_encoding_count),
         ] {
             registry.register(name, help, ConstCounter::new(value));
         }

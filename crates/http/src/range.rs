@@ -8,6 +8,7 @@ use axum::http::{
 };
 use headers::{ETag, HeaderMapExt, IfMatch, IfNoneMatch, IfRange};
 use http_range_header::{RangeUnsatisfiableError, parse_range_header};
+use mergemesh_types::Hash;
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Selection {
@@ -16,6 +17,10 @@ pub(crate) enum Selection {
     Complete,
     Partial(Range<u64>),
     Unsatisfiable,
+}
+
+pub(crate) fn create_etag(hash: Hash) -> ETag {
+    format!("\"{hash}\"").parse().expect("hex is a valid entity tag")
 }
 
 /// Selects the part of a representation of `size` bytes that the request's `headers` ask for. A

@@ -22,7 +22,7 @@ mod threads;
 mod transport;
 mod versions;
 
-pub use archive::{DEFAULT_VERSION_CACHE_SIZE, ResolvedVersion, VersionDescription};
+pub use archive::{DEFAULT_VERSION_CACHE_SIZE, PatchChain, ResolvedVersion, VersionDescription};
 pub use blob::{BlobPart, OpenBlob, SegmentRef};
 pub use config::{
     DEFAULT_DELETED_POOL_RETENTION, DEFAULT_REPLACED_RETENTION, DEFAULT_RETENTION_PERCENT,

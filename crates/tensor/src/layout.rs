@@ -120,7 +120,7 @@ impl Layout {
     }
 
     /// Returns this layout with a header that also holds `metadata`, as a model file's does.
-    pub fn with_metadata(mut self, metadata: &BTreeMap<&str, &str>) -> Result<Self, PayloadError> {
+    pub fn with_metadata(self, metadata: &BTreeMap<&str, &str>) -> Result<Self, PayloadError> {
         let old_start = self.header.len() as u64;
         let mut entries = BTreeMap::new();
         for Tensor { name, dtype, shape, range } in &self.tensors {
@@ -138,8 +138,11 @@ impl Layout {
         header.resize(header.len().next_multiple_of(DATA_ALIGNMENT), b' ');
         let json_size = (header.len() - LENGTH_SIZE) as u64;
         header[..LENGTH_SIZE].copy_from_slice(&json_size.to_le_bytes());
+        self.replace_header(header)
+    }
 
-        let new_start = header.len() as u64;
+    fn replace_header(mut self, header: Vec<u8>) -> Result<Self, PayloadError> {
+        let (old_start, new_start) = (self.header.len() as u64, header.len() as u64);
         self.size = (self.size - old_start).saturating_add(new_start);
         if self.size > MAX_BLOB_SIZE {
             return Err(PayloadError::TooLarge { size: self.size, limit: MAX_BLOB_SIZE });
@@ -156,6 +159,14 @@ impl Layout {
         let mut buffer = Vec::new();
         let header = Self::read_header(source, read_whole_chunk(source, 0, &mut buffer)?)?;
         Ok(Self::parse(&header, source.get_size())?)
+    }
+
+    /// Reads the layout of a model file, whose tensors are in canonical order.
+    pub fn read_model(source: &dyn ChunkSource) -> Result<Self, IngestError> {
+        let mut buffer = Vec::new();
+        let header = Self::read_header(source, read_whole_chunk(source, 0, &mut buffer)?)?;
+        let specs = parse_header(&header)?.tensors.into_iter().map(|(spec, _)| spec).collect();
+        Ok(Self::new(specs)?.replace_header(header)?)
     }
 
     /// Reads a payload's header without parsing it, so that a caller can cache [`Self::parse`].

@@ -1,6 +1,6 @@
 import os
 import warnings
-from collections.abc import Generator, Sequence
+from collections.abc import Generator, Mapping, Sequence
 from contextlib import closing
 from datetime import UTC, datetime
 from pathlib import Path
@@ -40,6 +40,15 @@ def _join_ids(ids: str | Sequence[str]) -> str | None:
 
 def _format_seconds(seconds: float | None) -> str | None:
     return None if seconds is None else f"{round(seconds * 1000)}ms"
+
+
+def _parse_pulled_model(result: Mapping[str, Any]) -> PulledModel:
+    pulled = PulledModel.from_json({"retracted": [], **result, "path": Path(result["output"])})
+    if pulled.retracted:
+        ids = ", ".join(pulled.retracted)
+        message = f"version {pulled.set_digest} has retracted contributions: {ids}"
+        warnings.warn(message, stacklevel=3)
+    return pulled
 
 
 class Client:
@@ -266,12 +275,33 @@ class Client:
             excludes=excludes,
             **{"with": _join_ids(with_), "without": _join_ids(without)},
         )
-        pulled = PulledModel.from_json({"retracted": [], **result, "path": Path(result["output"])})
-        if pulled.retracted:
-            ids = ", ".join(pulled.retracted)
-            message = f"version {pulled.set_digest} has retracted contributions: {ids}"
-            warnings.warn(message, stacklevel=2)
-        return pulled
+        return _parse_pulled_model(result)
+
+    def follow(
+        self,
+        pool: str,
+        output: StrPath,
+        *,
+        channel: str | None = None,
+        lockfile: StrPath | None = None,
+    ) -> Generator[PulledModel, None, None]:
+        """Keep `output` at the latest version, or at `channel`'s, and yield after each update.
+
+        The output does not change until the next item is requested. Versions that were superseded
+        meanwhile are skipped.
+        """
+        options = {
+            "output": os.fspath(output),
+            "version": channel,
+            "lockfile": None if lockfile is None else os.fspath(lockfile),
+            "follow": True,
+            # The binary waits for this command, which waits for a line from `stream_command`.
+            "exec": "read line",
+        }
+        arguments = format_arguments("pull", [pool], options)
+        with closing(stream_command(arguments, self._environment, acknowledges=True)) as results:
+            for result in results:
+                yield _parse_pulled_model(result)
 
     def pin(self, pool: str, name: str, *, version: str | None = None, repin: bool = False) -> Pin:
         """Keep the bytes of `version` (default latest) under `name`, despite later retractions."""

@@ -8,6 +8,7 @@ import subprocess
 import tempfile
 from collections.abc import Generator, Mapping, Sequence
 from importlib import metadata
+from contextlib import suppress
 from typing import Any
 
 from mergemesh._errors import ClientError, InvalidInputError, MergemeshError, create_error
@@ -45,19 +46,23 @@ def format_arguments(
 
 
 def stream_command(
-    arguments: Sequence[str], environment: Mapping[str, str]
+    arguments: Sequence[str], environment: Mapping[str, str], *, acknowledges: bool = False
 ) -> Generator[dict[str, Any], None, None]:
-    """Yield each JSON line that the binary prints. Closing the generator stops the process."""
+    """Yield each JSON line that the binary prints. Closing the generator stops the process.
+
+    With `acknowledges`, the process gets a line on its standard input after each value is used.
+    """
     with (
         tempfile.TemporaryFile() as stderr,
         subprocess.Popen(
             [find_binary(), *arguments],
-            stdin=subprocess.DEVNULL,
+            stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=stderr,
             env={**os.environ, **environment},
         ) as process,
     ):
+        assert process.stdin is not None
         assert process.stdout is not None
         try:
             for line in process.stdout:
@@ -65,6 +70,10 @@ def stream_command(
                 if "error" in value:
                     raise create_error(value["error"]["code"], value["error"]["message"])
                 yield value
+                if acknowledges:
+                    # If the process has exited, its status is reported below.
+                    with suppress(BrokenPipeError):
+                        os.write(process.stdin.fileno(), b"\n")
             status = process.wait()
         finally:
             process.terminate()

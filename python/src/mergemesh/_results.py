@@ -152,6 +152,11 @@ class PulledModel(_Result):
     """The contributions of a pinned version that have since been retracted."""
     unchanged: bool
     """Whether `path` already had these bytes, so that none were transferred."""
+    patched: bool
+    """Whether the model was built from the one in `path` and a patch."""
+    patch_error: str | None
+    """Why a patch failed, so that the whole model was downloaded instead."""
+    transferred_size: int
 
     @classmethod
     def from_json(cls, values: Mapping[str, Any]) -> Self:

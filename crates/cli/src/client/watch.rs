@@ -7,10 +7,9 @@ use futures::StreamExt;
 use mergemesh_api::{EventParameters, VersionEvent};
 use mergemesh_client::Client;
 use mergemesh_types::Hash;
-use tokio::io::{Interest, unix::AsyncFd};
 
 use super::prefix::resolve_pool;
-use crate::output::Output;
+use crate::{output::Output, process::wait_until_stdout_closes};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 
@@ -21,13 +20,9 @@ pub async fn watch_versions(
     parameters: EventParameters,
     output: Output,
 ) -> Result<()> {
-    // Registration fails for a regular file, which has no reader to exit.
-    // SAFETY: this process never closes or replaces its standard output.
-    let stdout =
-        unsafe { AsyncFd::register_with_interest(std::io::stdout(), Interest::ERROR) }.ok();
     tokio::select! {
         result = print_versions(client, pool, parameters, output) => result,
-        Some(_) = async { stdout.as_ref()?.ready(Interest::ERROR).await.ok() } => Ok(()),
+        () = wait_until_stdout_closes() => Ok(()),
     }
 }
 

@@ -226,13 +226,8 @@ mod tests {
         let check_last_node = |digest: u8, hash: u8| {
             check_agreement(&[(0, 0), (0, 0), (digest, hash)].map(|(digest, hash)| {
                 let (set_digest, model_hash) = (Hash([digest; 32]), Hash([hash; 32]));
-                let model = DownloadedModel {
-                    set_digest,
-                    model_hash,
-                    size: 1,
-                    retracted_count: 0,
-                    unchanged: false,
-                };
+                let model =
+                    DownloadedModel { set_digest, model_hash, size: 1, ..Default::default() };
                 NodeResult { name: String::new(), region: String::new(), model }
             }))
         };

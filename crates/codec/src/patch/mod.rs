@@ -6,6 +6,7 @@
 //! Other bytes, which are the header and integers, hardly ever change and are stored literally.
 
 mod bitmap;
+mod model;
 mod section;
 
 use std::{io, ops::Range};
@@ -15,6 +16,9 @@ use mergemesh_tensor::{FloatDtype, Layout};
 use mergemesh_types::CHUNK_SIZE;
 use twox_hash::XxHash3_64;
 
+pub use self::model::{
+    MAX_CHAIN_LENGTH, apply_model_patches, encode_model_patch, interleave_frames,
+};
 use self::section::SectionCoder;
 use crate::{
     Codec,

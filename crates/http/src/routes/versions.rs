@@ -14,6 +14,7 @@ use crate::{
     error::HttpResult,
     extract::{EmptyQuery, PathParameters, PoolPath, QueryParameters},
     openapi::SafetensorsFile,
+    patches::create_patch_response,
     state::RequestState,
 };
 
@@ -65,7 +66,8 @@ pub async fn get_manifest(
 
 /// Download a version's model
 ///
-/// Supports `HEAD`, `Range`, `If-Range`, `If-Match` and `If-None-Match`.
+/// Supports `HEAD`, `Range`, `If-Range`, `If-Match` and `If-None-Match`. With
+/// `A-IM: mergemesh-patch`, the response may be patches from the model in `If-None-Match`.
 #[utoipa::path(
     get, path = "/v1/pools/{pool}/model", params(PoolPath, VersionParameters),
     responses(
@@ -79,6 +81,10 @@ pub async fn get_manifest(
             ),
         ),
         (status = 206, description = "The requested range"),
+        (
+            status = 226, description = "A chain of patches", headers(("X-Patch-Count" = u32)),
+            content_type = "application/octet-stream",
+        ),
         (status = 304, description = "`If-None-Match` names this model"),
     ),
 )]
@@ -91,7 +97,10 @@ pub async fn get_model(
     let access = if request.headers.contains_key(IF_RANGE) { Access::Resumed } else { Access::New };
     let version = state.node.resolve_version(&pool, &parameters, access).await?;
     let headers = create_version_headers(&version.description);
-    let response = create_blob_response(&state, &request, version.model)?;
+    let response = match create_patch_response(&state, &request, &parameters, &version).await? {
+        Some(response) => response,
+        None => create_blob_response(&state, &request, version.model)?,
+    };
     Ok((headers, response).into_response())
 }
 

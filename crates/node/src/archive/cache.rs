@@ -95,6 +95,13 @@ impl VersionCache {
         Some(entry)
     }
 
+    pub(super) fn find_model(&self, pool_id: Hash, model_hash: Hash) -> Option<OpenBlob> {
+        let has_model = |entry: &&CacheEntry| {
+            (entry.description.pool_id, entry.description.model_hash) == (pool_id, model_hash)
+        };
+        self.state.lock().entries.iter().find(has_model)?.open_model.upgrade()
+    }
+
     pub(super) fn set_served_digest(&self, pool_id: Hash, set_digest: Hash) {
         self.state.lock().served_digests.insert(pool_id, set_digest);
     }

@@ -1,9 +1,10 @@
-//! Versions other than the served one: the history of manifests, recent model files, and the
+//! Versions other than the served one: the history of manifests, recent model files, patches, and the
 //! derivation of a model from its manifest. Publishing only queues work here.
 
 mod cache;
 mod derive;
 mod history;
+mod patches;
 mod single_flight;
 
 use std::sync::Arc;
@@ -13,7 +14,12 @@ use mergemesh_merge::Recipe;
 use mergemesh_quota::Account;
 use mergemesh_types::{ContributionSet, Hash};
 
-use self::{cache::VersionCache, derive::Deriver, history::History, single_flight::SingleFlight};
+pub use self::patches::PatchChain;
+pub(crate) use self::patches::PatchRequest;
+use self::{
+    cache::VersionCache, derive::Deriver, history::History, patches::PatchCache,
+    single_flight::SingleFlight,
+};
 use crate::{
     blob::OpenBlob,
     config::NodeConfig,
@@ -81,6 +87,7 @@ pub(crate) struct Archive {
     tasks: Tasks,
     history: History,
     pub cache: Arc<VersionCache>,
+    pub patches: PatchCache,
     searches: SingleFlight<VersionDescription>,
     deriver: Deriver,
 }
@@ -97,6 +104,7 @@ impl Archive {
         Arc::new(Self {
             history: History::new(disk.directory.get_path(HISTORY_DIRECTORY), disk.reserve.clone()),
             cache: Arc::new(VersionCache::new(config.version_cache_size)),
+            patches: PatchCache::new(config.merge_threads),
             searches: SingleFlight::new(MAX_CONCURRENT_SEARCHES, "searches for a manifest"),
             deriver: Deriver::new(config.merge_threads),
             disk,
@@ -125,11 +133,13 @@ impl Archive {
     /// Blocks while it deletes files.
     pub fn clear_cache(&self) {
         self.cache.retain_entries(|_| false);
+        self.patches.evict_pools(|_, _| true);
     }
 
-    pub fn evict_pool(&self, pool_id: Hash) {
-        self.tasks.run_blocking(&self.cache, move |cache| {
-            cache.retain_entries(|entry| entry.description.pool_id != pool_id);
+    pub fn evict_pool(self: &Arc<Self>, pool_id: Hash) {
+        self.tasks.run_blocking(self, move |archive| {
+            archive.cache.retain_entries(|entry| entry.description.pool_id != pool_id);
+            archive.patches.evict_pools(|other_id, _| *other_id == pool_id);
         });
     }
 }

@@ -12,6 +12,7 @@ mod listing;
 mod log;
 mod monitoring;
 mod node;
+mod patches;
 mod pins;
 mod policy;
 mod pools;

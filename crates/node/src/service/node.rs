@@ -75,6 +75,7 @@ impl Node {
             config.scrub_interval,
         )?;
         context.driver.start_tasks(listener, config.scrub_interval);
+        context.components.tasks.spawn_task(context.components.archive.clone().expire_patches());
         Ok(Self(context, Account::default()))
     }
 

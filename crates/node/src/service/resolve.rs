@@ -146,7 +146,7 @@ impl Node {
         }
     }
 
-    fn find_served(&self, pool_id: Hash, set_digest: Hash) -> Option<ResolvedVersion> {
+    pub(super) fn find_served(&self, pool_id: Hash, set_digest: Hash) -> Option<ResolvedVersion> {
         let state = self.read_state();
         let version = state.pools.get(&pool_id)?.get_served()?;
         let is_usable = version.set_digest == set_digest && !version.model.is_corrupt();

@@ -1,5 +1,6 @@
 //! `pull`.
 
+mod follow;
 mod stale_files;
 mod update;
 
@@ -7,9 +8,10 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
-use mergemesh_api::{IdList, PoolAddress, VersionParameters};
-use mergemesh_client::{Client, ModelRequest};
-use serde_json::json;
+use mergemesh_api::{ConflictingFiles, IdList, PoolAddress, VersionParameters};
+use mergemesh_client::{Client, ClientError, DownloadedModel, ModelRequest};
+use mergemesh_types::{BlobRef, Hash};
+use serde_json::{Value, json};
 
 use self::update::PullOutput;
 use super::{
@@ -46,6 +48,12 @@ pub struct PullArguments {
     /// Remove these contributions from the version
     #[arg(long, value_name = "ID", value_delimiter = ',')]
     without: Vec<String>,
+    /// Keep the output at latest, or at the channel in --version, until interrupted
+    #[arg(long, conflicts_with_all = ["includes", "excludes", "with", "without"])]
+    follow: bool,
+    /// Run this shell command after the first pull and after each update, and wait for it
+    #[arg(long, value_name = "COMMAND", requires = "follow")]
+    exec: Option<String>,
 }
 
 async fn resolve_ids(
@@ -86,6 +94,9 @@ async fn select_version(
 }
 
 pub async fn pull_model(client: &Client, arguments: PullArguments, output: Output) -> Result<()> {
+    if arguments.follow {
+        return follow::follow_version(client, arguments, output).await;
+    }
     let pool = resolve_pool(client, &arguments.pool).await?;
     let mut version = select_version(client, &pool, &arguments).await?;
     let mut lockfile = arguments.lockfile;
@@ -94,41 +105,85 @@ pub async fn pull_model(client: &Client, arguments: PullArguments, output: Outpu
     if let Some(path) = &existing_lockfile {
         version = select_locked_version(client, &pool, path).await?;
     }
-    let target = PullOutput::new(arguments.output);
-    let mut conflicting_files = Vec::new();
-    if target.is_directory {
-        conflicting_files = client.get_pool(&pool).await?.conflicting_files;
-    }
-    let request =
-        ModelRequest { pool: &pool, parameters: &version, needs_manifest: lockfile.is_some() };
-    let (model, manifest) = run_until_terminated(target.update(client, request)).await?;
-    if let Some((path, manifest)) = lockfile.zip(manifest) {
-        write_lockfile(&path, manifest, &version)?;
-    }
-    let path = &target.model_path;
-    let mut value = json!(model);
-    value["output"] = path.to_string_lossy().into();
-    let mut rows = format_fields!(
-        "set digest" => model.set_digest,
-        "model hash" => model.model_hash,
-        "bytes" => model.size,
-        "output" => path.display(),
-    );
-    if model.unchanged {
-        rows.extend(format_fields!("unchanged" => "the output already had this model"));
-    }
+    let pull = Pull::new(client, pool, arguments.output, lockfile).await?;
+    let model = run_until_terminated(pull.update_output(&version, None)).await?;
+    let (value, mut rows) = pull.describe_result(&model).await?;
     if let Some(path) = existing_lockfile {
         let note = format!("{} (--version latest updates it)", path.display());
         rows.extend(format_fields!("locked by" => note));
     }
-    rows.extend(format_file_conflicts(&conflicting_files));
-    value["conflicting_files"] = json!(conflicting_files);
-    if model.retracted_count > 0 {
-        // The model's headers list only the first ids.
-        let digest = VersionParameters::for_digest(model.set_digest);
-        let retracted = client.get_manifest(&pool, &digest).await?.retracted;
-        rows.extend(retracted.iter().flat_map(|id| format_fields!("since retracted" => id)));
-        value["retracted"] = json!(retracted);
-    }
     output.print_result(&value, rows)
+}
+
+/// What the updates of one command have in common.
+struct Pull<'a> {
+    client: &'a Client,
+    pool: PoolAddress,
+    target: PullOutput,
+    /// The lockfile to write.
+    lockfile: Option<PathBuf>,
+    conflicting_files: Vec<ConflictingFiles>,
+}
+
+impl<'a> Pull<'a> {
+    async fn new(
+        client: &'a Client,
+        pool: PoolAddress,
+        output_path: PathBuf,
+        lockfile: Option<PathBuf>,
+    ) -> Result<Self> {
+        let (target, mut conflicting_files) = (PullOutput::new(output_path), Vec::new());
+        if target.is_directory {
+            conflicting_files = client.get_pool(&pool).await?.conflicting_files;
+        }
+        Ok(Self { client, pool, target, lockfile, conflicting_files })
+    }
+
+    async fn update_output(
+        &self,
+        parameters: &VersionParameters,
+        known_file: Option<BlobRef>,
+    ) -> Result<DownloadedModel> {
+        let needs_manifest = self.lockfile.is_some();
+        let request = ModelRequest { pool: &self.pool, parameters, needs_manifest, known_file };
+        let (model, manifest) = self.target.update(self.client, request).await?;
+        if let Some((path, manifest)) = self.lockfile.as_ref().zip(manifest) {
+            write_lockfile(path, manifest, parameters)?;
+        }
+        Ok(model)
+    }
+
+    /// Returns the result as JSON, and as the rows of a table.
+    async fn describe_result(&self, model: &DownloadedModel) -> Result<(Value, Vec<Vec<String>>)> {
+        let (path, mut value) = (&self.target.model_path, json!(model));
+        value["output"] = path.to_string_lossy().into();
+        let mut rows = format_fields!(
+            "set digest" => model.set_digest,
+            "model hash" => model.model_hash,
+            "bytes" => model.size,
+            "output" => path.display(),
+        );
+        if model.unchanged {
+            rows.extend(format_fields!("unchanged" => "the output already had this model"));
+        } else if model.patched {
+            rows.extend(format_fields!("patch bytes" => model.transferred_size));
+        }
+        rows.extend(
+            model.patch_error.iter().flat_map(|text| format_fields!("patch failed" => text)),
+        );
+        rows.extend(format_file_conflicts(&self.conflicting_files));
+        value["conflicting_files"] = json!(self.conflicting_files);
+        if model.retracted_count > 0 {
+            // The model's headers list only the first ids.
+            let retracted = self.list_retracted(model.set_digest).await?;
+            rows.extend(retracted.iter().flat_map(|id| format_fields!("since retracted" => id)));
+            value["retracted"] = json!(retracted);
+        }
+        Ok((value, rows))
+    }
+
+    async fn list_retracted(&self, set_digest: Hash) -> Result<Vec<Hash>, ClientError> {
+        let version = VersionParameters::for_digest(set_digest);
+        Ok(self.client.get_manifest(&self.pool, &version).await?.retracted)
+    }
 }

@@ -1,0 +1,147 @@
+//! `pull --follow`.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader, Lines, Write},
+    os::unix::fs::FileExt,
+    process::{ChildStdout, Command, Stdio},
+};
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::{
+    patches::{assert_patched, count_encodings, push_sparse_delta, start_with_mixed_pool},
+    pull_output::{list_temporary_files, read_visible_files},
+    support::*,
+    versions::download_model,
+};
+
+struct Follower {
+    process: Process,
+    lines: Lines<BufReader<ChildStdout>>,
+}
+
+impl Follower {
+    fn start(command: &mut Command) -> Self {
+        let command = command.arg("--json").stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut process = Process(command.spawn().unwrap());
+        Self { lines: BufReader::new(process.0.stdout.take().unwrap()).lines(), process }
+    }
+
+    /// Returns `None` once the process has ended.
+    fn read_update(&mut self) -> Option<Value> {
+        Some(serde_json::from_str(&self.lines.next()?.unwrap()).unwrap())
+    }
+}
+
+#[test]
+fn many_followers_cost_one_encoding_for_each_version() {
+    let cluster = start_with_mixed_pool();
+    let start_follower = |index| {
+        Follower::start(&mut cluster.build_command(&format!("pull chat --follow --output {index}")))
+    };
+    let mut followers: Vec<_> = (0..24).map(start_follower).collect();
+    followers.iter_mut().for_each(|follower| drop(follower.read_update()));
+    for seed in 1..=3 {
+        let (_, set_digest) = push_sparse_delta(&cluster, seed);
+        let expected = download_model(&cluster, 1, "latest");
+        for (index, follower) in followers.iter_mut().enumerate() {
+            let update = follower.read_update().unwrap();
+            assert_patched(&update);
+            assert_eq!(update["set_digest"], set_digest);
+            assert!(
+                fs::read(cluster.get_path(&format!("{index}/model.safetensors"))).unwrap()
+                    == expected
+            );
+        }
+    }
+    assert_eq!(count_encodings(&cluster), 3);
+    assert!(followers.iter_mut().all(|follower| follower.process.stop(Signal::TERM).success()));
+}
+
+#[test]
+fn waits_for_its_command_and_skips_the_versions_in_between() {
+    let cluster = start_with_mixed_pool();
+    let script = "echo $MERGEMESH_SET_DIGEST $MERGEMESH_MODEL_PATH >>log; read line; exit 1";
+    let mut command = cluster.build_command("pull chat --follow --output served --exec");
+    let mut follower = Follower::start(command.arg(script));
+    let first = follower.read_update().unwrap();
+    push_sparse_delta(&cluster, 1);
+    let (_, set_digest) = push_sparse_delta(&cluster, 2);
+    // The follower does not hash its output again, so only the patch reveals this edit.
+    let file = fs::File::options().write(true).open(cluster.get_path("served/model.safetensors"));
+    file.unwrap().write_all_at(b"edit", 3_000_000).unwrap();
+    writeln!(follower.process.0.stdin.as_ref().unwrap()).unwrap();
+
+    let update = follower.read_update().unwrap();
+    assert!(get_text(&update["patch_error"]).contains("chunk 11"), "{update}");
+    let expected = download_model(&cluster, 1, "latest");
+    assert!(fs::read(cluster.get_path("served/model.safetensors")).unwrap() == expected);
+    let log = [get_text(&first["set_digest"]), &set_digest]
+        .map(|digest| format!("{digest} served/model.safetensors\n"));
+    wait_until_equal(|| fs::read_to_string(cluster.get_path("log")).unwrap(), log.concat());
+}
+
+#[test]
+fn follows_a_channel_and_continues_on_another_node() {
+    let cluster = start_with_mixed_pool();
+    let digests = [1, 2].map(|seed| {
+        let (_, set_digest) = push_sparse_delta(&cluster, seed);
+        cluster.run_json("promote chat production");
+        set_digest
+    });
+    let arguments = "pull chat --follow --version production --output served --lockfile lock.json";
+    let mut follower = Follower::start(&mut cluster.build_command(arguments));
+    assert_eq!(follower.read_update().unwrap()["set_digest"], digests[1]);
+    push_sparse_delta(&cluster, 3);
+
+    send_signal(follower.process.0.id(), Signal::STOP);
+    cluster.run_json("promote chat production --previous");
+    let expected = download_model(&cluster, 1, &digests[0]);
+    cluster.kill_node(0);
+    send_signal(follower.process.0.id(), Signal::CONT);
+    assert_patched(&follower.read_update().unwrap());
+    assert!(fs::read(cluster.get_path("served/model.safetensors")).unwrap() == expected);
+    assert!(fs::read_to_string(cluster.get_path("lock.json")).unwrap().contains(&digests[0]));
+
+    for (version, message) in [(&*digests[0], "a digest never changes"), ("absent", "absent")] {
+        let arguments = format!("pull chat --follow --version {version} --output other");
+        assert_command_fails(&mut cluster.build_command(&arguments), message);
+    }
+}
+
+#[test]
+fn a_follower_that_is_killed_at_any_moment_leaves_one_whole_version() {
+    let cluster = start_with_mixed_pool();
+    cluster.run_json("pull chat --output served");
+    let (output, mut seen_versions) = (cluster.get_path("served"), [false; 2]);
+    let injections = [
+        "ftruncate:1",
+        "pwrite64:1",
+        "pwrite64:5",
+        "fdatasync:1",
+        "rename.*:1",
+        "fsync:1",
+        "unlink.*:1",
+    ];
+    for (seed, injection) in (1..).zip(injections) {
+        let old_files = read_visible_files(&output);
+        push_sparse_delta(&cluster, seed);
+        let (call, number) = injection.split_once(':').unwrap();
+        let options = format!("-f -e inject=/^({call})$:signal=KILL:when={number}");
+        let mut command =
+            cluster.build_traced_command(&options, "pull chat --follow --output served");
+        assert_eq!(Follower::start(&mut command).read_update(), None, "{injection}");
+
+        let (files, expected) =
+            (read_visible_files(&output), download_model(&cluster, 1, "latest"));
+        assert!(files == old_files || files["model.safetensors"] == expected, "{injection}");
+        seen_versions[usize::from(files == old_files)] = true;
+        let update = cluster.run_json("pull chat --output served");
+        assert_eq!(update["patched"], files == old_files, "{injection}: {update}");
+        assert!(read_visible_files(&output)["model.safetensors"] == expected, "{injection}");
+        assert_eq!(list_temporary_files(&output), [""; 0], "{injection}");
+    }
+    assert_eq!(seen_versions, [true; 2]);
+}

@@ -1,0 +1,70 @@
+//! Builds a model from the output file and a response with patches.
+
+use std::{io, num::NonZero, path::Path, sync::atomic::AtomicU64, thread};
+
+use futures::StreamExt;
+use mergemesh_api::PATCH_COUNT_HEADER;
+use mergemesh_codec::apply_model_patches;
+use mergemesh_tensor::ChunkSource;
+use mergemesh_types::Hash;
+use reqwest::Response;
+use tokio::{sync::mpsc, task::spawn_blocking};
+use tokio_util::io::{StreamReader, SyncIoBridge};
+
+use crate::{
+    ClientError, StagedFile,
+    endpoint::Endpoint,
+    output::FileSource,
+    partial::PartialFile,
+    transfer::{forward_body, parse_header},
+};
+
+/// More threads would only wait for the file's lock, which serializes their writes.
+const MAX_THREAD_COUNT: usize = 4;
+/// Pieces of the body between the socket and the threads that apply them.
+const QUEUE_CAPACITY: usize = 64;
+
+/// Saves the patched model beside `output_path`, and fails unless it has the `expected` hash.
+pub(crate) async fn stage_patched_model(
+    endpoint: &Endpoint,
+    response: Response,
+    output_path: &Path,
+    expected: Hash,
+    received_size: &AtomicU64,
+) -> Result<StagedFile, ClientError> {
+    let chain_length = parse_header(&response, PATCH_COUNT_HEADER).unwrap_or(0);
+    let reference = FileSource::open(output_path)
+        .map_err(|error| ClientError::ReadFile(output_path.to_owned(), error))?;
+    // The threads write out of order, so the file gets a name that no download resumes.
+    let mut file = PartialFile::create(output_path, Hash::default())
+        .map_err(|error| ClientError::WriteFile(output_path.to_owned(), error))?;
+    let (sender, mut receiver) = mpsc::channel(QUEUE_CAPACITY);
+    let body = futures::stream::poll_fn(move |context| receiver.poll_recv(context));
+    let input = SyncIoBridge::new(StreamReader::new(body.map(io::Result::Ok)));
+    let (progress_endpoint, url) = (endpoint.clone(), endpoint.url.to_string());
+    let writer = spawn_blocking(move || {
+        let thread_count = thread::available_parallelism().map_or(1, NonZero::get);
+        let size = reference.get_size();
+        let result = file.write_in_parallel(size, |write_chunk| {
+            let thread_count = thread_count.min(MAX_THREAD_COUNT);
+            apply_model_patches(input, chain_length, &reference, thread_count, |offset, bytes| {
+                progress_endpoint.report_progress(offset, size);
+                write_chunk(offset, bytes)
+            })
+        });
+        progress_endpoint.report_progress(size, size);
+        let error = match result {
+            Ok(actual) if actual == expected => {
+                return file.finish().map_err(|cause| ClientError::Patch { url, cause });
+            }
+            Ok(actual) => ClientError::HashMismatch { url, expected, actual },
+            Err(cause) => ClientError::Patch { url, cause },
+        };
+        file.remove();
+        Err(error)
+    });
+    let transfer_result = forward_body(endpoint, response, sender, received_size, |_| {}).await;
+    // A failed transfer explains why the patch is truncated.
+    let result = writer.await.expect("the writer panicked");
+    result.map_err(|error| transfer_result.err().unwrap_or(error))
+}

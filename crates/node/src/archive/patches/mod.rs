@@ -1,0 +1,207 @@
+//! The patches between the models that this node's clients have pulled.
+//!
+//! For each pool, the node keeps the last `latest` that a client pulled, which is the head. When a
+//! client pulls a newer one, the node encodes one patch from the head to it, and moves the head. So
+//! every earlier reader has a chain of patches to the head, however many readers there are. A
+//! version that nobody pulled costs nothing, and publishing does no work here.
+
+mod file;
+
+use std::{
+    collections::{HashMap, VecDeque},
+    io,
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::{Duration, Instant},
+};
+
+use mergemesh_codec::MAX_CHAIN_LENGTH;
+use mergemesh_types::Hash;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+pub use self::file::PatchChain;
+use self::file::PatchFile;
+use super::Archive;
+use crate::{
+    blob::OpenBlob,
+    threads::{run_and_wait, spawn_thread},
+};
+
+/// A pool's head and patches are deleted this long after its last pull.
+const RETENTION: Duration = Duration::from_secs(24 * 3600);
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(600);
+/// A request that would need a further encoding gets the whole model.
+const MAX_RUNNING_ENCODINGS: usize = 8;
+/// Four threads encode faster than a client writes the result to its disk.
+const MAX_THREAD_COUNT: usize = 4;
+/// Below the priority of merges.
+const THREAD_NICENESS: i32 = 10;
+
+pub(crate) struct PatchRequest {
+    pub pool_id: Hash,
+    /// The hash of the model that the client has.
+    pub reference_hash: Option<Hash>,
+    /// That model, if it is pinned. One patch from it is smaller than a chain.
+    pub pinned_reference: Option<OpenBlob>,
+    pub target: OpenBlob,
+    /// Whether `target` is the pool's `latest`.
+    pub moves_head: bool,
+}
+
+struct PoolPatches {
+    head: Option<OpenBlob>,
+    /// Oldest first.
+    files: VecDeque<Arc<PatchFile>>,
+    last_use: Instant,
+}
+
+impl PoolPatches {
+    /// Returns the shortest chain between two models, which is empty if they are equal.
+    fn find_chain(&self, reference_hash: Hash, target_hash: Hash) -> Option<Vec<Arc<PatchFile>>> {
+        let (mut chains, mut index) = (vec![(reference_hash, Vec::new())], 0);
+        while chains.get(index)?.0 != target_hash {
+            for file in self.files.iter().filter(|file| !file.is_discarded()) {
+                let is_new = chains.iter().all(|(hash, _)| *hash != file.target_hash);
+                if is_new && file.reference_hash == chains[index].0 {
+                    let chain = chains[index].1.iter().chain([file]).cloned().collect();
+                    chains.push((file.target_hash, chain));
+                }
+            }
+            index += 1;
+        }
+        Some(chains.swap_remove(index).1)
+    }
+
+    /// Removes the oldest patches until a further one keeps every chain within its limits. A chain
+    /// that is larger than the model would be useless.
+    fn evict_files(&mut self, model_size: u64) -> Vec<Arc<PatchFile>> {
+        self.files.retain(|file| !file.is_discarded());
+        let mut total_size = 0;
+        let fits = |file: &&Arc<PatchFile>| {
+            total_size += file.get_size();
+            total_size <= model_size - model_size / 4
+        };
+        let kept_count =
+            self.files.iter().rev().take(MAX_CHAIN_LENGTH - 1).take_while(fits).count();
+        self.files.drain(..self.files.len() - kept_count).collect()
+    }
+}
+
+pub(crate) struct PatchCache {
+    pools: Mutex<HashMap<Hash, PoolPatches>>,
+    encoding_permits: Arc<Semaphore>,
+    encoding_count: AtomicU64,
+    thread_count: usize,
+}
+
+impl PatchCache {
+    pub fn new(thread_count: usize) -> Self {
+        Self {
+            pools: Mutex::default(),
+            encoding_permits: Arc::new(Semaphore::new(MAX_RUNNING_ENCODINGS)),
+            encoding_count: AtomicU64::new(0),
+            thread_count: thread_count.min(MAX_THREAD_COUNT),
+        }
+    }
+
+    /// Returns how many patches the node has begun to encode.
+    pub fn count_encodings(&self) -> u64 {
+        self.encoding_count.load(Ordering::Relaxed)
+    }
+
+    /// Deletes the head and the patches of each pool that `is_evicted` selects by its id and the
+    /// time since its last pull. It blocks.
+    pub(super) fn evict_pools(&self, is_evicted: impl Fn(&Hash, Duration) -> bool) {
+        let evicted: Vec<_> = self
+            .pools
+            .lock()
+            .extract_if(|id, pool| is_evicted(id, pool.last_use.elapsed()))
+            .collect();
+        evicted.iter().flat_map(|(_, pool)| &pool.files).for_each(|file| file.discard());
+    }
+}
+
+impl Archive {
+    /// Returns the patches from the client's model to the target, or `None` if it must download the
+    /// whole model. They may still be being encoded.
+    pub fn prepare_patches(self: &Arc<Self>, request: PatchRequest) -> Option<PatchChain> {
+        let PatchRequest { pool_id, reference_hash, pinned_reference, target, moves_head } =
+            request;
+        let (mut pools, target_hash) = (self.patches.pools.lock(), target.get_blob().hash);
+        let create_pool =
+            || PoolPatches { head: None, files: VecDeque::new(), last_use: Instant::now() };
+        let pool = pools.entry(pool_id).or_insert_with(create_pool);
+        pool.last_use = Instant::now();
+        if moves_head && let Some(old_head) = pool.head.replace(target.clone()) {
+            self.start_patch(pool, old_head, &target);
+        }
+        let reference_hash = reference_hash.filter(|hash| *hash != target_hash)?;
+        let get_reachable_head = || {
+            pool.head
+                .clone()
+                .filter(|head| pool.find_chain(reference_hash, head.get_blob().hash).is_some())
+        };
+        let start_model = match pool.find_chain(reference_hash, target_hash) {
+            Some(_) => pinned_reference,
+            None => pinned_reference
+                .or_else(|| self.cache.find_model(pool_id, reference_hash))
+                .or_else(get_reachable_head),
+        };
+        if let Some(model) = start_model {
+            self.start_patch(pool, model, &target);
+        }
+        pool.find_chain(reference_hash, target_hash).map(|files| PatchChain(files.into()))
+    }
+
+    /// Starts to encode the patch from `reference` to `target`, unless `pool` has it already.
+    fn start_patch(
+        self: &Arc<Self>,
+        pool: &mut PoolPatches,
+        reference: OpenBlob,
+        target: &OpenBlob,
+    ) {
+        let (reference_hash, target_hash) = (reference.get_blob().hash, target.get_blob().hash);
+        let chain = pool.find_chain(reference_hash, target_hash);
+        let is_needed = chain.is_none_or(|files| files.len() > 1) && !reference.is_corrupt();
+        let permit = self.patches.encoding_permits.clone().try_acquire_owned().ok();
+        let Some(permit) = permit.filter(|_| is_needed) else {
+            // Dropping the last reference to a model deletes its file, which blocks.
+            return self.tasks.run_blocking(self, move |_| drop(reference));
+        };
+        let evicted = pool.evict_files(target.get_blob().size);
+        let file = Arc::new(PatchFile::new(reference_hash, target_hash));
+        pool.files.push_back(file.clone());
+        self.patches.encoding_count.fetch_add(1, Ordering::Relaxed);
+        let (archive, target) = (self.clone(), target.clone());
+        spawn_thread(&self.tasks.runtime, "patch", THREAD_NICENESS, move || {
+            let (start_time, thread_count) = (Instant::now(), archive.patches.thread_count);
+            evicted.iter().for_each(|file| file.discard());
+            let encode = || file.encode(&archive.disk, [&reference, &target], thread_count);
+            // Responses wait for the patch, so even a panic must end it.
+            let result = catch_unwind(AssertUnwindSafe(encode));
+            match result.unwrap_or_else(|_| Err(io::Error::other("the encoder panicked"))) {
+                Ok(()) => {
+                    let (size, duration) = (file.get_size(), start_time.elapsed());
+                    tracing::debug!(%target_hash, size, ?duration, "encoded a patch");
+                }
+                Err(error) => {
+                    tracing::warn!(%error, %target_hash, "cannot encode a patch");
+                    file.discard();
+                }
+            }
+            drop(permit);
+        });
+    }
+
+    pub async fn expire_patches(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(EXPIRY_INTERVAL).await;
+            let archive = self.clone();
+            run_and_wait(move || archive.patches.evict_pools(|_, age| age >= RETENTION)).await;
+        }
+    }
+}
