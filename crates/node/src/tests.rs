@@ -21,7 +21,7 @@ use crate::{
     disk::{Disk, open_disk},
     events::EventSink,
     space::{Demand, Space, SpaceHost},
-    storage::{Admission, Storage, StorageHost},
+    storage::{Admission, StagedBlob, Storage, StorageHost},
     threads::Tasks,
     transport::{self, LinkHandle, OutgoingChunk, Transport, TransportHost},
 };
@@ -71,6 +71,14 @@ impl SpaceHost for RecordingHost {
 }
 
 impl StorageHost for RecordingHost {
+    fn find_model(&self, _: mergemesh_types::BlobRef) -> Option<crate::OpenBlob> {
+        None
+    }
+
+    fn add_staged_blob(&self, staged: StagedBlob) -> Option<StagedBlob> {
+        Some(staged)
+    }
+
     fn get_file(&self, _: &PayloadId) -> Option<BlobFile> {
         None
     }

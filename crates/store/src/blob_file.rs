@@ -264,6 +264,11 @@ impl BlobReader {
         self.blob
     }
 
+    /// Returns `None` for a packed blob.
+    pub(crate) fn get_file(&self) -> Option<&File> {
+        if let Content::File(file) = &self.content { Some(file) } else { None }
+    }
+
     /// Reads every chunk from the disk, and fails at the first that is corrupt.
     pub fn verify(&self) -> io::Result<()> {
         if let Content::File(file) = &self.content {

@@ -7,8 +7,8 @@ import shutil
 import subprocess
 import tempfile
 from collections.abc import Generator, Mapping, Sequence
-from importlib import metadata
 from contextlib import suppress
+from importlib import metadata
 from typing import Any
 
 from mergemesh._errors import ClientError, InvalidInputError, MergemeshError, create_error

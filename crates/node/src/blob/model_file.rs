@@ -3,6 +3,8 @@
 use std::{
     collections::VecDeque,
     fs::File,
+    io,
+    os::unix::fs::MetadataExt,
     sync::{
         Arc, Mutex, MutexGuard, PoisonError, Weak,
         atomic::{AtomicBool, Ordering},
@@ -10,10 +12,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use mergemesh_store::{BlobWriter, TemporaryPath};
-use mergemesh_types::count_chunks;
+use mergemesh_store::{BlobStore, BlobWriter, TemporaryPath};
+use mergemesh_types::{BlobFile, BlobRef, count_chunks};
 
-use super::{OpenBlob, WeakBlob};
+use super::{OpenBlob, Origin, WeakBlob};
 
 /// Linux starts writing a dirty file to disk after 30 s. One that is deleted earlier costs no I/O.
 const MAX_REUSED_AGE: Duration = Duration::from_secs(20);
@@ -45,7 +47,11 @@ impl Drop for CreatedFile {
     fn drop(&mut self) {
         // Removing the name frees no space while a stalled download has the file open.
         if let Some(path) = self.path.get_path().filter(|_| *self.was_revoked.get_mut()) {
-            let _ = File::options().write(true).truncate(true).open(path);
+            // With a second name, it is also the file of a pin.
+            let is_unshared =
+                |file: &File| file.metadata().is_ok_and(|metadata| metadata.nlink() == 1);
+            let file = File::options().write(true).open(path).ok().filter(is_unshared);
+            let _ = file.map(|file| file.set_len(0));
         }
     }
 }
@@ -126,6 +132,20 @@ impl Drop for ModelFile {
     }
 }
 
+impl OpenBlob {
+    /// Gives a model's file a second name in `blobs`. No merge overwrites a file that has two.
+    pub(crate) fn link_model(&self, blobs: &BlobStore) -> io::Result<(BlobFile, TemporaryPath)> {
+        let Origin::Model { reader, file, .. } = &self.0.origin else {
+            return Err(io::ErrorKind::Unsupported.into());
+        };
+        // A revocation marks the model before it takes this lock, and counts the names afterwards.
+        let file = lock(&file.file);
+        let path =
+            file.as_ref().and_then(|file| file.path.get_path()).filter(|_| !self.is_corrupt());
+        blobs.link_upload(path.ok_or(io::ErrorKind::NotFound)?, reader)
+    }
+}
+
 /// Makes `model` unreadable, and returns its file.
 fn revoke_model(model: &OpenBlob) -> Option<MutexGuard<'_, Option<Arc<CreatedFile>>>> {
     let file = lock(&model.revoke_model()?.file);
@@ -147,6 +167,11 @@ impl UnservedModels {
         let mut models = lock(&self.0);
         models.retain(WeakBlob::is_open);
         models.push_back(model.downgrade());
+    }
+
+    pub fn find_model(&self, blob: BlobRef) -> Option<OpenBlob> {
+        let models: Vec<_> = lock(&self.0).iter().filter_map(WeakBlob::upgrade).collect();
+        models.into_iter().find(|model| model.get_blob() == blob)
     }
 
     /// Deletes models until they make up `size` bytes. It skips those that a write is copying.

@@ -8,7 +8,7 @@ use std::{
 use mergemesh_crdt::Record;
 use mergemesh_protocol::{Core, Event, Identity, LinkId, MergeOutput, NotReady};
 use mergemesh_store::get_file_size;
-use mergemesh_types::{BlobFile, BlobName, Hash, PayloadId};
+use mergemesh_types::{BlobFile, BlobName, BlobRef, Hash, PayloadId};
 
 use super::{Driver, StateCondition};
 use crate::{
@@ -16,7 +16,7 @@ use crate::{
     events::EventSink,
     merger::{MergeReport, MergerHost},
     space::SpaceHost,
-    storage::{self, Admission, StorageHost},
+    storage::{self, Admission, StagedBlob, StorageHost},
     transport::{LinkHandle, TransportHost},
 };
 
@@ -156,6 +156,21 @@ impl SpaceHost for DriverHandle {
 impl StorageHost for DriverHandle {
     fn get_file(&self, payload_id: &PayloadId) -> Option<BlobFile> {
         self.read_core(|core| core.get_file(payload_id))
+    }
+
+    fn find_model(&self, blob: BlobRef) -> Option<OpenBlob> {
+        self.call_driver(|driver| {
+            let served = (driver.lock_state().pools.values())
+                .filter_map(|pool| Some(&pool.latest.as_ref()?.model))
+                .find(|model| model.get_blob() == blob)
+                .cloned();
+            served.or_else(|| driver.components.merger.find_unserved_model(blob))
+        })
+        .filter(|model| !model.is_corrupt())
+    }
+
+    fn add_staged_blob(&self, staged: StagedBlob) -> Option<StagedBlob> {
+        self.call_driver(|driver| driver.prepare_write().add_staged_blob(staged))
     }
 
     fn list_records(&self) -> Option<Vec<Record>> {

@@ -10,6 +10,7 @@ use mergemesh_types::{BlobFile, Hash, PayloadId, UploadKey};
 use tokio::sync::{futures::Notified, oneshot, watch};
 
 use super::{Driver, State, StateGuard};
+use crate::storage::StagedBlob;
 
 pub(crate) type WriteResult = oneshot::Receiver<Result<WriteAck, WriteError>>;
 
@@ -31,6 +32,17 @@ impl WriteGuard<'_> {
 
     pub fn add_upload(&mut self, file: BlobFile, is_durable: bool, upload_key: Option<UploadKey>) {
         self.0.handle_event(Event::FileUploaded { file, is_durable, upload_key });
+    }
+
+    /// Returns `staged` if it must not replace the held file, which a replica may have reported as
+    /// durable. Drop it after the lock, since that deletes its file.
+    pub fn add_staged_blob(&mut self, staged: StagedBlob) -> Option<StagedBlob> {
+        if !staged.is_durable && self.is_held(&staged.file.get_payload_id()) {
+            return Some(staged);
+        }
+        staged.path.keep_file();
+        self.add_upload(staged.file, staged.is_durable, None);
+        None
     }
 
     pub fn start_write(mut self, request: WriteRequest, upload_time: Duration) -> WriteResult {

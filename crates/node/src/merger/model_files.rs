@@ -12,7 +12,7 @@ use std::{
 
 use mergemesh_protocol::MergeJob;
 use mergemesh_store::{BlobWriter, Purpose};
-use mergemesh_types::{Contribution, Hash};
+use mergemesh_types::{BlobRef, Contribution, Hash};
 
 use super::Merger;
 use crate::{
@@ -40,6 +40,10 @@ impl Merger {
     /// Lets a full disk take the file of `model` from its downloads.
     pub fn add_unserved_model(&self, model: &OpenBlob) {
         self.unserved_models.add_model(model);
+    }
+
+    pub fn find_unserved_model(&self, blob: BlobRef) -> Option<OpenBlob> {
+        self.unserved_models.find_model(blob)
     }
 
     pub fn delete_downloaded_models(&self, size: u64) {

@@ -8,23 +8,20 @@ use mergemesh_api::{
 };
 use mergemesh_crdt::{Pin, PinElement, PinSet, PinnedVersion};
 use mergemesh_protocol::{Action, ActionKind, Core, WriteRequest};
-use mergemesh_store::TemporaryPath;
-use mergemesh_tensor::{ChunkSink, ChunkSource, chunk::hash_chunk};
-use mergemesh_types::{BlobFile, BlobRef, Hash, PayloadId, StoredBlob, count_chunks};
+use mergemesh_types::{BlobRef, Hash, PayloadId};
 use tokio::time::Instant;
 
 use super::{Access, channels::find_channel, upload::convert_disk_error, writes::wait_for_ack};
 use crate::{
     Node, OpenBlob, ResolvedVersion, VersionDescription,
     driver::{StateCondition, WriteResult},
+    storage::StagedBlob,
     storage::read_contributions,
     threads::run_and_wait,
 };
 
 /// How long a read waits for a pin's file that this node is still fetching.
 const PIN_FETCH_TIMEOUT: Duration = Duration::from_secs(5);
-
-pub(super) type StagedBlob = (BlobFile, TemporaryPath);
 
 fn has_files(core: &Core, version: &PinnedVersion) -> bool {
     version.get_blobs().iter().all(|blob| core.get_file(&blob.get_payload_id()).is_some())
@@ -55,41 +52,31 @@ fn create_entry(core: &Core, pins: &PinSet, element: &PinElement) -> Option<PinE
     })
 }
 
-/// Copies `source` into the payload store, durably, since it may replace a replica's file.
-fn stage_blob(node: &Node, blob: BlobRef, source: &dyn ChunkSource) -> io::Result<StagedBlob> {
-    let (upload, mut buffer) = (node.0.components.storage.create_upload(blob.size)?, Vec::new());
-    for index in 0..count_chunks(blob.size) {
-        let chunk = source.read_chunk(index, &mut buffer)?;
-        upload.write_chunk(index, chunk, &hash_chunk(blob.size, index, chunk))?;
-    }
-    let (file, path) = upload.finish(StoredBlob::for_payload(blob))?;
-    Ok((file, node.0.components.disk.blobs.sync_upload(file, path)?))
-}
-
 impl Node {
-    /// Copies the version's manifest and model into the payload store.
+    /// Puts the version's manifest and model into the blob store.
     pub(super) async fn stage_version(
         &self,
         ResolvedVersion { description, model }: ResolvedVersion,
     ) -> Result<(PinnedVersion, Vec<StagedBlob>), ApiError> {
-        let node = self.clone();
+        let storage = self.0.components.storage.clone();
         let stage_files = move || {
-            let _guard = model.forbid_eviction();
             let bytes =
                 postcard::to_stdvec(&description.contributions).map_err(io::Error::other)?;
             let manifest = BlobRef { hash: Hash::hash_bytes(&bytes), size: bytes.len() as u64 };
-            let staged_model = stage_blob(&node, model.get_blob(), model.get_reader())
-                .inspect_err(|error| {
-                    if error.kind() == io::ErrorKind::InvalidData {
-                        model.report_read_error(&*node.0.driver, error);
-                    }
-                })?;
             let version = PinnedVersion {
                 set_digest: description.set_digest,
                 model: model.get_blob(),
                 manifest,
             };
-            Ok((version, vec![stage_blob(&node, manifest, &bytes)?, staged_model]))
+            let staged_model = storage.stage_model(&model)?;
+            // A new file is synced by the write, together with the replicas' files. One that
+            // replaces a held file must be durable first.
+            let sync_replacement = |staged: StagedBlob| {
+                let is_replacement = storage.is_blob_held(&staged.file.get_payload_id());
+                if is_replacement { storage.sync_staged_blob(staged) } else { Ok(staged) }
+            };
+            let staged = [storage.stage_copy(manifest, &bytes)?, staged_model];
+            Ok((version, staged.into_iter().map(sync_replacement).collect::<io::Result<_>>()?))
         };
         run_and_wait(stage_files).await.map_err(convert_disk_error)
     }
@@ -100,10 +87,8 @@ impl Node {
         request: WriteRequest,
     ) -> WriteResult {
         let mut write = self.0.driver.prepare_write();
-        for (file, path) in uploads {
-            path.keep_file();
-            write.add_upload(file, true, None);
-        }
+        let _unused: Vec<_> =
+            uploads.into_iter().map(|staged| write.add_staged_blob(staged)).collect();
         write.start_write(request, Duration::ZERO)
     }
 

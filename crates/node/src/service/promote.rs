@@ -16,11 +16,10 @@ use super::{
     Access,
     channels::find_channel,
     convert_write_error,
-    pins::StagedBlob,
     slots::create_guard,
     writes::{create_requester, wait_for_result},
 };
-use crate::Node;
+use crate::{Node, storage::StagedBlob};
 
 /// A version to promote, with the copies of its files unless they are pinned already.
 struct Candidate {

@@ -2,6 +2,7 @@
 
 mod arrivals;
 mod decode_queue;
+mod local_models;
 mod manifests;
 mod payloads;
 mod records;
@@ -20,14 +21,16 @@ use std::{
 use mergemesh_crdt::Record;
 use mergemesh_protocol::{ChunkSet, Event, MAX_SPACE_WAIT, Member, RetentionAge};
 use mergemesh_store::{MAX_PACKED_SIZE, Purpose, TemporaryPath, Upload};
-use mergemesh_types::{BlobFile, PayloadId};
+use mergemesh_types::{BlobFile, BlobRef, PayloadId};
 
 use self::{arrivals::ReceivedFiles, decode_queue::DecodeQueue, payloads::MetadataCache};
 pub(crate) use self::{
     arrivals::{Arrival, ArrivedBytes},
+    local_models::StagedBlob,
     manifests::read_contributions,
 };
 use crate::{
+    blob::OpenBlob,
     disk::{Disk, MEMBERS_FILE, RETENTION_FILE},
     events::EventSink,
     space::{Demand, Space, lacks_space},
@@ -50,6 +53,10 @@ pub(crate) enum Admission {
 pub(crate) trait StorageHost: EventSink {
     /// Returns the file of a held blob.
     fn get_file(&self, payload_id: &PayloadId) -> Option<BlobFile>;
+    /// Returns a model that this node has merged, and that equals `blob`.
+    fn find_model(&self, blob: BlobRef) -> Option<OpenBlob>;
+    /// Makes the blob held, or returns it if it is held already.
+    fn add_staged_blob(&self, staged: StagedBlob) -> Option<StagedBlob>;
     /// Returns every stored record, or `None` once the node is dropped.
     fn list_records(&self) -> Option<Vec<Record>>;
     /// Returns the records that may use the reserve, and the others.
@@ -166,9 +173,16 @@ impl Storage {
         if self.disk.blobs.try_create_packed(file) {
             return Some(Event::FileCreated(file));
         }
-        self.spawn_operation(move |storage| {
+        self.tasks.run_blocking(self, move |storage| {
+            let admission = storage.host.admit_file(file);
+            if matches!(admission, Some(Admission::Eviction))
+                && let Some(model) = storage.host.find_model(file.blob.get_payload())
+                && storage.adopt_model(&model)
+            {
+                return;
+            }
             let allocate = || storage.disk.blobs.create_file(file);
-            let result = match storage.host.admit_file(file) {
+            let result = match admission {
                 Some(Admission::Eviction) => {
                     let demand = Demand::Write(file.blob.size);
                     storage.space.allocate_with_eviction(demand, Duration::ZERO, allocate)
@@ -179,7 +193,8 @@ impl Storage {
             let create_event =
                 if lacks_space(&result) { Event::NoSpaceForFile } else { Event::FileUnwritable };
             let is_created = report_result("create a payload file", result);
-            if is_created { Event::FileCreated(file) } else { create_event(file) }
+            let event = if is_created { Event::FileCreated(file) } else { create_event(file) };
+            storage.host.send_event(event);
         });
         None
     }

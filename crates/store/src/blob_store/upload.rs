@@ -1,7 +1,8 @@
 //! The file of a client's upload.
 
 use std::{
-    io,
+    fs, io,
+    path::Path,
     sync::{Arc, Mutex, PoisonError},
 };
 
@@ -9,7 +10,7 @@ use mergemesh_tensor::ChunkSink;
 use mergemesh_types::{BlobFile, Hash, StoredBlob, UploadKey};
 
 use super::BlobStore;
-use crate::{BlobWriter, TemporaryPath, pack::Pack};
+use crate::{BlobReader, BlobWriter, TemporaryPath, pack::Pack};
 
 /// The file of a client's upload, whose hash is not known yet. Dropping it removes the file.
 #[derive(Debug)]
@@ -78,6 +79,25 @@ impl BlobStore {
             (Destination::File(writer), path.with_descriptor(self.unsynced.clone(), file_id))
         };
         Ok(Upload { destination, blob_size, path, file_id, written_chunks: Mutex::default() })
+    }
+
+    /// Creates a complete upload as a hard link of the file at `path`. `reader` must come from the
+    /// writer of that file, since only its descriptor sees every writeback error.
+    pub fn link_upload(
+        &self,
+        path: &Path,
+        reader: &BlobReader,
+    ) -> io::Result<(BlobFile, TemporaryPath)> {
+        let (blob, file_id) = (reader.get_blob(), rand::random());
+        let file = reader.get_file().ok_or(io::ErrorKind::Unsupported)?.try_clone()?;
+        let (writer, link_path) =
+            (BlobWriter { file, blob_size: blob.size }, self.get_partial_path(file_id));
+        writer.write_trailer(&blob.hash)?;
+        fs::hard_link(path, &link_path)?;
+        self.unsynced.keep_descriptor(file_id, &writer.file);
+        let link_path =
+            TemporaryPath::new(link_path).with_descriptor(self.unsynced.clone(), file_id);
+        Ok((BlobFile { blob, file_id }, link_path))
     }
 
     /// Makes an upload durable, and returns the guard that removes it under its new name.

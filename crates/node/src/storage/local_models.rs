@@ -1,0 +1,83 @@
+//! Turns a model that this node has merged into the stored file of a pin or a channel, so that the
+//! node neither fetches nor copies it.
+
+use std::{io, sync::Arc};
+
+use mergemesh_codec::compute_payload_hash;
+use mergemesh_store::{MAX_PACKED_SIZE, TemporaryPath, is_disk_full};
+use mergemesh_tensor::{ChunkSink, ChunkSource, chunk::hash_chunk};
+use mergemesh_types::{BlobFile, BlobRef, StoredBlob, count_chunks};
+
+use super::{Storage, report_result};
+use crate::{blob::OpenBlob, space::lacks_space};
+
+/// A verified file in the blob store that the state machine does not know yet.
+pub(crate) struct StagedBlob {
+    pub file: BlobFile,
+    pub path: TemporaryPath,
+    pub is_durable: bool,
+}
+
+impl Storage {
+    /// Copies `source` into the blob store. It blocks.
+    pub fn stage_copy(&self, blob: BlobRef, source: &dyn ChunkSource) -> io::Result<StagedBlob> {
+        let (upload, mut buffer) = (self.create_upload(blob.size)?, Vec::new());
+        for index in 0..count_chunks(blob.size) {
+            let chunk = source.read_chunk(index, &mut buffer)?;
+            upload.write_chunk(index, chunk, &hash_chunk(blob.size, index, chunk))?;
+        }
+        let (file, path) = upload.finish(StoredBlob::for_payload(blob))?;
+        Ok(StagedBlob { file, path, is_durable: false })
+    }
+
+    /// Gives the file of `model` a second name in the blob store, or else copies it. It blocks.
+    pub fn stage_model(self: &Arc<Self>, model: &OpenBlob) -> io::Result<StagedBlob> {
+        let (blob, _guard) = (model.get_blob(), model.forbid_eviction());
+        let mut result = Err(io::ErrorKind::Unsupported.into());
+        if blob.size > MAX_PACKED_SIZE {
+            // The link needs no space now, but it keeps the next merge from freeing this model's.
+            result = self.admit_size(blob.size).and_then(|()| model.link_model(&self.disk.blobs));
+        }
+        let result = match result {
+            Ok((file, path)) => {
+                self.start_writeback(file);
+                self.verify_model(model).map(|()| StagedBlob { file, path, is_durable: false })
+            }
+            Err(error) if is_disk_full(&error) => Err(error),
+            Err(_) => self.stage_copy(blob, model.get_reader()),
+        };
+        result.inspect_err(|error| {
+            if error.kind() == io::ErrorKind::InvalidData {
+                model.report_read_error(&*self.host, error);
+            }
+        })
+    }
+
+    fn verify_model(&self, model: &OpenBlob) -> io::Result<()> {
+        let (expected, actual) =
+            (model.get_blob().hash, compute_payload_hash(model.get_reader(), self.thread_count)?);
+        let message = format!("the file of model {expected} has hash {actual}");
+        (actual == expected)
+            .then_some(())
+            .ok_or(io::Error::new(io::ErrorKind::InvalidData, message))
+    }
+
+    /// It blocks.
+    pub fn sync_staged_blob(
+        &self,
+        StagedBlob { file, path, .. }: StagedBlob,
+    ) -> io::Result<StagedBlob> {
+        Ok(StagedBlob { file, path: self.disk.blobs.sync_upload(file, path)?, is_durable: true })
+    }
+
+    /// Ends the transfer of the blob that equals `model`, and returns whether it could. It blocks.
+    pub(super) fn adopt_model(self: &Arc<Self>, model: &OpenBlob) -> bool {
+        let result = self.stage_model(model).map(|staged| drop(self.host.add_staged_blob(staged)));
+        !lacks_space(&result) && report_result("store a merged model for its pin", result)
+    }
+
+    /// For a model that a pin named before this node had merged it.
+    pub fn start_adoption(self: &Arc<Self>, model: OpenBlob) {
+        self.tasks.run_blocking(self, move |storage| _ = storage.adopt_model(&model));
+    }
+}
