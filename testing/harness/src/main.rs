@@ -24,6 +24,8 @@ enum Command {
     Setup(roles::SetupArguments),
     /// Split mode: wait until every node serves the same complete version.
     Wait(roles::WaitArguments),
+    /// Split mode: push and retract one more delta, so that the load meets no cold node.
+    WarmUp(roles::WriterArguments),
     /// Split mode: record one node, from its own machine, until SIGTERM or --until.
     Observe(roles::ObserveArguments),
     /// Split mode: play one region's share of the schedule.
@@ -50,6 +52,7 @@ async fn main() -> ExitCode {
         Command::Run(arguments) => single::run_workload(*arguments).await,
         Command::Setup(arguments) => roles::set_up_pool(arguments).await,
         Command::Wait(arguments) => roles::wait_for_fleet(arguments).await,
+        Command::WarmUp(arguments) => roles::warm_up_fleet(arguments).await,
         Command::Observe(arguments) => roles::observe_node(arguments).await,
         Command::Drive(arguments) => roles::drive_region(arguments).await,
         Command::Measure(arguments) => roles::measure_operations(arguments).await,

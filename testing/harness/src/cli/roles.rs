@@ -55,7 +55,7 @@ fn check_node_index(fleet: &Fleet, node: usize) -> Result<()> {
 }
 
 #[derive(Args)]
-struct WriterArguments {
+pub struct WriterArguments {
     #[command(flatten)]
     fleet: FleetArguments,
     #[command(flatten)]
@@ -118,6 +118,12 @@ pub async fn wait_for_fleet(arguments: WaitArguments) -> Result<ExitCode> {
     let version = wait_until(arguments.timeout, || fleet.find_complete_version(&nodes)).await?;
     println!("{} nodes serve {}", nodes.len(), version.set_digest);
     Ok(ExitCode::SUCCESS)
+}
+
+pub async fn warm_up_fleet(arguments: WriterArguments) -> Result<ExitCode> {
+    let client = arguments.create_client("warm-up")?;
+    post_load::warm_up_fleet(&client).await?;
+    client.recorder.finish().map(|_| ExitCode::SUCCESS)
 }
 
 #[derive(Args)]

@@ -13,6 +13,7 @@ use mergemesh_harness::{
     cluster::ClusterOptions,
     fleet::read_node_list,
     history::History,
+    post_load::warm_up_fleet,
     run::{Run, RunOptions},
 };
 use tempfile::TempDir;
@@ -75,6 +76,9 @@ async fn record_history(arguments: &RunArguments, directory: &Path) -> Result<Hi
     run.measure_rates(Duration::from_millis(400))?;
     let start = Instant::now();
     run.set_up().await?;
+    if run.client.workload.benchmark.is_some() {
+        warm_up_fleet(&run.client).await?;
+    }
     eprintln!("set up in {:.1?}; playing the load", start.elapsed());
     run.play_load().await?;
     run.measure_operations().await?;

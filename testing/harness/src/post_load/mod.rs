@@ -1,4 +1,5 @@
-//! Measurements that follow the load: a reader's pulls, a promotion, and the rejoin of a node.
+//! Measurements that follow the load: a reader's pulls, a promotion, and the rejoin of a node. The
+//! warm-up before the load is here too, since it also waits for the fleet after each write.
 
 mod follow;
 mod promotion;
@@ -72,15 +73,8 @@ pub async fn measure_operations(
     if options.measurements.is_empty() {
         return Ok(());
     }
-    let nodes = client.fleet.list_running_nodes().await;
-    let is_remote =
-        |&other: &usize| client.fleet.nodes[other].region != client.fleet.nodes[node].region;
-    let entry_node = nodes.iter().copied().filter(|&other| other != node).min_by_key(is_remote);
-    let entry_node = entry_node.with_context(|| format!("no node other than {node} is running"))?;
-    let target = Target { client, nodes, entry_node };
-    target.wait_for_version().await?;
+    let target = Target::connect(client, node).await?;
     client.recorder.append(Record::LoadEnd);
-    client.cache_base(entry_node).await?;
     let directory = options.pull_directory.clone().unwrap_or_else(std::env::temp_dir);
     for measurement in &options.measurements {
         match measurement {
@@ -92,6 +86,24 @@ pub async fn measure_operations(
     Ok(())
 }
 
+/// Pushes and retracts one more delta, which leaves the preloaded set. A node's first update after a
+/// cold merge builds state that later ones reuse, so it is not part of a steady load.
+pub async fn warm_up_fleet(client: &Client) -> Result<()> {
+    let (target, workload) = (Target::connect(client, 0).await?, &client.workload);
+    let push = match workload.slot_count {
+        0 => Action::Push(DeltaKey::Full(FIRST_DELTA_INDEX - 1)),
+        slot_count => build_slot_push(slot_count, 0),
+    };
+    target.publish_write(push).await?;
+    let delta = push.get_upload().expect("the action is a push");
+    target.publish_write(Action::Retract(delta)).await.map(drop)
+}
+
+fn build_slot_push(slot: u32, index: u32) -> Action {
+    let command = SlotCommand::Push { slot, index, is_staged: false, uses_replaces: false };
+    Action::Slot(SlotStep::new(command))
+}
+
 /// The running nodes that are measured.
 struct Target<'a> {
     client: &'a Client,
@@ -99,7 +111,19 @@ struct Target<'a> {
     entry_node: usize,
 }
 
-impl Target<'_> {
+impl<'a> Target<'a> {
+    /// Selects another node in the region of `node` as the entry node, and waits until the fleet is idle.
+    async fn connect(client: &'a Client, node: usize) -> Result<Self> {
+        let (nodes, addresses) = (client.fleet.list_running_nodes().await, &client.fleet.nodes);
+        let is_remote = |&other: &usize| addresses[other].region != addresses[node].region;
+        let entry_node = nodes.iter().copied().filter(|&other| other != node).min_by_key(is_remote);
+        let entry_node =
+            entry_node.with_context(|| format!("no node other than {node} is running"))?;
+        let target = Self { client, nodes, entry_node };
+        tokio::try_join!(target.wait_for_version(), client.cache_base(entry_node))?;
+        Ok(target)
+    }
+
     async fn wait_for_version(&self) -> Result<ServedVersion> {
         wait_until(SETUP_TIMEOUT, || self.client.fleet.find_complete_version(&self.nodes)).await
     }
@@ -108,19 +132,18 @@ impl Target<'_> {
     /// consecutive values of `index` follow the workload's `checkpoint_fraction`.
     async fn publish_push(&self, index: u32) -> Result<(DeltaKey, ServedVersion)> {
         let action = match index.checked_rem(self.client.workload.slot_count) {
-            Some(slot) => Action::Slot(SlotStep::new(SlotCommand::Push {
-                slot,
-                index: FIRST_DELTA_INDEX + index,
-                is_staged: false,
-                uses_replaces: false,
-            })),
+            Some(slot) => build_slot_push(slot, FIRST_DELTA_INDEX + index),
             None => Action::Push(DeltaKey::Full(FIRST_DELTA_INDEX + index)),
         };
+        Ok((action.get_upload().expect("the action is a push"), self.publish_write(action).await?))
+    }
+
+    async fn publish_write(&self, action: Action) -> Result<ServedVersion> {
         let previous = self.client.fleet.get_version(self.entry_node).await?;
         send_operation(self.client, action, self.entry_node).await?;
         let version = self.wait_for_version().await?;
         ensure!(version.set_digest != previous.set_digest, "{action:?} gave no new version");
-        Ok((action.get_upload().expect("the action is a push"), version))
+        Ok(version)
     }
 
     /// The report takes the times from the node's events and the recorded faults.
