@@ -83,11 +83,17 @@ impl Transfers {
         transfer.supply = previous.supply;
         transfer.supply.failed_since.take_if(|_| !previous.has_holder());
         transfer.supply.reset_retries(context.now);
-        if let Some(file) = self.alternate_copies.take_file(blob) {
+        let copy = self.alternate_copies.take_file(blob);
+        if let Some(file) = copy {
             transfer.attach_file(file.file_id, FileOrigin::Restored, Phase::Verifying);
             context.emit_effect(Effect::ScanFile(file));
         }
-        self.alternate_copies.retire_file(context, &previous);
+        // The return to an alternate copy needs no space, so the received chunks stay. If both forms
+        // are damaged everywhere, fetching them again at each change would prevent the alarm.
+        match previous.get_file().filter(|_| copy.is_some() && !previous.present.is_empty()) {
+            Some(file) => self.alternate_copies.add_file(file),
+            None => self.alternate_copies.retire_file(context, &previous),
+        }
         self.queue.insert(&transfer);
         self.table.insert(transfer);
     }
