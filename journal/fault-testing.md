@@ -130,7 +130,7 @@ The product was unchanged. [The second review](#second-independent-review) judge
 Afterwards 8 of 8 `checkpoints` cases passed, with 1 repeated flip in 32, as did the other two scenarios under both
 loads. The load average was under 100, so the stall did not recur.
 
-Still open: after a kill, a node sometimes lacks a retracted payload that its checkpoint needs. That costs rebuilds until
+One cause was found only later, in the next section: after a kill, a node sometimes lacks a retracted payload that its checkpoint needs. That costs rebuilds until
 the next checkpoint, and gave no wrong model. Why the payload is missing was not found.
 
 ### The payload that a checkpoint lacked
@@ -296,7 +296,7 @@ encoded payloads, and the fourth reviewer's own. It judged them by reading, and 
 | The simulation's own-disk omissions, evictions, withdrawals, long merges and idle traffic; `SafeEviction`; 20 seeds for a defect; a unit test for the pinned seeds | Stricter |
 | The fourth review's upper median, busy connection, finished upload and defect test; `replace-without-gap` | Stricter, as recorded |
 | Every fault scenario names `mask=auto` | A **gap**: none ran the default mask, and the default seed selects a strategy without one. `default-mask-kills` does |
-| Scenarios use random deltas, since a node encodes constant ones; the simulation has only canonical payloads | Right for the full disks, but a **gap**: no load under faults had encoded payloads. `encoded-power-loss` and `encoded-random-mix` do, for plain uploads that the node encodes. Factors and differences from a base, and the simulation, remain open |
+| Scenarios use random deltas, since a node encodes constant ones; the simulation has only canonical payloads | Right for the full disks, but a **gap**: no load under faults had encoded payloads. `encoded-power-loss` and `encoded-random-mix` do, for plain uploads that the node encodes. The simulation has [every form](simulation.md#encoded-payloads). Factors and differences from a base on real processes remain open |
 | `full-disk-pushes` gives each client a team | Right: exactly 4 pushes must still be saved, and any other error than `disk_full` fails. |
 | Two metrics are found in the source instead of a response | **Looser** for `mergemesh_unavailable_payload`, which no test read. `unavailable-payload` now requires its series |
 | The bad uploads' baseline waits for the history, and encoded files count as remains; the cache's entries are named; no zero delta fills a disk | As strict, or stricter |

@@ -213,6 +213,27 @@ again; and a replica whose answers arrived after a heal although it had stopped.
 | Pinned seeds for the stall timeout | Void after any change of the workload, and nothing shows it. A unit test replaces them. |
 | 100 seeds for each defect | No looser check, but it hid that `rebind-deletion` first showed in seed 61. The workload now delays deletions past restores, and those defects get 20 seeds. The slots' defects get 100. |
 
+## Three failures that were errors of the checks
+
+Each was diagnosed, and passes, with the product code of `e6447fa`.
+
+| Case | Cause | Change |
+|---|---|---|
+| Seed 8810958, `ChannelResolves` | One batch of records deleted and restored a pool. The check ran at an earlier effect of that event, and compared the final state with what the node had served before the deletion | It runs after the event's last effect, on the same state |
+| Seed 8811520, `AtomicRollback` | A node rebuilt the set that it had just published. The oracle had accepted that set because a retraction was waiting, and judged it again without that reason | A job for the published set skips this one check, since it changes no slot |
+| Scenario `wrong-key`, seed 4173 | The load sent writes to the node with the other key, whose 401 is right | Accepted only from that node while it has that key, and the scenario now requires it |
+
+## Encoded payloads
+
+A simulated file has the stored blob of its chunks beside the payload that it decodes to, so the oracle still asks about payloads. A copy
+counts only with its base, and for a publication only once it was decoded. The first 1,200 seeds had these failures:
+
+| Seeds | Observation | Cause | Change |
+|---|---|---|---|
+| 254, 1191 | An idle node sent 11 KB/s; a restarted node never became ready | A payload was damaged on every node, in two forms. Every 5 s a node returned to its own damaged copy, deleted its chunks of the other form, and then fetched them again. That counted as progress, so the payload never became unavailable | The product keeps those chunks, since a return needs no space. A test of 12 seeds failed in 2 before |
+| 100, 254 | `NoLeak`: two files of one payload | Damaged copies in different forms are kept on purpose | Allowed only for different forms of a payload without any intact copy. `BoundedIdleTraffic` then showed the bug above |
+| 713 | `PendingCount`: a file was held without a decoding | After a failed fsync, a node fetched the same stored bytes again, which it had decoded | The oracle remembers decodings by stored hash |
+
 ## Seen and left
 
 - A search dials no new peer while any neighbor has announced part of the blob, even an empty part. In seed 9831, a node therefore never

@@ -99,6 +99,7 @@ fn print_summary(reports: &[Report]) {
     println!("unknown outcomes: {}", sum(|report| report.unknown_outcome_count));
     println!("published versions: {}", sum(|report| report.version_count));
     println!("withdrawals: {}", sum(|report| report.withdrawal_count));
+    println!("decodings: {}", sum(|report| report.decoding_count));
     println!("evictions: {}", sum(|report| report.eviction_count));
     println!("faults: {} {fault_counts:?}", fault_counts.values().sum::<u64>());
     println!("most links of a node: {}", get_maximum(|report| report.max_link_count as u64));

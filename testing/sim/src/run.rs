@@ -42,6 +42,8 @@ pub struct Report {
     pub version_count: u64,
     pub withdrawal_count: u64,
     pub eviction_count: u64,
+    /// Encoded payloads that a node fetched and decoded.
+    pub decoding_count: u64,
     pub dial_count: u64,
     pub fault_counts: BTreeMap<Fault, u64>,
     pub max_link_count: usize,

@@ -50,6 +50,8 @@ pub struct Scenario {
     pub max_payload_size: u64,
     /// The probability that an upload is slow, and again that it is aborted or out of order.
     pub odd_upload_probability: f64,
+    /// The share of the uploads that are encoded, as adapters and checkpoints are.
+    pub encoded_upload_share: f64,
     pub faults: Vec<Fault>,
     pub mean_fault_gap: Duration,
     /// Whether the nodes start at once, regions are partitioned, and 5% of the nodes are killed.
@@ -64,6 +66,8 @@ pub enum Defect {
     SkipRecordSync,
     /// Reports a file as verified after dropping the write of a chunk.
     SkipVerification,
+    /// Reports an encoded file as decoded without matching its payload's hash.
+    SkipDecoding,
     /// Hides a stored retraction from the state machine.
     DropTombstone,
     SkipDeletion,
@@ -190,6 +194,7 @@ impl Scenario {
                 replaced_period: replaced_period.min(deleted_pool_period),
                 max_size: choose_option(rng, &[2_000_000, u64::MAX, u64::MAX]),
             },
+            encoded_upload_share: choose_option(rng, &[0.0, 0.5, 0.9]),
             is_scale_test: false,
             defect: None,
         }
@@ -219,6 +224,7 @@ impl Scenario {
             governance_request_share: 0.0,
             max_payload_size: 1_000_000,
             odd_upload_probability: 0.0,
+            encoded_upload_share: 0.0,
             faults: Vec::new(),
             mean_fault_gap: Duration::from_secs(10),
             retention: RetentionConfig::default(),

@@ -27,7 +27,7 @@ struct Upload {
 
 impl World {
     pub fn start_upload(&mut self, attempt: Attempt, payload: BlobRef) {
-        let blob = StoredBlob::for_payload(payload);
+        let blob = self.draw_stored_blob(&attempt, payload);
         let file = BlobFile { blob, file_id: self.rng.random() };
         if !self.allocate_file(attempt.node, file, Name::Upload) {
             return self.retry_attempt(attempt);
@@ -37,7 +37,7 @@ impl World {
         let mut remaining_indexes: Vec<_> = (0..count_chunks(blob.size)).rev().collect();
         let chunk_count = remaining_indexes.len();
         // A file whose tensors are not in canonical order completes its chunks in another order.
-        if self.draw_bool(probability) {
+        if self.draw_bool(probability) && blob.is_canonical() {
             remaining_indexes.shuffle(&mut self.rng);
         }
         let abort_at_count =
@@ -76,9 +76,9 @@ impl World {
         };
         let file = BlobFile { blob, file_id: self.rng.random() };
         let disk = &mut self.hosts[node].disk;
-        if disk.create_file(file.file_id, blob.size, Name::Upload) {
+        if disk.create_file(file, Name::Upload) {
             for index in 0..count_chunks(blob.size) {
-                disk.write_chunk(file.file_id, blob.hash, index);
+                disk.write_chunk(file.file_id, blob, index);
             }
         }
         files.push(file);
@@ -120,19 +120,24 @@ impl World {
             return self.abort_upload(upload);
         }
         for &index in &indexes {
-            self.hosts[node].disk.write_chunk(file.file_id, file.blob.hash, index);
+            self.hosts[node].disk.write_chunk(file.file_id, file.blob, index);
         }
         let is_last = upload.remaining_indexes.is_empty();
         if upload.key.is_none() && !is_last {
             let key = *upload.key.insert(UploadKey(Hash(self.rng.random())));
             let fingerprint = file.blob.hash.get_prefix() ^ u64::from(indexes[0]);
-            let file = BlobFile { blob: StoredBlob::for_upload(key, file.blob.size), ..file };
+            // Only the canonical size bounds that of an encoding that is still being written.
+            let blob = match file.blob.is_canonical() {
+                true => StoredBlob::for_upload(key, file.blob.size),
+                false => StoredBlob::for_growing_upload(key, file.blob.get_payload().size),
+            };
+            let file = BlobFile { blob, ..file };
             self.deliver_event(node, Event::UploadStarted { file, fingerprint, team_id: 0 });
         }
         if let Some(upload_key) = upload.key {
             self.deliver_event(node, Event::UploadProgress { upload_key, indexes });
         }
-        if is_last { self.finish_upload(upload) } else { self.receive_batch(upload) }
+        if is_last { self.verify_upload(upload) } else { self.receive_batch(upload) }
     }
 
     fn abort_upload(&mut self, upload: Upload) {
@@ -145,6 +150,24 @@ impl World {
             });
         }
         self.retry_attempt(upload.attempt);
+    }
+
+    /// The entry node decodes an encoded upload before it hands the file over.
+    fn verify_upload(&mut self, upload: Upload) {
+        let (node, file) = (upload.attempt.node, upload.file);
+        if file.blob.is_canonical() {
+            return self.finish_upload(upload);
+        } else if let Some(state) = self.hosts[node].disk.files.get_mut(&file.file_id) {
+            state.check_hashes(file.blob.hash);
+        }
+        self.verify_encoding(node, file, move |world, unreadable_id| {
+            let Some(payload_id) = unreadable_id else { return world.finish_upload(upload) };
+            let process = world.get_process(node).filter(|_| payload_id != file.get_payload_id());
+            if let Some(base) = process.and_then(|process| process.core.get_file(&payload_id)) {
+                world.deliver_event(node, Event::FileUnreadable(base));
+            }
+            world.abort_upload(upload);
+        });
     }
 
     fn finish_upload(&mut self, upload: Upload) {
@@ -161,6 +184,10 @@ impl World {
     }
 
     fn submit_upload(&mut self, upload: Upload, is_durable: bool) {
+        let process = self.get_process(upload.attempt.node);
+        if process.is_some_and(|process| process.core.check_base(&upload.file.blob).is_err()) {
+            return self.abort_upload(upload);
+        }
         self.hand_over_file(upload.attempt.node, upload.file, is_durable, upload.key);
         self.start_write(upload.attempt);
     }

@@ -57,6 +57,7 @@ fn the_first_seeds_keep_every_promise() {
         reports.iter().flat_map(|report| report.fault_counts.keys().copied()).collect();
     assert_eq!(faults, Fault::list_all().collect());
     assert!(reports.iter().map(|report| report.ack_count).sum::<u64>() > 1000);
+    assert!(reports.iter().map(|report| report.decoding_count).sum::<u64>() > 1000);
 }
 
 /// A replica stores a deferred retraction only after its merge, which outlasts a write's timeouts.
@@ -70,6 +71,20 @@ fn long_merges_fail_no_write_in_a_healthy_fleet() {
             duration: Duration::from_secs(200),
             slot_request_share: if seed % 2 == 0 { 0.0 } else { 0.5 },
             ..create_small_scenario(seed, Vec::new())
+        };
+        run_scenario(scenario, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    });
+}
+
+/// A node whose copy is damaged changes between the forms in search of one that is complete.
+#[test]
+fn a_payload_that_is_lost_in_several_forms_raises_the_alarm_and_causes_no_traffic() {
+    (0..12).into_par_iter().for_each(|seed| {
+        let scenario = Scenario {
+            encoded_upload_share: 0.8,
+            scrub_interval: Duration::from_secs(10),
+            max_payload_size: 3_000_000,
+            ..create_small_scenario(seed, vec![Fault::LostBlob, Fault::RegionPartition])
         };
         run_scenario(scenario, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     });
@@ -91,6 +106,7 @@ fn the_oracle_reports_each_deliberate_defect() {
         (Defect::SkipFileSync, Check::ThreeReplicas, vec![]),
         (Defect::SkipRecordSync, Check::ThreeReplicas, vec![]),
         (Defect::SkipVerification, Check::PublishedWithPayload, vec![]),
+        (Defect::SkipDecoding, Check::PublishedWithPayload, vec![]),
         (Defect::DropTombstone, Check::RetractionIsFinal, vec![]),
         (Defect::SkipDeletion, Check::NoLeak, vec![]),
         (Defect::DisguiseClone, Check::ThreeReplicas, vec![Fault::ClonedDirectory]),

@@ -4,6 +4,7 @@
 //! fsynced. A failed fsync marks its pages clean without writing them, as Linux does: they stay
 //! readable until they are evicted, and a second fsync succeeds.
 
+mod forms;
 mod pack;
 
 use std::{
@@ -11,11 +12,14 @@ use std::{
     sync::Arc,
 };
 
+pub(crate) use forms::get_initial_size;
 use mergemesh_crdt::Record;
 use mergemesh_protocol::{ChunkSet, Member, RestoredState, RetentionAge};
 use mergemesh_types::{
-    BlobFile, BlobRef, Contribution, ContributionSet, Hash, StoredBlob, count_chunks,
+    BlobFile, Contribution, ContributionSet, Hash, StoredBlob, StoredForm, count_chunks,
+    get_chunk_range,
 };
+pub(crate) use pack::MAX_PACKED_SIZE;
 use rand::{Rng, RngExt};
 
 use crate::oracle::Ledger;
@@ -30,6 +34,8 @@ pub(crate) struct Disk {
     pub files: BTreeMap<u64, File>,
     /// (Content hash, file id) of the files that exist, and of some that were deleted.
     content_index: BTreeSet<(Hash, u64)>,
+    /// The stored hashes of the encodings that a process has decoded, and matched with their payload.
+    pub decoded_hashes: BTreeSet<Hash>,
     /// Deleted files that a power loss may bring back, until the directory is fsynced.
     unlinked_files: Vec<(u64, File)>,
     /// By pool id, the set whose sums a restarted merge starts from.
@@ -43,9 +49,13 @@ pub(crate) struct Disk {
 #[derive(Clone, Default)]
 pub(crate) struct File {
     pub size: u64,
-    /// The hash of the blob whose chunks were written.
+    /// The form in the file's trailer, or `None` for the canonical one.
+    form: Option<StoredForm>,
+    /// The stored blob whose chunks were written.
+    pub content: Option<StoredBlob>,
+    /// The hash of the payload that `content` decodes to.
     pub content_hash: Option<Hash>,
-    /// Whether the process has found the file complete under `content_hash`.
+    /// Whether the process has found the file complete under the hash of `content`.
     pub is_identified: bool,
     /// The chunks that a read finds.
     cached: ChunkSet,
@@ -63,10 +73,10 @@ pub(crate) struct File {
     synced_name: Option<Name>,
 }
 
-/// What a start learns about a file.
+/// What a start learns about a file. The hashes are those of stored blobs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Name {
-    /// A client's upload, which a start removes.
+    /// A client's upload or a growing file, which a start removes.
     #[default]
     Upload,
     Partial(Hash),
@@ -91,6 +101,10 @@ struct Frame {
 }
 
 impl File {
+    pub fn get_stored_hash(&self) -> Option<Hash> {
+        self.content.map(|blob| blob.hash)
+    }
+
     fn is_complete(&self, chunks: &ChunkSet) -> bool {
         chunks.len() == u64::from(count_chunks(self.size))
     }
@@ -103,7 +117,7 @@ impl File {
 
     /// Returns whether the stored chunk hashes combine into `hash`.
     pub fn check_hashes(&mut self, hash: Hash) -> bool {
-        let is_valid = self.content_hash == Some(hash)
+        let is_valid = self.get_stored_hash() == Some(hash)
             && self.is_complete(&self.cached)
             && self.corrupt_hashes.is_empty();
         self.is_identified |= is_valid;
@@ -119,10 +133,12 @@ impl File {
     }
 
     pub fn truncate_content(&mut self) {
-        let Self { size, content_hash, name, synced_name, .. } = *self;
+        let Self { size, form, content, content_hash, name, synced_name, .. } = *self;
         let (was_damaged, is_truncated) = (true, true);
         *self = Self {
             size,
+            form,
+            content,
             content_hash,
             name,
             synced_name,
@@ -143,13 +159,13 @@ impl File {
     /// Returns whether every chunk and the final name were fsynced, whatever flipped since.
     pub fn is_durable(&self) -> bool {
         self.is_complete(&self.synced)
-            && (self.is_packed() || self.synced_name == self.content_hash.map(Name::Final))
+            && (self.is_packed() || self.synced_name == self.get_stored_hash().map(Name::Final))
     }
 
     /// Returns the valid chunks. Intact bytes repair their hashes, as in the real store.
     pub fn scan_chunks(&mut self, hash: Hash) -> ChunkSet {
         if self.is_complete(&self.cached) && self.corrupt_chunks.is_empty() {
-            if self.content_hash == Some(hash) {
+            if self.get_stored_hash() == Some(hash) {
                 (self.is_identified, self.is_truncated) = (true, false);
                 self.corrupt_hashes.clear();
             } else if self.corrupt_hashes.is_empty() {
@@ -236,6 +252,7 @@ impl Disk {
             log: RecordLog::default(),
             files: BTreeMap::new(),
             content_index: BTreeSet::new(),
+            decoded_hashes: BTreeSet::new(),
             unlinked_files: Vec::new(),
             snapshots: BTreeMap::new(),
             last_versions: BTreeMap::new(),
@@ -269,11 +286,8 @@ impl Disk {
                 Name::Partial(hash) => (&mut state.partial_files, hash),
                 Name::Final(hash) => (&mut state.durable_files, hash),
             };
-            file.is_identified = file.content_hash.map(Name::Final) == Some(file.name);
-            let blob_file = BlobFile {
-                blob: StoredBlob::for_payload(BlobRef { hash, size: file.size }),
-                file_id,
-            };
+            file.is_identified = file.get_stored_hash().map(Name::Final) == Some(file.name);
+            let blob_file = BlobFile { blob: file.describe_blob(hash), file_id };
             list.push(blob_file);
             if file.name == Name::Final(hash) && !file.check_hashes(hash) {
                 state.damaged_files.push(blob_file);
@@ -286,18 +300,28 @@ impl Disk {
         self.files.values().map(|file| file.size).sum()
     }
 
-    /// Returns false if the disk is full.
-    pub fn create_file(&mut self, file_id: u64, size: u64, name: Name) -> bool {
-        let fits = self.capacity == u64::MAX || self.get_used_size() + size <= self.capacity;
-        fits && self.files.insert(file_id, File { size, name, ..File::default() }).is_none()
+    fn has_room(&self, size: u64) -> bool {
+        self.capacity == u64::MAX || self.get_used_size() + size <= self.capacity
     }
 
-    /// Returns false if the file is missing.
-    pub fn write_chunk(&mut self, file_id: u64, content_hash: Hash, index: u32) -> bool {
+    /// Returns false if the disk is full.
+    pub fn create_file(&mut self, BlobFile { blob, file_id }: BlobFile, name: Name) -> bool {
+        let form = (!blob.is_canonical()).then_some(blob.form);
+        // A growing file has no trailer.
+        let name = if blob.is_growing() { Name::Upload } else { name };
+        let file = File { size: get_initial_size(&blob), form, name, ..File::default() };
+        self.has_room(file.size) && self.files.insert(file_id, file).is_none()
+    }
+
+    /// Writes chunk `index` of `content`. Returns false if the file is missing or cannot grow.
+    pub fn write_chunk(&mut self, file_id: u64, content: StoredBlob, index: u32) -> bool {
+        if !self.extend_growing_file(file_id, get_chunk_range(content.size, index).end) {
+            return false;
+        }
         let Some(file) = self.files.get_mut(&file_id) else { return false };
         if matches!(file.name, Name::Final(_))
             && file.is_chunk_valid(index)
-            && file.content_hash == Some(content_hash)
+            && file.content == Some(content)
         {
             return true;
         }
@@ -311,7 +335,8 @@ impl Disk {
         if !file.is_packed() {
             file.dirty.insert(index);
         }
-        if *file.content_hash.get_or_insert(content_hash) == content_hash {
+        if *file.content.get_or_insert(content) == content {
+            let content_hash = *file.content_hash.insert(content.get_payload().hash);
             self.content_index.insert((content_hash, file_id));
         } else {
             // A chunk of another blob is as useless as a corrupt one, but no fault excuses it.
@@ -330,14 +355,14 @@ impl Disk {
         self.files.values_mut().for_each(|file| file.synced_name = Some(file.name));
     }
 
-    /// Iterates over the files that have chunks of one blob.
+    /// Iterates over the files that have chunks of one payload, in any form.
     pub fn iter_copies(&self, hash: Hash) -> impl Iterator<Item = &File> {
         let entries = self.content_index.range((hash, 0)..=(hash, u64::MAX));
         entries.filter_map(|(_, file_id)| self.files.get(file_id))
     }
 
     pub fn has_intact_copy(&self, hash: Hash) -> bool {
-        self.iter_copies(hash).any(File::is_intact)
+        self.has_copy(hash, &File::is_intact)
     }
 
     /// Drops what a failed fsync left in the cache.

@@ -7,11 +7,11 @@
 use super::{Disk, File, Name};
 
 /// One slot of 4 KiB without its header, as in `mergemesh-store`.
-const MAX_PACKED_SIZE: u64 = 4096 - 34;
+pub(crate) const MAX_PACKED_SIZE: u64 = 4096 - 34;
 
 impl File {
     pub fn is_packed(&self) -> bool {
-        self.size <= MAX_PACKED_SIZE
+        self.size <= MAX_PACKED_SIZE && self.form.is_none()
     }
 
     /// Writes a staged blob to the page cache.

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use mergemesh_protocol::{Event, LinkId};
-use mergemesh_types::{BlobFile, BlobName, Hash, StoredBlob, get_chunk_range};
+use mergemesh_types::{BlobFile, BlobName, StoredBlob, get_chunk_range};
 
 use super::transport::RETRANSMISSION_TIMEOUT;
 use crate::{Defect, world::World};
@@ -21,10 +21,10 @@ pub(super) struct BulkLane {
 struct Chunk {
     /// The name under which the receiver has requested it.
     name: BlobName,
+    /// The blob that the bytes belong to.
     blob: StoredBlob,
     index: u32,
-    /// The hash of the blob that the bytes belong to, or `None` if they are corrupt.
-    content_hash: Option<Hash>,
+    is_intact: bool,
 }
 
 impl Chunk {
@@ -68,11 +68,11 @@ impl World {
     fn read_chunk(&mut self, node: usize, link: LinkId) {
         let next = self.get_link(node, link).and_then(|end| end.bulk.outgoing.front());
         let Some(&(file, index, name)) = next else { return };
-        let has_failed = self.draw_io_error(node);
+        let has_failed = self.draw_io_error(node) || !self.hosts[node].disk.seal_file(file);
         match self.hosts[node].disk.files.get(&file.file_id).filter(|_| !has_failed) {
             Some(state) => {
-                let content_hash = state.content_hash.filter(|_| state.is_chunk_valid(index));
-                let chunk = Chunk { name, blob: file.blob, index, content_hash };
+                let blob = state.content.unwrap_or(file.blob);
+                let chunk = Chunk { name, blob, index, is_intact: state.is_chunk_valid(index) };
                 self.send_segment(node, link, chunk, chunk.get_size());
             }
             None => {
@@ -126,17 +126,15 @@ impl World {
         };
         let index = chunk.index;
         let write = move |world: &mut Self| {
-            let Some(content_hash) =
-                chunk.content_hash.filter(|_| chunk.blob.size == file.blob.size)
-            else {
+            if !chunk.is_intact || !file.blob.is_growing() && chunk.blob.size != file.blob.size {
                 return Event::ChunkCorrupt { link, file, index };
-            };
-            let has_failed = world.draw_io_error(node);
+            }
+            let has_failed = world.draw_io_error(node) || !world.hosts[node].disk.seal_file(file);
             let is_dropped =
                 world.scenario.defect == Some(Defect::SkipVerification) && world.draw_bool(0.1);
             world.observe_repair(node, file.file_id);
             let disk = &mut world.hosts[node].disk;
-            if has_failed || !is_dropped && !disk.write_chunk(file.file_id, content_hash, index) {
+            if has_failed || !is_dropped && !disk.write_chunk(file.file_id, chunk.blob, index) {
                 return Event::FileUnwritable(file);
             }
             Event::ChunkStored { link, file, index }

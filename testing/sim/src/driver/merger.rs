@@ -123,14 +123,6 @@ impl World {
         });
     }
 
-    fn is_blob_readable(&self, node: usize, hash: Hash) -> bool {
-        let host = &self.hosts[node];
-        let file =
-            host.process.as_ref().and_then(|process| process.core.get_file(&PayloadId(hash)));
-        let file = file.and_then(|file| host.disk.files.get(&file.file_id));
-        file.is_some_and(|file| file.content_hash == Some(hash) && file.is_intact())
-    }
-
     fn compute_version(&mut self, node: usize, job: &MergeJob) -> Result<Version, MergeFailure> {
         if !is_recipe_supported(&job.definition) {
             return Err(MergeFailure::UnsupportedRecipe);
@@ -145,12 +137,14 @@ impl World {
         // Without a payload to subtract, the sums are rebuilt.
         let is_reusable = cached_set.iter().all(|entry| {
             job.contributions.contains_id(&entry.contribution_id)
-                || self.is_blob_readable(node, entry.payload_hash)
+                || self.find_unreadable_blob(node, PayloadId(entry.payload_hash)).is_none()
         });
         let new_entries =
             job.contributions.iter().filter(|entry| !is_reusable || !cached_set.contains(entry));
         for hash in new_entries.map(|entry| entry.payload_hash).chain([job.definition.base.hash]) {
-            if !self.is_blob_readable(node, hash) || self.draw_io_error(node) {
+            if let Some(payload_id) = self.find_unreadable_blob(node, PayloadId(hash)) {
+                return Err(MergeFailure::UnreadableBlob(payload_id));
+            } else if self.draw_io_error(node) {
                 return Err(MergeFailure::UnreadableBlob(PayloadId(hash)));
             }
         }

@@ -2,6 +2,7 @@
 
 mod bulk;
 mod channels;
+mod encodings;
 mod merger;
 mod slot_defects;
 mod storage;
@@ -255,7 +256,7 @@ impl World {
             Effect::CreateFile(file) => self.create_file(node, file),
             Effect::CheckFile(file) => self.check_file(node, file),
             Effect::ScanFile(file) | Effect::ScrubFile(file) => self.scan_file(node, file),
-            Effect::DecodeFile(_) => unreachable!("every simulated payload is canonical"),
+            Effect::DecodeFile(file) => self.decode_file(node, file),
             Effect::SyncFile(file) => self.sync_file(node, file, move |world, is_durable| {
                 world.deliver_event(node, Event::FileSynced { file, is_durable });
             }),

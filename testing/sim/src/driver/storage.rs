@@ -10,7 +10,7 @@ use rand::RngExt;
 use super::Process;
 use crate::{
     Defect,
-    disk::{File, Name},
+    disk::{File, Name, get_initial_size},
     world::World,
 };
 
@@ -187,9 +187,10 @@ impl World {
     /// Returns false if the disk is full. The process may then have crashed.
     pub fn allocate_file(&mut self, node: usize, file: BlobFile, name: Name) -> bool {
         let disk = &mut self.hosts[node].disk;
-        let is_created = disk.create_file(file.file_id, file.blob.size, name);
+        let is_created = disk.create_file(file, name);
         if !is_created {
-            let size = (disk.get_used_size() + file.blob.size).saturating_sub(disk.capacity);
+            let size =
+                (disk.get_used_size() + get_initial_size(&file.blob)).saturating_sub(disk.capacity);
             let is_limited = |process: &mut Process| process.core.is_limited_to_free_space(file);
             if name == Name::Upload || !self.get_process(node).is_some_and(is_limited) {
                 self.deliver_event(node, Event::SpaceNeeded { size, may_evict_pinned: true });
@@ -215,7 +216,7 @@ impl World {
 
     pub(super) fn check_file(&mut self, node: usize, file: BlobFile) {
         self.access_file(node, 0, move |world| {
-            let has_failed = world.draw_io_error(node);
+            let has_failed = world.draw_io_error(node) || !world.hosts[node].disk.seal_file(file);
             let state = world.hosts[node].disk.files.get_mut(&file.file_id).filter(|_| !has_failed);
             let is_valid = state.is_some_and(|state| state.check_hashes(file.blob.hash))
                 || world.scenario.defect == Some(Defect::SkipVerification);
@@ -227,7 +228,9 @@ impl World {
     pub(super) fn scan_file(&mut self, node: usize, file: BlobFile) {
         self.access_file(node, file.blob.size, move |world| {
             let has_failed = world.draw_io_error(node);
-            let state = world.hosts[node].disk.files.get_mut(&file.file_id);
+            let disk = &mut world.hosts[node].disk;
+            let has_table = !file.blob.is_growing() && disk.seal_file(file);
+            let state = disk.files.get_mut(&file.file_id).filter(|_| has_table);
             let valid_chunks = state.map(|state| {
                 if has_failed { ChunkSet::new() } else { state.scan_chunks(file.blob.hash) }
             });
@@ -241,7 +244,7 @@ impl World {
         let state = self.hosts[node].disk.files.get_mut(&file.file_id);
         if let Some(state) = state.filter(|_| self.scenario.defect != Some(Defect::SkipLabel))
             && state.is_identified
-            && state.content_hash == Some(file.blob.hash)
+            && state.get_stored_hash() == Some(file.blob.hash)
         {
             state.write_label(file.blob.hash);
         }

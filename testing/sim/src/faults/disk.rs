@@ -136,7 +136,8 @@ impl World {
             self.damage_disk(node, |world| {
                 let files = world.hosts[node].disk.files.values_mut();
                 for file in files.filter(|file| file.content_hash == Some(hash)) {
-                    file.corrupt_chunks.insert(index);
+                    // Copies in other forms have other sizes.
+                    file.corrupt_chunks.insert(index % count_chunks(file.size));
                     file.was_damaged = true;
                 }
             });

@@ -134,7 +134,7 @@ impl World {
     /// A node may delete its saved copy of a blob that a write needs only by an eviction that the
     /// rules allow, whether or not it is a replica.
     pub fn observe_file_deletion(&mut self, node: usize, file: BlobFile) {
-        let (host, hash) = (&self.hosts[node], file.blob.hash);
+        let (host, hash) = (&self.hosts[node], file.blob.get_payload().hash);
         let Some(process) = &host.process else { return };
         if process.core.has_any_file(&PayloadId(hash)) && process.get_file(hash) != Some(file) {
             return;

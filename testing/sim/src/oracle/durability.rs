@@ -9,7 +9,11 @@ use super::{
     Ledger,
     ledger::{PinTag, Tag},
 };
-use crate::{Check, disk::Disk, world::World};
+use crate::{
+    Check,
+    disk::{Disk, File},
+    world::World,
+};
 
 /// A replica cannot notice bits that flip during a write, or this long before it, when its
 /// verification may already have been running.
@@ -182,9 +186,11 @@ impl Subject {
     fn check_disk(&self, disk: &Disk, may_be_corrupt: bool) -> Result<(), &'static str> {
         let [base_hash, upload_hashes @ ..] = self.list_blobs(&disk.log.ledger)?;
         let is_durable = |hash: Hash, is_upload: bool| {
-            let mut copies = disk.iter_copies(hash);
-            copies
-                .any(|file| file.is_durable() && (may_be_corrupt || !is_upload || file.is_intact()))
+            // A write reads its upload back, but not the base of an encoded one.
+            let is_read = |file: &File| is_upload && file.content_hash == Some(hash);
+            disk.has_copy(hash, &|file| {
+                file.is_durable() && (may_be_corrupt || !is_read(file) || file.is_intact())
+            })
         };
         if !base_hash.is_none_or(|hash| is_durable(hash, matches!(self, Self::Pool(_)))) {
             return Err("the base");
@@ -202,7 +208,7 @@ impl Subject {
         // A duplicate upload with flipped bits is about to replace the intact file.
         let is_intact = |hash| {
             ignored_blobs.contains(&hash)
-                || disk.iter_copies(hash).any(|file| file.is_durable() && file.is_intact())
+                || disk.has_copy(hash, &|file| file.is_durable() && file.is_intact())
                     && disk.iter_copies(hash).all(|file| !file.has_flipped_bits())
         };
         let blobs = self.list_blobs(&disk.log.ledger);

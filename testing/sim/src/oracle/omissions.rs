@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use mergemesh_crdt::SlotBatchPart;
-use mergemesh_protocol::{ChunkSet, Event, MergeFailure, MergeJob};
+use mergemesh_protocol::{ChunkSet, DecodeFailure, Event, MergeFailure, MergeJob};
 use mergemesh_types::{Hash, PayloadId, count_chunks};
 
 use super::{
@@ -52,7 +52,11 @@ impl World {
             && core.is_some_and(|core| {
                 core.is_caught_up() && core.get_file(&PayloadId(hash)).is_some()
             })
-            && host.disk.iter_copies(hash).all(|file| file.is_intact() && !file.was_damaged)
+            && host.disk.iter_copies(hash).all(|file| {
+                file.is_intact()
+                    && !file.was_damaged
+                    && file.get_base_hash().is_none_or(|base| self.can_supply(node, base))
+            })
     }
 
     fn is_healthy_since(&self, node: usize, time: Duration) -> bool {
@@ -99,10 +103,15 @@ impl World {
             | Event::FileSynced { file, is_durable: false } => {
                 core.resolve_file(*file).get_payload_id().0
             }
-            Event::MergeFinished { result: Err(MergeFailure::UnreadableBlob(id)), .. } => id.0,
+            Event::MergeFinished { result: Err(MergeFailure::UnreadableBlob(id)), .. }
+            | Event::FileDecoded { result: Err(DecodeFailure::UnreadableBlob(id)), .. } => id.0,
             _ => return,
         };
-        if core.get_file(&PayloadId(hash)).is_some() {
+        // Without a base, the payloads that are encoded against it are unusable too.
+        let dependents =
+            self.hosts[node].disk.iter_dependents(hash).filter_map(|it| it.content_hash);
+        let is_held = |hash: &Hash| core.get_file(&PayloadId(*hash)).is_some();
+        for hash in dependents.chain([hash]).filter(is_held).collect::<Vec<_>>() {
             self.record_loss(node, hash);
             self.get_process(node).map(|process| process.observation.unreadable_blobs.insert(hash));
         }

@@ -11,7 +11,7 @@ fn list_restored_blobs(mut disk: Disk) -> Vec<Hash> {
     let intact = files.filter(|file| {
         disk.files.get_mut(&file.file_id).is_some_and(|state| state.check_hashes(file.blob.hash))
     });
-    intact.map(|file| file.blob.hash).collect()
+    intact.map(|file| file.blob.get_payload().hash).collect()
 }
 
 impl World {

@@ -9,7 +9,12 @@ use super::{
     Ledger, Observation, deletions::RetainedBlobs, state::check_reported_state,
     versions::contains_id,
 };
-use crate::{Check, disk::Name, driver::Process, world::World};
+use crate::{
+    Check,
+    disk::{File, Name},
+    driver::Process,
+    world::World,
+};
 
 const MAX_LINKS_PER_NODE: usize = 128;
 const MAX_MEAN_IDLE_LINKS: usize = 20;
@@ -248,19 +253,23 @@ impl World {
             let (Name::Partial(hash) | Name::Final(hash)) = file.name else {
                 return Err(format!("keeps the upload {file_id}"));
             };
-            let hash = file.content_hash.unwrap_or(hash);
+            let hash = file.content_hash.unwrap_or(file.describe_blob(hash).get_payload().hash);
             let is_needed = state.blobs.contains(&hash);
             let is_kept = is_needed
                 || served_blobs.contains(&hash)
+                || disk.iter_dependents(hash).next().is_some()
                 || state.lost_blobs.contains(&hash)
                 || state.retained.kept.contains(&hash);
+            // Damaged copies in different forms stay, since a peer may complete any one of them.
+            let is_lost = !self.hosts.iter().any(|host| host.disk.has_intact_copy(hash));
+            let is_duplicate = |other: &&File| !is_lost || other.content == file.content;
             evictable_size += if is_kept { 0 } else { file.size };
             if evictable_size > self.scenario.retention.max_size {
                 return Err(format!(
                     "retains at least {evictable_size} bytes, which exceeds its limit"
                 ));
             } else if !is_kept && !state.retained.evictable.contains(&hash)
-                || disk.iter_copies(hash).count() > 1
+                || disk.iter_copies(hash).filter(is_duplicate).count() > 1
             {
                 return Err(format!("keeps the unneeded file {file_id} of blob {hash:?}"));
             } else if is_needed && (!file.is_durable() || is_scrubbed && !file.is_intact()) {

@@ -140,8 +140,10 @@ impl World {
 
     /// Returns whether the disk has all of the blob, or had until a fault that a start cannot see.
     pub(super) fn is_blob_present(&self, node: usize, hash: Hash) -> bool {
-        let mut copies = self.hosts[node].disk.iter_copies(hash);
-        copies.any(|file| file.is_intact() || file.was_damaged && !file.is_truncated)
+        let disk = &self.hosts[node].disk;
+        disk.has_copy(hash, &|file| {
+            file.is_intact() && disk.is_verified(file) || file.was_damaged && !file.is_truncated
+        })
     }
 
     pub fn observe_merge(&mut self, node: usize, job: &MergeJob) {

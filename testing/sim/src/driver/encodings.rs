@@ -1,0 +1,96 @@
+//! The forms in which clients upload a payload, and their decoding.
+
+use std::time::Duration;
+
+use mergemesh_protocol::{DecodeFailure, Event, SlotPush, WriteRequest};
+use mergemesh_types::{BlobFile, BlobRef, Hash, PayloadId, StoredBlob, StoredForm};
+use rand::seq::IndexedRandom;
+
+use crate::{Defect, clients::Attempt, disk::MAX_PACKED_SIZE, world::World};
+
+/// Each encoding's name, its share of the canonical size, and whether it needs the pool's base. The
+/// first is the only one of a base.
+const ENCODINGS: [(&str, f64, bool); 4] = [
+    ("byte planes", 0.85, false),
+    ("an adapter's factors", 0.02, false),
+    ("a checkpoint's difference", 0.3, true),
+    ("the same difference under another codec", 0.45, true),
+];
+const DECODED_BYTES_PER_SECOND: f64 = 1e9;
+
+impl World {
+    /// Draws the form of one upload, so the attempts and duplicates of a write differ in theirs.
+    pub fn draw_stored_blob(&mut self, attempt: &Attempt, payload: BlobRef) -> StoredBlob {
+        let (pool_id, encodings) = match &attempt.request {
+            WriteRequest::Push { pool_id, .. }
+            | WriteRequest::SlotPush(SlotPush { pool_id, .. }) => (Some(pool_id), &ENCODINGS[..]),
+            WriteRequest::CreatePool { .. } => (None, &ENCODINGS[..1]),
+            _ => (None, &[][..]),
+        };
+        let share = self.scenario.encoded_upload_share;
+        let is_encoded = payload.size > MAX_PACKED_SIZE && share > 0.0 && self.draw_bool(share);
+        let Some(&(name, size_share, needs_base)) =
+            is_encoded.then(|| encodings.choose(&mut self.rng)).flatten()
+        else {
+            return StoredBlob::for_payload(payload);
+        };
+        let process = self.hosts[attempt.node].process.as_ref();
+        let base = process.zip(pool_id).and_then(|(it, id)| it.observation.ledger.get_base(id));
+        let base = base.filter(|base| needs_base && *base != payload);
+        let base_hash = base.map(|base| base.hash).unwrap_or_default();
+        StoredBlob {
+            hash: Hash::hash_parts(&[&payload.hash.0, &base_hash.0, name.as_bytes()]),
+            size: (payload.size as f64 * size_share) as u64,
+            form: StoredForm::Encoded { payload, base },
+        }
+    }
+
+    /// Returns the payload whose file keeps the node from reading `file`: its own, or a base.
+    pub fn find_unreadable_payload(&self, node: usize, file: BlobFile) -> Option<PayloadId> {
+        let state = self.hosts[node].disk.files.get(&file.file_id);
+        if !state.is_some_and(|state| state.content == Some(file.blob) && state.is_intact()) {
+            return Some(file.get_payload_id());
+        }
+        self.find_unreadable_blob(node, file.blob.get_base_id()?)
+    }
+
+    /// Like [`Self::find_unreadable_payload`], for the file that the node holds of `payload_id`.
+    pub fn find_unreadable_blob(&self, node: usize, payload_id: PayloadId) -> Option<PayloadId> {
+        let process = self.hosts[node].process.as_ref();
+        match process.and_then(|process| process.core.get_file(&payload_id)) {
+            Some(file) => self.find_unreadable_payload(node, file),
+            None => Some(payload_id),
+        }
+    }
+
+    /// Decodes `file`, and passes `report` the payload whose file it could not read, if any.
+    pub fn verify_encoding(
+        &mut self,
+        node: usize,
+        file: BlobFile,
+        report: impl FnOnce(&mut Self, Option<PayloadId>) + 'static,
+    ) {
+        let decode = move |world: &mut Self| {
+            let unreadable_id = match world.draw_io_error(node) {
+                true => Some(file.get_payload_id()),
+                false => world.find_unreadable_payload(node, file),
+            };
+            if unreadable_id.is_none() && world.scenario.defect != Some(Defect::SkipDecoding) {
+                world.hosts[node].disk.decoded_hashes.insert(file.blob.hash);
+            }
+            unreadable_id
+        };
+        let seconds = file.blob.get_payload().size as f64 / DECODED_BYTES_PER_SECOND;
+        let duration =
+            self.draw_access_time(node, file.blob.size) + Duration::from_secs_f64(seconds);
+        self.run_disk_work(node, duration, decode, report);
+    }
+
+    pub(super) fn decode_file(&mut self, node: usize, file: BlobFile) {
+        self.report.decoding_count += 1;
+        self.verify_encoding(node, file, move |world, unreadable_id| {
+            let result = unreadable_id.map(DecodeFailure::UnreadableBlob).map_or(Ok(()), Err);
+            world.deliver_event(node, Event::FileDecoded { file, result });
+        });
+    }
+}
