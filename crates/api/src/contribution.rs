@@ -90,6 +90,24 @@ impl PushParameters {
     }
 }
 
+/// Describes a payload whose hash the client has not computed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DuplicateParameters {
+    /// The size of the canonical form.
+    pub size: u64,
+    /// The BLAKE3 hash of the first, the middle and the last 256 KiB chunk of the canonical form.
+    #[param(value_type = String)]
+    pub sample_hash: Hash,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DuplicateResponse {
+    /// Whether a push with `duplicate_of` may succeed on this node.
+    pub may_exist: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PushResponse {
     #[schema(value_type = String)]

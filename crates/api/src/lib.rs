@@ -27,8 +27,9 @@ pub use channel::{
     ChannelEntry, ChannelList, ChannelWarning, EventParameters, PromoteParameters, PromoteResponse,
 };
 pub use contribution::{
-    ContributionEntry, ContributionPage, ContributionState, DEFAULT_PAGE_LIMIT, MAX_PAGE_LIMIT,
-    PageParameters, PushParameters, PushResponse, RetractResponse, Revision,
+    ContributionEntry, ContributionPage, ContributionState, DEFAULT_PAGE_LIMIT,
+    DuplicateParameters, DuplicateResponse, MAX_PAGE_LIMIT, PageParameters, PushParameters,
+    PushResponse, RetractResponse, Revision,
 };
 pub use error::{ApiError, ErrorCode, ErrorResponse};
 pub use fleet::{

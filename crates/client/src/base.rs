@@ -9,6 +9,7 @@ use std::{
 
 use futures::TryStreamExt;
 use mergemesh_api::{BaseSample, FileEntry, FileList, FilesStored, PoolAddress};
+use mergemesh_merge::{Density, Recipe};
 use mergemesh_tensor::{Layout, MAX_HEADER_SIZE};
 use mergemesh_types::Hash;
 use reqwest::{Method, header::RANGE};
@@ -29,17 +30,14 @@ pub struct BaseReference {
     pub hash: Hash,
     /// Of the canonical form.
     pub size: u64,
+    /// For [`mergemesh_codec::EncodeOptions::trim_density`].
+    pub trim_density: Option<Density>,
 }
 
 impl BaseReference {
-    fn get_cache_path(&self, cache_directory: &Path) -> PathBuf {
+    /// Returns where [`Client::fetch_base`] keeps its copy.
+    pub fn get_cache_path(&self, cache_directory: &Path) -> PathBuf {
         cache_directory.join(format!("{}.safetensors", self.hash))
-    }
-
-    /// Returns the path of a verified copy in `cache_directory`, if there is one.
-    pub async fn find_cached_copy(&self, cache_directory: &Path) -> Option<PathBuf> {
-        let path = self.get_cache_path(cache_directory);
-        has_hash(&path, self.hash).await.then_some(path)
     }
 }
 
@@ -69,7 +67,10 @@ impl Client {
             .map_err(|error| {
                 ClientError::Configuration(format!("unknown recipe format: {error}"))
             })?;
-        Ok(BaseReference { pool: summary.get_address(), hash, size: summary.base_size })
+        let (pool, size) = (summary.get_address(), summary.base_size);
+        let recipe = serde_json::from_value::<Recipe>(summary.recipe).ok();
+        let trim_density = recipe.and_then(|recipe| recipe.get_trim_density());
+        Ok(BaseReference { pool, hash, size, trim_density })
     }
 
     /// Returns the path of a verified copy of `base` in `cache_directory`.

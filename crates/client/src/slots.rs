@@ -31,7 +31,7 @@ impl Client {
 
     /// Returns `parameters` with a head, if the push writes to a slot. It draws no request id, so
     /// that equal pushes with the same head, as from the ranks of one run, are one write.
-    pub(crate) async fn guard_push(
+    pub async fn guard_push(
         &self,
         pool: &PoolAddress,
         parameters: &PushParameters,

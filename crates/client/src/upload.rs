@@ -7,12 +7,16 @@ use std::{
 
 use bytes::Bytes;
 use futures::{Stream, stream};
-use mergemesh_api::{ErrorCode, PoolAddress, PushParameters, PushResponse};
-use mergemesh_codec::{CONTENT_TYPE, EncodeOptions, PayloadSource, encode_with_progress};
-use mergemesh_tensor::chunk::visit_ranges;
+use mergemesh_api::{
+    DuplicateParameters, DuplicateResponse, ErrorCode, PoolAddress, PushParameters, PushResponse,
+};
+use mergemesh_codec::{
+    CONTENT_TYPE, EncodeOptions, PayloadSource, compute_payload_hash, compute_sample_hash,
+    encode_payload, encode_with_progress,
+};
 use mergemesh_types::Hash;
 use reqwest::{Method, RequestBuilder, Response, header};
-use tokio::sync::mpsc;
+use tokio::sync::{OnceCell, mpsc};
 
 use crate::{
     Client, ClientError,
@@ -23,13 +27,18 @@ use crate::{
 /// The pieces between the encoder and the socket.
 const QUEUE_CAPACITY: usize = 4;
 
+/// A payload up to this size is hashed in less time than a request about its sample takes.
+const MAX_HASHED_SIZE: u64 = 4 << 20;
+
 /// A delta, and how to encode it. Each attempt of a push reads it again.
 #[derive(Clone)]
 pub struct Upload {
-    pub source: Arc<dyn PayloadSource>,
-    /// Of `source`. It lets a node recognize a duplicate before the upload.
-    pub payload_hash: Hash,
-    pub options: EncodeOptions,
+    source: Arc<dyn PayloadSource>,
+    options: EncodeOptions,
+    /// It may block. No node can accept the upload until it has succeeded, so a slow check of the
+    /// input can overlap with the transfer.
+    pub precondition: Arc<dyn Fn() -> io::Result<()> + Send + Sync>,
+    payload_hash: Arc<OnceCell<Hash>>,
 }
 
 #[derive(Default)]
@@ -80,21 +89,48 @@ impl Write for SizeCounter {
 }
 
 impl Upload {
-    async fn compute_encoded_size(&self) -> Result<u64, ClientError> {
-        let Self { source, payload_hash, options } = self.clone();
-        let count_bytes = move || {
-            let mut counter = SizeCounter(0);
-            encode_with_progress(
-                &*source,
-                || Ok(Some(payload_hash)),
-                &options,
-                &mut counter,
-                drop,
-            )?;
-            Ok(counter.0)
-        };
-        let result = tokio::task::spawn_blocking(count_bytes).await;
+    pub fn new(source: Arc<dyn PayloadSource>, options: EncodeOptions) -> Self {
+        Self { source, options, precondition: Arc::new(|| Ok(())), payload_hash: Arc::default() }
+    }
+
+    async fn read_source<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, ClientError> {
+        let upload = self.clone();
+        let result = tokio::task::spawn_blocking(move || read(&upload)).await;
         result.unwrap_or_else(|error| Err(error.into())).map_err(ClientError::ReadPayload)
+    }
+
+    /// Returns the payload hash. The first call takes a pass over the canonical form.
+    pub async fn compute_hash(&self) -> Result<Hash, ClientError> {
+        let compute_hash = |upload: &Self| {
+            let hash = compute_payload_hash(&*upload.source, upload.options.thread_count)?;
+            (upload.precondition)().map(|()| hash)
+        };
+        self.payload_hash.get_or_try_init(|| self.read_source(compute_hash)).await.copied()
+    }
+
+    async fn compute_encoded_size(&self) -> Result<u64, ClientError> {
+        self.read_source(|Self { source, options, .. }| {
+            let mut counter = SizeCounter(0);
+            encode_payload(&**source, None, options, &mut counter).map(|()| counter.0)
+        })
+        .await
+    }
+
+    /// Returns whether the node may hold the payload, so that its hash is worth computing.
+    async fn may_be_duplicate(&self, endpoint: &Endpoint, pool: &str) -> Result<bool, ClientError> {
+        let size = self.source.get_size();
+        if size <= MAX_HASHED_SIZE || self.payload_hash.initialized() {
+            return Ok(true);
+        }
+        let sample_hash = self.read_source(|upload| compute_sample_hash(&*upload.source)).await?;
+        let request = endpoint.build_request(Method::GET, &["pools", pool, "duplicates"]);
+        let request = request.query(&DuplicateParameters { size, sample_hash });
+        let response: DuplicateResponse =
+            endpoint.read_json(endpoint.send_request(request).await?).await?;
+        Ok(response.may_exist)
     }
 
     /// A node evicts only for an upload whose size it knows. Finding that size takes a pass of its
@@ -104,48 +140,34 @@ impl Upload {
         endpoint: &Endpoint,
         build_request: impl Fn() -> RequestBuilder,
     ) -> Result<(Response, u64), ClientError> {
-        match self.send_body(endpoint, build_request(), true).await {
+        match self.send_body(endpoint, build_request()).await {
             Err(error) if error.get_code() == Some(ErrorCode::DiskFull) => {
                 let size = self.compute_encoded_size().await?;
                 let request = build_request().header(header::CONTENT_LENGTH, size);
-                self.send_body(endpoint, request, true).await
+                self.send_body(endpoint, request).await
             }
             result => result,
         }
     }
 
-    fn write_body(&self, is_encoded: bool, writer: BodyWriter) -> io::Result<()> {
-        let (state, size) = (writer.state.clone(), writer.canonical_size);
+    fn write_body(&self, writer: BodyWriter) -> io::Result<()> {
+        let state = writer.state.clone();
         let report_position = |position| state.lock().unwrap().canonical_position = position;
-        let mut output = BufWriter::with_capacity(UPLOAD_BUFFER_SIZE, writer);
-        if is_encoded {
-            let Self { source, payload_hash, options } = self;
-            return encode_with_progress(
-                &**source,
-                || Ok(Some(*payload_hash)),
-                options,
-                output,
-                report_position,
-            );
-        }
-        visit_ranges(&*self.source, [((), 0..size)], &mut Vec::new(), |(), offset, bytes| {
-            report_position(offset + bytes.len() as u64);
-            output.write_all(bytes)
-        })?;
-        output.flush()
+        let output = BufWriter::with_capacity(UPLOAD_BUFFER_SIZE, writer);
+        let confirm_payload = || (self.precondition)().map(|()| self.payload_hash.get().copied());
+        encode_with_progress(&*self.source, confirm_payload, &self.options, output, report_position)
     }
 
     /// Starts a thread that writes the body, and that ends once the stream is dropped.
     fn start_body(
         &self,
-        is_encoded: bool,
         state: Arc<Mutex<UploadState>>,
     ) -> impl Stream<Item = io::Result<BodyPiece>> + use<> {
         let ((sender, mut receiver), upload) = (mpsc::channel(QUEUE_CAPACITY), self.clone());
         let canonical_size = self.source.get_size();
         let writer = BodyWriter { sender: sender.clone(), state: state.clone(), canonical_size };
         std::thread::spawn(move || {
-            if let Err(error) = upload.write_body(is_encoded, writer)
+            if let Err(error) = upload.write_body(writer)
                 && !sender.is_closed()
             {
                 let kind = error.kind();
@@ -161,14 +183,10 @@ impl Upload {
         &self,
         endpoint: &Endpoint,
         request: RequestBuilder,
-        is_encoded: bool,
     ) -> Result<(Response, u64), ClientError> {
         let (state, size) = (Arc::new(Mutex::default()), self.source.get_size());
-        let request = match is_encoded {
-            true => request.header(header::CONTENT_TYPE, CONTENT_TYPE),
-            false => request.header(header::CONTENT_LENGTH, size),
-        };
-        let body = self.start_body(is_encoded, state.clone());
+        let request = request.header(header::CONTENT_TYPE, CONTENT_TYPE);
+        let body = self.start_body(state.clone());
         let result = endpoint.send_stream(request, body, size).await;
         let mut state = state.lock().unwrap();
         match state.error.take() {
@@ -189,25 +207,20 @@ impl Client {
     ) -> Result<(PushResponse, u64), ClientError> {
         parameters.validate()?;
         let parameters = &self.guard_push(pool, parameters).await?;
-        let segments = ["pools", &pool.to_string(), "contributions"];
+        let pool = &pool.to_string();
         self.run_with_failover(select_push_operation(parameters), |endpoint| async move {
+            let segments = ["pools", pool, "contributions"];
             let build_request =
                 || endpoint.build_request(Method::POST, &segments).query(parameters);
-            let duplicate = build_request().query(&[("duplicate_of", upload.payload_hash)]);
-            let (response, size) =
-                match endpoint.send_duplicate(duplicate, upload.source.get_size()).await {
-                    Err(error) => match error.get_code() {
-                        Some(ErrorCode::NotFound) => {
-                            upload.send_encoded_body(endpoint, build_request).await?
-                        }
-                        // A node that is not upgraded yet knows neither the parameter nor the encoding.
-                        Some(ErrorCode::InvalidParameter) => {
-                            upload.send_body(endpoint, build_request(), false).await?
-                        }
-                        _ => return Err(error),
-                    },
-                    Ok(response) => (response, 0),
-                };
+            if upload.may_be_duplicate(endpoint, pool).await? {
+                let request =
+                    build_request().query(&[("duplicate_of", upload.compute_hash().await?)]);
+                match endpoint.send_duplicate(request, upload.source.get_size()).await {
+                    Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {}
+                    result => return Ok((endpoint.read_json(result?).await?, 0)),
+                }
+            }
+            let (response, size) = upload.send_encoded_body(endpoint, build_request).await?;
             Ok((endpoint.read_json(response).await?, size))
         })
         .await

@@ -105,33 +105,29 @@ fn create_upload() -> (Upload, tempfile::NamedTempFile, Vec<u8>) {
     let file = tempfile::NamedTempFile::new().unwrap();
     fs::write(&file, &bytes).unwrap();
     let source = Arc::new(CheckpointReader::open(&[&file]).unwrap());
-    (
-        Upload { source, payload_hash: Hash::hash_bytes(&bytes), options: Default::default() },
-        file,
-        bytes,
-    )
+    (Upload::new(source, Default::default()), file, bytes)
 }
 
 #[tokio::test]
-async fn sends_each_node_the_form_of_an_upload_that_it_needs() {
+async fn each_attempt_offers_the_hash_of_a_small_upload_before_its_bytes() {
     use ErrorCode::*;
-    let errors = [NotFound, Refused, InvalidParameter, OutcomeUnknown].map(create_error_response);
+    let errors = [NotFound, Refused, NotFound, OutcomeUnknown].map(create_error_response);
     let server = start_server(errors.into_iter().chain([create_push_response()])).await;
     let (client, (upload, _file, bytes)) =
         (create_client(&[&server.url], Duration::from_secs(30)), create_upload());
     let (_, size) = client.push_upload(&get_pool(), &Default::default(), &upload).await.unwrap();
 
-    let requests = server.requests.lock().unwrap();
-    let query = format!("duplicate_of={}", upload.payload_hash);
+    let (requests, payload_hash) = (server.requests.lock().unwrap(), Hash::hash_bytes(&bytes));
+    let query = format!("duplicate_of={payload_hash}");
     for (index, (uri, body)) in requests.iter().enumerate() {
         let is_offer = index % 2 == 0;
         assert_eq!((uri.to_string().contains(&query), body.is_empty()), (is_offer, is_offer));
     }
     assert_eq!((size, requests.len()), (0, 5));
-    assert!(requests[3].1 == bytes);
+    assert!(requests[3].1 == requests[1].1);
     let encoded = Arc::new(requests[1].1.to_vec());
     let container = Container::read(&*encoded).unwrap();
-    assert!(encoded.len() < 10_000 && container.get_claimed_hash() == Some(upload.payload_hash));
+    assert!(encoded.len() < 10_000 && container.get_claimed_hash() == Some(payload_hash));
     Decoder::new(encoded, container, None).unwrap().verify_payload(None, 1).unwrap();
 }
 
@@ -140,6 +136,7 @@ async fn reports_an_input_that_fails_during_its_upload() {
     let server = start_server([create_error_response(ErrorCode::NotFound)]).await;
     let (client, (upload, file, _)) =
         (create_client(&[&server.url], Duration::from_secs(30)), create_upload());
+    upload.compute_hash().await.unwrap();
     file.as_file().set_len(500_000).unwrap();
     let result = client.push_upload(&get_pool(), &Default::default(), &upload).await;
     assert!(matches!(result, Err(ClientError::ReadPayload(_))), "{result:?}");

@@ -1,10 +1,13 @@
-//! One parallel pass over chunks of a canonical form.
+//! Hashes of a canonical form.
 
 use std::{io, ops::Range};
 
 use mergemesh_merge::{AlignedBuffer, map_in_parallel};
-use mergemesh_tensor::{ChunkSource, chunk::hash_chunk};
-use mergemesh_types::{Hash, get_chunk_range};
+use mergemesh_tensor::{
+    ChunkSource,
+    chunk::{combine_chunk_hashes, hash_chunk},
+};
+use mergemesh_types::{Hash, count_chunks, get_chunk_range};
 
 use crate::parallel::resolve_thread_count;
 
@@ -37,4 +40,20 @@ pub(crate) fn hash_chunks<S: Default, E: From<io::Error> + Send>(
     };
     let run_count = count.div_ceil(run_length);
     Ok(map_in_parallel(thread_count, run_count, Default::default, hash_run)?.concat())
+}
+
+/// Returns the BLAKE3 hash of `source`, computed on `thread_count` threads, or one for each core.
+pub fn compute_payload_hash(source: &dyn ChunkSource, thread_count: usize) -> io::Result<Hash> {
+    let chunks = 0..count_chunks(source.get_size());
+    let hashes = hash_chunks(source, chunks, thread_count, |(), _, _| io::Result::Ok(()))?;
+    Ok(combine_chunk_hashes(&hashes))
+}
+
+/// Returns the hash of the first, the middle and the last chunk. Payloads that differ rarely share it.
+pub fn compute_sample_hash(source: &dyn ChunkSource) -> io::Result<Hash> {
+    let (count, mut buffer, mut sample) = (count_chunks(source.get_size()), Vec::new(), Vec::new());
+    for index in [0, count / 2, count - 1] {
+        sample.extend_from_slice(source.read_chunk(index, &mut buffer)?);
+    }
+    Ok(Hash::hash_bytes(&sample))
 }

@@ -34,12 +34,12 @@ pub use container::{CONTENT_TYPE, Container, Header, MAGIC_SIZE, compute_max_siz
 pub use decoder::{CanonicalSource, Decoder, DeltaLimits, EarlyVerification, VerifiedPayload};
 pub use difference::subtract_elements;
 pub use encoder::{
-    Codec, EncodeOptions, PayloadSource, StreamEncoder, compute_payload_hash, encode_payload,
-    encode_with_progress,
+    Codec, EncodeOptions, PayloadSource, StreamEncoder, encode_payload, encode_with_progress,
 };
 pub use error::is_base_error;
 pub use factor_cache::FactorCache;
 pub use frame::FRAME_LENGTH;
+pub use hashes::{compute_payload_hash, compute_sample_hash};
 pub use low_rank::Factors;
 pub use patch::{
     MAX_CHAIN_LENGTH, MAX_PATCH_SIZE, MIN_PATCH_SIZE, PatchDecoder, PatchEncoder,

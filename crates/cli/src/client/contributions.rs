@@ -9,7 +9,7 @@ use clap::{
 };
 use mergemesh_api::{
     ApiError, ContributionEntry, ContributionPage, ContributionState, ErrorCode, PushParameters,
-    PushResponse, Revision, WaitParameters,
+    PushResponse, WaitParameters,
 };
 use mergemesh_client::Client;
 use mergemesh_codec::Codec;
@@ -21,7 +21,7 @@ use super::{
     prefix::{resolve_contribution, resolve_generation, resolve_pool},
     slots::{format_outcome, select_condition},
     teams::format_other_pools,
-    upload::{format_report, prepare_upload},
+    upload::{PushInput, PushedInput, format_report, push_input},
     versions::{create_table, format_time},
     wait::WaitArguments,
 };
@@ -92,15 +92,12 @@ pub async fn push_delta(client: &Client, arguments: PushArguments, output: Outpu
         let id = resolve_contribution(client, &pool, &id).await?;
         parameters.replaces = Some(client.get_contribution(&pool, &id).await?.contribution_id);
     }
-    let (mut upload, report) = prepare_upload(client, &pool, &path, input, base.as_deref()).await?;
-    upload.options.codec = codec;
-    if resubmit {
-        // The number is fixed before the first attempt, so a retry cannot undo a later retraction.
-        let revision = client.find_next_revision(&pool, &upload.payload_hash).await?;
-        parameters.revision = Some(Revision::Number(revision));
-    }
-    let (pushed, uploaded_size) = client.push_upload(&pool, &parameters, &upload).await?;
-    if !stage && parameters.slot.is_none() && parameters.replaces.is_none() {
+    let lacks_slot = !stage && parameters.slot.is_none() && parameters.replaces.is_none();
+    let (path, base_path) = (&path, base.as_deref());
+    let input = PushInput { path, arguments: input, base_path, codec, is_resubmission: resubmit };
+    let PushedInput { response: pushed, uploaded_size, report } =
+        push_input(client, &pool, parameters, input).await?;
+    if lacks_slot {
         check_selection(&pushed)?;
     }
     let mut rows = format_fields!(

@@ -1,5 +1,6 @@
 //! The commands that call a node's HTTP API.
 
+mod base_copy;
 mod channels;
 mod contributions;
 mod fleet;

@@ -1,18 +1,15 @@
 //! Turns the input of `push` into an upload, with as little of the pool's base as that needs.
 
-use std::{
-    io,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{io, path::Path, sync::Arc};
 
-use anyhow::{Result, ensure};
-use mergemesh_api::PoolAddress;
+use anyhow::Result;
+use mergemesh_api::{PoolAddress, PushParameters, PushResponse, Revision};
 use mergemesh_checkpoint::{CheckpointError, ConversionReport, ModelFiles, Source, check_delta};
 use mergemesh_client::{BaseReference, Client, Upload};
-use mergemesh_codec::{Base, EncodeOptions, PayloadSource, compute_payload_hash};
+use mergemesh_codec::{Base, Codec, EncodeOptions, PayloadSource};
 use mergemesh_tensor::{CheckpointReader, ChunkSource, Dtype};
 
+use super::base_copy::BaseCopy;
 use crate::{
     output::format_fields,
     prepare::{InputArguments, create_cache_directory, find_cache_directory, format_omissions},
@@ -23,79 +20,154 @@ const FILE_DIRECTORY: &str = "files";
 /// For a delta this much smaller than the base, verifying the base takes longer than it saves.
 const MAX_BASE_RATIO: u64 = 4;
 
-fn open_file(path: PathBuf) -> Result<Arc<CheckpointReader>> {
-    Ok(Arc::new(CheckpointReader::open(&[path])?))
+/// What `push` sends.
+pub struct PushInput<'a> {
+    pub path: &'a Path,
+    pub arguments: InputArguments,
+    /// A local copy of the pool's base.
+    pub base_path: Option<&'a Path>,
+    pub codec: Codec,
+    pub is_resubmission: bool,
 }
 
-fn open_local_base(path: &Path, expected: &BaseReference) -> Result<Arc<CheckpointReader>> {
-    let reader = Source::open_base(path)?.get_reader().clone();
-    let hash = compute_payload_hash(&*reader, 0).map_err(CheckpointError::from)?;
-    let cause = format!("its hash is {hash}, and that of the pool's base is {}", expected.hash);
-    ensure!(hash == expected.hash, CheckpointError::InvalidFile { path: path.into(), cause });
-    Ok(reader)
+pub struct PushedInput {
+    pub response: PushResponse,
+    pub uploaded_size: u64,
+    pub report: Option<ConversionReport>,
 }
 
-fn create_upload(
-    source: Arc<dyn PayloadSource>,
-    reference: &BaseReference,
-    base: Option<Arc<CheckpointReader>>,
-) -> Result<Upload> {
-    let payload_hash = compute_payload_hash(&*source, 0).map_err(CheckpointError::from)?;
-    let base =
-        base.map(|base| Base::new(reference.hash, Arc::new(base.get_layout().clone()), base));
-    Ok(Upload { source, payload_hash, options: EncodeOptions { base, ..Default::default() } })
+struct Pusher<'a> {
+    client: &'a Client,
+    pool: &'a PoolAddress,
+    input: PushInput<'a>,
+    source: Source,
+    reference: BaseReference,
+    /// The copy of the base that the push has used.
+    base: Option<Arc<BaseCopy>>,
+    /// Whether a cached copy is used before its hash is known.
+    is_cache_trusted: bool,
 }
 
-/// Returns what pushing `path` to `pool` uploads. `base_path` is a local copy of the pool's base.
-pub async fn prepare_upload(
-    client: &Client,
-    pool: &PoolAddress,
-    path: &Path,
-    input: InputArguments,
-    base_path: Option<&Path>,
-) -> Result<(Upload, Option<ConversionReport>)> {
-    let source = Source::open(path)?;
-    let reference = client.get_base_reference(pool).await?;
-    let mut base = base_path.map(|path| open_local_base(path, &reference)).transpose()?;
-    if !input.needs_conversion(&source) {
-        if !input.force {
-            check_delta(&source, &client.get_base_sample(pool).await?)?;
+impl Pusher<'_> {
+    fn open_cached_base(&self) -> Option<Arc<BaseCopy>> {
+        let directory = find_cache_directory().filter(|_| self.is_cache_trusted)?;
+        let path = self.reference.get_cache_path(&directory.join(BASE_DIRECTORY));
+        BaseCopy::open(&path, self.reference.hash, false).ok()
+    }
+
+    fn create_upload(&self, source: Arc<dyn PayloadSource>, base: Arc<Base>) -> Upload {
+        let (base, trim_density, codec) =
+            (Some(base), self.reference.trim_density, self.input.codec);
+        let options = EncodeOptions { base, trim_density, codec, ..Default::default() };
+        let mut upload = Upload::new(source, options);
+        if let Some(copy) = &self.base {
+            upload.precondition = Arc::new(copy.create_precondition());
+        }
+        upload
+    }
+
+    async fn prepare_delta(&mut self) -> Result<Upload> {
+        let (client, reader) = (self.client, self.source.get_reader().clone());
+        if !self.input.arguments.force {
+            check_delta(&self.source, &client.get_base_sample(self.pool).await?)?;
         }
         // An F32 delta may be a checkpoint's, which the base makes smaller. That is not worth a download.
-        let tensors = source.get_reader().get_layout().get_tensors();
-        if base.is_none()
-            && source.get_reader().get_size() * MAX_BASE_RATIO >= reference.size
-            && tensors.iter().any(|tensor| tensor.dtype == Dtype::F32)
-            && let Some(directory) = find_cache_directory()
+        if self.base.is_none()
+            && reader.get_size() * MAX_BASE_RATIO >= self.reference.size
+            && reader.get_layout().get_tensors().iter().any(|tensor| tensor.dtype == Dtype::F32)
         {
-            let path = reference.find_cached_copy(&directory.join(BASE_DIRECTORY)).await;
-            base = path.map(open_file).transpose()?;
+            self.base = self.open_cached_base();
         }
-        return Ok((create_upload(source.get_reader().clone(), &reference, base)?, None));
+        let base = match &self.base {
+            Some(copy) => copy.create_base(),
+            None => {
+                let layout = client.fetch_base_layout(&self.reference).await?;
+                Base::without_elements(self.reference.hash, Arc::new(layout))
+            }
+        };
+        Ok(self.create_upload(reader, base))
     }
 
-    let (directory, paths) = (create_cache_directory()?, source.list_model_files()?);
-    let base_files = ModelFiles::read(
-        &client.fetch_files(pool, &paths, &directory.join(FILE_DIRECTORY)).await?,
-    )?;
-    if base.is_none() && source.is_adapter() {
-        // Factors need only the base's names and shapes. Saved modules need its values.
-        let layout =
-            Arc::new(CheckpointReader::for_layout(client.fetch_base_layout(&reference).await?));
-        match input.create_delta(&source, &layout, &base_files, false) {
-            Err(CheckpointError::Io(error)) if error.kind() == io::ErrorKind::Unsupported => {}
-            result => {
-                let (delta, report) = result?;
-                return Ok((create_upload(Arc::new(delta), &reference, None)?, Some(report)));
+    async fn prepare_conversion(&mut self) -> Result<(Upload, ConversionReport)> {
+        let (client, arguments) = (self.client, self.input.arguments);
+        let (directory, paths) = (create_cache_directory()?, self.source.list_model_files()?);
+        let base_files = ModelFiles::read(
+            &client.fetch_files(self.pool, &paths, &directory.join(FILE_DIRECTORY)).await?,
+        )?;
+        if self.base.is_none() && self.source.is_adapter() {
+            // Factors need only the base's names and shapes. Saved modules need its values.
+            let layout = client.fetch_base_layout(&self.reference).await?;
+            let reader = Arc::new(CheckpointReader::for_layout(layout.clone()));
+            match arguments.create_delta(&self.source, &reader, &base_files, false) {
+                Err(CheckpointError::Io(error)) if error.kind() == io::ErrorKind::Unsupported => {}
+                result => {
+                    let base = Base::without_elements(self.reference.hash, Arc::new(layout));
+                    let (delta, report) = result?;
+                    return Ok((self.create_upload(Arc::new(delta), base), report));
+                }
             }
         }
+        let copy = match self.base.clone().or_else(|| self.open_cached_base()) {
+            Some(copy) => copy,
+            None => {
+                let directory = directory.join(BASE_DIRECTORY);
+                let path = client.fetch_base(&self.reference, &directory).await?;
+                BaseCopy::open(&path, self.reference.hash, true)?
+            }
+        };
+        self.base = Some(copy.clone());
+        let (delta, report) =
+            arguments.create_delta(&self.source, &copy.reader, &base_files, false)?;
+        Ok((self.create_upload(Arc::new(delta), copy.create_base()), report))
     }
-    let base = match base {
-        Some(base) => base,
-        None => open_file(client.fetch_base(&reference, &directory.join(BASE_DIRECTORY)).await?)?,
-    };
-    let (delta, report) = input.create_delta(&source, &base, &base_files, false)?;
-    Ok((create_upload(Arc::new(delta), &reference, Some(base))?, Some(report)))
+
+    async fn prepare_upload(&mut self) -> Result<(Upload, Option<ConversionReport>)> {
+        if !self.input.arguments.needs_conversion(&self.source) {
+            return Ok((self.prepare_delta().await?, None));
+        }
+        self.prepare_conversion().await.map(|(upload, report)| (upload, Some(report)))
+    }
+
+    /// `parameters` get their head, which a second call then keeps.
+    async fn push_input(&mut self, parameters: &mut PushParameters) -> Result<PushedInput> {
+        let (client, pool) = (self.client, self.pool);
+        // The node asks its peers for the head, which takes about as long as the preparation.
+        let (guarded, prepared) =
+            tokio::join!(client.guard_push(pool, parameters), self.prepare_upload());
+        let (upload, report) = prepared?;
+        *parameters = guarded?;
+        if self.input.is_resubmission {
+            // The number is fixed before the first attempt, so a retry cannot undo a later retraction.
+            let revision = client.find_next_revision(pool, &upload.compute_hash().await?).await?;
+            parameters.revision = Some(Revision::Number(revision));
+        }
+        let (response, uploaded_size) = client.push_upload(pool, parameters, &upload).await?;
+        Ok(PushedInput { response, uploaded_size, report })
+    }
+}
+
+/// Converts, encodes and uploads `input` in one pass.
+pub async fn push_input(
+    client: &Client,
+    pool: &PoolAddress,
+    mut parameters: PushParameters,
+    input: PushInput<'_>,
+) -> Result<PushedInput> {
+    let (source, reference) = (Source::open(input.path)?, client.get_base_reference(pool).await?);
+    let open_base = |path| BaseCopy::open(path, reference.hash, false);
+    let base = input.base_path.map(open_base).transpose()?;
+    let mut pusher =
+        Pusher { client, pool, input, source, reference, base, is_cache_trusted: true };
+    let result = pusher.push_input(&mut parameters).await;
+    // A wrong base explains any failure, and no node has accepted an upload that depends on one.
+    match pusher.base.take().filter(|_| result.is_err()).map(|copy| copy.wait_for_check()) {
+        Some(Err(error)) if pusher.input.base_path.is_some() => Err(error.into()),
+        Some(Err(_)) => {
+            pusher.is_cache_trusted = false;
+            pusher.push_input(&mut parameters).await
+        }
+        _ => result,
+    }
 }
 
 pub fn format_report(report: &ConversionReport) -> Vec<Vec<String>> {

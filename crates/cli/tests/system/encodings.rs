@@ -2,7 +2,7 @@
 
 use std::{fs, os::unix::fs::FileExt, path::PathBuf, sync::Arc};
 
-use mergemesh_codec::{Base, Codec, Container, EncodeOptions, StreamEncoder};
+use mergemesh_codec::{Base, Codec, Container, EncodeOptions, StreamEncoder, compute_sample_hash};
 use mergemesh_tensor::{Ingest, IngestLimits, Layout, canonicalize};
 use mergemesh_types::Hash;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -249,6 +249,61 @@ fn a_hash_replaces_the_upload_only_for_the_team_that_pushed_it() {
     );
     cluster.run_json(&format!("retract chat {}", get_text(&pushed["contribution_id"])));
     assert_error(push_hash("chat", "&revision=next", &own_token), 404, "not_found", "duplicate_of");
+}
+
+#[test]
+fn a_large_duplicate_is_recognized_by_its_sample_and_a_similar_payload_is_not() {
+    let models = generate_models(1);
+    let cluster = start_cluster(&models);
+    let find_duplicate = |token: &str| {
+        let (size, hash) = (models.delta.len(), compute_sample_hash(&models.delta).unwrap());
+        let request_line = format!("GET /v1/pools/chat/duplicates?size={size}&sample_hash={hash}");
+        send_request(cluster.build_anonymous_request(1, &request_line).bearer_auth(token)).1
+    };
+    assert_eq!(find_duplicate(cluster.get_admin_token())["may_exist"], false);
+    let pushed = push_body(&cluster, 0, PUSH, models.delta.clone());
+    assert_eq!(find_duplicate(cluster.get_admin_token())["may_exist"], true);
+    assert_eq!(find_duplicate(&cluster.create_token("other", "write"))["may_exist"], false);
+
+    fs::write(cluster.get_path("tuned"), &models.checkpoint).unwrap();
+    let repeated = cluster.run_json("push chat tuned --checkpoint");
+    assert_eq!(repeated["contribution_id"], pushed["contribution_id"]);
+    assert_eq!(repeated["uploaded_size"], 0);
+    assert_eq!(repeated["replicas"].as_array().unwrap().len(), NODE_COUNT);
+
+    // The sample lacks the second chunk.
+    let mut similar = models.delta.clone();
+    similar[300_000] ^= 1;
+    fs::write(cluster.get_path("similar"), &similar).unwrap();
+    let other = cluster.run_json("push chat similar");
+    assert_eq!(other["payload_hash"], Hash::hash_bytes(&similar).to_string());
+}
+
+#[test]
+fn a_wrong_copy_of_the_base_is_refused_or_replaced_before_a_node_accepts_its_upload() {
+    let models = generate_models(1);
+    let cluster = start_cluster(&models);
+    // No frame refers to the copy, since a delta of this checkpoint is smaller without the base.
+    let (mut wrong_base, values) = (models.base.clone(), vec![0.5; SHAPE[0] * SHAPE[1]]);
+    wrong_base[300_000..].copy_from_slice(&serialize_canonical(&values)[300_000..]);
+    let mut checkpoint = wrong_base.clone();
+    checkpoint[400_002] ^= 1;
+    fs::write(cluster.get_path("wrong-base"), &wrong_base).unwrap();
+    fs::write(cluster.get_path("wrong-tuned"), checkpoint).unwrap();
+    let mut command = cluster.build_command("push chat wrong-tuned --checkpoint --base wrong-base");
+    assert_command_fails(&mut command, "that of the pool's base is");
+    assert_eq!(cluster.get_json(0, "/v1/pools/chat")["live_count"], 0);
+
+    let directory = cluster.get_path("cache/bases");
+    let cached_path = directory.join(format!("{}.safetensors", Hash::hash_bytes(&models.base)));
+    fs::create_dir_all(&directory).unwrap();
+    fs::write(&cached_path, &wrong_base).unwrap();
+    fs::write(cluster.get_path("tuned"), &models.checkpoint).unwrap();
+    let mut command = cluster.build_command("push chat tuned --checkpoint --force");
+    let output = run_command(command.env("MERGEMESH_CACHE_DIR", cluster.get_path("cache")));
+    assert!(output.contains(&Hash::hash_bytes(&models.delta).to_string()), "{output}");
+    assert!(fs::read(cached_path).unwrap() == models.base);
+    assert_eq!(cluster.get_json(0, "/v1/pools/chat")["live_count"], 1);
 }
 
 /// In a base, the bit is in an exponent, on which a decoded difference depends.

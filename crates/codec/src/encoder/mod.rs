@@ -10,17 +10,14 @@ use std::{
 
 use fearless_simd::Level;
 use mergemesh_merge::{AlignedBuffer, Density, compute_model_size};
-use mergemesh_tensor::{
-    CheckpointReader, ChunkSource, Dtype, Layout, Tensor, chunk::combine_chunk_hashes,
-};
-use mergemesh_types::{Hash, count_chunks};
+use mergemesh_tensor::{CheckpointReader, ChunkSource, Dtype, Layout, Tensor};
+use mergemesh_types::Hash;
 
 pub use self::stream::StreamEncoder;
 use crate::{
     Base, FRAME_LENGTH, Factors, Header,
     container::{ContainerWriter, Content},
     frame::{Frame, FrameEncoder, FrameGrid},
-    hashes::hash_chunks,
     low_rank::count_factor_elements,
     parallel::map_in_order,
 };
@@ -87,15 +84,6 @@ impl PayloadSource for CheckpointReader {
     fn get_layout(&self) -> &Layout {
         self.get_layout()
     }
-}
-
-/// Returns the BLAKE3 hash of `source`, computed on `thread_count` threads, or one for each core.
-pub fn compute_payload_hash(source: &dyn ChunkSource, thread_count: usize) -> io::Result<Hash> {
-    let hashes =
-        hash_chunks(source, 0..count_chunks(source.get_size()), thread_count, |(), _, _| {
-            io::Result::Ok(())
-        })?;
-    Ok(combine_chunk_hashes(&hashes))
 }
 
 /// Divides the tensors of one payload into frames.

@@ -6,8 +6,8 @@ use axum::{
 };
 use headers::{ContentLength, HeaderMapExt};
 use mergemesh_api::{
-    ContributionEntry, ContributionPage, PageParameters, Principal, PushParameters, PushResponse,
-    RetractResponse, Role,
+    ContributionEntry, ContributionPage, DuplicateParameters, DuplicateResponse, PageParameters,
+    Principal, PushParameters, PushResponse, RetractResponse, Role,
 };
 
 use super::{get_creation_status, validate_page_limit};
@@ -47,6 +47,21 @@ pub async fn push_contribution(
         })
         .await?;
     Ok((get_creation_status(pushed.duplicate), Json(pushed)))
+}
+
+/// Ask whether the team may have pushed a payload already (write)
+#[utoipa::path(
+    get, path = "/v1/pools/{pool}/duplicates", params(PoolPath, DuplicateParameters),
+    responses((status = 200, description = "What this node holds", body = DuplicateResponse)),
+)]
+pub async fn find_duplicate(
+    state: RequestState,
+    Extension(principal): Extension<Principal>,
+    PoolPath { pool }: PoolPath,
+    QueryParameters(parameters): QueryParameters<DuplicateParameters>,
+) -> HttpResult<Json<DuplicateResponse>> {
+    principal.require_role(Role::Write)?;
+    Ok(Json(state.node.find_duplicate(&pool, &principal, parameters).await?))
 }
 
 /// List a pool's contributions, ordered by id

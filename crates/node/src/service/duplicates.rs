@@ -5,10 +5,12 @@
 
 use std::time::Duration;
 
-use mergemesh_api::{ApiError, ErrorCode, Principal};
+use mergemesh_api::{
+    ApiError, DuplicateParameters, DuplicateResponse, ErrorCode, PoolAddress, Principal,
+};
 use mergemesh_protocol::{WriteAck, WriteRequest};
 use mergemesh_tensor::IngestError;
-use mergemesh_types::{BlobRef, Hash, Norm};
+use mergemesh_types::{BlobFile, BlobRef, Hash, Norm};
 
 use super::{
     slots::validate_payload,
@@ -26,6 +28,35 @@ fn describe_unknown_payload(payload_hash: Hash) -> ApiError {
 }
 
 impl Node {
+    /// Compares the sample with those of the team's held payloads in the pool, so that a client
+    /// computes the hash of a large payload only if that is likely to save its upload.
+    pub async fn find_duplicate(
+        &self,
+        address: &PoolAddress,
+        principal: &Principal,
+        DuplicateParameters { size, sample_hash }: DuplicateParameters,
+    ) -> Result<DuplicateResponse, ApiError> {
+        let pool_id = self.resolve_pool(address).await?;
+        let files: Vec<_> = {
+            let state = self.read_state();
+            let is_own = |file: &BlobFile| {
+                let set = &state.core.get_pools().get_pool(&pool_id)?.contributions;
+                let saved = set.get_saved(&file.blob.get_payload().hash)?;
+                let mut adds = set.get_tag(&saved.contribution.contribution_id)?.decode_adds();
+                Some(adds.any(|(_, add)| add.team == principal.team))
+            };
+            let files =
+                state.core.iter_held_files().filter(|file| file.blob.get_payload().size == size);
+            files.filter(|file| is_own(file) == Some(true)).collect()
+        };
+        let storage = self.0.components.storage.clone();
+        let has_sample = move || {
+            files.into_iter().any(|file| storage.load_sample_hash(file) == Some(sample_hash))
+        };
+        // A sample decodes under 1 MiB, and most are cached.
+        Ok(DuplicateResponse { may_exist: self.run_decoding(0, has_sample).await })
+    }
+
     /// Returns the payload and its norm, if the team has pushed it and its values fit the weight of `rules`.
     pub(super) async fn check_duplicate(
         &self,

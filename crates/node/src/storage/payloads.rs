@@ -6,11 +6,11 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use mergemesh_codec::{Base, Container, Decoder, VerifiedPayload};
+use mergemesh_codec::{Base, Container, Decoder, VerifiedPayload, compute_sample_hash};
 use mergemesh_protocol::{DecodeFailure, Event};
 use mergemesh_store::{BlobReader, BlobStore};
 use mergemesh_tensor::{ChunkSource, IngestError, Layout, PayloadError};
-use mergemesh_types::{BlobFile, PayloadId};
+use mergemesh_types::{BlobFile, Hash, PayloadId};
 use parking_lot::Mutex;
 
 use super::{Arrival, Storage};
@@ -30,6 +30,7 @@ pub(super) struct MetadataCache(Mutex<Metadata>);
 struct Metadata {
     containers: HashMap<u64, Arc<Container>>,
     container_size: u64,
+    sample_hashes: HashMap<u64, Hash>,
     bases: HashMap<u64, (Arc<Layout>, Weak<Base>)>,
 }
 
@@ -64,6 +65,7 @@ impl MetadataCache {
         let mut metadata = self.0.lock();
         metadata.remove_container(file_id);
         metadata.bases.remove(&file_id);
+        metadata.sample_hashes.remove(&file_id);
     }
 }
 
@@ -109,6 +111,17 @@ impl Storage {
         let (base_file, base) = base.unzip();
         let decoder = Decoder::new(reader, container, base)?;
         Ok(OpenPayload { file, base_file, content: PayloadContent::Encoded(Arc::new(decoder)) })
+    }
+
+    /// Returns the result of [`compute_sample_hash`], unless the file is unreadable. It blocks.
+    pub fn load_sample_hash(&self, file: BlobFile) -> Option<Hash> {
+        if let Some(&hash) = self.metadata.0.lock().sample_hashes.get(&file.file_id) {
+            return Some(hash);
+        }
+        let payload = self.open_payload(file, BlobStore::open_lazy_reader).ok()?;
+        let hash = compute_sample_hash(&*payload.content.into_source()).ok()?;
+        self.metadata.0.lock().sample_hashes.insert(file.file_id, hash);
+        Some(hash)
     }
 
     /// Returns the canonical bytes of a held payload.
@@ -197,6 +210,8 @@ impl Storage {
             return Err(PayloadError::MalformedEncoding(cause).into());
         }
         self.disk.save_summary(file, &summary);
+        // The team's next push then finds it cached.
+        self.load_sample_hash(file);
         Ok(())
     }
 }

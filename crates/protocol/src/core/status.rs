@@ -160,6 +160,10 @@ impl Core {
         self.blobs.get_file(payload_id)
     }
 
+    pub fn iter_held_files(&self) -> impl Iterator<Item = BlobFile> {
+        self.blobs.iter_payload_ids().filter_map(|payload_id| self.blobs.get_file(&payload_id))
+    }
+
     /// Returns `file` under its blob's hash, if it has the key of an upload that has ended.
     pub fn resolve_file(&self, file: BlobFile) -> BlobFile {
         self.transfers.resolve_file(file)
