@@ -50,6 +50,10 @@ loss it may be older than the last version, which matters only if the disk then 
 | A new record kind | Every reader of batches would need both kinds |
 | The last 8 bytes of the write id mark a rollback, and all unpublished rollbacks wait for each other | Kept. It needs no order between rollbacks of different slots. A rollback that `e6447fa` wrote is unmarked, but a start waits for all its payloads anyway |
 
+A rollback also leaves unchanged a slot whose earlier push a node is still fetching. The node publishes the rollback at once, which is
+right for each slot, but the set is not yet the target. So `--wait` for a rollback also waits for the writes that the node had stored before
+it. A node that lacks such a record altogether cannot know that, and has the target only after its next reconciliation.
+
 **A retraction while a served payload is missing.** The node used to omit that payload after 1 s without an offer, which published a gap
 without an alarm. It now withdraws its version after 1 s. If every copy is lost, the whole fleet therefore serves no `latest` for up to
 20 s after a retraction. Pins and channels are not affected.

@@ -37,6 +37,10 @@ impl UnpublishedWrites {
         }
     }
 
+    pub fn has_write_until(&self, end_time: Duration) -> bool {
+        self.writes.values().any(|(_, time)| *time <= end_time)
+    }
+
     pub fn count_live(&self) -> usize {
         self.writes.values().filter(|(is_live, _)| *is_live).count()
     }

@@ -28,6 +28,8 @@ pub(super) struct Publisher {
     jobs: Jobs,
     divergence: Divergence,
     unpublished: UnpublishedWrites,
+    /// When the last rollback was stored, or else the publisher started.
+    rollback_time: Duration,
     is_withdrawn: bool,
     /// When the first retraction was stored that the published version does not reflect.
     retraction_time: Option<Duration>,
@@ -58,6 +60,7 @@ impl Publisher {
         let mut publisher = Self {
             pool_id,
             slots: Slots::new(view, last_version),
+            rollback_time: context.now,
             missing_base: (!node.blobs.is_held(&base_id)).then_some(base_id),
             old_snapshot_expiry: is_catch_up.then(|| context.now + SNAPSHOT_LOAD_TIMEOUT),
             delays_readiness: is_catch_up,
@@ -99,6 +102,9 @@ impl Publisher {
 
     /// Must be called after the transfers of the change's payloads have started.
     pub fn apply_change(&mut self, view: PoolView, change: ContributionChange) {
+        if change.slots.iter().any(|slot| slot.head.batch.is_rollback()) {
+            self.rollback_time = view.now;
+        }
         self.slots.apply_change(view, change.slots, &change.contribution_ids);
         self.update_ready_set(view);
         for id in change.contribution_ids {
@@ -142,8 +148,10 @@ impl Publisher {
         self.slots.get_published().is_some_and(|set| set.contains_id(contribution_id))
     }
 
+    /// A rollback also relies on the earlier writes to the slots that it leaves unchanged.
     pub fn is_slot_write_published(&self, write: &AppliedWrite) -> bool {
         self.slots.is_write_published(write)
+            && !(write.batch.is_rollback() && self.unpublished.has_write_until(self.rollback_time))
     }
 
     pub fn count_unpublished_contributions(&self) -> usize {

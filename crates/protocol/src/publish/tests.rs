@@ -5,7 +5,7 @@ use mergemesh_types::{Hash, PayloadId};
 
 use super::{
     PublishView, Publishers,
-    tuning::{MAX_FAILURE_COUNT, RETRY_DELAY},
+    tuning::{MAX_BLOCKED_RETRACTION_TIME, MAX_FAILURE_COUNT, RETRY_DELAY},
 };
 use crate::{
     Effect, LinkId, MergeFailure, MergeJob, MergeOutput, PoolProblem, UNAVAILABLE_TIMEOUT,
@@ -366,6 +366,68 @@ fn a_rollback_is_published_together_and_delays_no_other_write() {
     assert_eq!(node.publish_version(), Some(vec![1, 2, 5]));
     node.hold_payload(4);
     assert_eq!(node.publish_version(), Some(vec![3, 4, 5]));
+}
+
+#[test]
+fn a_rollback_counts_as_published_only_with_the_earlier_writes_that_its_target_has() {
+    let mut node = Node::with_slots();
+    node.write_slots(&[("a", 3)]);
+    node.roll_back(&[3]);
+    node.context.now += RETRY_DELAY;
+    node.apply_record(&create_add_record(node.pool_id, create_payload(4)));
+    let is_published = |node: &Node| {
+        let set = &node.records.get_pools().get_pool(&node.pool_id).unwrap().contributions;
+        let batch = set.find_batch(derive_rollback_id(Hash::default())).unwrap();
+        let write = set.iter_batch_writes(batch).next().unwrap();
+        node.publishers.is_slot_write_published(&node.pool_id, &write)
+    };
+    assert_eq!((node.publish_version(), is_published(&node)), (Some(vec![1]), false));
+    node.hold_payload(3);
+    assert_eq!((node.publish_version(), is_published(&node)), (Some(vec![3]), true));
+}
+
+#[test]
+fn a_restored_pool_is_not_published_until_its_live_payloads_are_held() {
+    let mut node = Node::with_slots();
+    node.apply_record(&create_add_record(node.pool_id, create_payload(3)));
+    node.publishers.remove_publisher(&mut node.context, node.records.get_pools(), node.pool_id);
+    node.blobs.demote_file(create_file(1, 1));
+    node.publishers.start_publisher(&mut node.context, get_view!(node), node.pool_id, false);
+    node.apply_record(&create_add_record(node.pool_id, create_payload(4)));
+    for number in [1, 3] {
+        assert_eq!(node.start_merge(), None);
+        node.hold_payload(number);
+    }
+    assert_eq!(node.publish_version(), Some(vec![1, 2, 3]));
+}
+
+#[test]
+fn a_retraction_withdraws_the_version_while_a_lost_payload_permits_no_other() {
+    let mut node = Node::new(&[1, 2]);
+    node.blobs.demote_file(create_file(1, 1));
+    node.fetch_payload(1);
+    node.publishers.update_blob(node.context.now, get_view!(node), PayloadId(Hash([1; 32])));
+    node.apply_record(&node.create_retraction(2));
+    node.context.now += 2 * MAX_BLOCKED_RETRACTION_TIME;
+    node.run_tick();
+    node.schedule_merges();
+    assert_effects!(&mut node.context, [Effect::Withdraw { .. }]);
+    node.hold_payload(1);
+    assert_eq!(node.publish_version(), Some(vec![1]));
+}
+
+#[test]
+fn a_plain_push_stays_if_its_replacement_arrives_before_its_move_to_the_slot() {
+    let (mut node, mut writer) = (Node::new(&[1]), Node::new(&[1]));
+    writer.write_slots(&[("a", 1)]);
+    let selections = [("a", create_payload(2))];
+    for record in create_slot_records(writer.records.get_pools(), node.pool_id, &selections) {
+        node.apply_record(&record);
+    }
+    node.push_payload(3);
+    assert_eq!(node.publish_version(), Some(vec![1, 3]));
+    node.hold_payload(2);
+    assert_eq!(node.publish_version(), Some(vec![2, 3]));
 }
 
 #[test]

@@ -113,7 +113,10 @@ impl Slots {
         is_previous: bool,
     ) {
         let Contribution { contribution_id, weight, .. } = *entry;
-        if !is_previous && view.get_winner(&key).get_id() != Some(contribution_id) {
+        // Most slots of a large pool have one push, which the node holds. They need no entry.
+        let is_settled = view.set.get_head_write(&key).is_none()
+            && view.get_state(&contribution_id, None) == ContributionState::Held;
+        if is_settled || !is_previous && view.get_winner(&key).get_id() != Some(contribution_id) {
             return;
         }
         let create_slot = || UnsettledSlot { start_time: view.now, ..UnsettledSlot::default() };

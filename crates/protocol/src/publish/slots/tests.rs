@@ -400,6 +400,15 @@ fn a_slot_keeps_its_contribution_through_any_number_of_missed_replacements() {
 }
 
 #[test]
+fn a_deactivation_that_a_stopped_node_has_missed_counts_after_any_number_of_replacements() {
+    let mut node = Node::new();
+    for event in [Event::Deactivate { slot: 0 }].into_iter().chain([PUSH; 200]) {
+        node.apply_event(event);
+    }
+    assert_eq!(node.run_events(&[Event::Restart, set_state(0, RefusedByDisk)]), None);
+}
+
+#[test]
 fn a_write_is_published_with_the_first_job_that_has_it_or_a_later_one() {
     let mut node = Node::new();
     node.apply_event(PUSH);
