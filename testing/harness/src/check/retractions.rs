@@ -19,7 +19,6 @@ impl Checker<'_> {
         self.check_replica_versions();
     }
 
-    /// After losing its disk, a node may serve a set without payloads whose fetch has stalled.
     fn follows_disk_loss(&self, node: usize, change: &Change) -> bool {
         let versions = &self.history.nodes[node].versions;
         let index = change.version_index as usize;
@@ -27,14 +26,26 @@ impl Checker<'_> {
             && self.faults.has_lost_disk(node, versions[index - 1].time, change.time)
     }
 
-    /// A node publishes a payload before it fsyncs it, unless it is a replica. If it loses that
-    /// payload and restarts, the fetch may stall too.
+    /// A node publishes a payload before it fsyncs it, unless it is a replica.
     fn follows_payload_loss(&self, node: usize, removal: &Change) -> bool {
         let (versions, id) = (&self.history.nodes[node].versions, removal.contribution_id);
         let start = self.contributions.get(&id).map_or(FOREVER, |entry| entry.push.first_start);
         versions[removal.version_index as usize].is_snapshot
             && self.faults.has_disk_errors(node, start, removal.time)
             && !self.is_named_replica(node, id, removal.time)
+    }
+
+    /// Returns true if a named replica of the contribution's push could give `node` the payload.
+    fn has_supplier(&self, node: usize, removal: &Change) -> bool {
+        let mut pushes = self.history.writes.iter().filter(|write| {
+            write.kind == WriteKind::Push
+                && write.get_end() < removal.time
+                && removal.contribution_id == write.get_contribution_id().into()
+        });
+        pushes.any(|push| {
+            self.list_replica_nodes(&push.response)
+                .any(|replica| self.can_supply(replica, node, push.time, removal.time))
+        })
     }
 
     fn is_named_replica(&self, node: usize, id: ShortHash, end: Micros) -> bool {
@@ -63,12 +74,14 @@ impl Checker<'_> {
         for (index, removal) in changes.iter().enumerate().filter(|(_, change)| !change.is_added) {
             // `check_slots` judges the removals of a slot's contributions.
             let has_slot = self.slots.get_slot(removal.contribution_id).is_some();
-            if has_slot || self.follows_disk_loss(node, removal) {
+            let is_unavailable = || !self.has_supplier(node, removal);
+            if has_slot || self.follows_disk_loss(node, removal) && is_unavailable() {
                 continue;
             }
             let (id, time) = (removal.contribution_id, removal.time);
             let is_retracted = self.was_requested(WriteKind::Retraction, id, time);
-            let is_allowed = is_retracted || self.follows_payload_loss(node, removal);
+            let is_allowed =
+                is_retracted || self.follows_payload_loss(node, removal) && is_unavailable();
             self.require(Check::RemovalNeedsRetraction, is_allowed, || {
                 format!("node {node} dropped {id:?} at {} without a retraction", format_time(time))
             });

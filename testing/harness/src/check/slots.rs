@@ -56,16 +56,20 @@ impl<'a> Checker<'a> {
         let start = write.get_first().time;
         let entry = write.value.and_then(|id| self.contributions.get(&id));
         let has_waited = entry.is_some_and(|entry| entry.push.first_start + MIN_FETCH_WAIT <= time);
-        has_waited
-            && holders.into_iter().all(|holder| {
-                self.faults.get_reachable_until(
-                    node,
-                    holder,
-                    start.max(time - FETCH_RECOVERY_MARGIN),
-                ) <= time
-                    || self.faults.has_lost_disk(holder, start, time)
-                    || self.faults.has_disk_errors(holder, start, time)
-            })
+        has_waited && holders.into_iter().all(|holder| !self.can_supply(holder, node, start, time))
+    }
+
+    /// Returns true if `holder` has kept its files in `start..=end`, and `node` has just reached it.
+    pub(super) fn can_supply(
+        &self,
+        holder: usize,
+        node: usize,
+        start: Micros,
+        end: Micros,
+    ) -> bool {
+        self.faults.get_reachable_until(node, holder, start.max(end - FETCH_RECOVERY_MARGIN)) > end
+            && !self.faults.has_lost_disk(holder, start, end)
+            && !self.faults.has_disk_errors(holder, start, end)
     }
 
     fn may_be_masked(&self, write: &RegisterWrite, time: Micros) -> bool {

@@ -270,12 +270,17 @@ fn detects_a_node_that_serves_a_missed_retraction_after_a_restart() {
 }
 
 #[test]
-fn detects_a_contribution_that_leaves_without_a_retraction_unless_the_disk_was_lost() {
-    for (cause, expected) in
-        [(DownCause::Killed, &[RemovalNeedsRetraction][..]), (DownCause::DiskLost, &[])]
-    {
+fn a_lost_disk_excuses_a_removal_only_if_no_replica_is_reachable() {
+    for (cause, is_partitioned, expected) in [
+        (DownCause::Killed, true, &[RemovalNeedsRetraction][..]),
+        (DownCause::DiskLost, false, &[RemovalNeedsRetraction]),
+        (DownCause::DiskLost, true, &[]),
+    ] {
         assert_failures(expected, |builder| {
             builder.add_fault(15.0, 19.0, FaultKind::Down(3, cause));
+            if is_partitioned {
+                builder.add_fault(15.0, 20.5, FaultKind::Partition(vec![vec![0, 1, 2], vec![3]]));
+            }
             builder.publish_snapshot(3, 20.0, &[]);
             builder.publish(3, 21.0, &[1]);
         });
@@ -299,9 +304,17 @@ fn detects_a_contribution_that_returns_with_an_old_disk_only_if_its_retraction_w
 }
 
 #[test]
-fn a_power_loss_excuses_a_removal_only_on_a_node_that_is_not_a_replica() {
-    for (node, expected) in [(2, &[RemovalNeedsRetraction][..]), (3, &[])] {
+fn a_power_loss_excuses_a_removal_only_on_a_node_that_neither_is_nor_reaches_a_replica() {
+    for (node, is_partitioned, expected) in [
+        (2, true, &[RemovalNeedsRetraction][..]),
+        (3, false, &[RemovalNeedsRetraction]),
+        (3, true, &[]),
+    ] {
         assert_failures(expected, |builder| {
+            if is_partitioned {
+                let others = (0..4).filter(|other| *other != node).collect();
+                builder.add_fault(15.0, 20.5, FaultKind::Partition(vec![others, vec![node]]));
+            }
             builder.add_fault(15.0, 15.1, FaultKind::Degraded(node, Degradation::DiskErrors));
             builder.add_fault(15.0, 19.0, FaultKind::Down(node, DownCause::Killed));
             builder.publish_snapshot(node, 20.0, &[]);
