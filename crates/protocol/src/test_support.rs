@@ -120,13 +120,13 @@ pub fn create_slot_records(
     let set = &pools.get_pool(&pool_id).unwrap().contributions;
     let (mut operations, mut writes) = (Vec::new(), Vec::new());
     for &(name, payload) in selections {
-        let slot = SlotKey { team: "a".into(), name: SlotName::Named(name.into()) };
+        let slot = SlotKey { team: "t".into(), name: SlotName::Named(name.into()) };
         let add = Add {
             pool_id,
             payload,
             revision: 0,
             weight: Weight::ONE,
-            team: "a".into(),
+            team: "t".into(),
             label: None,
         };
         operations.push(Operation::Stage(Stage { add, slot: slot.name.clone() }));

@@ -225,7 +225,7 @@ impl Node {
             if number != live {
                 let name = SlotName::Named(SLOT_NAMES[index].into());
                 let action = number.map_or(SlotAction::Deselect, |_| SlotAction::Select);
-                let (key, id) = (SlotKey { team: "a".into(), name }, get_id(number.or(live)?));
+                let (key, id) = (SlotKey { team: "t".into(), name }, get_id(number.or(live)?));
                 writes.push(set.create_minor_write(key, action, id, Weight::ONE));
                 self.model.slots[index].writes.push((number, is_rollback));
             }
@@ -412,7 +412,7 @@ fn a_deactivation_that_a_stopped_node_has_missed_counts_after_any_number_of_repl
 fn a_write_is_published_with_the_first_job_that_has_it_or_a_later_one() {
     let mut node = Node::new();
     node.apply_event(PUSH);
-    let key = SlotKey { team: "a".into(), name: SlotName::Named("a".into()) };
+    let key = SlotKey { team: "t".into(), name: SlotName::Named("a".into()) };
     let write = get_view!(node).set.get_head_write(&key).unwrap().clone();
     node.slots.record_job();
     node.apply_event(PUSH);
