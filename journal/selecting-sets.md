@@ -62,3 +62,7 @@ without an alarm. It now withdraws its version after 1 s. If every copy is lost,
 
 `publish/slots/tests.rs` runs every history of up to 5 events, from 16 kinds and two initial states, through real records, and compares each
 version with a model that has no cache and no records. The simulation's oracle checks the same rules, with restarts, restores and full disks.
+
+With the previous publisher, that oracle fails 46 of the first 300 seeds, and 41 of 300 with `--faults withheld-chunks,withheld-payload`.
+Three of those 41 are a rollback that was published without another. The old oracle accepted these runs because it shared the special cases:
+it excused any omission from a first version on a faulty disk, and expected nothing of a restored pool or of a channel after a start.
