@@ -192,9 +192,28 @@ impl Metrics {
             ("checkpoints", "Snapshots written", merge_counters.snapshots),
             ("checkpoint_reads", "Merges that read a snapshot", merge_counters.snapshot_reads),
             ("patch_encodings", "Patches encoded for clients", internals.patch_encoding_count),
+            (
+                "outvoted_owners",
+                "Members of shared merges whose bytes were wrong",
+                merge_counters.outvoted_members,
+            ),
         ] {
             registry.register(name, help, ConstCounter::new(value));
         }
+        let merged = Family::<_, Counter>::default();
+        for (source, size) in [
+            ("computed", merge_counters.computed_size),
+            ("received", merge_counters.received_size),
+            ("fallback", merge_counters.fallback_size),
+        ] {
+            merged.get_or_create(&[("source", source)]).inc_by(size);
+        }
+        registry.register_with_unit(
+            "merged",
+            "Bytes of models, by who computed them",
+            Unit::Bytes,
+            merged,
+        );
 
         registry.register("writes", "Writes that this node coordinated", self.writes.clone());
         registry.register_with_unit(

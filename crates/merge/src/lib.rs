@@ -21,8 +21,9 @@ mod tie_groups;
 
 pub use buffer::AlignedBuffer;
 pub use engine::{
-    CancellationFlag, Engine, EngineOptions, MemoryBudget, MergedModel, ReuseChunk, ScanSummary,
-    Summarizer, TEMPORARY_SNAPSHOT_SUFFIX, TensorReader, Tuning, list_simd_levels, map_in_parallel,
+    BaseModel, CancellationFlag, Engine, EngineOptions, MemoryBudget, MergedChunks, MergedModel,
+    ReuseChunk, ScanSummary, Summarizer, TEMPORARY_SNAPSHOT_SUFFIX, TensorReader, Tuning,
+    WorkEstimate, list_simd_levels, map_in_parallel,
 };
 pub use error::MergeError;
 pub use manifest::{Manifest, compute_set_digest, hash_set};

@@ -23,7 +23,9 @@ use crate::{
     space::{Demand, Space, SpaceHost},
     storage::{Admission, StagedBlob, Storage, StorageHost},
     threads::Tasks,
-    transport::{self, LinkHandle, OutgoingChunk, Transport, TransportHost},
+    transport::{
+        self, LinkHandle, OutgoingChunk, ReplyHandler, StripeSession, Transport, TransportHost,
+    },
 };
 
 /// Only a failing test waits this long.
@@ -95,6 +97,10 @@ impl StorageHost for RecordingHost {
 }
 
 impl TransportHost for RecordingHost {
+    fn accept_stripe_session(&self, _: ReplyHandler) -> Option<Box<dyn StripeSession>> {
+        None
+    }
+
     fn open_link(
         &self,
         handle: LinkHandle,
@@ -188,6 +194,7 @@ fn create_config(data_directory: &Path, cluster_key: ClusterKey) -> NodeConfig {
         merge_threads: 1,
         io_threads: 1,
         merge_memory: 512 << 20,
+        forced_sharing: None,
         download_memory: 128 << 20,
         snapshot_interval: crate::DEFAULT_SNAPSHOT_INTERVAL,
         scrub_interval: crate::DEFAULT_SCRUB_INTERVAL,

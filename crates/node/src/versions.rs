@@ -77,6 +77,8 @@ pub(crate) struct Candidate {
     pub version: Arc<PublishedVersion>,
     /// `None` if the candidate only replaces the file of the served version.
     pub event: Option<VersionEvent>,
+    /// Whether peers computed a part of its model.
+    pub is_copy: bool,
 }
 
 pub(crate) struct PoolVersions {
@@ -102,7 +104,7 @@ impl PoolVersions {
 
     /// Serves the candidate, and returns the version that it replaces.
     pub fn publish_candidate(&mut self) -> Option<Arc<PublishedVersion>> {
-        let Candidate { version, event } = self.candidate.take()?;
+        let Candidate { version, event, .. } = self.candidate.take()?;
         self.is_withdrawn = false;
         if let Some(event) = event {
             let _ = self.events.send(Arc::new(event));

@@ -168,6 +168,8 @@ pub enum DecodeFailure {
 pub struct MergeOutput {
     pub set_digest: Hash,
     pub model_hash: Hash,
+    /// Whether peers computed a part of the model, in a shared merge.
+    pub is_copy: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -16,6 +16,7 @@
 //! | `transfer` | Fetching, offering and serving chunks | `peers`, `blobs` |
 //! | `write` | Two-phase writes to three nodes | `peers`, `records`, `blobs`, `transfer` |
 //! | `publish` | Which set to merge and serve | `records`, `blobs`, `transfer` |
+//! | `share` | Dividing one merge among nodes. The driver's merge job runs it | |
 //!
 //! A component reads only those above it, through shared references. It emits effects into the
 //! `Context`, and returns what another component must do. What it needs to know from one below it
@@ -39,6 +40,7 @@ mod publish;
 mod query;
 mod readiness;
 mod records;
+mod share;
 mod transfer;
 mod wire;
 mod write;
@@ -55,11 +57,16 @@ pub use self::{
     event::{DecodeFailure, Event, MergeFailure, MergeOutput},
     query::MAX_QUERY_TIMEOUT,
     readiness::{NotReady, PoolProblem},
+    share::{
+        Cell, MAX_STRIPE_FRAME_SIZE, MIN_SHARED_MODEL_SIZE, MergeCosts, MergeMode, MergeSize,
+        OPEN_TIMEOUT, ShareOutcome, SharedMerge, StripeLayout, StripePatch, StripeReply,
+        StripeRequest, StripeTask,
+    },
     transfer::{MAX_SPACE_WAIT, UNAVAILABLE_TIMEOUT},
     wire::{
         Identity, LinkId, MAX_MESSAGE_SIZE, MIN_PROTOCOL_VERSION, Member, Message,
         PROTOCOL_VERSION, QueryId, QueryRequest, QueryResult, QueryRow, QueryScope, REPLICA_COUNT,
-        Summary, compute_team_id,
+        Summary, VersionReport, compute_team_id,
     },
     write::{
         Action, ActionKind, BlobOwner, ChannelError, ForkRequest, GONE_TIMEOUT, GoneBlobs,

@@ -32,6 +32,10 @@ pub enum Defect {
     WrongModel,
     /// One bit of the next model is wrong.
     WrongModelOnce,
+    /// One bit of every stripe that the node computes for a shared merge is wrong.
+    WrongStripes,
+    /// A shared merge accepts a stripe that only one member has computed.
+    TrustOneStripeHash,
     OtherProtocolVersion,
     /// A slot's earlier contributions stay live.
     KeepReplacedLive,

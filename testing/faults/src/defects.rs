@@ -44,6 +44,7 @@ pub const DEFECT_TESTS: &[DefectTest] = &[
     define_test(Defect::PublishUnverified, "withheld-payload", Load::Normal, Check::PublishedWithPayload),
     define_test(Defect::SkipReadVerification, "bit-flips-running", Load::Normal, Check::DownloadMatchesHash),
     define_test(Defect::F32ArrivalOrder, "partition-regions", Load::Normal, Check::OneModelPerDigest),
+    define_test(Defect::TrustOneStripeHash, "shared-wrong-owner", Load::Normal, Check::OneModelPerDigest),
     define_test(Defect::KeepReplacedLive, "slots-random-kills", Load::Heavy, Check::OnePerSlot),
     define_test(Defect::DropBeforeFetch, "withheld-replacement", Load::Normal, Check::NoGap),
     define_test(Defect::SelectStaged, "slots-random-kills", Load::Heavy, Check::StagedIsInvisible),

@@ -164,6 +164,7 @@ fn create_node_config(settings: &NodeSettings, is_whole_fleet_start: bool) -> Re
             .version_cache_mib
             .map_or(DEFAULT_VERSION_CACHE_SIZE, |size| u64::from(size) << 20),
         merge_memory: (merge_memory as usize) << 20,
+        forced_sharing: settings.force_sharing,
         // The kernel cannot reclaim this memory, and a larger --merge-memory leaves no more of it.
         download_memory: ((merge_memory.min(default_merge_memory) as usize) << 20) / 4,
         snapshot_interval: settings

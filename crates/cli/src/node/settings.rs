@@ -51,6 +51,11 @@ pub struct NodeSettings {
     /// memory that the node may use]
     #[arg(long, env = "MERGEMESH_MERGE_MEMORY", value_name = "MIB")]
     pub merge_memory: Option<u32>,
+    /// Shares every merge, or none, so that tests reach that path with small models and benchmarks
+    /// can compare both. Unset, a node chooses by measured cost; see journal/shared-merges.md
+    #[arg(long, env = "MERGEMESH_FORCE_SHARING", value_name = "BOOL", hide = true)]
+    #[serde(skip)]
+    pub force_sharing: Option<bool>,
     /// The longest delay from a merge to the snapshot of its sums [default: 45]
     #[arg(long, env = "MERGEMESH_CHECKPOINT_INTERVAL", value_name = "SECONDS")]
     pub checkpoint_interval: Option<NonZeroU32>,
@@ -113,6 +118,7 @@ impl NodeSettings {
             seed: if self.seed.is_empty() { file.seed } else { self.seed },
             merge_threads: self.merge_threads.or(file.merge_threads),
             merge_memory: self.merge_memory.or(file.merge_memory),
+            force_sharing: self.force_sharing,
             checkpoint_interval: self.checkpoint_interval.or(file.checkpoint_interval),
             io_threads: self.io_threads.or(file.io_threads),
             scrub_interval: self.scrub_interval.or(file.scrub_interval),

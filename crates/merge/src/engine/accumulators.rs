@@ -62,9 +62,10 @@ impl Accumulators {
         self.tiles[tile_index].lock().as_ref().map(|tile| tile.summed_set.clone())
     }
 
-    pub fn record_merge(&self, set_size: usize) {
+    /// `delta_count` is the set's size, times the share of the model that was merged.
+    pub fn record_merge(&self, delta_count: f64) {
         let (mut demand, time) = (self.demand.lock(), Instant::now());
-        *demand = Demand { delta_count: demand.get_value(time) + set_size as f64, time };
+        *demand = Demand { delta_count: demand.get_value(time) + delta_count, time };
     }
 
     /// Drops tiles of engines in much lower demand, until `budget` has `size` bytes free.

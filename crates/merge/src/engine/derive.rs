@@ -68,9 +68,7 @@ impl Engine {
         sink: &dyn ChunkSink,
     ) -> Result<MergedModel, MergeError> {
         let plan = SetPlan::new(&self.recipe, contributions)?;
-        let base_hash = self.recipe.get_base_payload_hash();
-        let base =
-            open_payload(&base_hash).map_err(|error| MergeError::for_payload(base_hash, error))?;
+        let base = self.open_base(open_payload)?;
         let (mut lost_payloads, mut is_snapshot_usable) = (BTreeSet::new(), true);
         loop {
             let derivation = Derivation {

@@ -14,6 +14,7 @@ mod index;
 mod kernels;
 mod options;
 mod parallel;
+mod partial;
 mod pass;
 mod persist;
 mod planes;
@@ -39,7 +40,7 @@ use std::{
 };
 
 use mergemesh_tensor::{ChunkSink, Layout, chunk::combine_chunk_hashes};
-use mergemesh_types::{BlobRef, CHUNK_SIZE, Contribution, ContributionSet, Hash};
+use mergemesh_types::{BlobRef, CHUNK_SIZE, Contribution, ContributionSet, Hash, count_chunks};
 use parking_lot::Mutex;
 
 use self::{
@@ -58,6 +59,7 @@ pub use self::{
     cancellation::CancellationFlag,
     options::{EngineOptions, MemoryBudget, Tuning, list_simd_levels},
     parallel::map_in_parallel,
+    partial::{BaseModel, MergedChunks, WorkEstimate},
     reuse::ReuseChunk,
     snapshot::TEMPORARY_SNAPSHOT_SUFFIX,
     summary::{ScanSummary, Summarizer, TensorReader},
@@ -67,7 +69,7 @@ pub(crate) use self::{
     scan::{Indexer, ScanOptions},
 };
 use crate::{
-    MaskMode, MergeError, OpenPayload, PayloadScan, PayloadTensor, Recipe,
+    MaskMode, MergeError, OpenPayload, PayloadReader, PayloadScan, PayloadTensor, Recipe,
     arithmetic::Finalizer,
     mask::{Masks, REDRAWN_SET_SIZE_PER_ROTATION},
     plan::{SetPlan, TensorRule, create_model_layout, create_set, list_tensor_rules},
@@ -98,6 +100,8 @@ pub struct MergedModel {
 #[derive(Default)]
 struct State {
     latest: Option<Arc<FinishedModel>>,
+    /// The set of the last merge of any chunks.
+    known_set: Option<Arc<SummedSet>>,
     is_accumulating: bool,
     snapshot: Option<Arc<Snapshot>>,
     snapshot_path: Option<PathBuf>,
@@ -269,13 +273,61 @@ impl Engine {
         reuse_chunk: &ReuseChunk<'_>,
         cancellation: &CancellationFlag,
     ) -> Result<MergedModel, MergeError> {
+        let size = self.get_model_size();
+        let finish_pass = |pass: Pass<'_>, chunk_hashes: Vec<Hash>, has_lost_payload| {
+            let merged = MergedModel {
+                set_digest: pass.plan.set_digest,
+                model: BlobRef { hash: combine_chunk_hashes(&chunk_hashes), size },
+                reused_chunk_count: pass.count_reused_chunks(),
+                delta_count: pass.updater.count_deltas(),
+                is_restored: pass.is_restored(),
+                is_repeated: pass.is_repeated(),
+                has_lost_payload,
+            };
+            let summed_set = pass.updater.target.clone();
+            self.state.lock().latest = Some(Arc::new(FinishedModel { summed_set, chunk_hashes }));
+            self.release_caches(pass, merged.is_repeated);
+            merged
+        };
+        let (chunks, reuse_chunk) = (0..count_chunks(size) as usize, Some(reuse_chunk));
+        self.run_passes(
+            contributions,
+            chunks,
+            open_payload,
+            sink,
+            reuse_chunk,
+            cancellation,
+            finish_pass,
+        )
+    }
+
+    fn open_base(
+        &self,
+        open_payload: &OpenPayload<'_>,
+    ) -> Result<Arc<dyn PayloadReader>, MergeError> {
+        let base_hash = self.recipe.get_base_payload_hash();
+        open_payload(&base_hash).map_err(|error| MergeError::for_payload(base_hash, error))
+    }
+
+    /// Repeats a pass over `chunks` until it succeeds, each time without the sums that failed it.
+    /// `finish_pass` gets the pass, its chunk hashes, and whether a payload to subtract was lost.
+    #[expect(clippy::too_many_arguments, reason = "they are those of its two callers")]
+    fn run_passes<T>(
+        &self,
+        contributions: &ContributionSet,
+        chunks: Range<usize>,
+        open_payload: &OpenPayload<'_>,
+        sink: &dyn ChunkSink,
+        reuse_chunk: Option<&ReuseChunk<'_>>,
+        cancellation: &CancellationFlag,
+        finish_pass: impl Fn(Pass<'_>, Vec<Hash>, bool) -> T,
+    ) -> Result<T, MergeError> {
         let _merge_guard = self.accumulators.merge_lock.lock();
         let plan = SetPlan::new(&self.recipe, contributions)?;
         let is_accumulating = self.choose_accumulators(contributions.len());
-        self.accumulators.record_merge(contributions.len());
-        let base_hash = self.recipe.get_base_payload_hash();
-        let base =
-            open_payload(&base_hash).map_err(|error| MergeError::for_payload(base_hash, error))?;
+        let model_share = chunks.len() as f64 / f64::from(count_chunks(self.get_model_size()));
+        self.accumulators.record_merge(contributions.len() as f64 * model_share);
+        let base = self.open_base(open_payload)?;
 
         let mut lost_payloads = BTreeSet::new();
         loop {
@@ -287,25 +339,12 @@ impl Engine {
                     &lost_payloads,
                     cancellation,
                 )?;
-                let pass = Pass::prepare(self, &plan, updater, is_accumulating, reuse_chunk)?;
-                let chunk_hashes = pass.write_model(&*base, sink)?;
-                let merged = MergedModel {
-                    set_digest: plan.set_digest,
-                    model: BlobRef {
-                        hash: combine_chunk_hashes(&chunk_hashes),
-                        size: self.get_model_size(),
-                    },
-                    reused_chunk_count: pass.count_reused_chunks(),
-                    delta_count: pass.updater.count_deltas(),
-                    is_restored: pass.is_restored(),
-                    is_repeated: pass.is_repeated(),
-                    has_lost_payload: !lost_payloads.is_empty(),
-                };
-                let summed_set = pass.updater.target.clone();
-                self.state.lock().latest =
-                    Some(Arc::new(FinishedModel { summed_set, chunk_hashes }));
-                self.release_caches(pass, merged.is_repeated);
-                Ok(merged)
+                let chunks = chunks.clone();
+                let pass =
+                    Pass::prepare(self, &plan, updater, chunks, is_accumulating, reuse_chunk)?;
+                let chunk_hashes = pass.write_chunks(&*base, sink)?;
+                self.state.lock().known_set = Some(pass.updater.target.clone());
+                Ok(finish_pass(pass, chunk_hashes, !lost_payloads.is_empty()))
             };
             match run_pass() {
                 Ok(merged) => return Ok(merged),
@@ -352,13 +391,7 @@ impl Engine {
     fn get_known_set(&self) -> Arc<SummedSet> {
         let state = self.state.lock();
         let stored_set = || state.snapshot.as_ref()?.get_summed_sets().last();
-        state
-            .latest
-            .as_ref()
-            .map(|latest| &latest.summed_set)
-            .or_else(stored_set)
-            .cloned()
-            .unwrap_or_default()
+        state.known_set.as_ref().or_else(stored_set).cloned().unwrap_or_default()
     }
 
     /// Returns the size of the largest set that needs no accumulators, unless none does.
@@ -389,10 +422,15 @@ impl Engine {
     /// Bounds the memory that stays allocated, except for what the next pass would need again.
     fn release_caches(&self, pass: Pass<'_>, is_repeated: bool) {
         let delta_count = if is_repeated { pass.updater.count_deltas() } else { 1 };
-        let thread_count = self.indexer.workers.count_threads(pass.estimate_traffic(delta_count));
-        self.cache.scratch_count.store(thread_count, Ordering::Relaxed);
+        self.keep_scratches(&pass, delta_count);
         let _pass_with_indexes = is_repeated.then_some(pass);
         self.trim_caches();
+    }
+
+    /// Keeps the buffers of as many threads as a repetition of `pass` with `delta_count` deltas has.
+    fn keep_scratches(&self, pass: &Pass<'_>, delta_count: usize) {
+        let thread_count = self.indexer.workers.count_threads(pass.estimate_traffic(delta_count));
+        self.cache.scratch_count.store(thread_count, Ordering::Relaxed);
     }
 
     fn trim_caches(&self) {

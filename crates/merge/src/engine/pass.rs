@@ -36,9 +36,12 @@ struct TilePlan {
 
 pub(super) struct Pass<'a> {
     engine: &'a Engine,
-    plan: &'a SetPlan,
+    pub plan: &'a SetPlan,
+    /// The indexes of the chunks that the pass writes.
+    chunks: Range<usize>,
     pub updater: Updater<'a>,
     snapshot: Option<Arc<Snapshot>>,
+    /// One for each tile of `chunks`.
     tile_plans: Vec<TilePlan>,
     /// The hash of each chunk that the sink already holds.
     reused_hashes: Vec<Option<Hash>>,
@@ -51,23 +54,30 @@ impl<'a> Pass<'a> {
     pub fn without_origins(engine: &'a Engine, plan: &'a SetPlan, updater: Updater<'a>) -> Self {
         let is_redrawn = plan.masks.as_ref().is_some_and(|masks| !masks.is_rotating());
         let (snapshot, tile_plans, reused_hashes) = Default::default();
-        Self { engine, plan, updater, snapshot, tile_plans, reused_hashes, is_redrawn }
+        let chunks = 0..count_chunks(engine.get_model_size()) as usize;
+        Self { engine, plan, chunks, updater, snapshot, tile_plans, reused_hashes, is_redrawn }
     }
 
     pub fn prepare(
         engine: &'a Engine,
         plan: &'a SetPlan,
         mut updater: Updater<'a>,
+        chunks: Range<usize>,
         is_accumulating: bool,
-        reuse_chunk: &ReuseChunk<'_>,
+        reuse_chunk: Option<&ReuseChunk<'_>>,
     ) -> Result<Self, PassError> {
-        let reused_hashes = engine.reuse_chunks(plan, &mut updater, reuse_chunk)?;
+        let reuse_chunks = |reuse_chunk| engine.reuse_chunks(plan, &mut updater, reuse_chunk);
+        let reused_hashes = reuse_chunk.map(reuse_chunks).transpose()?.unwrap_or_default();
         let mut build_quota = 0..engine.count_built_tiles(updater.target.contributions.len());
         let snapshot = engine.get_snapshot();
-        let mut pass =
-            Self { snapshot, reused_hashes, ..Self::without_origins(engine, plan, updater) };
+        let mut pass = Self {
+            chunks,
+            snapshot,
+            reused_hashes,
+            ..Self::without_origins(engine, plan, updater)
+        };
         let mut missing_size = 0;
-        for tile_index in 0..engine.accumulators.tiles.len() {
+        for tile_index in pass.get_tiles() {
             let tile_plan = pass.plan_tile(tile_index, is_accumulating, &mut build_quota)?;
             if let Some(Origin::Snapshot(_) | Origin::Empty) = tile_plan.origin {
                 missing_size += engine.get_shape(&engine.create_tile(tile_index)).count_sums()
@@ -121,6 +131,20 @@ impl<'a> Pass<'a> {
         Ok(TilePlan { origin, additions })
     }
 
+    /// Returns the indexes of the tiles of the pass's chunks.
+    fn get_tiles(&self) -> Range<usize> {
+        let step = CHUNK_SIZE / self.engine.tile_size as usize;
+        self.chunks.start * step..self.engine.accumulators.tiles.len().min(self.chunks.end * step)
+    }
+
+    fn get_tile_plan(&self, tile_index: usize) -> &TilePlan {
+        &self.tile_plans[tile_index - self.get_tiles().start]
+    }
+
+    pub fn has_sums(&self) -> bool {
+        self.tile_plans.iter().any(|tile_plan| tile_plan.origin.is_some())
+    }
+
     fn get_reused_hash(&self, chunk_index: usize) -> Option<Hash> {
         self.reused_hashes.get(chunk_index).copied().flatten()
     }
@@ -131,24 +155,21 @@ impl<'a> Pass<'a> {
 
     /// Estimates the bytes of memory traffic of a pass that reads `delta_count` deltas.
     pub fn estimate_traffic(&self, delta_count: usize) -> u64 {
-        let has_sums = self.tile_plans.iter().any(|tile_plan| tile_plan.origin.is_some());
-        let plane_count = if has_sums { self.engine.count_planes() } else { 0 };
-        let size = self
-            .engine
-            .get_model_size()
-            .saturating_sub((self.count_reused_chunks() * CHUNK_SIZE) as u64);
+        let plane_count = if self.has_sums() { self.engine.count_planes() } else { 0 };
+        let size = ((self.chunks.len() - self.count_reused_chunks()) * CHUNK_SIZE) as u64;
+        let size = size.min(self.engine.get_model_size());
         size.saturating_mul((3 + 2 * plane_count + delta_count) as u64)
     }
 
     /// Returns the hash of each chunk.
-    pub fn write_model(
+    pub fn write_chunks(
         &self,
         base: &dyn PayloadReader,
         sink: &dyn ChunkSink,
     ) -> Result<Vec<Hash>, PassError> {
-        let size = self.engine.get_model_size();
         let header = self.engine.create_header(&self.plan.set_digest);
-        let merge_chunk = |scratch: &mut Scratch, index: usize| {
+        let merge_chunk = |scratch: &mut Scratch, position: usize| {
+            let index = self.chunks.start + position;
             if let Some(hash) = self.get_reused_hash(index) {
                 return Ok(hash);
             }
@@ -159,7 +180,7 @@ impl<'a> Pass<'a> {
         let workers = &self.engine.indexer.workers;
         let thread_count =
             workers.count_threads(self.estimate_traffic(self.updater.count_deltas()));
-        workers.map_items(thread_count, count_chunks(size) as usize, merge_chunk)
+        workers.map_items(thread_count, self.chunks.len(), merge_chunk)
     }
 
     /// Reads chunk `index` of the base, lets `merge_tile` change each tile, and returns its hash.
@@ -175,7 +196,8 @@ impl<'a> Pass<'a> {
         let size = self.engine.get_model_size();
         let range = get_chunk_range(size, index as u32);
         let mut output = std::mem::take(&mut scratch.output);
-        let bytes = self.read_base(base, header, range.clone(), &mut output, &mut scratch.input)?;
+        let bytes =
+            self.engine.read_base(base, header, range.clone(), &mut output, &mut scratch.input)?;
         let tile_size = self.engine.tile_size as usize;
         let first_tile = range.start as usize / tile_size;
         for (tile_index, bytes) in (first_tile..).zip(bytes.chunks_mut(tile_size)) {
@@ -187,40 +209,6 @@ impl<'a> Pass<'a> {
         Ok(chunk_hash)
     }
 
-    /// Returns `range` of the model in `output`, with the model's header and the base's data.
-    fn read_base<'b>(
-        &self,
-        base: &dyn PayloadReader,
-        header: &[u8],
-        range: Range<u64>,
-        output: &'b mut AlignedBuffer,
-        buffer: &mut AlignedBuffer,
-    ) -> Result<&'b mut [u8], MergeError> {
-        let Engine { model_layout, base_tensors, base_index, recipe, .. } = self.engine;
-        // The model has the base's tensors, in the same order.
-        let find_elements = |(index, overlap): (usize, Range<u64>)| {
-            let (tensor, start) =
-                (&base_tensors[index], model_layout.get_tensors()[index].range.start);
-            let get_index = |offset| (offset - start) / tensor.element_size as u64;
-            ElementRange { tensor, elements: get_index(overlap.start)..get_index(overlap.end) }
-        };
-        let ranges: Vec<_> = model_layout.find_overlaps(range.clone()).map(find_elements).collect();
-        let describe_error = |error| MergeError::for_payload(recipe.get_base_payload_hash(), error);
-        let data_start = (header.len() as u64).clamp(range.start, range.end);
-        if data_start == range.start {
-            return base
-                .read_elements(&ranges, &base_index.checksums, output)
-                .map_err(describe_error);
-        }
-        let bytes = output.ensure_length((range.end - range.start) as usize);
-        let (header_bytes, data) = bytes.split_at_mut((data_start - range.start) as usize);
-        header_bytes.copy_from_slice(&header[range.start as usize..data_start as usize]);
-        data.copy_from_slice(
-            base.read_elements(&ranges, &base_index.checksums, buffer).map_err(describe_error)?,
-        );
-        Ok(bytes)
-    }
-
     fn merge_tile(
         &self,
         tile_index: usize,
@@ -228,7 +216,7 @@ impl<'a> Pass<'a> {
         scratch: &mut Scratch,
     ) -> Result<(), PassError> {
         self.updater.cancellation.ensure_not_cancelled()?;
-        let TilePlan { origin, additions } = &self.tile_plans[tile_index];
+        let TilePlan { origin, additions } = self.get_tile_plan(tile_index);
         let additions = additions.as_deref().unwrap_or_default();
         if origin.is_none() && additions.is_empty() {
             return Ok(());
@@ -291,7 +279,7 @@ impl<'a> Pass<'a> {
         scratch: &mut Scratch,
     ) -> Result<Option<TileSums>, PassError> {
         let (engine, shape) = (self.engine, self.engine.get_shape(tile));
-        let TilePlan { origin: Some(origin), additions } = &self.tile_plans[tile_index] else {
+        let TilePlan { origin: Some(origin), additions } = self.get_tile_plan(tile_index) else {
             return Ok(None);
         };
         // Emptying the slot first means that an error or a panic leaves no half-updated sums.
@@ -350,8 +338,45 @@ impl<'a> Pass<'a> {
         let has_deltas = |TilePlan { origin, additions }: &TilePlan| {
             origin.is_some() || additions.as_ref().is_some_and(|additions| !additions.is_empty())
         };
-        let mut tiles = self.tile_plans.iter().zip(&self.engine.accumulators.tiles);
+        let mut tiles =
+            self.tile_plans.iter().zip(&self.engine.accumulators.tiles[self.get_tiles()]);
         self.is_redrawn
             || tiles.any(|(tile_plan, slot)| has_deltas(tile_plan) && slot.lock().is_none())
+    }
+}
+
+impl Engine {
+    /// Returns `range` of the model in `output`, with the model's header and the base's data.
+    pub(super) fn read_base<'b>(
+        &self,
+        base: &dyn PayloadReader,
+        header: &[u8],
+        range: Range<u64>,
+        output: &'b mut AlignedBuffer,
+        buffer: &mut AlignedBuffer,
+    ) -> Result<&'b mut [u8], MergeError> {
+        let Engine { model_layout, base_tensors, base_index, recipe, .. } = self;
+        // The model has the base's tensors, in the same order.
+        let find_elements = |(index, overlap): (usize, Range<u64>)| {
+            let (tensor, start) =
+                (&base_tensors[index], model_layout.get_tensors()[index].range.start);
+            let get_index = |offset| (offset - start) / tensor.element_size as u64;
+            ElementRange { tensor, elements: get_index(overlap.start)..get_index(overlap.end) }
+        };
+        let ranges: Vec<_> = model_layout.find_overlaps(range.clone()).map(find_elements).collect();
+        let describe_error = |error| MergeError::for_payload(recipe.get_base_payload_hash(), error);
+        let data_start = (header.len() as u64).clamp(range.start, range.end);
+        if data_start == range.start {
+            return base
+                .read_elements(&ranges, &base_index.checksums, output)
+                .map_err(describe_error);
+        }
+        let bytes = output.ensure_length((range.end - range.start) as usize);
+        let (header_bytes, data) = bytes.split_at_mut((data_start - range.start) as usize);
+        header_bytes.copy_from_slice(&header[range.start as usize..data_start as usize]);
+        data.copy_from_slice(
+            base.read_elements(&ranges, &base_index.checksums, buffer).map_err(describe_error)?,
+        );
+        Ok(bytes)
     }
 }

@@ -1,3 +1,4 @@
+mod chunks;
 mod encodings;
 mod failures;
 mod fixture;

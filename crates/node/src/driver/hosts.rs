@@ -6,7 +6,7 @@ use std::{
 };
 
 use mergemesh_crdt::Record;
-use mergemesh_protocol::{Core, Event, Identity, LinkId, MergeOutput, NotReady};
+use mergemesh_protocol::{Cell, Core, Event, Identity, LinkId, MergeOutput, NotReady};
 use mergemesh_store::get_file_size;
 use mergemesh_types::{BlobFile, BlobName, BlobRef, Hash, PayloadId};
 
@@ -17,7 +17,8 @@ use crate::{
     merger::{MergeReport, MergerHost},
     space::SpaceHost,
     storage::{self, Admission, StagedBlob, StorageHost},
-    transport::{LinkHandle, TransportHost},
+    transport::{LinkHandle, ReplyHandler, StripeSession, TransportHost},
+    versions::{Candidate, PublishedVersion},
 };
 
 /// The driver owns the components, so their reference to it is weak.
@@ -76,6 +77,11 @@ impl TransportHost for DriverHandle {
 
     fn resolve_file(&self, file: BlobFile) -> BlobFile {
         self.read_core(|core| Some(core.resolve_file(file))).unwrap_or(file)
+    }
+
+    fn accept_stripe_session(&self, handler: ReplyHandler) -> Option<Box<dyn StripeSession>> {
+        let driver = self.0.upgrade()?;
+        Some(Box::new(driver.components.merger.accept_stripe_session(handler)))
     }
 
     fn send_chunk_events(&self, events: Vec<Event>) {
@@ -202,9 +208,10 @@ impl MergerHost for DriverHandle {
             let mut state = driver.lock_state();
             let Some(MergeReport { result, snapshot_job_number }) = take_report() else { return };
             let result = result.map(|candidate| {
-                let version =
-                    &state.pools.entry(pool_id).or_default().candidate.insert(candidate).version;
-                MergeOutput { set_digest: version.set_digest, model_hash: version.get_model_hash() }
+                let Candidate { version, is_copy, .. } =
+                    state.pools.entry(pool_id).or_default().candidate.insert(candidate);
+                let (set_digest, model_hash) = (version.set_digest, version.get_model_hash());
+                MergeOutput { set_digest, model_hash, is_copy: *is_copy }
             });
             state.handle_event(Event::MergeFinished { pool_id, result });
             if let Some(job_number) = snapshot_job_number {
@@ -233,10 +240,16 @@ impl MergerHost for DriverHandle {
         self.call_driver(|driver| driver.components.archive.read_last_sequence(pool_id))
     }
 
-    fn get_served_model(&self, pool_id: &Hash) -> Option<OpenBlob> {
-        self.call_driver(|driver| {
-            Some(driver.lock_state().pools.get(pool_id)?.get_served()?.model.clone())
-        })
+    fn get_served_version(&self, pool_id: &Hash) -> Option<Arc<PublishedVersion>> {
+        self.call_driver(|driver| driver.lock_state().pools.get(pool_id)?.get_served().cloned())
+    }
+
+    fn find_cell(&self, own: &Identity) -> Option<Cell> {
+        let live: Vec<Identity> = self.read_core(|core| {
+            let members = core.iter_members().filter(|(_, is_live)| *is_live);
+            Some(members.map(|(identity, _)| identity.clone()).collect())
+        })?;
+        Some(Cell::new(own, live.iter()))
     }
 
     fn get_first_base_hash(&self) -> Option<Hash> {

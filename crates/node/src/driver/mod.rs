@@ -252,6 +252,7 @@ impl Driver {
                 disk.clone(),
                 space.clone(),
                 storage.clone(),
+                transport.clone(),
                 tasks.clone(),
                 create_host(),
             );

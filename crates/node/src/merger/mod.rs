@@ -1,41 +1,54 @@
 //! Executes merge jobs, and owns each pool's engine.
 
 mod defects;
+mod job;
 mod model_files;
 mod queue;
 mod scheduling;
+mod shared;
 mod snapshots;
 
 use std::{
     collections::HashMap,
     io,
-    sync::{Arc, Mutex, MutexGuard, PoisonError, atomic::AtomicU64},
-    time::Duration,
+    sync::{Arc, atomic::AtomicU64},
+    time::{Duration, Instant},
 };
 
 use mergemesh_merge::{
     CancellationFlag, Engine, EngineOptions, MemoryBudget, MergeError, PayloadReader, Recipe,
 };
-use mergemesh_protocol::{Event, MergeFailure, MergeJob};
+use mergemesh_protocol::{Cell, Event, Identity, MergeFailure};
 use mergemesh_store::{BlobStore, is_disk_full};
 use mergemesh_types::{Hash, PayloadId};
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 pub(crate) use self::snapshots::delete_incomplete_snapshots;
-use self::{queue::MergeQueue, scheduling::MergeTask, snapshots::get_snapshot_path};
+use self::{
+    job::WrittenModel,
+    queue::MergeQueue,
+    scheduling::MergeTask,
+    shared::{SharingState, StripeCache, StripeQueue},
+    snapshots::get_snapshot_path,
+};
 use crate::{
-    blob::{OpenBlob, OpenPayload, SpareModel, UnservedModels},
+    blob::{OpenPayload, SpareModel, UnservedModels},
     config::NodeConfig,
     disk::Disk,
     events::EventSink,
     space::Space,
     storage::Storage,
     threads::Tasks,
+    transport::Transport,
     versions::{Candidate, PoolVersions, PublishedVersion},
 };
 
 /// Snapshots are limited by the disk. A second writer lets small ones pass a large one.
 const MAX_SNAPSHOT_WRITER_COUNT: usize = 2;
+/// Computed stripes may take this fraction of the merge memory's size, beside it. That holds a
+/// member's stripes of about 5 versions of the largest model whose sums it can hold.
+const STRIPE_CACHE_DIVISOR: u64 = 4;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct MergeCounters {
@@ -48,6 +61,14 @@ pub struct MergeCounters {
     /// Merges that read accumulators from a snapshot.
     pub snapshot_reads: u64,
     pub damaged_snapshots: u64,
+    /// Bytes of models that this node computed, alone or as their owner.
+    pub computed_size: u64,
+    /// Bytes of models that only peers computed.
+    pub received_size: u64,
+    /// Bytes of models that this node computed because its peers did not supply them in time.
+    pub fallback_size: u64,
+    /// Members of a shared merge whose stripe two others contradicted.
+    pub outvoted_members: u64,
 }
 
 pub(crate) struct MergeReport {
@@ -63,7 +84,9 @@ pub(crate) trait MergerHost: EventSink {
     fn sync_held_blobs(&self) -> bool;
     /// Returns the last sequence number in the pool's history, or 0. It blocks.
     fn read_last_sequence(&self, pool_id: Hash) -> u64;
-    fn get_served_model(&self, pool_id: &Hash) -> Option<OpenBlob>;
+    fn get_served_version(&self, pool_id: &Hash) -> Option<Arc<PublishedVersion>>;
+    /// Returns the cell of this node, which is `own`.
+    fn find_cell(&self, own: &Identity) -> Option<Cell>;
     /// Only an injected defect calls it.
     fn get_first_base_hash(&self) -> Option<Hash>;
 }
@@ -72,8 +95,12 @@ pub(crate) struct Merger {
     disk: Arc<Disk>,
     space: Arc<Space>,
     storage: Arc<Storage>,
+    transport: Arc<Transport>,
     tasks: Tasks,
     host: Box<dyn MergerHost>,
+    start: Instant,
+    forced_sharing: Option<bool>,
+    stripe_cache: StripeCache,
     /// Only the dispatch of an effect adds or removes a pool.
     pools: Mutex<HashMap<Hash, Arc<PoolMerger>>>,
     unserved_models: UnservedModels,
@@ -93,6 +120,7 @@ impl Merger {
         disk: Arc<Disk>,
         space: Arc<Space>,
         storage: Arc<Storage>,
+        transport: Arc<Transport>,
         tasks: Tasks,
         host: Box<dyn MergerHost>,
     ) -> Arc<Self> {
@@ -102,6 +130,10 @@ impl Merger {
             storage,
             tasks,
             host,
+            transport,
+            start: Instant::now(),
+            forced_sharing: config.forced_sharing,
+            stripe_cache: StripeCache::new(config.merge_memory as u64 / STRIPE_CACHE_DIVISOR),
             pools: Mutex::default(),
             unserved_models: UnservedModels::default(),
             thread_count: config.merge_threads,
@@ -115,7 +147,7 @@ impl Merger {
     }
 
     pub fn get_counters(&self) -> MergeCounters {
-        *self.lock_counters()
+        *self.counters.lock()
     }
 
     /// Returns the bytes of accumulators in memory.
@@ -126,18 +158,6 @@ impl Merger {
     pub fn get_accumulator_limit(&self) -> usize {
         self.memory_budget.get_limit()
     }
-
-    fn lock_pools(&self) -> MutexGuard<'_, HashMap<Hash, Arc<PoolMerger>>> {
-        self.pools.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    fn lock_queue(&self) -> MutexGuard<'_, MergeQueue<MergeTask>> {
-        self.queue.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    fn lock_counters(&self) -> MutexGuard<'_, MergeCounters> {
-        self.counters.lock().unwrap_or_else(PoisonError::into_inner)
-    }
 }
 
 /// What the merges of one pool keep from one job to the next.
@@ -147,6 +167,8 @@ struct PoolMerger {
     progress: Mutex<Progress>,
     /// Held while a snapshot is written.
     snapshot_lock: Mutex<()>,
+    sharing: Mutex<SharingState>,
+    stripe_queue: StripeQueue,
 }
 
 #[derive(Default)]
@@ -167,16 +189,12 @@ struct Progress {
 
 impl PoolMerger {
     fn new(pool_id: Hash) -> Arc<Self> {
-        let (spare_model, progress, snapshot_lock) = Default::default();
-        Arc::new(Self { pool_id, spare_model, progress, snapshot_lock })
-    }
-
-    fn lock_progress(&self) -> MutexGuard<'_, Progress> {
-        self.progress.lock().unwrap_or_else(PoisonError::into_inner)
+        let (spare_model, progress, snapshot_lock, sharing, stripe_queue) = Default::default();
+        Arc::new(Self { pool_id, spare_model, progress, snapshot_lock, sharing, stripe_queue })
     }
 
     fn get_engine(&self) -> Option<Arc<Engine>> {
-        self.lock_progress().engine.clone()
+        self.progress.lock().engine.clone()
     }
 }
 
@@ -194,16 +212,16 @@ fn describe_disk_failure(error: io::Error) -> MergeFailure {
 impl Merger {
     /// Returns false once the pool has been deleted, even if it is restored under the same id.
     fn is_current(&self, pool: &Arc<PoolMerger>) -> bool {
-        self.lock_pools().get(&pool.pool_id).is_some_and(|current| Arc::ptr_eq(current, pool))
+        self.pools.lock().get(&pool.pool_id).is_some_and(|current| Arc::ptr_eq(current, pool))
     }
 
     pub fn get_engine(&self, pool_id: &Hash) -> Option<Arc<Engine>> {
-        self.lock_pools().get(pool_id).cloned()?.get_engine()
+        self.pools.lock().get(pool_id).cloned()?.get_engine()
     }
 
     /// Ends the merges of a deleted pool, and drops its `versions` on another thread.
     pub fn remove_pool(self: &Arc<Self>, pool_id: &Hash, versions: Option<PoolVersions>) {
-        let pool = self.lock_pools().remove(pool_id);
+        let pool = self.pools.lock().remove(pool_id);
         pool.as_ref().inspect(|pool| self.cancel_job(pool));
         self.tasks.run_blocking(self, move |merger| {
             drop(versions);
@@ -213,13 +231,21 @@ impl Merger {
 
     /// Keeps the snapshots for the next start.
     pub fn clear_pools(&self) {
-        let _pools = std::mem::take(&mut *self.lock_pools());
+        let _pools = std::mem::take(&mut *self.pools.lock());
+    }
+
+    /// Drops whatever may have made this node compute wrong bytes, a wrong trim included.
+    fn discard_computed_state(&self, pool: &PoolMerger) {
+        self.disk.delete_summaries([].iter());
+        self.reset_engine(pool);
     }
 
     /// Drops the pool's accumulators, in memory and on disk.
     fn reset_engine(&self, pool: &PoolMerger) {
-        let engine = pool.lock_progress().engine.take();
+        let engine = pool.progress.lock().engine.take();
         engine.inspect(|engine| engine.close_snapshot());
+        pool.stripe_queue.cancel_warm_up();
+        self.stripe_cache.evict_pool(&pool.pool_id);
         let _ = std::fs::remove_file(get_snapshot_path(&self.disk.directory, &pool.pool_id));
     }
 
@@ -229,21 +255,21 @@ impl Merger {
             let Some(engine) = pool.get_engine().filter(|engine| engine.has_snapshot()) else {
                 continue;
             };
-            let (pool_id, job_number) = (pool.pool_id, pool.lock_progress().finished_job_number);
+            let (pool_id, job_number) = (pool.pool_id, pool.progress.lock().finished_job_number);
             engine.delete_snapshot();
-            if !pool.lock_progress().is_writing_snapshot {
+            if !pool.progress.lock().is_writing_snapshot {
                 self.host.send_event(Event::SnapshotUpdated { pool_id, job_number });
             }
         }
     }
 
     fn list_pool_mergers(&self) -> Vec<Arc<PoolMerger>> {
-        self.lock_pools().values().cloned().collect()
+        self.pools.lock().values().cloned().collect()
     }
 
     fn count_damaged_snapshots(&self, pool: &PoolMerger) {
         let count = pool.get_engine().map_or(0, |engine| engine.take_damaged_snapshot_count());
-        self.lock_counters().damaged_snapshots += count;
+        self.counters.lock().damaged_snapshots += count;
     }
 
     fn open_blob(&self, hash: &Hash) -> io::Result<OpenPayload> {
@@ -269,104 +295,6 @@ impl Merger {
             ..EngineOptions::default()
         };
         let engine = Arc::new(Engine::open(recipe, &|hash| self.open_payload(hash), options)?);
-        Ok(pool.lock_progress().engine.insert(engine).clone())
-    }
-
-    fn run_merge(
-        self: &Arc<Self>,
-        job: &MergeJob,
-        pool: &PoolMerger,
-        previous: Option<Arc<PublishedVersion>>,
-    ) -> Result<Candidate, MergeFailure> {
-        let recipe = Recipe::from_bytes(&job.definition.recipe).map_err(|error| {
-            describe_failure(error);
-            MergeFailure::UnsupportedRecipe
-        })?;
-        let base_hash = job.definition.base.hash;
-        let convert_error = |error: MergeError| {
-            let failure = match &error {
-                MergeError::Cancelled => return MergeFailure::Cancelled,
-                MergeError::UnreadablePayload { payload_hash, cause } => {
-                    MergeFailure::UnreadableBlob(
-                        self.storage.find_damaged_payload(PayloadId(*payload_hash), cause),
-                    )
-                }
-                MergeError::InvalidPayload { payload_hash, .. } if *payload_hash != base_hash => {
-                    MergeFailure::InvalidPayload(PayloadId(*payload_hash))
-                }
-                _ => MergeFailure::Other,
-            };
-            describe_failure(error);
-            failure
-        };
-        if job.must_rebuild {
-            // A wrong trim may be what made this node diverge.
-            self.disk.delete_summaries([].iter());
-            self.reset_engine(pool);
-        }
-        self.replace_unusable_snapshot(pool);
-        let engine = self.open_engine(pool, &recipe).map_err(convert_error)?;
-        let (writer, model_file) = self
-            .create_model(job, &pool.spare_model, engine.get_model_size(), previous.as_deref())
-            .map_err(describe_disk_failure)?;
-        let cancellation = pool.lock_progress().cancellation.clone();
-        // The repair of a corrupt model computes every chunk.
-        let reuse_chunk = |index: u32, chunk_hash: &Hash| {
-            let model = previous
-                .as_ref()
-                .map(|previous| &previous.model)
-                .filter(|model| !model.is_corrupt());
-            let reader = model.and_then(OpenBlob::get_model_reader);
-            reader.is_some_and(|reader| writer.reuse_chunk(reader, index, chunk_hash).is_ok())
-        };
-        let merged = engine
-            .advance_to_set(
-                &job.contributions,
-                &|hash| self.open_payload(hash),
-                &writer,
-                &reuse_chunk,
-                &cancellation,
-            )
-            .map_err(convert_error)?;
-        pool.spare_model.record_merge(merged.reused_chunk_count, merged.model.size);
-        let is_snapshot_unusable = merged.has_lost_payload && engine.has_snapshot();
-        if is_snapshot_unusable {
-            engine.delete_snapshot();
-        }
-        {
-            let mut progress = pool.lock_progress();
-            progress.is_snapshot_unusable |= is_snapshot_unusable;
-            progress.repeated_delta_count =
-                Some(if merged.is_repeated { merged.delta_count } else { 0 });
-        }
-        {
-            let mut counters = self.lock_counters();
-            counters.merged_deltas += merged.delta_count as u64;
-            counters.snapshot_reads += u64::from(merged.is_restored);
-        }
-        let wrong_hash =
-            defects::corrupt_model(&writer, job, &|hash| Ok(self.open_blob(hash)?.content));
-        let reader = writer
-            .into_reader(wrong_hash.unwrap_or(merged.model.hash))
-            .map_err(describe_failure)?;
-        self.disk.blobs.write_staged_blobs().map_err(describe_disk_failure)?;
-
-        let is_repair = previous
-            .as_ref()
-            .is_some_and(|previous| previous.get_model_hash() == merged.model.hash);
-        let version = PublishedVersion {
-            set_digest: merged.set_digest,
-            sequence: previous.as_ref().map_or_else(
-                || self.host.read_last_sequence(job.pool_id),
-                |previous| previous.sequence,
-            ) + u64::from(!is_repair),
-            recipe,
-            contributions: job.contributions.clone(),
-            model: OpenBlob::for_model(reader, job.pool_id, model_file),
-        };
-        let previous_set =
-            previous.map(|previous| previous.contributions.clone()).unwrap_or_default();
-        let event = (!is_repair).then(|| version.create_event(&previous_set));
-        Ok(Candidate { version: Arc::new(version), event })
+        Ok(pool.progress.lock().engine.insert(engine).clone())
     }
 }

@@ -24,7 +24,7 @@ use crate::{
 
 impl Merger {
     pub fn has_model_file(&self, pool_id: &Hash) -> bool {
-        self.lock_pools().get(pool_id).is_some_and(|pool| pool.spare_model.has_model_file())
+        self.pools.lock().get(pool_id).is_some_and(|pool| pool.spare_model.has_model_file())
     }
 
     /// Drops a replaced `version` on another thread, since that deletes its file.
@@ -54,12 +54,10 @@ impl Merger {
     pub async fn scrub_models(self: Arc<Self>, interval: Duration) {
         loop {
             tokio::time::sleep(interval).await;
-            let pool_ids: Vec<_> = self.lock_pools().keys().copied().collect();
+            let pool_ids: Vec<_> = self.pools.lock().keys().copied().collect();
             for pool_id in pool_ids {
-                let (Some(model), merger) = (self.host.get_served_model(&pool_id), self.clone())
-                else {
-                    continue;
-                };
+                let Some(version) = self.host.get_served_version(&pool_id) else { continue };
+                let (model, merger) = (version.model.clone(), self.clone());
                 run_and_wait(move || {
                     if let Err(error) =
                         model.get_model_reader().map_or(Ok(()), |reader| reader.verify())

@@ -37,7 +37,7 @@ impl MergeTask {
     fn estimate_traffic_size(&self) -> u64 {
         let MergeJob { contributions, definition, must_rebuild, .. } = &self.job;
         let repeated_count =
-            self.pool.lock_progress().repeated_delta_count.filter(|_| !must_rebuild);
+            self.pool.progress.lock().repeated_delta_count.filter(|_| !must_rebuild);
         let delta_count = self.previous.as_ref().zip(repeated_count).map_or(
             contributions.len(),
             |(previous, repeated_count)| {
@@ -59,26 +59,27 @@ impl Merger {
         discarded: Option<Candidate>,
     ) {
         let pool = self
-            .lock_pools()
+            .pools
+            .lock()
             .entry(job.pool_id)
             .or_insert_with(|| PoolMerger::new(job.pool_id))
             .clone();
-        pool.lock_progress().cancellation = Arc::default();
+        pool.progress.lock().cancellation = Arc::default();
         let task = MergeTask { job, pool, previous, discarded };
         let (traffic_size, has_removal) = (task.estimate_traffic_size(), task.job.has_removal);
-        let started = self.lock_queue().submit_job(task, traffic_size, has_removal);
+        let started = self.queue.lock().submit_job(task, traffic_size, has_removal);
         started.into_iter().for_each(|(task, slot)| self.spawn_merge(task, slot));
     }
 
     /// Ends the pool's job soon, with [`MergeFailure::Cancelled`] unless it is about to finish.
     pub fn cancel_merge(self: &Arc<Self>, pool_id: &Hash) {
-        let pool = self.lock_pools().get(pool_id).cloned();
+        let pool = self.pools.lock().get(pool_id).cloned();
         pool.inspect(|pool| self.cancel_job(pool));
     }
 
     pub(super) fn cancel_job(self: &Arc<Self>, pool: &Arc<PoolMerger>) {
-        pool.lock_progress().cancellation.cancel_merge();
-        let waiting = self.lock_queue().remove_job(|task| Arc::ptr_eq(&task.pool, pool));
+        pool.progress.lock().cancellation.cancel_merge();
+        let waiting = self.queue.lock().remove_job(|task| Arc::ptr_eq(&task.pool, pool));
         if let Some(task) = waiting {
             self.tasks.run_blocking(self, move |merger| {
                 merger.finish_merge(&task.job, &task.pool, Err(MergeFailure::Cancelled));
@@ -99,13 +100,13 @@ impl Merger {
             let priority = job.has_removal.then(|| decode_queue.prioritize_retraction());
             let result = catch_unwind(AssertUnwindSafe(|| merger.run_merge(&job, &pool, previous)));
             drop(priority);
-            let next = merger.lock_queue().release_slot(slot);
+            let next = merger.queue.lock().release_slot(slot);
             if let Some((task, slot)) = next.filter(|_| !merger.tasks.is_shut_down()) {
                 merger.spawn_merge(task, slot);
             }
             merger.count_damaged_snapshots(&pool);
             {
-                let mut counters = merger.lock_counters();
+                let mut counters = merger.counters.lock();
                 counters.merges += 1;
                 counters.merge_time += start.elapsed();
             }
@@ -132,7 +133,7 @@ impl Merger {
             let result = result.take_if(|_| self.is_current(pool))?;
             // The tiles that a cancelled job did not reach still hold the payloads that left the set.
             let needs_retired_payloads = matches!(result, Err(MergeFailure::Cancelled)) || {
-                let mut progress = pool.lock_progress();
+                let mut progress = pool.progress.lock();
                 progress.finished_job_number = job.number;
                 progress.is_writing_snapshot
                     || progress.engine.as_ref().is_some_and(|engine| engine.has_snapshot())

@@ -1,13 +1,7 @@
 //! Writes, verifies and deletes the snapshots in `pools/`, and tells the state machine when they
 //! no longer need retracted payloads.
 
-use std::{
-    fs, io,
-    ops::Range,
-    path::PathBuf,
-    sync::{Arc, PoisonError},
-    time::Duration,
-};
+use std::{fs, io, ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use mergemesh_merge::TEMPORARY_SNAPSHOT_SUFFIX;
 use mergemesh_protocol::Event;
@@ -75,7 +69,7 @@ impl Merger {
 
     /// Starts the pool's timer, unless it is running. An idle pool has none.
     pub(super) fn schedule_snapshot(self: &Arc<Self>, pool: &Arc<PoolMerger>) {
-        let mut progress = pool.lock_progress();
+        let mut progress = pool.progress.lock();
         progress.is_snapshot_due = true;
         if !std::mem::replace(&mut progress.has_timer, true) {
             self.tasks.spawn_task(self.clone().run_snapshots(pool.clone()));
@@ -88,7 +82,7 @@ impl Merger {
             sleep(delay).await;
             let permit = self.snapshot_permits.acquire().await;
             let job_number = {
-                let mut progress = pool.lock_progress();
+                let mut progress = pool.progress.lock();
                 (progress.is_snapshot_due, progress.is_writing_snapshot) = (false, true);
                 progress.finished_job_number
             };
@@ -101,7 +95,7 @@ impl Merger {
             let _ = thread_end.await;
             drop(permit);
             self.report_snapshot(&pool, job_number);
-            let mut progress = pool.lock_progress();
+            let mut progress = pool.progress.lock();
             (progress.has_timer, progress.is_writing_snapshot) = (progress.is_snapshot_due, false);
             if !progress.has_timer {
                 return;
@@ -123,7 +117,7 @@ impl Merger {
     /// merge until the timer writes a snapshot.
     pub(super) fn replace_unusable_snapshot(self: &Arc<Self>, pool: &PoolMerger) {
         let is_needed = {
-            let mut progress = pool.lock_progress();
+            let mut progress = pool.progress.lock();
             std::mem::take(&mut progress.is_snapshot_unusable)
                 && progress.repeated_delta_count != Some(0)
         };
@@ -133,7 +127,7 @@ impl Merger {
     }
 
     fn write_snapshot(self: &Arc<Self>, pool: &PoolMerger) {
-        let _guard = pool.snapshot_lock.lock().unwrap_or_else(PoisonError::into_inner);
+        let _guard = pool.snapshot_lock.lock();
         if !pool.spare_model.is_mostly_unchanged() {
             pool.spare_model.delete_file();
         }
@@ -143,11 +137,11 @@ impl Merger {
         let had_snapshot = engine.has_snapshot();
         let before_commit = || self.sync_held_blobs();
         match engine.update_snapshot(&|hash| self.open_payload(hash), admit_size, before_commit) {
-            Ok(is_written) => self.lock_counters().snapshots += u64::from(is_written),
+            Ok(is_written) => self.counters.lock().snapshots += u64::from(is_written),
             Err(error) => {
                 tracing::warn!(%error, pool = %pool.pool_id, "cannot write a snapshot");
                 // The old one, which is deleted now, may have needed a missing or corrupt payload.
-                pool.lock_progress().is_snapshot_unusable |= had_snapshot;
+                pool.progress.lock().is_snapshot_unusable |= had_snapshot;
             }
         }
     }

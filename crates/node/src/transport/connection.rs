@@ -38,6 +38,8 @@ const RECEIVE_BUFFER_SIZE: u32 = 4 << 20;
 pub(super) enum Lane {
     Control,
     Bulk,
+    /// Of shared merges. It is not part of a link.
+    Stripes,
 }
 
 pub(super) struct Connection {
@@ -194,7 +196,7 @@ async fn exchange_greetings(
     tracing::debug!(peer = %answer.identity.address, version, "agreed on a wire version");
     let (lane, nonce) =
         lane.or(answer.lane).ok_or_else(|| io::Error::other("the dialer named no lane"))?;
-    if lane == Lane::Bulk {
+    if lane != Lane::Control {
         let is_remote_region = answer.identity.region != transport.identity.region;
         // BBR paces a burst at the rate that it has measured, which for a mostly idle link is far too low.
         let _ = SockRef::from(&stream.socket).set_tcp_congestion(b"cubic");

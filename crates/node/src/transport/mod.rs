@@ -4,9 +4,10 @@
 mod bulk;
 mod chunk_events;
 mod connection;
-mod control;
+mod frames;
 mod greeting;
 mod outbox;
+mod stripes;
 mod tls;
 
 use std::{
@@ -23,8 +24,9 @@ pub(crate) use bulk::OutgoingChunk;
 pub use connection::bind_listener;
 pub(crate) use connection::bind_peer_listener;
 use mergemesh_auth::{PeerTls, create_peer_tls};
-use mergemesh_protocol::{Event, Identity, LinkId, Message};
+use mergemesh_protocol::{Event, Identity, LinkId, MAX_MESSAGE_SIZE, Message};
 use mergemesh_types::{BlobFile, BlobName};
+pub(crate) use stripes::{ReplyHandler, StripeSession};
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::{Builder, Handle, Runtime},
@@ -36,7 +38,9 @@ use tokio_util::sync::CancellationToken;
 use self::{
     chunk_events::ChunkEvents,
     connection::{Connection, Lane},
+    frames::exchange_frames,
     outbox::Outbox,
+    stripes::OwnerConnections,
     tls::Traffic,
 };
 use crate::{config::NodeConfig, disk::Disk, events::EventSink, threads::Tasks};
@@ -76,6 +80,8 @@ pub(crate) trait TransportHost: EventSink {
     fn resolve_file(&self, file: BlobFile) -> BlobFile;
     /// Sends the results of received chunks, and starts the writeback that they make due.
     fn send_chunk_events(&self, events: Vec<Event>);
+    /// Returns the owner's end of a session of a shared merge. `None` once the node is dropped.
+    fn accept_stripe_session(&self, handler: ReplyHandler) -> Option<Box<dyn StripeSession>>;
 }
 
 pub(crate) struct Transport {
@@ -93,6 +99,7 @@ pub(crate) struct Transport {
     /// Accepted connections that wait for the other lane of their link, by link nonce.
     half_links: Mutex<HashMap<u64, oneshot::Sender<Connection>>>,
     chunk_events: ChunkEvents,
+    owner_connections: OwnerConnections,
     last_rejection_log: Mutex<Option<Instant>>,
     /// Runs the bulk connections. It is `None` only during the drop.
     bulk_runtime: Option<Runtime>,
@@ -164,9 +171,14 @@ impl Transport {
             remote_bulk_traffic: Arc::default(),
             half_links: Mutex::default(),
             chunk_events: ChunkEvents::default(),
+            owner_connections: OwnerConnections::default(),
             last_rejection_log: Mutex::default(),
             bulk_runtime: Some(bulk_runtime),
         })
+    }
+
+    pub fn get_identity(&self) -> &Identity {
+        &self.identity
     }
 
     fn get_bulk_runtime(&self) -> &Handle {
@@ -245,6 +257,10 @@ async fn accept_lane(
             .for_each(|event| transport.host.send_event(event));
     };
     let first = first.inspect_err(report_error).ok()?;
+    if first.lane == Lane::Stripes {
+        transport.serve_requester(first);
+        return None;
+    }
     let lock_half_links = || transport.half_links.lock().unwrap_or_else(PoisonError::into_inner);
     let (nonce, (sender, receiver)) = (first.nonce, oneshot::channel());
     {
@@ -284,9 +300,13 @@ async fn run_link(
             bulk_abort.cancel();
         }
     });
-    let result = abort
-        .run_until_cancelled(control::run_lane(transport, link, control.stream, &messages))
-        .await;
+    // The messages of one read are delivered under one lock.
+    let deliver = |messages: Vec<Message>| {
+        let mut events = messages.into_iter().map(|message| Event::Message { link, message });
+        transport.host.send_events(&mut events);
+    };
+    let control_lane = exchange_frames(control.stream, &messages, MAX_MESSAGE_SIZE, deliver);
+    let result = abort.run_until_cancelled(control_lane).await;
     tracing::debug!(?link, ?result, peer = %control.peer.address, "link ended");
     abort.cancel();
     transport.host.close_link(link);

@@ -18,7 +18,7 @@ fn compute_checksum(member: &Member, key: u64) -> u64 {
 }
 
 /// The SplitMix64 finalizer. Nodes must agree on it, so it cannot be a library's default hasher.
-pub(super) fn mix_bits(value: u64) -> u64 {
+pub(crate) fn mix_bits(value: u64) -> u64 {
     let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
     value ^ (value >> 31)

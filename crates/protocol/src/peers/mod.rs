@@ -13,6 +13,7 @@ mod version_survey;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 pub(crate) use self::{
+    directory::mix_bits,
     links::{Link, LinkHealth, Links},
     membership::Membership,
     overlay::MemberFilter,

@@ -5,6 +5,9 @@
 //! any version. One sick node thus causes no storm.
 //!
 //! A node that at least two peers outvote stops serving until a peer confirms a rebuilt model.
+//!
+//! A copy from a shared merge is no witness of its own. However many peers report one, they stand
+//! for the two nodes that computed it, so copies never outvote two nodes that computed the model.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -17,7 +20,10 @@ use mergemesh_types::Hash;
 use super::tuning::{
     CONFIRMATION_VALIDITY, MAX_REBUILD_INTERVAL, MIN_REBUILD_INTERVAL, RECENT_VERSION_COUNT,
 };
-use crate::{Effect, MergeOutput, context::Context, peers::HEARTBEAT_INTERVAL};
+use crate::{
+    Effect, MergeOutput, VersionReport, context::Context, peers::HEARTBEAT_INTERVAL,
+    share::OWNER_COUNT,
+};
 
 #[derive(Default)]
 pub(super) struct Divergence {
@@ -37,17 +43,28 @@ struct Rebuild {
 struct Version {
     set_digest: u64,
     model_hash: u64,
-    /// Whether each peer, by address, reported the same model hash. A machine that miscomputes has
-    /// one vote however often its disk is replaced.
-    votes: BTreeMap<Arc<str>, bool>,
+    is_copy: bool,
+    /// By address, so a machine that miscomputes has one vote however often its disk is replaced.
+    votes: BTreeMap<Arc<str>, Vote>,
     first_mismatch: Option<Duration>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+struct Vote {
+    agrees: bool,
+    is_copy: bool,
+}
+
 impl Version {
-    /// Returns how many peers agree, and how many disagree.
+    /// Returns how many nodes are known to have computed the same model, and another one.
     fn count_votes(&self) -> (usize, usize) {
-        let agreeing_count = self.votes.values().filter(|agrees| **agrees).count();
-        (agreeing_count, self.votes.len() - agreeing_count)
+        let count_side = |agrees| {
+            let count_kind = |is_copy| {
+                self.votes.values().filter(|vote| **vote == Vote { agrees, is_copy }).count()
+            };
+            count_kind(false).max(count_kind(true).min(OWNER_COUNT))
+        };
+        (count_side(true), count_side(false))
     }
 
     fn is_outvoted(&self) -> bool {
@@ -79,12 +96,16 @@ impl Divergence {
         let known = index.and_then(|index| self.versions.remove(index));
         let version = known.filter(|version| version.model_hash == model_hash);
         self.versions.truncate(RECENT_VERSION_COUNT - 1);
-        self.versions.push_front(version.unwrap_or(Version {
+        let (votes, first_mismatch) =
+            version.map(|known| (known.votes, known.first_mismatch)).unwrap_or_default();
+        let is_copy = output.is_copy;
+        self.versions.push_front(Version {
             set_digest,
             model_hash,
-            votes: BTreeMap::new(),
-            first_mismatch: None,
-        }));
+            is_copy,
+            votes,
+            first_mismatch,
+        });
     }
 
     /// Returns whether a rebuild should start now.
@@ -108,24 +129,24 @@ impl Divergence {
         true
     }
 
-    /// Returns the prefixes of the latest set digest and model hash.
-    pub fn get_latest_version(&self) -> Option<(u64, u64)> {
-        self.versions.front().map(|version| (version.set_digest, version.model_hash))
+    pub fn get_latest_version(&self) -> Option<VersionReport> {
+        let &Version { set_digest, model_hash, is_copy, .. } = self.versions.front()?;
+        Some(VersionReport { set_digest, model_hash, is_copy })
     }
 
-    /// Records the votes in a peer's `reports` of (set digest, model hash).
+    /// Records the votes in a peer's `reports`.
     pub fn compare_versions(
         &mut self,
         context: &mut Context,
         pool_id: &Hash,
         peer_address: &Arc<str>,
-        reports: &[(u64, u64)],
+        reports: &[VersionReport],
     ) {
         for version in &mut self.versions {
-            let report = reports.iter().find(|(set_digest, _)| *set_digest == version.set_digest);
-            let Some((_, model_hash)) = report else { continue };
-            let agrees = *model_hash == version.model_hash;
-            version.votes.insert(peer_address.clone(), agrees);
+            let report = reports.iter().find(|report| report.set_digest == version.set_digest);
+            let Some(&VersionReport { model_hash, is_copy, .. }) = report else { continue };
+            let agrees = model_hash == version.model_hash;
+            version.votes.insert(peer_address.clone(), Vote { agrees, is_copy });
             if agrees {
                 self.last_confirmation = Some(context.now);
             } else if version.first_mismatch.is_none() {
@@ -154,5 +175,36 @@ impl Divergence {
             self.is_withdrawn = false;
         }
         has_ended
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Now;
+
+    /// Each report is whether the peer agrees, and whether its model is a copy.
+    fn is_outvoted(reports: &[(bool, bool)]) -> bool {
+        let (mut divergence, context) =
+            (Divergence::default(), &mut Context::new(0, Now::default()));
+        let hash = Hash::default();
+        divergence.record_version(
+            MergeOutput { set_digest: hash, model_hash: hash, is_copy: false },
+            false,
+        );
+        for (index, &(agrees, is_copy)) in reports.iter().enumerate() {
+            let report = VersionReport { set_digest: 0, model_hash: u64::from(!agrees), is_copy };
+            divergence.compare_versions(context, &hash, &index.to_string().into(), &[report]);
+        }
+        divergence.update_withdrawal(context, hash);
+        divergence.is_withdrawn()
+    }
+
+    #[test]
+    fn any_count_of_copies_stands_for_two_computations() {
+        let (other_copies, other_originals) = ([(false, true); 9], [(false, false); 3]);
+        assert!(is_outvoted(&other_copies));
+        assert!(!is_outvoted(&[&other_copies[..], &[(true, false); 2]].concat()));
+        assert!(is_outvoted(&[&other_originals[..], &[(true, true); 9]].concat()));
     }
 }

@@ -37,7 +37,7 @@ use mergemesh_types::{ContributionSet, Hash, PayloadId, derive_contribution_id};
 pub(crate) use self::channels::ServedChannels;
 use self::{publisher::Publisher, slots::PoolView, tuning::POOLS_PER_SUMMARY};
 use crate::{
-    Effect, MergeFailure, MergeOutput, PoolProblem, blobs::Blobs, context::Context,
+    Effect, MergeFailure, MergeOutput, PoolProblem, VersionReport, blobs::Blobs, context::Context,
     peers::HEARTBEAT_INTERVAL, records::decode_removal, transfer::Transfers,
 };
 
@@ -153,7 +153,7 @@ impl Publishers {
     }
 
     /// Returns the latest versions of a few pools. The selection rotates over time.
-    pub fn list_version_reports(&self, now: Duration) -> Vec<(u64, u64)> {
+    pub fn list_version_reports(&self, now: Duration) -> Vec<VersionReport> {
         let round = (now.as_secs() / HEARTBEAT_INTERVAL.as_secs()) as usize;
         let pool_count = self.publishers.len();
         let rotated =
@@ -305,12 +305,12 @@ impl Publishers {
         }
     }
 
-    /// Compares a peer's `reports` of (set digest, model hash) with this node's versions.
+    /// Compares a peer's `reports` with this node's versions.
     pub fn compare_versions(
         &mut self,
         context: &mut Context,
         peer_address: &Arc<str>,
-        reports: &[(u64, u64)],
+        reports: &[VersionReport],
     ) {
         for publisher in self.publishers.values_mut() {
             publisher.compare_versions(context, peer_address, reports);

@@ -17,7 +17,9 @@ use super::{
         TIMEOUT_CHECK_INTERVAL,
     },
 };
-use crate::{Effect, MergeFailure, MergeJob, MergeOutput, PoolProblem, context::Context};
+use crate::{
+    Effect, MergeFailure, MergeJob, MergeOutput, PoolProblem, VersionReport, context::Context,
+};
 
 #[derive(Default)]
 pub(super) struct Publisher {
@@ -265,7 +267,7 @@ impl Publisher {
         let histogram = &mut context.counters.publish_latency;
         self.unpublished.record_publication(|id| merged.contains_id(id), context.now, histogram);
         context.counters.published_versions += 1;
-        let MergeOutput { set_digest, model_hash } = output;
+        let MergeOutput { set_digest, model_hash, .. } = output;
         tracing::info!(%pool_id, %set_digest, %model_hash, "published a version");
         context.emit_effect(Effect::Publish { pool_id });
     }
@@ -304,7 +306,7 @@ impl Publisher {
         &mut self,
         context: &mut Context,
         peer_address: &Arc<str>,
-        reports: &[(u64, u64)],
+        reports: &[VersionReport],
     ) {
         self.divergence.compare_versions(context, &self.pool_id, peer_address, reports);
     }

@@ -21,7 +21,8 @@ use crate::{
     wire::Availability,
 };
 
-const OUTPUT: MergeOutput = MergeOutput { set_digest: Hash([1; 32]), model_hash: Hash([2; 32]) };
+const OUTPUT: MergeOutput =
+    MergeOutput { set_digest: Hash([1; 32]), model_hash: Hash([2; 32]), is_copy: false };
 
 macro_rules! get_view {
     ($node:ident) => {
@@ -289,11 +290,12 @@ fn a_stopped_pool_is_served_until_its_version_has_a_retracted_contribution() {
 #[test]
 fn an_outvoted_model_is_withdrawn_and_rebuilt_until_a_peer_confirms_it() {
     let mut node = Node::new(&[1]);
-    let [(set_digest, _)] = node.publishers.list_version_reports(node.context.now)[..] else {
+    let [report] = node.publishers.list_version_reports(node.context.now)[..] else {
         panic!("expected one report")
     };
     let correct_output = MergeOutput { model_hash: Hash([3; 32]), ..OUTPUT };
-    let reports = [(set_digest, correct_output.model_hash.get_prefix())];
+    let reports =
+        [crate::VersionReport { model_hash: correct_output.model_hash.get_prefix(), ..report }];
     for address in ["a", "b"] {
         node.publishers.compare_versions(&mut node.context, &address.into(), &reports);
     }

@@ -24,8 +24,17 @@ pub struct Summary {
     pub is_caught_up: bool,
     /// Milliseconds since the sender last heard, directly or not, of a node that has caught up.
     pub caught_up_age_ms: Option<u32>,
-    /// Prefixes of (set digest, model hash) of the latest versions of a few pools.
-    pub versions: Vec<(u64, u64)>,
+    /// The latest versions of a few pools.
+    pub versions: Vec<VersionReport>,
+}
+
+/// A version that a node has merged, by the prefixes of its hashes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionReport {
+    pub set_digest: u64,
+    pub model_hash: u64,
+    /// Whether the node's peers computed a part of the model.
+    pub is_copy: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

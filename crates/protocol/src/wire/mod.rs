@@ -10,7 +10,7 @@ mod tests;
 pub use self::{
     blob::{Availability, LeasedBlob, Offer, OfferState, ReplicaKeys, compute_team_id},
     member::{Identity, Member, hash_address},
-    message::{Message, ReplicaStatus, Summary},
+    message::{Message, ReplicaStatus, Summary, VersionReport},
     query::{QueryId, QueryRequest, QueryResult, QueryRow, QueryScope},
 };
 

@@ -22,6 +22,7 @@ mod replicas;
 mod retractions;
 mod scrub;
 mod seeds;
+mod sharing;
 mod slot_conflicts;
 mod slots;
 mod snapshot_payloads;
@@ -194,6 +195,9 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("encoded-random-mix", mix::apply_random_faults, loads: &[Load::Normal], configure: |setup| { mix::configure_setup(setup); setup.use_encoded_deltas() }),
     define_scenario!("adapters-power-loss", disks::cut_power_at_random_instants, loads: &[Load::Normal], configure: |setup| { setup.use_simulated_disks(); encodings::use_adapters_and_checkpoints(setup) }),
     define_scenario!("adapters-random-mix", mix::apply_random_faults, loads: &[Load::Normal], configure: |setup| { mix::configure_setup(setup); encodings::use_adapters_and_checkpoints(setup) }),
+    define_scenario!("shared-random-mix", mix::apply_random_faults, loads: &[Load::Normal], configure: |setup| { mix::configure_setup(setup); sharing::configure_setup(setup) }),
+    define_scenario!("shared-random-kills", processes::kill_at_random_instants, loads: &[Load::Normal], quick_load: NORMAL, configure: sharing::configure_setup),
+    define_scenario!("shared-wrong-owner", sharing::compute_wrong_stripes, loads: &[Load::Normal], needs_defective_build: true, configure: sharing::configure_setup),
     define_scenario!("two-encodings", encodings::push_two_encodings, loads: &[Load::Normal], quick_load: NORMAL, configure: encodings::configure_two_encodings),
     define_scenario!("default-mask-kills", processes::kill_at_random_instants, configure: Setup::use_default_mask),
     define_scenario!("slots-random-kills", processes::kill_at_random_instants, configure: slots::configure_mixed_load),

@@ -158,8 +158,10 @@ impl World {
         let is_wrong = is_faulty || self.scenario.defect == Some(Defect::NondeterministicMerge);
         let error = if is_wrong { node + 1 } else { 0 };
         let model_hash = Hash::hash_parts(&[&set_digest.0, &error.to_le_bytes()]);
-        let (output, contributions) =
-            (MergeOutput { set_digest, model_hash }, job.contributions.to_vec().into());
+        let (output, contributions) = (
+            MergeOutput { set_digest, model_hash, is_copy: false },
+            job.contributions.to_vec().into(),
+        );
         Ok(Version { output, contributions, is_faulty })
     }
 

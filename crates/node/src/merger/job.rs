@@ -1,0 +1,139 @@
+//! One merge job, from its set to a version that can be published.
+
+use std::{sync::Arc, time::Instant};
+
+use mergemesh_merge::{Engine, MergeError, Recipe};
+use mergemesh_protocol::{MergeFailure, MergeJob};
+use mergemesh_store::BlobWriter;
+use mergemesh_types::{Hash, PayloadId};
+
+use super::{Merger, PoolMerger, defects, describe_disk_failure, describe_failure};
+use crate::{
+    blob::OpenBlob,
+    versions::{Candidate, PublishedVersion},
+};
+
+/// A model whose chunks are all in its file.
+pub(super) struct WrittenModel {
+    pub set_digest: Hash,
+    pub model_hash: Hash,
+    /// Whether peers computed a part of it.
+    pub is_copy: bool,
+}
+
+impl Merger {
+    pub(super) fn run_merge(
+        self: &Arc<Self>,
+        job: &MergeJob,
+        pool: &PoolMerger,
+        previous: Option<Arc<PublishedVersion>>,
+    ) -> Result<Candidate, MergeFailure> {
+        let recipe = Recipe::from_bytes(&job.definition.recipe).map_err(|error| {
+            describe_failure(error);
+            MergeFailure::UnsupportedRecipe
+        })?;
+        pool.stripe_queue.cancel_warm_up();
+        if job.must_rebuild {
+            self.discard_computed_state(pool);
+        }
+        let engine =
+            self.open_engine(pool, &recipe).map_err(|error| self.convert_error(&recipe, error))?;
+        let sharing = self.plan_sharing(job, pool, &engine, previous.is_none());
+        if sharing.is_none() {
+            self.replace_unusable_snapshot(pool);
+        }
+        let (writer, model_file) = self
+            .create_model(job, &pool.spare_model, engine.get_model_size(), previous.as_deref())
+            .map_err(describe_disk_failure)?;
+        // A model also counts as corrupt once a full disk has given its file to this job.
+        let reference = previous.as_deref().filter(|previous| !previous.model.is_corrupt());
+        let WrittenModel { set_digest, model_hash, is_copy } = match sharing {
+            Some(plan) => self.merge_shared(job, (pool, &engine), plan, &writer, reference)?,
+            None => self.merge_locally(job, (pool, &engine), &writer, reference)?,
+        };
+        let wrong_hash =
+            defects::corrupt_model(&writer, job, &|hash| Ok(self.open_blob(hash)?.content));
+        let reader =
+            writer.into_reader(wrong_hash.unwrap_or(model_hash)).map_err(describe_failure)?;
+        self.disk.blobs.write_staged_blobs().map_err(describe_disk_failure)?;
+
+        let is_repair =
+            previous.as_ref().is_some_and(|previous| previous.get_model_hash() == model_hash);
+        let version = PublishedVersion {
+            set_digest,
+            sequence: previous.as_ref().map_or_else(
+                || self.host.read_last_sequence(job.pool_id),
+                |previous| previous.sequence,
+            ) + u64::from(!is_repair),
+            recipe,
+            contributions: job.contributions.clone(),
+            model: OpenBlob::for_model(reader, job.pool_id, model_file),
+        };
+        let previous_set =
+            previous.map(|previous| previous.contributions.clone()).unwrap_or_default();
+        let event = (!is_repair).then(|| version.create_event(&previous_set));
+        Ok(Candidate { version: Arc::new(version), event, is_copy })
+    }
+
+    /// Computes the whole model, except for the chunks that `reference` shares with it.
+    fn merge_locally(
+        &self,
+        job: &MergeJob,
+        (pool, engine): (&PoolMerger, &Engine),
+        writer: &BlobWriter,
+        reference: Option<&PublishedVersion>,
+    ) -> Result<WrittenModel, MergeFailure> {
+        let (cancellation, start) = (pool.progress.lock().cancellation.clone(), Instant::now());
+        let reuse_chunk = |index: u32, chunk_hash: &Hash| {
+            let reader = reference.and_then(|version| version.model.get_model_reader());
+            reader.is_some_and(|reader| writer.reuse_chunk(reader, index, chunk_hash).is_ok())
+        };
+        let open_payload = |hash: &Hash| self.open_payload(hash);
+        let merged = engine
+            .advance_to_set(&job.contributions, &open_payload, writer, &reuse_chunk, &cancellation)
+            .map_err(|error| self.convert_error(engine.get_recipe(), error))?;
+        if reference.is_some() {
+            // The estimate, and not the work that was done, so that the rate has its error.
+            let work = engine.estimate_work(job.contributions.len()).update;
+            pool.sharing.lock().costs.record_work(work, start.elapsed());
+        }
+        pool.spare_model.record_merge(merged.reused_chunk_count, merged.model.size);
+        let is_snapshot_unusable = merged.has_lost_payload && engine.has_snapshot();
+        if is_snapshot_unusable {
+            engine.delete_snapshot();
+        }
+        {
+            let mut progress = pool.progress.lock();
+            progress.is_snapshot_unusable |= is_snapshot_unusable;
+            progress.repeated_delta_count =
+                Some(if merged.is_repeated { merged.delta_count } else { 0 });
+        }
+        let mut counters = self.counters.lock();
+        counters.merged_deltas += merged.delta_count as u64;
+        counters.snapshot_reads += u64::from(merged.is_restored);
+        counters.computed_size += merged.model.size;
+        Ok(WrittenModel {
+            set_digest: merged.set_digest,
+            model_hash: merged.model.hash,
+            is_copy: false,
+        })
+    }
+
+    /// Logs an error of the engine of `recipe`, and returns what it means for the job.
+    pub(super) fn convert_error(&self, recipe: &Recipe, error: MergeError) -> MergeFailure {
+        let failure = match &error {
+            MergeError::Cancelled => return MergeFailure::Cancelled,
+            MergeError::UnreadablePayload { payload_hash, cause } => MergeFailure::UnreadableBlob(
+                self.storage.find_damaged_payload(PayloadId(*payload_hash), cause),
+            ),
+            MergeError::InvalidPayload { payload_hash, .. }
+                if *payload_hash != recipe.get_base_payload_hash() =>
+            {
+                MergeFailure::InvalidPayload(PayloadId(*payload_hash))
+            }
+            _ => MergeFailure::Other,
+        };
+        describe_failure(error);
+        failure
+    }
+}

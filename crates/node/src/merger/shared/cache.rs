@@ -1,0 +1,80 @@
+//! The stripes that this node has computed recently.
+//!
+//! Every member of the cell asks for the same ones. In a burst they are also the references of the
+//! next version's patches, for members that published a set which this node skipped.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use mergemesh_protocol::StripePatch;
+use mergemesh_types::Hash;
+use parking_lot::Mutex;
+
+/// Longer than the slowest member lags. Later, the served model is everyone's reference.
+pub(super) const STRIPE_LIFETIME: Duration = Duration::from_secs(30);
+
+pub(super) struct ComputedStripe {
+    pub set_digest: Hash,
+    pub stripe_index: u32,
+    pub hash: Hash,
+    pub chunks: Vec<Vec<u8>>,
+    /// By the set digest of their reference, which is `None` for the base.
+    pub patches: Mutex<HashMap<Option<Hash>, Arc<StripePatch>>>,
+}
+
+impl ComputedStripe {
+    fn compute_memory_size(&self) -> u64 {
+        let patch_size: u64 = self.patches.lock().values().map(|patch| patch.compute_size()).sum();
+        patch_size + self.chunks.iter().map(|chunk| chunk.len() as u64).sum::<u64>()
+    }
+}
+
+struct Entry {
+    pool_id: Hash,
+    time: Instant,
+    stripe: Arc<ComputedStripe>,
+}
+
+/// It evicts the oldest stripe, since versions are superseded in order.
+pub(in crate::merger) struct StripeCache {
+    max_size: u64,
+    entries: Mutex<VecDeque<Entry>>,
+}
+
+impl StripeCache {
+    pub fn new(max_size: u64) -> Self {
+        Self { max_size, entries: Mutex::default() }
+    }
+
+    pub(super) fn get_stripe(&self, set_digest: &Hash, index: u32) -> Option<Arc<ComputedStripe>> {
+        let entries = self.entries.lock();
+        let mut stripes = entries.iter().rev().map(|entry| &entry.stripe);
+        stripes
+            .find(|stripe| (stripe.stripe_index, &stripe.set_digest) == (index, set_digest))
+            .cloned()
+    }
+
+    /// The newest stripe stays even if it exceeds the limit, since other members ask for it next.
+    pub(super) fn insert_stripe(&self, pool_id: Hash, stripe: Arc<ComputedStripe>) {
+        let mut entries = self.entries.lock();
+        let mut size: u64 = entries.iter().map(|entry| entry.stripe.compute_memory_size()).sum();
+        size += stripe.compute_memory_size();
+        while size > self.max_size
+            && let Some(oldest) = entries.pop_front()
+        {
+            size = size.saturating_sub(oldest.stripe.compute_memory_size());
+        }
+        entries.push_back(Entry { pool_id, time: Instant::now(), stripe });
+    }
+
+    pub(super) fn evict_expired_stripes(&self) {
+        self.entries.lock().retain(|entry| entry.time.elapsed() < STRIPE_LIFETIME);
+    }
+
+    pub fn evict_pool(&self, pool_id: &Hash) {
+        self.entries.lock().retain(|entry| entry.pool_id != *pool_id);
+    }
+}

@@ -1,0 +1,84 @@
+//! Executes shared merges, whose decisions are in `mergemesh_protocol::share`.
+//!
+//! A node is the `requester` of its own merge jobs, and an `owner` for the jobs of its whole cell.
+
+mod cache;
+mod owner;
+mod patches;
+mod requester;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use mergemesh_merge::Engine;
+use mergemesh_protocol::{Cell, MIN_SHARED_MODEL_SIZE, MergeCosts, MergeJob, MergeMode, MergeSize};
+
+pub(super) use self::{cache::StripeCache, owner::StripeQueue};
+use super::{Merger, PoolMerger};
+
+/// A stripe keeps its sums for this many jobs after its last request. Then a member that replaces
+/// a slow owner now and then has them, and a former owner frees them soon.
+const KEPT_JOB_COUNT: u64 = 4;
+
+/// What the shared merges of one pool keep from one job to the next.
+#[derive(Default)]
+pub(super) struct SharingState {
+    pub costs: MergeCosts,
+    suspects: BTreeSet<Arc<str>>,
+    job_count: u64,
+    /// The value of `job_count` at each stripe's last request.
+    last_requests: BTreeMap<u32, u64>,
+}
+
+impl SharingState {
+    /// Starts a job, and returns the stripes whose sums are still needed.
+    fn list_kept_stripes(&mut self, own_stripes: &[u32]) -> Vec<u32> {
+        self.job_count += 1;
+        self.last_requests.extend(own_stripes.iter().map(|&index| (index, self.job_count)));
+        self.last_requests.retain(|_, job_count| *job_count + KEPT_JOB_COUNT > self.job_count);
+        self.last_requests.keys().copied().collect()
+    }
+}
+
+/// How a job is shared.
+pub(super) struct SharingPlan {
+    cell: Cell,
+    /// Whether later jobs are local, so that the node needs all sums.
+    is_once: bool,
+}
+
+impl Merger {
+    /// Returns `None` if `job` is merged locally.
+    pub(super) fn plan_sharing(
+        &self,
+        job: &MergeJob,
+        pool: &PoolMerger,
+        engine: &Engine,
+        is_first_merge: bool,
+    ) -> Option<SharingPlan> {
+        let model_size = engine.get_model_size();
+        // A rebuild answers a divergence, which a copy cannot settle.
+        if job.must_rebuild || !self.forced_sharing.unwrap_or(model_size >= MIN_SHARED_MODEL_SIZE) {
+            return None;
+        }
+        let cell = self.host.find_cell(self.transport.get_identity())?;
+        let work = engine.estimate_work(job.contributions.len());
+        let tensors = engine.get_model_layout().get_tensors();
+        let size = MergeSize {
+            model_size,
+            element_count: tensors.iter().map(|tensor| tensor.count_elements()).sum(),
+            update_work: work.update,
+            resident_work: work.resident_update,
+            rebuild_work: (is_first_merge && !engine.has_snapshot()).then_some(work.rebuild),
+            cell_size: cell.get_members().len(),
+        };
+        let mode =
+            pool.sharing.lock().costs.choose_mode(self.start.elapsed(), size, self.thread_count);
+        match self.forced_sharing.map_or(mode, |_| MergeMode::Shared) {
+            MergeMode::Local => None,
+            mode => Some(SharingPlan { cell, is_once: mode == MergeMode::SharedOnce }),
+        }
+    }
+}

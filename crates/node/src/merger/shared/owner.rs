@@ -1,0 +1,391 @@
+//! Computes the stripes that the members of the cell ask for, this node included.
+//!
+//! Each pool has one thread that works in the order of the requests. It answers from the cache
+//! first, and passes over the sessions whose payloads the node does not hold yet.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    io,
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{Arc, OnceLock, Weak},
+    time::{Duration, Instant},
+};
+
+use mergemesh_merge::{Engine, MergeError};
+use mergemesh_protocol::{
+    MergeFailure, StripeLayout, StripePatch, StripeReply, StripeRequest, StripeTask,
+};
+use mergemesh_tensor::{ChunkSink, chunk::hash_chunk};
+use mergemesh_types::{Hash, PayloadId, defects::Defect};
+use parking_lot::{Condvar, Mutex};
+
+use super::{
+    cache::{ComputedStripe, STRIPE_LIFETIME},
+    patches::{Reference, encode_patch, hash_stripe},
+};
+use crate::{
+    merger::{Merger, PoolMerger, describe_failure},
+    threads::spawn_thread,
+    transport::{ReplyHandler, StripeSession},
+};
+
+/// How often a waiting thread checks whether a payload has arrived.
+const PAYLOAD_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// By then the requester has asked others. A payload may never arrive, if it was retracted.
+const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The requests of one pool.
+#[derive(Default)]
+pub(in crate::merger) struct StripeQueue {
+    state: Mutex<QueueState>,
+    change: Condvar,
+}
+
+#[derive(Default)]
+struct QueueState {
+    /// The oldest first. A closed session's requests are skipped.
+    requests: VecDeque<(Weak<Session>, VecDeque<u32>)>,
+    /// Stripes whose sums are built while there is no request, and the session with their set.
+    warm_up: Option<(Arc<Session>, Vec<u32>)>,
+    has_thread: bool,
+}
+
+impl StripeQueue {
+    /// Call it before a job, whose sums a warm-up would take back to an earlier set.
+    pub fn cancel_warm_up(&self) {
+        self.state.lock().warm_up = None;
+    }
+}
+
+struct Session {
+    task: StripeTask,
+    set_digest: Hash,
+    layout: StripeLayout,
+    open_time: Instant,
+    handler: ReplyHandler,
+    /// The payloads that were not held at the last check.
+    missing_payloads: Mutex<Vec<PayloadId>>,
+    /// Those of the reported stripes, so that a fetch does not depend on the cache.
+    patches: Mutex<HashMap<u32, Arc<StripePatch>>>,
+    /// Why the session was refused, if computing failed.
+    failure: OnceLock<MergeFailure>,
+}
+
+/// The owner's end of a session.
+pub(crate) struct OwnerSession {
+    merger: Arc<Merger>,
+    /// Until the session is open.
+    handler: Option<ReplyHandler>,
+    open: Option<(Arc<PoolMerger>, Arc<Session>)>,
+}
+
+impl OwnerSession {
+    pub(super) fn get_failure(&self) -> Option<MergeFailure> {
+        self.open.as_ref()?.1.failure.get().copied()
+    }
+
+    /// Builds the sums of `stripe_indexes` for the session's set, while no member needs the thread.
+    pub(super) fn start_warm_up(self, stripe_indexes: Vec<u32>) {
+        let Some((pool, session)) = self.open else { return };
+        let warm_up = (Arc::new(Session::for_warm_up(&session)), stripe_indexes);
+        self.merger.change_queue(&pool, |state| state.warm_up = Some(warm_up));
+    }
+
+    fn open_session(&mut self, task: StripeTask, handler: ReplyHandler) {
+        let pool = self.merger.pools.lock().get(&task.pool_id).cloned();
+        // A node without an engine has just started, and would have to read every delta.
+        let Some((engine, pool)) = pool.and_then(|pool| Some((pool.get_engine()?, pool))) else {
+            return handler(StripeReply::Refused);
+        };
+        handler(StripeReply::Accepted);
+        let payload_ids = task.contributions.iter().map(|entry| entry.get_payload_id());
+        let session = Session {
+            set_digest: engine.compute_set_digest(&task.contributions),
+            layout: StripeLayout::new(engine.get_model_size()),
+            open_time: Instant::now(),
+            handler,
+            missing_payloads: Mutex::new(payload_ids.collect()),
+            patches: Mutex::default(),
+            failure: OnceLock::new(),
+            task,
+        };
+        self.open = Some((pool, Arc::new(session)));
+    }
+}
+
+impl Session {
+    fn refuse_requests(&self, failure: MergeFailure) {
+        if self.failure.set(failure).is_ok() {
+            (self.handler)(StripeReply::Refused);
+        }
+    }
+
+    fn for_warm_up(other: &Self) -> Self {
+        let (missing_payloads, patches, failure) = Default::default();
+        let (task, handler) = (other.task.clone(), Box::new(drop));
+        Self { task, handler, missing_payloads, patches, failure, ..*other }
+    }
+}
+
+impl StripeSession for OwnerSession {
+    fn send_request(&mut self, request: StripeRequest) {
+        match (request, &self.open) {
+            (StripeRequest::Open(task), _) => {
+                if let Some(handler) = self.handler.take() {
+                    self.open_session(task, handler);
+                }
+            }
+            (StripeRequest::Compute { mut stripe_indexes }, Some((pool, session))) => {
+                stripe_indexes.retain(|&index| index < session.layout.count_stripes());
+                let request = (Arc::downgrade(session), stripe_indexes.into());
+                self.merger.change_queue(pool, |state| state.requests.push_back(request));
+            }
+            (StripeRequest::Fetch { stripe_index }, Some((_, session))) => {
+                let patch = session.patches.lock().get(&stripe_index).cloned();
+                let reply = patch.map(|patch| StripeReply::Patch { stripe_index, patch });
+                (session.handler)(reply.unwrap_or(StripeReply::Refused));
+            }
+            _ => self.open = None,
+        }
+    }
+}
+
+/// Collects the chunks of one stripe.
+struct StripeSink {
+    first_index: u32,
+    chunks: Vec<Mutex<Vec<u8>>>,
+}
+
+impl ChunkSink for StripeSink {
+    fn write_chunk(&self, index: u32, bytes: &[u8], _: &Hash) -> io::Result<()> {
+        bytes.clone_into(&mut self.chunks[(index - self.first_index) as usize].lock());
+        Ok(())
+    }
+}
+
+struct DiscardingSink;
+
+impl ChunkSink for DiscardingSink {
+    fn write_chunk(&self, _: u32, _: &[u8], _: &Hash) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+enum Work {
+    Request(Arc<Session>, u32),
+    WarmUp(Arc<Session>, u32),
+}
+
+impl Merger {
+    /// Returns a session whose replies go to `handler`. Its first request must be `Open`.
+    pub fn accept_stripe_session(self: &Arc<Self>, handler: ReplyHandler) -> OwnerSession {
+        OwnerSession { merger: self.clone(), handler: Some(handler), open: None }
+    }
+
+    fn change_queue(
+        self: &Arc<Self>,
+        pool: &Arc<PoolMerger>,
+        change: impl FnOnce(&mut QueueState),
+    ) {
+        let mut state = pool.stripe_queue.state.lock();
+        change(&mut state);
+        pool.stripe_queue.change.notify_one();
+        if !std::mem::replace(&mut state.has_thread, true) {
+            let (merger, pool) = (self.clone(), pool.clone());
+            // The whole cell waits for this thread, so it has the normal priority.
+            spawn_thread(&self.tasks.runtime, "stripes", 0, move || merger.run_queue(&pool));
+        }
+    }
+
+    fn run_queue(self: &Arc<Self>, pool: &PoolMerger) {
+        while let Some(work) = self.wait_for_work(&pool.stripe_queue) {
+            let (Work::Request(session, stripe_index) | Work::WarmUp(session, stripe_index)) =
+                &work;
+            let run_work = || {
+                let engine = pool.get_engine().ok_or(MergeFailure::Other)?;
+                if let Work::Request(..) = work {
+                    return self.answer_request(pool, &engine, session, *stripe_index);
+                }
+                self.merge_stripe(pool, &engine, session, *stripe_index, &DiscardingSink).map(drop)
+            };
+            let result =
+                catch_unwind(AssertUnwindSafe(run_work)).unwrap_or(Err(MergeFailure::Other));
+            if let Err(failure) = result {
+                session.refuse_requests(failure);
+                // A requester's own job starts the repair too, but a peer's does not.
+                if let MergeFailure::UnreadableBlob(payload_id) = failure {
+                    self.storage.report_unreadable_blob(&payload_id);
+                }
+            }
+        }
+        let merger = self.clone();
+        self.tasks.spawn_task(async move {
+            tokio::time::sleep(STRIPE_LIFETIME).await;
+            merger.stripe_cache.evict_expired_stripes();
+        });
+    }
+
+    /// Returns `None` once the queue is empty, which ends its thread.
+    fn wait_for_work(&self, queue: &StripeQueue) -> Option<Work> {
+        loop {
+            let sessions: Vec<_> = queue
+                .state
+                .lock()
+                .requests
+                .iter()
+                .filter_map(|(session, _)| session.upgrade())
+                .collect();
+            // This takes the driver's lock, so the queue must not be locked.
+            sessions.iter().for_each(|session| self.update_missing_payloads(session));
+
+            let mut state = queue.state.lock();
+            let is_open = |session: Arc<Session>| session.failure.get().is_none();
+            state.requests.retain(|(session, stripes)| {
+                !stripes.is_empty() && session.upgrade().is_some_and(is_open)
+            });
+            state
+                .warm_up
+                .take_if(|(session, stripes)| stripes.is_empty() || !is_open(session.clone()));
+            if state.requests.is_empty() && state.warm_up.is_none() || self.tasks.is_shut_down() {
+                state.has_thread = false;
+                return None;
+            }
+            if let Some(work) = self.take_work(&mut state) {
+                return Some(work);
+            }
+            queue.change.wait_for(&mut state, PAYLOAD_POLL_INTERVAL);
+        }
+    }
+
+    fn update_missing_payloads(&self, session: &Session) {
+        let mut missing = session.missing_payloads.lock();
+        while missing.pop_if(|payload_id| self.storage.is_blob_held(payload_id)).is_some() {}
+        if !missing.is_empty() && session.open_time.elapsed() > PAYLOAD_TIMEOUT {
+            session.refuse_requests(MergeFailure::Other);
+        }
+    }
+
+    fn take_work(&self, state: &mut QueueState) -> Option<Work> {
+        let is_cached = |session: &Session, index| {
+            self.stripe_cache.get_stripe(&session.set_digest, index).is_some()
+        };
+        let is_ready = |session: &Session, _| session.missing_payloads.lock().is_empty();
+        for is_selected in [&is_cached as &dyn Fn(&Session, u32) -> bool, &is_ready] {
+            for (session, stripes) in &mut state.requests {
+                let Some(session) = session.upgrade() else { continue };
+                let position = stripes.iter().position(|&index| is_selected(&session, index));
+                if let Some(index) = position.and_then(|position| stripes.remove(position)) {
+                    return Some(Work::Request(session, index));
+                }
+            }
+        }
+        let (session, stripes) = state.warm_up.as_mut()?;
+        Some(Work::WarmUp(session.clone(), stripes.pop()?))
+    }
+
+    fn answer_request(
+        &self,
+        pool: &PoolMerger,
+        engine: &Engine,
+        session: &Session,
+        stripe_index: u32,
+    ) -> Result<(), MergeFailure> {
+        {
+            let mut sharing = pool.sharing.lock();
+            let job_count = sharing.job_count;
+            sharing.last_requests.insert(stripe_index, job_count);
+        }
+        let stripe = match self.stripe_cache.get_stripe(&session.set_digest, stripe_index) {
+            Some(stripe) => stripe,
+            None => self.compute_stripe(pool, engine, session, stripe_index)?,
+        };
+        let patch = self.load_patch(engine, session, &stripe)?;
+        let patch_size = patch.compute_size();
+        session.patches.lock().insert(stripe_index, patch);
+        (session.handler)(StripeReply::Computed { stripe_index, hash: stripe.hash, patch_size });
+        Ok(())
+    }
+
+    /// Returns the hashes of the stripe's chunks.
+    fn merge_stripe(
+        &self,
+        pool: &PoolMerger,
+        engine: &Engine,
+        session: &Session,
+        stripe_index: u32,
+        sink: &dyn ChunkSink,
+    ) -> Result<Vec<Hash>, MergeFailure> {
+        let (chunks, start) = (session.layout.get_chunks(stripe_index), Instant::now());
+        let open_payload = |hash: &Hash| self.open_payload(hash);
+        let merged =
+            (engine.merge_chunks(&session.task.contributions, chunks, &open_payload, sink))
+                .map_err(|error| self.convert_error(engine.get_recipe(), error))?;
+        pool.sharing.lock().costs.record_work(merged.work, start.elapsed());
+        Ok(merged.chunk_hashes)
+    }
+
+    fn compute_stripe(
+        &self,
+        pool: &PoolMerger,
+        engine: &Engine,
+        session: &Session,
+        stripe_index: u32,
+    ) -> Result<Arc<ComputedStripe>, MergeFailure> {
+        let indexes = session.layout.get_chunks(stripe_index);
+        let chunks = indexes.clone().map(|_| Mutex::default()).collect();
+        let sink = StripeSink { first_index: indexes.start, chunks };
+        let mut chunk_hashes = self.merge_stripe(pool, engine, session, stripe_index, &sink)?;
+        let mut chunks: Vec<_> = sink.chunks.into_iter().map(Mutex::into_inner).collect();
+        if Defect::WrongStripes.is_active() {
+            // The lowest bit of the last element, whether that has 2 or 4 bytes.
+            let offset = chunks[0].len() - size_of::<f32>();
+            chunks[0][offset] ^= 1;
+            chunk_hashes[0] = hash_chunk(engine.get_model_size(), indexes.start, &chunks[0]);
+        }
+        let (set_digest, hash) = (session.set_digest, hash_stripe(&chunk_hashes));
+        let patches = Mutex::default();
+        let stripe = Arc::new(ComputedStripe { set_digest, stripe_index, hash, chunks, patches });
+        self.stripe_cache.insert_stripe(pool.pool_id, stripe.clone());
+        Ok(stripe)
+    }
+
+    /// Returns the patch from the requester's model, or from the base if this node lacks that.
+    fn load_patch(
+        &self,
+        engine: &Engine,
+        session: &Session,
+        stripe: &ComputedStripe,
+    ) -> Result<Arc<StripePatch>, MergeFailure> {
+        let chunks = session.layout.get_chunks(stripe.stripe_index);
+        let encode = |reference: &Reference<'_>| {
+            encode_patch(engine, stripe, chunks.clone(), reference, self.thread_count)
+        };
+        let encode_from_model = |digest: Hash| {
+            if let Some(old) = self.stripe_cache.get_stripe(&digest, stripe.stripe_index) {
+                return encode(&Reference::Stripe(&old)).ok();
+            }
+            let served = self.host.get_served_version(&session.task.pool_id)?;
+            let model = Some(&served.model)
+                .filter(|model| served.set_digest == digest && !model.is_corrupt())?;
+            encode(&Reference::Model(model)).ok()
+        };
+        let find_patch = |digest| stripe.patches.lock().get(&digest).cloned();
+        let store_patch =
+            |digest, patch| stripe.patches.lock().entry(digest).or_insert(Arc::new(patch)).clone();
+
+        let digest = session.task.reference_digest;
+        let patch = find_patch(digest)
+            .or_else(|| Some(store_patch(digest, encode_from_model(digest?)?)))
+            .or_else(|| find_patch(None));
+        if let Some(patch) = patch {
+            return Ok(patch);
+        }
+        let convert_error = |error| self.convert_error(engine.get_recipe(), error);
+        let base =
+            engine.open_base_model(&|hash| self.open_payload(hash)).map_err(convert_error)?;
+        let patch = encode(&Reference::Base(&base)).map_err(|error| {
+            error.downcast::<MergeError>().map_or_else(describe_failure, convert_error)
+        })?;
+        Ok(store_patch(None, patch))
+    }
+}

@@ -1,0 +1,256 @@
+//! Runs one shared merge: sends the requests of a [`SharedMerge`], and applies the patches.
+
+use std::{
+    collections::HashMap,
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{Arc, mpsc},
+    thread,
+    time::Duration,
+};
+
+use mergemesh_merge::{BaseModel, CancellationFlag, Engine};
+use mergemesh_protocol::{
+    Cell, MergeFailure, MergeJob, ShareOutcome, SharedMerge, StripeLayout, StripePatch,
+    StripeReply, StripeRequest, StripeTask,
+};
+use mergemesh_store::BlobWriter;
+use mergemesh_tensor::chunk::combine_chunk_hashes;
+use mergemesh_types::Hash;
+use parking_lot::Mutex;
+
+use super::{
+    SharingPlan,
+    owner::OwnerSession,
+    patches::{ApplyError, PatchWriter, Reference, hash_stripe},
+};
+use crate::{
+    merger::{Merger, PoolMerger, WrittenModel, describe_disk_failure},
+    transport::{ReplyHandler, StripeSession},
+    versions::PublishedVersion,
+};
+
+/// Bounds the delay of a timeout and of a cancellation.
+const TICK: Duration = Duration::from_millis(20);
+
+enum Input {
+    Reply(usize, StripeReply),
+    /// A stripe's index, and the hashes of its chunks unless the patch did not apply.
+    Applied(u32, Result<Option<Vec<Hash>>, MergeFailure>),
+}
+
+/// The sessions of one job.
+struct Sessions<'a> {
+    merger: &'a Arc<Merger>,
+    cell: &'a Cell,
+    task: StripeTask,
+    inputs: mpsc::Sender<Input>,
+    own: OwnerSession,
+    remote: HashMap<usize, Box<dyn StripeSession>>,
+}
+
+fn create_handler(inputs: &mpsc::Sender<Input>, member: usize) -> ReplyHandler {
+    let inputs = inputs.clone();
+    Box::new(move |reply| drop(inputs.send(Input::Reply(member, reply))))
+}
+
+impl<'a> Sessions<'a> {
+    fn new(
+        merger: &'a Arc<Merger>,
+        cell: &'a Cell,
+        task: StripeTask,
+        inputs: mpsc::Sender<Input>,
+    ) -> Self {
+        let mut own = merger.accept_stripe_session(create_handler(&inputs, cell.get_own_index()));
+        own.send_request(StripeRequest::Open(task.clone()));
+        Self { merger, cell, task, inputs, own, remote: HashMap::new() }
+    }
+
+    fn send_request(&mut self, member: usize, request: StripeRequest) {
+        if member == self.cell.get_own_index() {
+            return self.own.send_request(request);
+        }
+        let open_session = || {
+            let (address, handler) =
+                (&self.cell.get_members()[member].address, create_handler(&self.inputs, member));
+            let mut session = self.merger.transport.open_stripe_session(address, handler);
+            session.send_request(StripeRequest::Open(self.task.clone()));
+            session
+        };
+        self.remote.entry(member).or_insert_with(open_session).send_request(request);
+    }
+}
+
+/// What the threads that apply patches share.
+struct PatchTarget<'a> {
+    merger: &'a Merger,
+    layout: StripeLayout,
+    file: (&'a BlobWriter, u64),
+    base: BaseModel<'a>,
+    reference: Option<&'a PublishedVersion>,
+}
+
+impl PatchTarget<'_> {
+    fn apply_patch(
+        &self,
+        writer: &mut PatchWriter,
+        stripe_index: u32,
+        patch: &StripePatch,
+    ) -> Result<Option<Vec<Hash>>, MergeFailure> {
+        let model = self.reference.filter(|_| !patch.is_against_base).map(|version| &version.model);
+        let reference = model.map_or(Reference::Base(&self.base), Reference::Model);
+        let chunks = self.layout.get_chunks(stripe_index);
+        let error = match writer.write_stripe(patch, &reference, chunks.clone(), self.file) {
+            Ok(chunk_hashes) => return Ok(Some(chunk_hashes)),
+            Err(ApplyError::Write(error)) => return Err(describe_disk_failure(error)),
+            Err(ApplyError::Mismatch(error)) => error,
+        };
+        tracing::warn!(%error, stripe_index, "a stripe's patch does not apply");
+        // If this node's reference is the cause, no other patch can apply either.
+        let (mut buffer, mut chunks) = (Vec::new(), chunks);
+        chunks.try_for_each(|index| match model {
+            Some(model) => (model.get_reader().read_chunk(index, &mut buffer).map(drop))
+                .inspect_err(|error| model.report_read_error(&*self.merger.host, error))
+                .map_err(describe_disk_failure),
+            None => (self.base.read_chunk(index, &mut buffer))
+                .map_err(|error| self.merger.convert_error(self.base.get_recipe(), error)),
+        })?;
+        Ok(None)
+    }
+}
+
+impl Merger {
+    /// Writes the model of `job` to `writer`, from patches against `reference`.
+    pub(in crate::merger) fn merge_shared(
+        self: &Arc<Self>,
+        job: &MergeJob,
+        (pool, engine): (&PoolMerger, &Engine),
+        SharingPlan { cell, is_once }: SharingPlan,
+        writer: &BlobWriter,
+        reference: Option<&PublishedVersion>,
+    ) -> Result<WrittenModel, MergeFailure> {
+        let (layout, start) = (StripeLayout::new(engine.get_model_size()), self.start.elapsed());
+        let own_stripes = cell.list_own_stripes(layout.count_stripes());
+        let (merge, kept_stripes) = {
+            let mut sharing = pool.sharing.lock();
+            let merge = SharedMerge::new(&cell, layout, &sharing.suspects, start);
+            (merge, sharing.list_kept_stripes(&own_stripes))
+        };
+        if !is_once {
+            engine.retain_sums(kept_stripes.into_iter().flat_map(|index| layout.get_chunks(index)));
+        }
+        let base = (engine.open_base_model(&|hash| self.open_payload(hash)))
+            .map_err(|error| self.convert_error(engine.get_recipe(), error))?;
+        let file = (writer, engine.get_model_size());
+        let target = PatchTarget { merger: self, layout, file, base, reference };
+        let task = StripeTask {
+            pool_id: job.pool_id,
+            contributions: job.contributions.clone(),
+            reference_digest: reference.map(|version| version.set_digest),
+        };
+        let (sender, inputs) = mpsc::channel();
+        let mut sessions = Sessions::new(self, &cell, task, sender);
+        let cancellation = pool.progress.lock().cancellation.clone();
+        let (outcome, chunk_hashes) =
+            self.collect_stripes(merge, &mut sessions, &inputs, &target, &cancellation)?;
+
+        if is_once {
+            sessions.own.start_warm_up((0..layout.count_stripes()).collect());
+        } else if outcome.computed_size
+            < own_stripes.iter().map(|&index| layout.get_size(index)).sum()
+        {
+            // Others were faster, but the next merge needs this node's sums.
+            sessions.own.start_warm_up(own_stripes);
+        }
+        let is_copy = outcome.received_size > 0;
+        if reference.is_some() {
+            let now = self.start.elapsed();
+            pool.sharing.lock().costs.record_shared_merge(now, now - start);
+        }
+        self.record_outcome(pool, outcome);
+        let set_digest = engine.compute_set_digest(&job.contributions);
+        Ok(WrittenModel { set_digest, model_hash: combine_chunk_hashes(&chunk_hashes), is_copy })
+    }
+
+    /// Returns the hashes of the model's chunks.
+    fn collect_stripes(
+        &self,
+        mut merge: SharedMerge,
+        sessions: &mut Sessions<'_>,
+        inputs: &mpsc::Receiver<Input>,
+        target: &PatchTarget<'_>,
+        cancellation: &CancellationFlag,
+    ) -> Result<(ShareOutcome, Vec<Hash>), MergeFailure> {
+        let (patch_sender, patches) = mpsc::channel::<(u32, Arc<StripePatch>)>();
+        let (patches, results) = (Mutex::new(patches), sessions.inputs.clone());
+        let apply_patches = || {
+            let mut writer = PatchWriter::default();
+            while let Ok((index, patch)) = { patches.lock().recv() }
+                && !cancellation.is_cancelled()
+            {
+                let result = catch_unwind(AssertUnwindSafe(|| {
+                    target.apply_patch(&mut writer, index, &patch)
+                }));
+                let _ =
+                    results.send(Input::Applied(index, result.unwrap_or(Err(MergeFailure::Other))));
+            }
+        };
+        thread::scope(|scope| {
+            // Leaving the scope drops the sender, which ends the threads.
+            let patch_sender = patch_sender;
+            (0..self.thread_count).for_each(|_| drop(scope.spawn(apply_patches)));
+            let mut stripe_hashes = vec![Vec::new(); target.layout.count_stripes() as usize];
+            loop {
+                let now = self.start.elapsed();
+                for (member, request) in merge.poll_requests(now) {
+                    sessions.send_request(member, request);
+                }
+                if cancellation.is_cancelled() || self.tasks.is_shut_down() {
+                    return Err(MergeFailure::Cancelled);
+                } else if let Some(outcome) = merge.get_outcome(now) {
+                    return Ok((outcome, stripe_hashes.concat()));
+                } else if merge.has_failed() {
+                    return Err(sessions.own.get_failure().unwrap_or(MergeFailure::Other));
+                }
+                for input in inputs.recv_timeout(TICK).into_iter().chain(inputs.try_iter()) {
+                    match input {
+                        Input::Reply(member, reply) => {
+                            let is_needed =
+                                merge.handle_reply(self.start.elapsed(), member, &reply);
+                            if let (StripeReply::Patch { stripe_index, patch }, true) =
+                                (reply, is_needed)
+                            {
+                                let _ = patch_sender.send((stripe_index, patch));
+                            }
+                        }
+                        Input::Applied(index, result) => {
+                            let chunk_hashes = result?;
+                            merge.handle_applied_patch(
+                                index,
+                                chunk_hashes.as_deref().map(hash_stripe),
+                            );
+                            stripe_hashes[index as usize] = chunk_hashes.unwrap_or_default();
+                        }
+                    }
+                }
+            }
+        })
+    }
+
+    fn record_outcome(&self, pool: &PoolMerger, outcome: ShareOutcome) {
+        let ShareOutcome { computed_size, received_size, fallback_size, outvoted, suspects } =
+            outcome;
+        tracing::debug!(pool_id = %pool.pool_id, computed_size, received_size, fallback_size, ?suspects, "finished a shared merge");
+        pool.sharing.lock().suspects = suspects;
+        for address in &outvoted {
+            tracing::error!(pool_id = %pool.pool_id, %address, "two nodes contradict this member's stripe");
+        }
+        if outvoted.contains(&self.transport.get_identity().address) {
+            self.discard_computed_state(pool);
+        }
+        let mut counters = self.counters.lock();
+        counters.computed_size += computed_size;
+        counters.received_size += received_size;
+        counters.fallback_size += fallback_size;
+        counters.outvoted_members += outvoted.len() as u64;
+    }
+}

@@ -1,0 +1,211 @@
+//! The connections of shared merges, from a requester to each member of its cell.
+//!
+//! They are not links: they carry no heartbeat and no broadcast, so a cell adds no idle traffic.
+//! One connection has the sessions of all pools, and each frame names its session.
+
+use std::{
+    collections::HashMap,
+    io,
+    sync::Arc,
+    task::Waker,
+    time::{Duration, Instant},
+};
+
+use mergemesh_protocol::{MAX_STRIPE_FRAME_SIZE, OPEN_TIMEOUT, StripeReply, StripeRequest};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use super::{
+    HANDSHAKE_TIMEOUT, Transport,
+    connection::{self, Connection, Lane},
+    frames::exchange_frames,
+    outbox::Outbox,
+};
+
+/// Spans the gaps between a pool's writes, since a new connection costs three round trips.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+/// Two frames for each stripe of the largest model. A connection with more unsent ones is closed.
+const FRAME_QUEUE_SIZE: usize = 8192;
+
+/// Takes the replies of one session. It must not block.
+pub(crate) type ReplyHandler = Box<dyn Fn(StripeReply) + Send + Sync>;
+
+/// The requester's end of a session. Dropping it closes the session.
+pub(crate) trait StripeSession: Send {
+    fn send_request(&mut self, request: StripeRequest);
+}
+
+/// The sending half of a connection.
+struct FrameSender<T> {
+    outbox: Outbox<(u64, T)>,
+    abort: CancellationToken,
+}
+
+impl<T> FrameSender<T> {
+    fn new() -> Self {
+        Self { outbox: Outbox::new(FRAME_QUEUE_SIZE), abort: CancellationToken::new() }
+    }
+
+    fn send_frame(&self, session_id: u64, frame: T) {
+        let mut wakers = Vec::new();
+        if !self.outbox.push_item((session_id, frame), &mut wakers) {
+            self.abort.cancel();
+        }
+        wakers.into_iter().for_each(Waker::wake);
+    }
+}
+
+/// The dialed connections, by address.
+#[derive(Default)]
+pub(super) struct OwnerConnections(Mutex<HashMap<Arc<str>, Arc<OwnerConnection>>>);
+
+struct OwnerConnection {
+    sender: FrameSender<StripeRequest>,
+    state: Mutex<ConnectionState>,
+}
+
+#[derive(Default)]
+struct ConnectionState {
+    handlers: HashMap<u64, ReplyHandler>,
+    last_session_id: u64,
+    /// When the oldest session was opened that no frame has followed.
+    silence_start: Option<Instant>,
+}
+
+struct RemoteSession {
+    connection: Arc<OwnerConnection>,
+    session_id: u64,
+}
+
+impl StripeSession for RemoteSession {
+    fn send_request(&mut self, request: StripeRequest) {
+        self.connection.sender.send_frame(self.session_id, request);
+    }
+}
+
+impl Drop for RemoteSession {
+    fn drop(&mut self) {
+        self.connection.state.lock().handlers.remove(&self.session_id);
+        self.send_request(StripeRequest::Close);
+    }
+}
+
+impl Transport {
+    /// Dials `address` unless it has a connection. If that fails, `handler` gets `Refused`.
+    pub fn open_stripe_session(
+        self: &Arc<Self>,
+        address: &Arc<str>,
+        handler: ReplyHandler,
+    ) -> Box<dyn StripeSession> {
+        let mut connections = self.owner_connections.0.lock();
+        // After a partition, TCP's backoff can leave a connection silent for minutes.
+        let is_silent = |connection: &&Arc<OwnerConnection>| {
+            connection.state.lock().silence_start.is_some_and(|time| time.elapsed() > OPEN_TIMEOUT)
+        };
+        if let Some(silent) = connections.get(address).filter(is_silent) {
+            silent.sender.abort.cancel();
+            connections.remove(address);
+        }
+        let connection = connections.entry(address.clone()).or_insert_with(|| {
+            let connection =
+                Arc::new(OwnerConnection { sender: FrameSender::new(), state: Mutex::default() });
+            let task = self.clone().run_owner_connection(address.clone(), connection.clone());
+            self.tasks.spawn_on(self.get_bulk_runtime(), task);
+            connection
+        });
+        let mut state = connection.state.lock();
+        state.last_session_id += 1;
+        let session_id = state.last_session_id;
+        state.handlers.insert(session_id, handler);
+        state.silence_start.get_or_insert_with(Instant::now);
+        Box::new(RemoteSession { connection: connection.clone(), session_id })
+    }
+
+    async fn run_owner_connection(
+        self: Arc<Self>,
+        address: Arc<str>,
+        connection: Arc<OwnerConnection>,
+    ) {
+        let result = tokio::select! {
+            result = self.receive_replies(&address, &connection) => result,
+            () = connection.sender.abort.cancelled() => Ok(()),
+            () = connection.wait_until_idle() => Ok(()),
+        };
+        tracing::debug!(%address, ?result, "connection to a stripe owner ended");
+        // Under this lock no session is opened, so each one that uses the connection is refused.
+        let mut connections = self.owner_connections.0.lock();
+        connections.retain(|_, other| !Arc::ptr_eq(other, &connection));
+        connection
+            .state
+            .lock()
+            .handlers
+            .drain()
+            .for_each(|(_, handler)| handler(StripeReply::Refused));
+    }
+
+    async fn receive_replies(&self, address: &str, connection: &OwnerConnection) -> io::Result<()> {
+        let dial = Box::pin(connection::dial(self, address, Lane::Stripes, 0));
+        let Connection { stream, peer, .. } = timeout(HANDSHAKE_TIMEOUT, dial).await??;
+        // One node that answers at two members' addresses would confirm its own hashes.
+        if *peer.address != *address {
+            return Err(io::Error::other(format!("the node there advertises {}", peer.address)));
+        }
+        let deliver = |frames: Vec<(u64, StripeReply)>| {
+            let mut state = connection.state.lock();
+            state.silence_start = None;
+            for (session_id, reply) in frames {
+                if let Some(handler) = state.handlers.get(&session_id) {
+                    handler(reply);
+                }
+            }
+        };
+        exchange_frames(stream, &connection.sender.outbox, MAX_STRIPE_FRAME_SIZE, deliver).await
+    }
+
+    /// Answers the sessions of an accepted connection.
+    pub(super) fn serve_requester(
+        self: &Arc<Self>,
+        Connection { mut stream, peer, .. }: Connection,
+    ) {
+        let (transport, sender) = (self.clone(), Arc::new(FrameSender::new()));
+        self.tasks.spawn_on(self.get_bulk_runtime(), async move {
+            let mut sessions = HashMap::<u64, Box<dyn StripeSession>>::new();
+            let deliver = |frames: Vec<(u64, StripeRequest)>| {
+                for (session_id, request) in frames {
+                    if let StripeRequest::Open(_) = request {
+                        let sender = sender.clone();
+                        let handler = Box::new(move |reply| sender.send_frame(session_id, reply));
+                        let session = transport.host.accept_stripe_session(handler);
+                        sessions.extend(session.map(|session| (session_id, session)));
+                    }
+                    if request == StripeRequest::Close {
+                        sessions.remove(&session_id);
+                    } else if let Some(session) = sessions.get_mut(&session_id) {
+                        session.send_request(request);
+                    }
+                }
+            };
+            let serve = async {
+                stream.move_to_current_runtime()?;
+                exchange_frames(stream, &sender.outbox, MAX_STRIPE_FRAME_SIZE, deliver).await
+            };
+            let result = sender.abort.run_until_cancelled(serve).await;
+            tracing::debug!(address = %peer.address, ?result, "connection of a requester ended");
+        });
+    }
+}
+
+impl OwnerConnection {
+    /// Returns once a whole [`IDLE_TIMEOUT`] has had no session.
+    async fn wait_until_idle(&self) {
+        loop {
+            let session_id = self.state.lock().last_session_id;
+            sleep(IDLE_TIMEOUT).await;
+            let state = self.state.lock();
+            if state.last_session_id == session_id && state.handlers.is_empty() {
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Which nodes divide a merge, and which of them own each stripe.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+use mergemesh_types::{CHUNK_SIZE, count_chunks};
+
+use super::tuning::{MAX_STRIPE_CHUNK_COUNT, MIN_CELL_SIZE, MIN_STRIPE_COUNT, OWNER_COUNT};
+use crate::{Identity, peers::mix_bits, wire::hash_address};
+
+/// Divides a model file into stripes of consecutive chunks.
+#[derive(Clone, Copy, Debug)]
+pub struct StripeLayout {
+    model_size: u64,
+    stripe_chunk_count: u32,
+}
+
+impl StripeLayout {
+    pub fn new(model_size: u64) -> Self {
+        let chunk_count = count_chunks(model_size).div_ceil(MIN_STRIPE_COUNT);
+        Self { model_size, stripe_chunk_count: chunk_count.clamp(1, MAX_STRIPE_CHUNK_COUNT) }
+    }
+
+    pub fn count_stripes(self) -> u32 {
+        count_chunks(self.model_size).div_ceil(self.stripe_chunk_count)
+    }
+
+    /// Returns the stripe's chunk indexes. `stripe_index` is below [`Self::count_stripes`].
+    pub fn get_chunks(self, stripe_index: u32) -> Range<u32> {
+        let start = stripe_index * self.stripe_chunk_count;
+        start..count_chunks(self.model_size).min(start + self.stripe_chunk_count)
+    }
+
+    /// Returns the stripe's size in bytes.
+    pub fn get_size(self, stripe_index: u32) -> u64 {
+        let get_offset = |index: u32| self.model_size.min(u64::from(index) * CHUNK_SIZE as u64);
+        let chunks = self.get_chunks(stripe_index);
+        get_offset(chunks.end) - get_offset(chunks.start)
+    }
+}
+
+/// The nodes that divide a merge with this one. They have distinct node ids.
+#[derive(Clone, Debug)]
+pub struct Cell {
+    members: Vec<Identity>,
+    own_index: usize,
+}
+
+impl Cell {
+    /// Returns the cell of `own` among the `live` members. A region of [`MIN_CELL_SIZE`] members has
+    /// cells of its own, and smaller regions are combined.
+    pub fn new<'a>(own: &'a Identity, live: impl Iterator<Item = &'a Identity>) -> Self {
+        let mut regions = BTreeMap::<&str, Vec<&Identity>>::new();
+        for member in live.filter(|member| member.address != own.address).chain([own]) {
+            regions.entry(&member.region).or_default().push(member);
+        }
+        let mut regions: Vec<_> = regions.into_values().collect();
+        regions.sort_by_key(Vec::len);
+        let (mut groups, mut combined) = (Vec::new(), Vec::new());
+        for region in regions {
+            let is_combined_small = (1..MIN_CELL_SIZE).contains(&combined.len());
+            if region.len() < MIN_CELL_SIZE || is_combined_small {
+                combined.extend(region);
+            } else {
+                groups.push(region);
+            }
+        }
+        let mut group = groups.into_iter().find(|group| group.contains(&own)).unwrap_or(combined);
+        group.sort_by_cached_key(|member| (&member.region, hash_address(&member.address)));
+
+        // With a power of two, few changes of the membership change the count of cells.
+        let cell_count = 1 << (group.len() / MIN_CELL_SIZE).max(1).ilog2();
+        let get_cell_index = |rank: usize| rank * cell_count / group.len();
+        let own_rank = group.iter().position(|member| *member == own).expect("it was added");
+        // An old address of a node, or a clone of its directory, must not give it a second vote.
+        let mut node_ids = BTreeSet::from([own.node_id]);
+        let members: Vec<Identity> = (group.iter().enumerate())
+            .filter(|(rank, _)| get_cell_index(*rank) == get_cell_index(own_rank))
+            .filter(|(rank, member)| *rank == own_rank || node_ids.insert(member.node_id))
+            .map(|(_, member)| (*member).clone())
+            .collect();
+        let own_index = members.iter().position(|member| member == own).expect("it was kept");
+        Self { members, own_index }
+    }
+
+    pub fn get_members(&self) -> &[Identity] {
+        &self.members
+    }
+
+    pub fn get_own_index(&self) -> usize {
+        self.own_index
+    }
+
+    /// Returns the stripes that this node computes while every member answers.
+    pub fn list_own_stripes(&self, stripe_count: u32) -> Vec<u32> {
+        let is_owner = |ranking: &[usize]| {
+            ranking.iter().take(OWNER_COUNT).any(|&member| member == self.own_index)
+        };
+        let rankings = (0..).zip(self.rank_members(stripe_count));
+        rankings.filter(|(_, ranking)| is_owner(ranking)).map(|(index, _)| index).collect()
+    }
+
+    /// Returns, for each stripe, the indexes of all members in the order in which they are asked.
+    ///
+    /// It is rendezvous hashing with a limit on each member's stripes, so shares are even and a
+    /// change of the members moves few stripes. A moved stripe's sums must be rebuilt.
+    pub(super) fn rank_members(&self, stripe_count: u32) -> Vec<Vec<usize>> {
+        let (stripe_count, member_count) = (stripe_count as usize, self.members.len());
+        let mut pairs = Vec::with_capacity(stripe_count * member_count);
+        for (member, identity) in self.members.iter().enumerate() {
+            let key = hash_address(&identity.address);
+            let score = |stripe: usize| Reverse(mix_bits(key ^ mix_bits(stripe as u64)));
+            pairs.extend((0..stripe_count).map(|stripe| (score(stripe), stripe, member)));
+        }
+        pairs.sort_unstable();
+        let max_load = (OWNER_COUNT * stripe_count).div_ceil(member_count);
+        let (mut rankings, mut loads) = (vec![Vec::new(); stripe_count], vec![0; member_count]);
+        pairs.retain(|&(_, stripe, member)| {
+            let is_owner = rankings[stripe].len() < OWNER_COUNT && loads[member] < max_load;
+            if is_owner {
+                rankings[stripe].push(member);
+                loads[member] += 1;
+            }
+            !is_owner
+        });
+        pairs.into_iter().for_each(|(_, stripe, member)| rankings[stripe].push(member));
+        rankings
+    }
+}

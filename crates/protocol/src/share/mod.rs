@@ -1,0 +1,27 @@
+//! Divides the merge of a large model among nodes. `docs/shared-merges.md` explains the design.
+//!
+//! The fleet is divided into cells, and a model into stripes. Two members of a cell own each stripe.
+//! A node asks both for the stripe's hash, fetches a patch from one, and accepts the result if it has
+//! the hash of both. Any member computes any stripe of any set on request, so nodes need not agree
+//! on cells, owners or sets.
+//!
+//! These types run inside one merge job, and not in [`Core`](crate::Core), whose lock they would
+//! hold for hundreds of replies. They do no I/O either.
+
+mod cell;
+mod cost;
+mod message;
+mod requester;
+mod stripe;
+#[cfg(test)]
+mod tests;
+mod tuning;
+
+pub(crate) use self::tuning::OWNER_COUNT;
+pub use self::{
+    cell::{Cell, StripeLayout},
+    cost::{MergeCosts, MergeMode, MergeSize},
+    message::{MAX_STRIPE_FRAME_SIZE, StripePatch, StripeReply, StripeRequest, StripeTask},
+    requester::{ShareOutcome, SharedMerge},
+    tuning::{MIN_SHARED_MODEL_SIZE, OPEN_TIMEOUT},
+};

@@ -1,0 +1,256 @@
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use mergemesh_types::Hash;
+
+use super::{tuning::STALL_TIMEOUT, *};
+use crate::Identity;
+
+const MODEL_SIZE: u64 = 1 << 30;
+const TICK: Duration = Duration::from_millis(50);
+
+fn create_fleet(region_sizes: &[usize]) -> Vec<Identity> {
+    let regions = region_sizes.iter().enumerate();
+    let regions = regions.flat_map(|(region, &size)| std::iter::repeat_n(region, size));
+    let create_identity = |(index, region): (usize, usize)| Identity {
+        node_id: Hash::hash_bytes(&index.to_le_bytes()),
+        address: format!("host{index}:1").into(),
+        region: format!("region{region}").into(),
+    };
+    regions.enumerate().map(create_identity).collect()
+}
+
+fn list_cells(fleet: &[Identity]) -> BTreeSet<Vec<Arc<str>>> {
+    let list_addresses = |own| {
+        let cell = Cell::new(own, fleet.iter());
+        assert_eq!(&cell.get_members()[cell.get_own_index()], own);
+        cell.get_members().iter().map(|member| member.address.clone()).collect()
+    };
+    fleet.iter().map(list_addresses).collect()
+}
+
+#[test]
+fn cells_partition_the_fleet_and_stay_within_large_regions() {
+    let cases: [(&[usize], &[usize]); 5] = [
+        (&[3], &[3]),
+        (&[16, 12, 8, 4], &[16, 24]),
+        (&[13, 10, 6, 3], &[16, 16]),
+        (&[40, 20, 2], &[20, 20, 22]),
+        (&[63, 64], &[16, 16, 16, 16, 31, 32]),
+    ];
+    for (region_sizes, expected) in cases {
+        let mut sizes: Vec<_> =
+            list_cells(&create_fleet(region_sizes)).iter().map(Vec::len).collect();
+        sizes.sort_unstable();
+        assert_eq!(sizes, expected, "{region_sizes:?}");
+    }
+    let fleet = create_fleet(&[240, 180, 120, 60]);
+    for own in &fleet {
+        let cell = Cell::new(own, fleet.iter());
+        assert!(cell.get_members().iter().all(|member| member.region == own.region));
+    }
+}
+
+#[test]
+fn a_node_id_is_in_a_cell_once() {
+    let mut fleet = create_fleet(&[6]);
+    (fleet[1].node_id, fleet[3].node_id) = (fleet[0].node_id, fleet[2].node_id);
+    assert_eq!(Cell::new(&fleet[1], fleet.iter()).get_members().len(), 4);
+}
+
+#[test]
+fn shares_are_even_and_a_lost_member_moves_few_stripes() {
+    let fleet = create_fleet(&[20]);
+    let list_stripes = |own, fleet: &[Identity]| Cell::new(own, fleet.iter()).list_own_stripes(256);
+    let (mut total_count, mut moved_count) = (0, 0);
+    for own in &fleet[1..] {
+        let (before, after) = (list_stripes(own, &fleet), list_stripes(own, &fleet[1..]));
+        assert!(after.len() <= 28, "{} stripes", after.len());
+        total_count += after.len();
+        moved_count += after.iter().filter(|stripe| !before.contains(stripe)).count();
+    }
+    assert_eq!(total_count, 512);
+    assert!(moved_count < 64, "{moved_count} stripes moved");
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Behavior {
+    Correct,
+    Refusing,
+    Silent,
+    /// Accepts the session, and never computes.
+    Stalled,
+    WrongBytes,
+    /// Reports the right hash, and sends another stripe's patch.
+    WrongPatch,
+    /// Reports the right hash, and sends no patch.
+    NoPatch,
+}
+
+struct Run {
+    outcome: Option<ShareOutcome>,
+    duration: Duration,
+    computed_count: usize,
+    fetched_count: usize,
+}
+
+/// Member 0 is the requester. Every reply takes one tick.
+fn run_merge(behaviors: &[Behavior], suspects: &BTreeSet<Arc<str>>) -> Run {
+    let fleet = create_fleet(&[behaviors.len()]);
+    let (cell, layout) = (Cell::new(&fleet[0], fleet.iter()), StripeLayout::new(MODEL_SIZE));
+    let get_behavior = |member: usize| {
+        behaviors[fleet.iter().position(|node| *node == cell.get_members()[member]).unwrap()]
+    };
+    let get_hash =
+        |member: usize, is_wrong: bool| Hash([if is_wrong { member as u8 + 1 } else { 0 }; 32]);
+    let mut merge = SharedMerge::new(&cell, layout, suspects, Duration::ZERO);
+    let mut file = vec![None; layout.count_stripes() as usize];
+    let mut run =
+        Run { outcome: None, duration: Duration::ZERO, computed_count: 0, fetched_count: 0 };
+    while run.outcome.is_none() && !merge.has_failed() {
+        assert!(run.duration < 10 * STALL_TIMEOUT, "the merge does not end");
+        let mut replies = VecDeque::new();
+        for (member, request) in merge.poll_requests(run.duration) {
+            let behavior = get_behavior(member);
+            match (request, behavior) {
+                (_, Behavior::Silent) | (StripeRequest::Fetch { .. }, Behavior::NoPatch) => {}
+                (_, Behavior::Refusing) => replies.push_back((member, StripeReply::Refused)),
+                (_, Behavior::Stalled) => replies.push_back((member, StripeReply::Accepted)),
+                (StripeRequest::Compute { stripe_indexes }, _) => {
+                    replies.push_back((member, StripeReply::Accepted));
+                    let hash = get_hash(member, behavior == Behavior::WrongBytes);
+                    for stripe_index in stripe_indexes {
+                        run.computed_count += 1;
+                        let reply =
+                            StripeReply::Computed { stripe_index, hash, patch_size: 1 << 20 };
+                        replies.push_back((member, reply));
+                    }
+                }
+                (StripeRequest::Fetch { stripe_index }, _) => {
+                    run.fetched_count += 1;
+                    replies.push_back((
+                        member,
+                        StripeReply::Patch { stripe_index, patch: Arc::default() },
+                    ));
+                }
+                (request, _) => panic!("unexpected {request:?}"),
+            }
+        }
+        run.outcome = merge.get_outcome(run.duration);
+        run.duration += TICK;
+        for (member, reply) in replies {
+            let is_needed = merge.handle_reply(run.duration, member, &reply);
+            if let (StripeReply::Patch { stripe_index, .. }, true) = (reply, is_needed) {
+                let is_wrong =
+                    [Behavior::WrongBytes, Behavior::WrongPatch].contains(&get_behavior(member));
+                file[stripe_index as usize] = Some(get_hash(member, is_wrong));
+                merge.handle_applied_patch(stripe_index, file[stripe_index as usize]);
+            }
+        }
+    }
+    if let Some(outcome) = &run.outcome {
+        assert!(file.iter().all(|hash| *hash == Some(get_hash(0, false))), "a stripe is wrong");
+        assert_eq!(
+            outcome.computed_size + outcome.received_size + outcome.fallback_size,
+            MODEL_SIZE
+        );
+    }
+    run
+}
+
+fn run_with_member(index: usize, behavior: Behavior, suspects: &BTreeSet<Arc<str>>) -> Run {
+    let mut behaviors = [Behavior::Correct; 16];
+    behaviors[index] = behavior;
+    run_merge(&behaviors, suspects)
+}
+
+#[test]
+fn two_members_compute_each_stripe_and_one_sends_it() {
+    let run = run_with_member(0, Behavior::Correct, &BTreeSet::new());
+    assert_eq!((run.computed_count, run.fetched_count), (128, 64));
+    let expected = ShareOutcome {
+        computed_size: MODEL_SIZE / 8,
+        received_size: MODEL_SIZE / 8 * 7,
+        ..ShareOutcome::default()
+    };
+    assert_eq!(run.outcome, Some(expected));
+}
+
+#[test]
+fn other_members_replace_one_that_fails() {
+    use Behavior::*;
+    for behavior in [Refusing, Silent, Stalled, WrongBytes, WrongPatch, NoPatch] {
+        for index in 1..16 {
+            let run = run_with_member(index, behavior, &BTreeSet::new());
+            let outcome = run.outcome.unwrap();
+            assert!(outcome.fallback_size == 0 && run.duration < STALL_TIMEOUT / 2);
+            let outvoted = (behavior == WrongBytes).then(|| format!("host{index}:1").into());
+            assert_eq!(outcome.outvoted, BTreeSet::from_iter(outvoted));
+        }
+    }
+}
+
+#[test]
+fn a_node_that_computes_wrong_bytes_takes_those_of_its_peers() {
+    let outcome = run_with_member(0, Behavior::WrongBytes, &BTreeSet::new()).outcome.unwrap();
+    assert_eq!(outcome.received_size, MODEL_SIZE);
+    assert_eq!(outcome.outvoted, BTreeSet::from(["host0:1".into()]));
+}
+
+#[test]
+fn a_late_member_delays_only_one_merge_and_is_trusted_again_once_it_answers() {
+    let first = run_with_member(3, Behavior::Stalled, &BTreeSet::new());
+    let suspects = first.outcome.unwrap().suspects;
+    assert_eq!(suspects, BTreeSet::from(["host3:1".into()]));
+    let second = run_with_member(3, Behavior::Stalled, &suspects);
+    assert!(second.duration < first.duration / 3);
+    assert_eq!(second.outcome.unwrap().suspects, suspects);
+    assert!(run_with_member(3, Behavior::Correct, &suspects).outcome.unwrap().suspects.is_empty());
+}
+
+#[test]
+fn a_node_computes_the_model_alone_if_no_peer_supplies_it() {
+    use Behavior::*;
+    for behavior in [Refusing, Silent, Stalled, WrongBytes, WrongPatch, NoPatch] {
+        let mut behaviors = [behavior; 16];
+        behaviors[0] = Correct;
+        let outcome = run_merge(&behaviors, &BTreeSet::new()).outcome.unwrap();
+        assert_eq!(outcome.received_size, 0);
+    }
+}
+
+#[test]
+fn fails_if_its_own_stripes_are_unusable_too() {
+    assert!(run_merge(&[Behavior::WrongPatch; 16], &BTreeSet::new()).outcome.is_none());
+    assert!(run_with_member(0, Behavior::Refusing, &BTreeSet::new()).outcome.is_none());
+}
+
+#[test]
+fn shares_only_while_that_is_faster() {
+    const GB: u64 = 1_000_000_000;
+    let resident = MergeSize {
+        model_size: GB,
+        element_count: GB / 2,
+        update_work: 15 * GB,
+        resident_work: 15 * GB,
+        rebuild_work: None,
+        cell_size: 16,
+    };
+    let direct = MergeSize { update_work: 120 * GB, ..resident };
+    let restarted = MergeSize { rebuild_work: Some(160 * GB), ..resident };
+    let choose_mode = |size| MergeCosts::default().choose_mode(Duration::ZERO, size, 8);
+    assert_eq!(choose_mode(resident), MergeMode::Local);
+    assert_eq!(choose_mode(direct), MergeMode::Shared);
+    assert_eq!(choose_mode(restarted), MergeMode::SharedOnce);
+    assert_eq!(choose_mode(MergeSize { cell_size: 3, ..direct }), MergeMode::Local);
+
+    let mut costs = MergeCosts::default();
+    costs.record_work(15 * GB, Duration::from_secs(9));
+    assert_eq!(costs.choose_mode(Duration::ZERO, resident, 8), MergeMode::Shared);
+    (0..4).for_each(|_| costs.record_shared_merge(Duration::ZERO, Duration::from_secs(20)));
+    assert_eq!(costs.choose_mode(Duration::ZERO, resident, 8), MergeMode::Local);
+    assert_eq!(costs.choose_mode(Duration::from_secs(3600), resident, 8), MergeMode::Shared);
+}

@@ -1,0 +1,51 @@
+//! The tuning constants of shared merges.
+
+use std::time::Duration;
+
+// Cells and stripes
+
+/// A cell has this many members or up to twice as many, unless the fleet is smaller. Each member
+/// then keeps at most an eighth of the sums, and has at most 31 connections to owners.
+pub const MIN_CELL_SIZE: usize = 16;
+/// The equal hashes that a stripe needs, and so the owners that compute it.
+pub const OWNER_COUNT: usize = 2;
+/// Gives each member of the largest cell several stripes, so that their shares are even.
+pub const MIN_STRIPE_COUNT: u32 = 64;
+/// 16 MiB. It bounds a patch, and the time for which one request occupies an owner.
+pub const MAX_STRIPE_CHUNK_COUNT: u32 = 64;
+
+// Requests
+
+/// A member that has not accepted a session by then counts as unreachable. It covers a new
+/// connection over a round trip of 200 ms.
+pub const OPEN_TIMEOUT: Duration = Duration::from_secs(2);
+/// A request is late this long after half of all requests were answered. Members verify a payload
+/// at different times, and a replacement computes the stripe without sums, so haste costs more.
+pub const MIN_LATE_DELAY: Duration = Duration::from_millis(1500);
+/// After this many members were asked for a stripe, the node relies on its own result.
+pub const MAX_ASKED_COUNT: usize = 4;
+/// After this long without a hash or a patch from a peer, the node computes stripes itself.
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(8);
+/// Bounds the memory of patches that are in flight or wait for a thread.
+pub const MAX_FETCH_SIZE: u64 = 64 << 20;
+/// Beyond this, a stripe's patch is requested from its other owner, so a slow link gets fewer.
+pub const MAX_MEMBER_FETCH_SIZE: u64 = 4 << 20;
+
+// The choice between a local and a shared merge
+
+/// A smaller model is merged in less time than the round trips of a shared merge take.
+pub const MIN_SHARED_MODEL_SIZE: u64 = 64 << 20;
+/// A change of the mode rebuilds or drops sums, so the other mode must be this much faster.
+pub const SWITCH_FACTOR: f64 = 1.3;
+/// The recent measurements that an estimate uses.
+pub const SAMPLE_COUNT: usize = 7;
+/// Times of shared merges are forgotten after this long, so that one bad period has no lasting effect.
+pub const SHARED_SAMPLE_LIFETIME: Duration = Duration::from_secs(600);
+/// The bytes of work that a thread does in a second, until the node has measured that.
+pub const DEFAULT_THREAD_RATE: f64 = 4e9;
+/// The bytes of patches that a link carries in a second, until a shared merge was measured.
+pub const DEFAULT_LINK_RATE: f64 = 100e6;
+/// Two round trips of a cell that spans regions, until a shared merge was measured.
+pub const DEFAULT_SHARED_LATENCY: f64 = 0.3;
+/// The work of patching, hashing and writing a byte of the model.
+pub const PATCH_WORK_FACTOR: f64 = 6.0;
