@@ -29,7 +29,7 @@ const METADATA_KEYS: [&str; 8] = [
 ];
 /// A key of `config.json` that contains one of these affects only training, generation or labels,
 /// or is checked through the tensors. Any other key is taken to define the architecture.
-const SETTING_FRAGMENTS: [&str; 29] = [
+const SETTING_FRAGMENTS: [&str; 30] = [
     "architectures",
     "auto_map",
     "ctc_",
@@ -59,6 +59,7 @@ const SETTING_FRAGMENTS: [&str; 29] = [
     "tie_word_embeddings",
     "token_id",
     "version",
+    "vocab_size",
 ];
 
 /// The values of keys that some releases of `transformers` and `tokenizers` save, and others omit.
@@ -228,6 +229,15 @@ fn compare_file(name: &str, base_content: &[u8], content: &[u8]) -> Option<(Stri
     Some((texts.join("; "), changes_architecture))
 }
 
+/// Returns the value of `key` in a model's `config` or in its `text_config`, or else null.
+pub(crate) fn find_text_setting<'a>(config: &'a Value, key: &str) -> &'a Value {
+    if config[key].is_null() { &config["text_config"][key] } else { &config[key] }
+}
+
+pub(crate) fn is_diffusers_config(config: &Value) -> bool {
+    config["_diffusers_version"].is_string()
+}
+
 impl ModelFiles {
     pub fn read(paths: &FilePaths) -> Result<Self> {
         let read_file = |(name, path): (&String, &std::path::PathBuf)| {
@@ -236,21 +246,18 @@ impl ModelFiles {
         paths.iter().map(read_file).collect::<Result<_>>().map(Self)
     }
 
-    /// Returns the value of `key` in `config.json` or in its `text_config`, or else null.
-    fn get_config_value(&self, key: &str) -> Option<Value> {
-        let config = parse_json(self.0.get(CONFIG_NAME)?)?;
-        let values = [&config[key], &config["text_config"][key]];
-        Some(values.into_iter().find(|value| !value.is_null()).cloned().unwrap_or_default())
-    }
-
-    pub(crate) fn get_layer_count(&self) -> Option<u64> {
-        self.get_config_value("num_hidden_layers")?.as_u64()
+    pub(crate) fn parse_config(&self) -> Option<Value> {
+        parse_json(self.0.get(CONFIG_NAME)?)
     }
 
     /// Returns whether `config.json`, if there is one, ties the embeddings and the head.
     pub(crate) fn get_tying(&self) -> Option<bool> {
         // `transformers` 4 omits the key if it is true.
-        Some(self.get_config_value("tie_word_embeddings")?.as_bool().unwrap_or(true))
+        Some(
+            find_text_setting(&self.parse_config()?, "tie_word_embeddings")
+                .as_bool()
+                .unwrap_or(true),
+        )
     }
 
     /// Lists the files that differ from `base`'s. A base without files gives nothing to compare.

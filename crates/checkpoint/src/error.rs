@@ -69,3 +69,7 @@ pub(crate) fn list_names(names: &[impl AsRef<str>]) -> String {
         remaining_count => format!("{text} and {remaining_count} more"),
     }
 }
+
+pub(crate) fn describe_collision(first: &str, second: &str) -> CheckpointError {
+    CheckpointError::Mismatch(format!("tensors {first:?} and {second:?} name the same base tensor"))
+}

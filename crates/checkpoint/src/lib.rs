@@ -5,19 +5,18 @@
 //! [`Delta`], whose bytes depend only on the tensors of the input and of the base.
 
 mod adapter;
-mod adapter_config;
-mod adapter_targets;
 mod config;
 mod content;
 mod conversion;
 mod delta;
 mod directory;
 mod error;
+mod loading;
+mod mapping;
 mod module_file;
 mod names;
 mod sample;
 mod shards;
-mod sidecar;
 mod source;
 mod tensors;
 

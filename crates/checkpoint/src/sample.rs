@@ -75,7 +75,7 @@ pub fn check_delta(delta: &Source, sample: &BaseSample) -> Result<()> {
         let range = *start..start.saturating_add(base_values.len() as u64);
         let index = delta.reader.get_layout().find_tensor_index(name);
         let tensor = index.and_then(|index| FloatTensor::new(&delta.reader, index));
-        let Some(tensor) = tensor.filter(|t| range.end <= t.tensor.count_elements()) else {
+        let Some(tensor) = tensor.filter(|t| range.end <= t.get_tensor().count_elements()) else {
             continue;
         };
         let mean = base_values.iter().sum::<f32>() / base_values.len() as f32;
@@ -88,17 +88,17 @@ pub fn check_delta(delta: &Source, sample: &BaseSample) -> Result<()> {
 
 /// Fails if the (base, checkpoint) `pairs` do not look like one model before and after fine-tuning.
 pub(crate) fn check_checkpoint<'a>(
-    pairs: impl Iterator<Item = (FloatTensor<'a>, FloatTensor<'a>)>,
+    pairs: impl Iterator<Item = (&'a FloatTensor, &'a FloatTensor)>,
 ) -> Result<()> {
     let mut verdicts = Vec::new();
-    for (base, checkpoint) in select_tensors(pairs.collect(), |(base, _)| base.tensor) {
-        let range = select_range(base.tensor);
+    for (base, checkpoint) in select_tensors(pairs.collect(), |(base, _)| base.get_tensor()) {
+        let range = select_range(base.get_tensor());
         let (base_values, values) =
             (base.read_values(range.clone())?, checkpoint.read_values(range)?);
         if is_informative(&base_values) {
             let is_closer_to_zero = compute_squared_distance(&values, std::iter::repeat(0.0))
                 < compute_squared_distance(&values, base_values);
-            verdicts.push((&*checkpoint.tensor.name, is_closer_to_zero));
+            verdicts.push((&*checkpoint.get_tensor().name, is_closer_to_zero));
         }
     }
     find_majority(verdicts).map_or(Ok(()), |names| Err(CheckpointError::NotACheckpoint(names)))

@@ -13,12 +13,11 @@ use serde::de::DeserializeOwned;
 
 use crate::{
     ModelFiles,
-    adapter::is_adapter_tensor,
+    adapter::{DIFFUSERS_ADAPTER_NAME, is_adapter_tensor, list_sidecar_files},
     directory::{FilePaths, list_file_names, list_model_files, list_module_directories},
     error::{Result, describe_invalid, describe_unreadable, list_names},
     module_file::format_tensor_prefix,
     shards::{is_numbered_shard, open_index, open_shards},
-    sidecar::list_sidecar_files,
 };
 
 const WEIGHTS_NAME: &str = "model.safetensors";
@@ -26,6 +25,15 @@ const INDEX_NAME: &str = "model.safetensors.index.json";
 const INDEX_SUFFIX: &str = ".index.json";
 const ADAPTER_WEIGHTS_NAME: &str = "adapter_model.safetensors";
 const ADAPTER_CONFIG_NAME: &str = "adapter_config.json";
+pub(crate) const DIFFUSERS_WEIGHTS_NAME: &str = "diffusion_pytorch_model.safetensors";
+/// A directory's file with one of these names is its model, whatever else it holds.
+const CONVENTIONAL_NAMES: [&str; 5] = [
+    WEIGHTS_NAME,
+    INDEX_NAME,
+    ADAPTER_WEIGHTS_NAME,
+    DIFFUSERS_WEIGHTS_NAME,
+    DIFFUSERS_ADAPTER_NAME,
+];
 const MAX_JSON_SIZE: u64 = 256 << 20;
 
 /// An opened safetensors file, shard index, model directory or adapter directory.
@@ -66,8 +74,7 @@ fn find_weights(directory: &Path) -> Result<PathBuf> {
     let select_names = |is_selected: &dyn Fn(&str) -> bool| -> Vec<&String> {
         names.iter().filter(|name| is_selected(name)).collect()
     };
-    let mut candidates =
-        select_names(&|name| [WEIGHTS_NAME, INDEX_NAME, ADAPTER_WEIGHTS_NAME].contains(&name));
+    let mut candidates = select_names(&|name| CONVENTIONAL_NAMES.contains(&name));
     // Saving one file over a sharded model deletes the shards, and may leave their index.
     if candidates.len() > 1 && !names.iter().any(|name| is_numbered_shard(name)) {
         candidates.retain(|name| *name != INDEX_NAME);
@@ -123,8 +130,28 @@ fn list_module_shards(root: &Path) -> Result<Vec<(PathBuf, String)>> {
     Ok(shards)
 }
 
+/// Fails with advice if `path` does not exist and has the form of a Hub id, such as `owner/name`.
+fn check_hub_id(path: &Path) -> Result<()> {
+    let id = path.to_string_lossy();
+    let is_id = id.split('/').count() <= 2
+        && id.split('/').all(|part| part.starts_with(char::is_alphanumeric))
+        && id.chars().all(|c| c.is_ascii_alphanumeric() || "/_-.".contains(c))
+        && ![".safetensors", ".json"].iter().any(|suffix| id.ends_with(suffix));
+    match path.try_exists() {
+        Ok(false) if is_id => {
+            let message = format!(
+                "no such file or directory. If it is a Hub id, run `hf download {id} --local-dir \
+                 DIRECTORY`, and pass that directory"
+            );
+            Err(describe_unreadable(path, io::Error::new(io::ErrorKind::NotFound, message)))
+        }
+        _ => Ok(()),
+    }
+}
+
 impl Source {
     pub fn open(path: &Path) -> Result<Self> {
+        check_hub_id(path)?;
         let is_whole_directory = path.is_dir() || path.to_string_lossy().ends_with(INDEX_SUFFIX);
         let root =
             match std::path::absolute(path).map_err(|cause| describe_unreadable(path, cause))? {
@@ -147,7 +174,9 @@ impl Source {
         let is_peft_directory = shards.iter().any(|(path, _)| path.ends_with(ADAPTER_WEIGHTS_NAME));
         let is_adapter = is_peft_directory
             || reader.get_layout().get_tensors().iter().any(|t| is_adapter_tensor(&t.name));
-        let has_config = is_whole_directory || is_adapter || path.ends_with(WEIGHTS_NAME);
+        let has_config = is_whole_directory
+            || is_adapter
+            || CONVENTIONAL_NAMES.iter().any(|name| path.ends_with(name));
         Ok(Self {
             reader: Arc::new(reader),
             shards,

@@ -14,48 +14,162 @@ pub(crate) fn iter_byte_blocks(
 ) -> impl Iterator<Item = io::Result<Vec<u8>>> {
     let tensor = &reader.get_layout().get_tensors()[index];
     let size = tensor.dtype.get_size() as u64;
-    iter_blocks(tensor).map(move |block| {
+    iter_blocks(0..tensor.count_elements()).map(move |block| {
         let mut bytes = vec![0; ((block.end - block.start) * size) as usize];
         reader.read_tensor_bytes(index, block.start * size, &mut bytes).map(|()| bytes)
     })
 }
 
-fn iter_blocks(tensor: &Tensor) -> impl Iterator<Item = Range<u64>> + use<> {
-    let count = tensor.count_elements();
-    let starts = (0..count).step_by(BLOCK_ELEMENT_COUNT as usize);
-    starts.map(move |start| start..count.min(start + BLOCK_ELEMENT_COUNT))
+pub(crate) fn iter_blocks(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let starts = range.clone().step_by(BLOCK_ELEMENT_COUNT as usize);
+    starts.map(move |start| start..range.end.min(start + BLOCK_ELEMENT_COUNT))
 }
 
-/// A float tensor of a checkpoint.
-#[derive(Clone, Copy)]
-pub(crate) struct FloatTensor<'a> {
-    reader: &'a Arc<CheckpointReader>,
+/// A range of a tensor's elements, which come from consecutive elements of `source`.
+#[derive(Clone)]
+pub(crate) struct Part<T> {
+    pub range: Range<u64>,
+    pub source: T,
+    /// The index in `source` of the first element.
+    pub offset: u64,
+}
+
+/// Yields the ordered, disjoint `parts` that overlap `range`. Each comes with its source's range,
+/// and with the positions of those elements within `range`.
+pub(crate) fn find_overlaps<T>(
+    parts: &[Part<T>],
+    range: Range<u64>,
+) -> impl Iterator<Item = (&T, Range<u64>, Range<usize>)> {
+    let first = parts.partition_point(|part| part.range.end <= range.start);
+    parts[first..].iter().take_while(move |part| part.range.start < range.end).map(move |part| {
+        let (start, end) = (part.range.start.max(range.start), part.range.end.min(range.end));
+        let offset = part.offset + start - part.range.start;
+        let positions = (start - range.start) as usize..(end - range.start) as usize;
+        (&part.source, offset..offset + end - start, positions)
+    })
+}
+
+#[derive(Clone)]
+enum Storage {
+    Stored,
+    /// The stored tensor with its last two dimensions swapped.
+    Transposed,
+    /// `parts` cover the tensor. The input's have at least the precision of `input_dtype`.
+    Assembled {
+        parts: Arc<[Part<FloatTensor>]>,
+        input_dtype: FloatDtype,
+    },
+}
+
+/// A float tensor of a checkpoint, or a view of several. It keeps its files open.
+#[derive(Clone)]
+pub(crate) struct FloatTensor {
+    /// With `index`, the stored tensor that gives this one its name and its shape.
+    reader: Arc<CheckpointReader>,
     index: usize,
-    pub tensor: &'a Tensor,
+    storage: Storage,
     pub dtype: FloatDtype,
 }
 
-/// A [`FloatTensor`] that keeps its files open.
-pub(crate) struct SharedTensor {
-    reader: Arc<CheckpointReader>,
-    index: usize,
-}
-
-impl SharedTensor {
-    pub fn get_tensor(&self) -> FloatTensor<'_> {
-        FloatTensor::new(&self.reader, self.index).expect("it was made from a float tensor")
-    }
-}
-
-impl<'a> FloatTensor<'a> {
+impl FloatTensor {
     /// Returns `None` for an integer or boolean tensor.
-    pub fn new(reader: &'a Arc<CheckpointReader>, index: usize) -> Option<Self> {
-        let tensor = &reader.get_layout().get_tensors()[index];
-        Some(Self { reader, index, tensor, dtype: tensor.dtype.to_float()? })
+    pub fn new(reader: &Arc<CheckpointReader>, index: usize) -> Option<Self> {
+        let dtype = reader.get_layout().get_tensors()[index].dtype.to_float()?;
+        Some(Self { reader: reader.clone(), index, storage: Storage::Stored, dtype })
     }
 
-    pub fn share_tensor(&self) -> SharedTensor {
-        SharedTensor { reader: self.reader.clone(), index: self.index }
+    pub fn get_tensor(&self) -> &Tensor {
+        &self.reader.get_layout().get_tensors()[self.index]
+    }
+
+    /// Returns the elements of this stored tensor in the order of its transpose.
+    pub fn transpose(self) -> Self {
+        Self { storage: Storage::Transposed, ..self }
+    }
+
+    /// Returns this tensor with the ordered, disjoint `parts` replaced.
+    pub fn replace_parts(&self, parts: Vec<Part<Self>>) -> Self {
+        let Tensor { shape, .. } = self.get_tensor();
+        let count = self.get_tensor().count_elements();
+        let input_dtype = match &parts[..] {
+            [Part { range, source: source @ Self { storage: Storage::Stored, .. }, .. }]
+                if *range == (0..count) && source.get_tensor().shape == *shape =>
+            {
+                return source.clone();
+            }
+            [first, ..] if parts.iter().all(|p| p.source.dtype == first.source.dtype) => {
+                first.source.dtype
+            }
+            _ => FloatDtype::F32,
+        };
+        let create_gap =
+            |range: Range<u64>| Part { offset: range.start, range, source: self.clone() };
+        let (mut covering, mut end) = (Vec::new(), 0);
+        for part in parts {
+            let gap = create_gap(end..part.range.start);
+            end = part.range.end;
+            covering.extend([gap, part]);
+        }
+        covering.push(create_gap(end..count));
+        covering.retain(|part| !part.range.is_empty());
+        let is_uniform = covering.iter().all(|part| part.source.dtype == input_dtype);
+        let dtype = if is_uniform { input_dtype } else { FloatDtype::F32 };
+        let storage = Storage::Assembled { parts: covering.into(), input_dtype };
+        Self { storage, dtype, ..self.clone() }
+    }
+
+    fn read_transposed(&self, range: Range<u64>, target: &mut [u8]) -> io::Result<()> {
+        let &[.., row_count, column_count] = &self.get_tensor().shape[..] else {
+            unreachable!("only matrices are transposed")
+        };
+        let (size, matrix_size) = (self.dtype.get_size(), row_count * column_count);
+        let mut strip = Vec::new();
+        for matrix in range.start / matrix_size..range.end.div_ceil(matrix_size) {
+            let origin = matrix * matrix_size;
+            let (start, end) = (range.start.max(origin), range.end.min(origin + matrix_size));
+            let columns = (start - origin) / row_count..(end - origin).div_ceil(row_count);
+            strip.resize((columns.end - columns.start) as usize * size, 0);
+            for row in 0..row_count {
+                let offset = (origin + row * column_count + columns.start) * size as u64;
+                self.reader.read_tensor_bytes(self.index, offset, &mut strip)?;
+                for (column, element) in columns.clone().zip(strip.chunks(size)) {
+                    let index = origin + column * row_count + row;
+                    if range.contains(&index) {
+                        target[(index - range.start) as usize * size..][..size]
+                            .copy_from_slice(element);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Fills `target` with the little-endian elements in `range`.
+    fn read_bytes(&self, range: Range<u64>, target: &mut [u8]) -> io::Result<()> {
+        let size = self.dtype.get_size();
+        let parts = match &self.storage {
+            Storage::Stored => {
+                return self.reader.read_tensor_bytes(
+                    self.index,
+                    range.start * size as u64,
+                    target,
+                );
+            }
+            Storage::Transposed => return self.read_transposed(range, target),
+            Storage::Assembled { parts, .. } => parts,
+        };
+        for (source, source_range, positions) in find_overlaps(parts, range) {
+            let target = &mut target[positions.start * size..positions.end * size];
+            if source.dtype == self.dtype {
+                source.read_bytes(source_range, target)?;
+            } else {
+                let values = source.read_values(source_range)?.into_iter();
+                for (element, value) in target.chunks_mut(size).zip(values) {
+                    self.dtype.encode_element(value, element);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns the little-endian elements in `range`.
@@ -64,37 +178,41 @@ impl<'a> FloatTensor<'a> {
         range: &Range<u64>,
         buffer: &'b mut AlignedBuffer,
     ) -> io::Result<&'b [u8]> {
-        let size = self.dtype.get_size() as u64;
-        let bytes = buffer.ensure_length(((range.end - range.start) * size) as usize);
-        self.reader.read_tensor_bytes(self.index, range.start * size, bytes)?;
+        let bytes =
+            buffer.ensure_length((range.end - range.start) as usize * self.dtype.get_size());
+        self.read_bytes(range.clone(), bytes)?;
         Ok(bytes)
     }
 
     pub fn read_values(&self, range: Range<u64>) -> io::Result<Vec<f32>> {
         let (count, size) = ((range.end - range.start) as usize, self.dtype.get_size());
         let (mut bytes, mut values) = (vec![0; count * size], Vec::with_capacity(count));
-        self.reader.read_tensor_bytes(self.index, range.start * size as u64, &mut bytes)?;
+        self.read_bytes(range, &mut bytes)?;
         self.dtype.decode_elements(&bytes, &mut values);
         Ok(values)
     }
 
-    pub fn iter_blocks(&self) -> impl Iterator<Item = Range<u64>> + use<> {
-        iter_blocks(self.tensor)
+    pub fn read_all(&self) -> io::Result<Vec<f32>> {
+        self.read_values(0..self.get_tensor().count_elements())
     }
 
-    /// Returns whether this tensor is `original` rounded to this tensor's dtype. It stops at the
-    /// first block that differs.
+    /// Returns whether this tensor is `original`, rounded to the dtype in which it was saved. It
+    /// stops at the first block that differs.
     pub fn is_copy_of(&self, original: &Self) -> io::Result<bool> {
-        if self.tensor.shape != original.tensor.shape {
+        if self.get_tensor().shape != original.get_tensor().shape {
             return Ok(false);
         }
+        let saved_dtype = match self.storage {
+            Storage::Assembled { input_dtype, .. } => input_dtype,
+            _ => self.dtype,
+        };
         let round_value = |value: f32| {
             let mut bytes = [0; 4];
-            self.dtype.encode_element(value, &mut bytes[..self.dtype.get_size()]);
-            self.dtype.decode_element(&bytes)
+            saved_dtype.encode_element(value, &mut bytes[..saved_dtype.get_size()]);
+            saved_dtype.decode_element(&bytes)
         };
         let [mut buffer, mut original_buffer] = <[AlignedBuffer; 2]>::default();
-        for block in self.iter_blocks() {
+        for block in iter_blocks(0..self.get_tensor().count_elements()) {
             let bytes = self.read_into(&block, &mut buffer)?;
             let original_bytes = original.read_into(&block, &mut original_buffer)?;
             // Comparing bytes vectorizes, and a frozen tensor is compared to its end.
@@ -106,7 +224,9 @@ impl<'a> FloatTensor<'a> {
                     bytes.chunks(dtype.get_size()).map(move |e| dtype.decode_element(e))
                 });
             if !values.zip(originals).all(|(value, original)| {
-                value == round_value(original) || value.is_nan() && original.is_nan()
+                value == original
+                    || value == round_value(original)
+                    || value.is_nan() && original.is_nan()
             }) {
                 return Ok(false);
             }

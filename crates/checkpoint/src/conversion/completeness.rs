@@ -1,13 +1,15 @@
 //! Finds the trained parameters that an input should have, and lacks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Conversion;
 use crate::{
     CheckpointError,
-    adapter_targets::AdapterTargets,
+    adapter::AdapterTargets,
+    config::find_text_setting,
     error::{Result, list_names},
-    names::is_buffer,
+    mapping::Target,
+    names::{is_buffer, split_layer_index},
 };
 
 /// A tensor of the base that the input does not update, although it should.
@@ -18,55 +20,70 @@ pub(super) struct MissingTensor {
     is_required: bool,
 }
 
-/// Splits `name` at its first numbered segment, into the name of the list and that number.
-fn split_layer_index(name: &str) -> Option<(&str, u64)> {
-    name.match_indices('.').find_map(|(position, _)| {
-        Some((&name[..position], name[position + 1..].split('.').next()?.parse().ok()?))
-    })
+/// Returns `name` without its numbers, which is the same for every layer.
+fn remove_numbers(name: &str) -> String {
+    name.replace(|character: char| character.is_ascii_digit(), "")
 }
 
 impl Conversion<'_> {
-    /// `input_names` has the name that the input would give to each tensor of the base, and
-    /// `layer_count` is the base's number of layers.
-    pub(super) fn list_missing_tensors(
+    /// Returns the `targets` that the config of an adapter selects and its weights lack, each with
+    /// whether the trained model certainly had it.
+    fn list_absent_targets<'a>(
         &self,
-        input_names: &[String],
-        layer_count: Option<u64>,
-    ) -> Result<Vec<MissingTensor>> {
-        let tensors = self.base.get_layout().get_tensors();
-        let absent_indexes = (0..tensors.len()).filter(|index| {
-            !self.updates.contains_key(index)
-                && tensors[*index].dtype.to_float().is_some()
-                && !is_buffer(&tensors[*index].name)
-        });
-        let create_entry = |index: usize, is_required| MissingTensor {
-            name: tensors[index].name.clone(),
-            is_required,
+        selection: &AdapterTargets,
+        targets: &'a [Target],
+    ) -> Result<Vec<(&'a Target, bool)>> {
+        let find_entry = |target: &Target| {
+            selection.find_entry(&target.input_name, target.parameter.shape.len())
         };
-        let Some(config) = &self.adapter_config else {
-            return Ok(absent_indexes.map(|index| create_entry(index, false)).collect());
-        };
-        let find_entry = |index: usize| {
-            find_config_entry(&config.targets, &input_names[index], tensors[index].shape.len())
-        };
-        let (mut present_entries, mut present_lists) = (BTreeSet::new(), BTreeSet::new());
-        for &index in self.updates.keys() {
-            present_entries.extend(find_entry(index)?);
-            present_lists.extend(split_layer_index(&input_names[index]).map(|(list, _)| list));
+        let (mut entries, mut lists, mut templates) =
+            (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        for target in targets.iter().filter(|target| target.is_matched) {
+            entries.extend(find_entry(target)?);
+            lists.extend(split_layer_index(&target.input_name).map(|(list, ..)| list));
+            templates.insert(remove_numbers(&target.input_name));
         }
-        let mut missing_tensors = Vec::new();
-        for index in absent_indexes {
-            let Some(entry) = find_entry(index)? else { continue };
-            let is_required = match split_layer_index(&input_names[index]) {
+        let layer_count = find_text_setting(&self.model_config, "num_hidden_layers").as_u64();
+        let mut absent_targets = Vec::new();
+        for target in targets.iter().filter(|target| !target.is_matched) {
+            let Some(entry) = find_entry(target)? else { continue };
+            let is_required = match split_layer_index(&target.input_name) {
+                // The loaded model may have fused these experts, which are then no modules.
+                Some((.., rest))
+                    if rest.contains("experts.") && split_layer_index(rest).is_some() =>
+                {
+                    templates.contains(&remove_numbers(&target.input_name))
+                }
                 // `transformers` does not load layers beyond the count, which predict further tokens.
-                Some((list, layer_index)) if present_lists.contains(list) => {
+                Some((list, layer_index, _)) if lists.contains(list) => {
                     layer_count.is_none_or(|count| layer_index < count)
                 }
-                _ => !present_entries.contains(entry),
+                _ => !entries.contains(entry),
             };
-            missing_tensors.push(create_entry(index, is_required));
+            absent_targets.push((target, is_required));
         }
-        Ok(missing_tensors)
+        Ok(absent_targets)
+    }
+
+    pub(super) fn list_missing_tensors(&self, targets: &[Target]) -> Result<Vec<MissingTensor>> {
+        let absent_targets = match &self.adapter_config {
+            Some(config) => self.list_absent_targets(&config.targets, targets)?,
+            None => {
+                targets.iter().filter(|t| !t.is_matched).map(|target| (target, false)).collect()
+            }
+        };
+        let mut requirements = BTreeMap::<usize, bool>::new();
+        for (target, is_required) in absent_targets {
+            for run in &target.parameter.runs {
+                *requirements.entry(run.tensor).or_default() |= is_required;
+            }
+        }
+        let create_entry = |(index, is_required): (usize, bool)| {
+            let tensor = &self.base.get_layout().get_tensors()[index];
+            let is_parameter = tensor.dtype.to_float().is_some() && !is_buffer(&tensor.name);
+            is_parameter.then(|| MissingTensor { name: tensor.name.clone(), is_required })
+        };
+        Ok(requirements.into_iter().filter_map(create_entry).collect())
     }
 
     /// Fails if an adapter is only a part of what was trained.
@@ -81,7 +98,7 @@ impl Conversion<'_> {
             )
         } else if !required_names.is_empty() {
             format!(
-                "target_modules or modules_to_save in the adapter's config selects {}, but its \
+                "the adapter's config selects {}, but its \
                  weights have no update for them. Save the whole adapter again",
                 list_names(&required_names)
             )
@@ -89,17 +106,5 @@ impl Conversion<'_> {
             return Ok(());
         };
         Err(CheckpointError::Mismatch(format!("{cause}, or pass --force to accept it as it is")))
-    }
-}
-
-/// Returns the entry of the adapter's config that selects the tensor `name`.
-fn find_config_entry<'a>(
-    targets: &'a AdapterTargets,
-    name: &str,
-    dimension_count: usize,
-) -> Result<Option<&'a str>> {
-    match (targets.find_saved_entry(name), name.strip_suffix(".weight")) {
-        (None, Some(module)) if dimension_count > 1 => targets.find_target_entry(module),
-        (entry, _) => Ok(entry),
     }
 }

@@ -1,5 +1,7 @@
 //! The modules that an adapter's config selects, by the rules of PEFT.
 
+use std::collections::BTreeSet;
+
 use fancy_regex::Regex;
 use serde::Deserialize;
 
@@ -46,6 +48,7 @@ fn list_items<T>(value: Option<OneOrMany<T>>) -> Vec<T> {
 pub(crate) struct TargetOptions {
     target_modules: Option<OneOrMany<String>>,
     exclude_modules: Option<OneOrMany<String>>,
+    target_parameters: Option<OneOrMany<String>>,
     modules_to_save: Option<OneOrMany<String>>,
     layers_to_transform: Option<OneOrMany<i64>>,
     layers_pattern: Option<OneOrMany<String>>,
@@ -83,6 +86,7 @@ impl Selector {
 pub(crate) struct AdapterTargets {
     targets: Selector,
     exclusions: Selector,
+    parameters: Vec<String>,
     saved_modules: Vec<String>,
     layer_indexes: Vec<i64>,
     /// Matches the name of the list that holds the layers.
@@ -96,6 +100,7 @@ impl AdapterTargets {
         Ok(Self {
             targets: Selector::new(options.target_modules)?,
             exclusions: Selector::new(options.exclude_modules)?,
+            parameters: remove_wrappers(list_items(options.target_parameters)),
             saved_modules: remove_wrappers(list_items(options.modules_to_save)),
             layer_indexes: list_items(options.layers_to_transform),
             layer_list: compile_pattern(r"(.*\.)?", layer_lists)?,
@@ -118,14 +123,36 @@ impl AdapterTargets {
     }
 
     /// Returns the entry of `target_modules` because of which `module` has LoRA factors.
-    pub fn find_target_entry(&self, module: &str) -> Result<Option<&str>> {
+    fn find_target_entry(&self, module: &str) -> Result<Option<&str>> {
         let is_selected =
             self.exclusions.find_entry(module)?.is_none() && self.is_in_selected_layer(module)?;
         Ok(self.targets.find_entry(module)?.filter(|_| is_selected))
     }
 
+    /// Returns the names within `module` of the parameters that `target_parameters` may select.
+    pub fn list_parameters(&self, module: &str) -> BTreeSet<&str> {
+        let entries = self.parameters.iter().filter_map(|entry| match entry.rsplit_once('.') {
+            Some((parent, name)) => has_suffix(module, parent).then_some(name),
+            None => Some(entry.as_str()),
+        });
+        entries.collect()
+    }
+
+    /// Returns the entry of the config because of which the adapter updates the parameter `name`.
+    pub fn find_entry(&self, name: &str, dimension_count: usize) -> Result<Option<&str>> {
+        let parameter_entry =
+            self.parameters.iter().map(String::as_str).find(|entry| has_suffix(name, entry));
+        match (
+            parameter_entry.or_else(|| self.find_saved_entry(name)),
+            name.strip_suffix(".weight"),
+        ) {
+            (None, Some(module)) if dimension_count > 1 => self.find_target_entry(module),
+            (entry, _) => Ok(entry),
+        }
+    }
+
     /// Returns the entry of `modules_to_save` that names a module which has the tensor `name`.
-    pub fn find_saved_entry(&self, name: &str) -> Option<&str> {
+    fn find_saved_entry(&self, name: &str) -> Option<&str> {
         let has_tensor = |entry: &&str| {
             name.match_indices('.').any(|(position, _)| has_suffix(&name[..position], entry))
         };

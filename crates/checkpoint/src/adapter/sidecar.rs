@@ -5,7 +5,8 @@ use std::{fs, path::Path};
 
 use mergemesh_tensor::CheckpointReader;
 
-use crate::{adapter::is_adapter_tensor, directory::list_file_names, error::Result};
+use super::is_adapter_tensor;
+use crate::{directory::list_file_names, error::Result};
 
 const WEIGHTS_EXTENSIONS: [&str; 5] = ["safetensors", "bin", "pt", "pth", "ckpt"];
 /// The names of a trainer's state, and of other copies of the adapter or of the whole model.

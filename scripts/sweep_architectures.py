@@ -1,0 +1,264 @@
+"""Merges one input of each kind for every architecture that `transformers` can build at a small size.
+
+A merge is correct if `from_pretrained` loads it with the weights of the trained model, and with its
+logits. The exit status is 1 after a wrong result, or after more refusals than `--max-refusals`.
+"""
+
+import argparse
+import collections
+import contextlib
+import copy
+import json
+import multiprocessing
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import warnings
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import peft
+import torch
+import transformers
+from safetensors.torch import save_file
+from transformers.models.auto import modeling_auto
+
+DEFAULT_BINARY = Path(__file__).parent.parent / "target/debug/mergemesh"
+TASKS = {
+    "causal": modeling_auto.MODEL_FOR_CAUSAL_LM_MAPPING_NAMES,
+    "multimodal": modeling_auto.MODEL_FOR_IMAGE_TEXT_TO_TEXT_MAPPING_NAMES,
+    "encoder": modeling_auto.MODEL_MAPPING_NAMES,
+}
+MAX_PARAMETER_COUNT = 40_000_000
+INPUT_IDS = torch.arange(3, 19)[None]
+# Each size applies to the config keys that end in one of its suffixes. The first match counts.
+SIZES = [
+    (24, "moe_intermediate_size expert_intermediate_size expert_ffn_hidden_size moe_hidden_size"),
+    (48, "intermediate_size intermediate_size_mlp ffn_dim ffn_hidden_size d_ff dff n_inner d_inner"),
+    (16, "lora_rank hidden_size_per_layer_input"),
+    (64, "hidden_size d_model n_embd embed_dim emb_dim embedding_size embedding_dim hidden_dim"),
+    (2, "num_key_value_heads num_kv_heads experts_per_tok experts_per_token moe_topk moe_k top_k"),
+    (4, "attention_heads num_heads n_head n_heads"),
+    (16, "head_dim d_kv d_head kv_channels rotary_dim"),
+    (4, "num_experts local_experts routed_experts zero_expert_num"),
+    (1, "n_group topk_group first_k_dense_replace num_dense_layers"),
+    (256, "vocab_size vocab_size_per_layer_input"),
+    (128, "max_position_embeddings n_positions"),
+]
+LAYER_COUNT_KEYS = ("num_hidden_layers", "num_layers", "n_layer", "n_layers", "depth", "coder_layers")
+
+
+def shrink_value(key: str, value: Any, options: dict[str, Any], layer_count: int | None) -> Any:
+    if isinstance(value, dict):
+        return shrink_options(value, layer_count)
+    if isinstance(value, list) and layer_count and len(value) == options.get("num_hidden_layers"):
+        return value[:layer_count]
+    if type(value) is not int or value <= 0:
+        return value
+    if key.endswith(LAYER_COUNT_KEYS):
+        return min(value, layer_count or value)
+    if key.endswith(("token_id", "token_index")):
+        return value % 3 if value >= 256 else value
+    return next((size for size, keys in SIZES if key.endswith(tuple(keys.split()))), value)
+
+
+def shrink_options(options: dict[str, Any], layer_count: int | None) -> dict[str, Any]:
+    return {
+        key: shrink_value(str(key), value, options, layer_count) for key, value in options.items()
+    }
+
+
+def save_base(model_class: Any, directory: Path) -> None:
+    """Save a small model. Some architectures are valid only with all of their layers."""
+    for layer_count in [4, None]:
+        try:
+            options = shrink_options(model_class.config_class().to_dict(), layer_count)
+            config = model_class.config_class.from_dict(options)
+            with torch.device("meta"):
+                parameter_count = model_class(copy.deepcopy(config)).num_parameters()
+            if parameter_count > MAX_PARAMETER_COUNT:
+                raise ValueError(f"the model has {parameter_count} parameters")
+            # Zeros and ones at initialization would hide a tensor that is in a wrong position.
+            perturb_parameters(model_class(config), 0.02).save_pretrained(directory)
+            return
+        except Exception:
+            if layer_count is None:
+                raise
+
+
+@torch.no_grad()
+def perturb_parameters(model: Any, scale: float) -> Any:
+    for parameter in model.parameters():
+        if parameter.requires_grad:
+            parameter.add_(torch.randn_like(parameter) * scale)
+    return model
+
+
+def save_state_dict(model: Any, path: Path) -> None:
+    tensors = {name: value.contiguous().clone() for name, value in model.state_dict().items()}
+    path.parent.mkdir(exist_ok=True)
+    save_file(tensors, path, {"format": "pt"})
+
+
+def train_adapter(model: Any, directory: Path, **options: Any) -> Any:
+    config = peft.LoraConfig(r=2, lora_alpha=6, target_modules="all-linear", **options)
+    adapted_model = perturb_parameters(peft.get_peft_model(model, config), 0.05)
+    adapted_model.save_pretrained(directory / "input")
+    return adapted_model.merge_and_unload()
+
+
+def train_experts(model: Any, directory: Path) -> Any:
+    stacks = [name for name, value in model.named_parameters() if value.ndim == 3]
+    targets = {".".join(name.split(".")[-2:]) for name in stacks if "experts." in name}
+    if not targets:
+        raise ValueError("the model has no stacked experts")
+    config = peft.LoraConfig(r=2, lora_alpha=6, target_modules=[], target_parameters=[*targets])
+    adapted_model = perturb_parameters(peft.get_peft_model(model, config), 0.05)
+    adapted_model.save_pretrained(directory / "input")
+    return adapted_model.merge_and_unload()
+
+
+def train_state_dict(model: Any, directory: Path) -> Any:
+    save_state_dict(perturb_parameters(model, 0.003), directory / "input/state_dict.safetensors")
+    return model
+
+
+def train_checkpoint(model: Any, directory: Path) -> Any:
+    perturb_parameters(model, 0.003).save_pretrained(directory / "input")
+    return model
+
+
+def train_from_loaded_base(model: Any, directory: Path) -> Any:
+    """Replace the base by its state dict, as `create_pool` with a state dict does."""
+    save_state_dict(model, directory / "base/loaded")
+    (directory / "base/loaded").replace(directory / "base/model.safetensors")
+    return train_checkpoint(model, directory)
+
+
+def train_without_config(model: Any, directory: Path) -> Any:
+    (directory / "base/config.json").unlink()
+    return train_adapter(model, directory)
+
+
+# Each function saves an input in `directory / "input"`, and returns the trained model.
+KINDS: dict[str, Callable[[Any, Path], Any]] = {
+    "lora": train_adapter,
+    "dora": lambda model, directory: train_adapter(model, directory, use_dora=True),
+    "experts": train_experts,
+    "state_dict": train_state_dict,
+    "checkpoint": train_checkpoint,
+    "loaded_base": train_from_loaded_base,
+    "no_config": train_without_config,
+}
+
+
+def run_merge(binary: Path, directory: Path) -> dict[str, Any]:
+    flags = [f"--base={directory / 'base'}", f"--output={directory / 'output/model.safetensors'}"]
+    command = [binary, "merge", "--json", "--threads=1", "--checkpoint", "--strategy=average"]
+    environment = os.environ | {"MERGEMESH_CACHE_DIR": str(directory)}
+    result = subprocess.run(
+        [*command, *flags, directory / "input"], capture_output=True, text=True, env=environment
+    )
+    report: dict[str, Any] = json.loads(result.stdout)
+    return report
+
+
+@torch.no_grad()
+def find_difference(model: Any, expected_model: Any) -> str | None:
+    expected_tensors = expected_model.state_dict()
+    for name, value in model.state_dict().items():
+        expected = expected_tensors[name]
+        if not torch.allclose(value.float(), expected.float(), atol=1e-5, equal_nan=True):
+            return f"tensor {name} differs"
+    # Not every small config has a forward pass, and not every model takes only tokens.
+    with contextlib.suppress(Exception):
+        logits, expected = (m.eval()(input_ids=INPUT_IDS).logits for m in [model, expected_model])
+        is_repeatable = torch.equal(expected, expected_model(input_ids=INPUT_IDS).logits)
+        if is_repeatable and not torch.allclose(logits, expected, rtol=1e-2, atol=1e-2):
+            return "the logits differ"
+    return None
+
+
+def check_kind(model_class: Any, kind: str, root: Path, options: Any) -> tuple[str, str]:
+    """Return the outcome of one input, and its cause."""
+    directory = root / kind
+    shutil.copytree(root / "base", directory / "base")
+    shutil.copytree(root / "base", directory / "output")
+    try:
+        expected_model = KINDS[kind](model_class.from_pretrained(root / "base"), directory)
+    except Exception as error:
+        return "skipped", repr(error)
+    reference = run_merge(options.reference, directory) if options.reference else {}
+    result = run_merge(options.binary, directory)
+    if "error" in result:
+        is_regression = "set_digest" in reference
+        return "changed" if is_regression else "refused", result["error"]["message"]
+    merged_model = model_class.from_pretrained(directory / "output")
+    if difference := find_difference(merged_model, expected_model):
+        return "wrong", difference
+    if reference.get("set_digest", result["set_digest"]) != result["set_digest"]:
+        return "changed", "the reference gives another contribution id"
+    return "correct", ""
+
+
+def check_architecture(class_name: str, options: Any) -> dict[str, tuple[str, str]]:
+    warnings.filterwarnings("ignore")
+    transformers.logging.set_verbosity(transformers.logging.CRITICAL)
+    transformers.logging.disable_progress_bar()
+    torch.set_num_threads(1)
+    torch.manual_seed(0)
+    with tempfile.TemporaryDirectory() as name:
+        directory = Path(name)
+        try:
+            model_class = getattr(transformers, class_name)
+            save_base(model_class, directory / "base")
+            model, copied_model = (model_class.from_pretrained(directory / "base") for _ in "12")
+            if difference := find_difference(model, copied_model):
+                raise ValueError(f"transformers does not restore what it has saved: {difference}")
+        except Exception as error:
+            return dict.fromkeys(options.kinds, ("not built", repr(error)))
+        return {kind: check_kind(model_class, kind, directory, options) for kind in options.kinds}
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("model_types", nargs="*", help="default: every type that has the task")
+    parser.add_argument("--task", choices=TASKS, default="causal")
+    parser.add_argument("--kinds", type=lambda text: text.split(","), default=list(KINDS))
+    parser.add_argument("--binary", default=os.environ.get("MERGEMESH_BINARY", DEFAULT_BINARY))
+    parser.add_argument("--reference", help="an earlier binary, whose contribution ids must stay")
+    parser.add_argument("--max-refusals", type=int, default=3, help="for each kind")
+    parser.add_argument("--jobs", type=int, default=4)
+    parser.add_argument("--verbose", action="store_true", help="also print why a model is skipped")
+    return parser.parse_args()
+
+
+def run_sweep() -> int:
+    options = parse_options()
+    os.environ["HF_HUB_OFFLINE"] = "1"
+    classes = TASKS[options.task]
+    names = [classes[model_type] for model_type in options.model_types or classes]
+    class_names = sorted({name if isinstance(name, str) else name[0] for name in names})
+    counts = {kind: collections.Counter[str]() for kind in options.kinds}
+    context = multiprocessing.get_context("spawn")
+    with ProcessPoolExecutor(options.jobs, context) as executor:
+        futures = [executor.submit(check_architecture, name, options) for name in class_names]
+        for class_name, future in zip(class_names, futures, strict=True):
+            for kind, (outcome, cause) in future.result().items():
+                counts[kind][outcome] += 1
+                if outcome in ["wrong", "changed", "refused"] or (cause and options.verbose):
+                    print(f"{class_name} {kind}: {outcome}: {cause[:300]!r}", flush=True)
+    for kind, count in counts.items():
+        print(f"{kind}: {dict(sorted(count.items()))}")
+    return any(
+        count["wrong"] or count["changed"] or count["refused"] > options.max_refusals
+        for count in counts.values()
+    )
+
+
+if __name__ == "__main__":
+    sys.exit(run_sweep())
