@@ -8,6 +8,8 @@ use crate::{ApiError, ErrorCode, MAX_NAME_LENGTH, quote_text};
 
 /// The name of the merged weights in a model directory.
 pub const MODEL_FILE_NAME: &str = "model.safetensors";
+/// The name that diffusers expects instead.
+pub const DIFFUSERS_FILE_NAME: &str = "diffusion_pytorch_model.safetensors";
 pub const MAX_FILE_COUNT: usize = 64;
 /// The limit on the archive of a pool's files, in bytes. Large tokenizers have about 40 MB.
 pub const MAX_ARCHIVE_SIZE: usize = 128 << 20;

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, fmt, fs, sync::LazyLock};
 
+use mergemesh_api::{DIFFUSERS_FILE_NAME, MODEL_FILE_NAME};
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -11,7 +12,7 @@ use crate::{
     error::{Result, describe_unreadable},
 };
 
-pub(crate) const CONFIG_NAME: &str = "config.json";
+pub const CONFIG_NAME: &str = "config.json";
 const MAX_LISTED_KEYS: usize = 6;
 /// Longer values, such as a chat template or a vocabulary, are not quoted in a message.
 const MAX_QUOTED_LENGTH: usize = 40;
@@ -236,6 +237,12 @@ pub(crate) fn find_text_setting<'a>(config: &'a Value, key: &str) -> &'a Value {
 
 pub(crate) fn is_diffusers_config(config: &Value) -> bool {
     config["_diffusers_version"].is_string()
+}
+
+/// Returns the name under which loaders look for the weights beside a `config.json` with `content`.
+pub fn select_weights_name(content: &[u8]) -> &'static str {
+    let is_diffusers = parse_json(content).as_ref().is_some_and(is_diffusers_config);
+    if is_diffusers { DIFFUSERS_FILE_NAME } else { MODEL_FILE_NAME }
 }
 
 impl ModelFiles {

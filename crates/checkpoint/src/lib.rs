@@ -20,7 +20,7 @@ mod shards;
 mod source;
 mod tensors;
 
-pub use config::{FileDifference, ModelFiles};
+pub use config::{CONFIG_NAME, FileDifference, ModelFiles, select_weights_name};
 pub use content::check_delta_content;
 pub use conversion::{Conversion, ConversionReport};
 pub use delta::Delta;

@@ -7,6 +7,7 @@ use std::{
     sync::Arc,
 };
 
+use mergemesh_api::DIFFUSERS_FILE_NAME;
 use mergemesh_tensor::{CheckpointReader, ChunkSource};
 use mergemesh_types::count_chunks;
 use serde::de::DeserializeOwned;
@@ -25,15 +26,9 @@ const INDEX_NAME: &str = "model.safetensors.index.json";
 const INDEX_SUFFIX: &str = ".index.json";
 const ADAPTER_WEIGHTS_NAME: &str = "adapter_model.safetensors";
 const ADAPTER_CONFIG_NAME: &str = "adapter_config.json";
-pub(crate) const DIFFUSERS_WEIGHTS_NAME: &str = "diffusion_pytorch_model.safetensors";
 /// A directory's file with one of these names is its model, whatever else it holds.
-const CONVENTIONAL_NAMES: [&str; 5] = [
-    WEIGHTS_NAME,
-    INDEX_NAME,
-    ADAPTER_WEIGHTS_NAME,
-    DIFFUSERS_WEIGHTS_NAME,
-    DIFFUSERS_ADAPTER_NAME,
-];
+const CONVENTIONAL_NAMES: [&str; 5] =
+    [WEIGHTS_NAME, INDEX_NAME, ADAPTER_WEIGHTS_NAME, DIFFUSERS_FILE_NAME, DIFFUSERS_ADAPTER_NAME];
 const MAX_JSON_SIZE: u64 = 256 << 20;
 
 /// An opened safetensors file, shard index, model directory or adapter directory.

@@ -20,7 +20,6 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_api::MODEL_FILE_NAME;
 use walkdir::WalkDir;
 
 use crate::{
@@ -93,12 +92,12 @@ impl LockedDirectory {
         Ok(directory)
     }
 
-    /// Applies all `changes` at once.
-    pub fn apply_changes(&self, mut changes: Vec<FileChange>) -> io::Result<()> {
+    /// Applies all `changes` at once. `model_name` is the name of the weights' file.
+    pub fn apply_changes(&self, mut changes: Vec<FileChange>, model_name: &str) -> io::Result<()> {
         // No loader accepts the directory before it has the model file.
-        let is_model = |(name, _): &FileChange| name == Path::new(MODEL_FILE_NAME);
+        let is_model = |(name, _): &FileChange| name == Path::new(model_name);
         changes.sort_by_key(is_model);
-        let model_path = self.path.join(MODEL_FILE_NAME);
+        let model_path = self.path.join(model_name);
         if changes.len() <= 1 || !model_path.exists() {
             return self.apply_in_order(changes);
         } else if self.prepare_switch(&changes).is_err() {

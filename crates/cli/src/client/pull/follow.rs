@@ -65,10 +65,11 @@ async fn run_updates(client: &Client, arguments: PullArguments, output: Output) 
             retry_request(async || follower.pull.describe_result(&model).await).await?;
         output.print_result(&value, rows)?;
         if let Some(command) = &arguments.exec {
-            run_shell_command(command, &model, &follower.pull.target.model_path, output).await?;
+            run_shell_command(command, &model, &follower.pull.target.find_model_path(), output)
+                .await?;
         }
         // Freeing a large file takes tenths of a second. Keeping it open defers that until here.
-        let replaced_file = old_file.replace(File::open(&follower.pull.target.model_path));
+        let replaced_file = old_file.replace(File::open(&follower.pull.target.find_model_path()));
         tokio::task::spawn_blocking(move || drop(replaced_file));
         model = retry_request(async || follower.update_output().await).await?;
     }

@@ -155,7 +155,7 @@ impl<'a> Pull<'a> {
 
     /// Returns the result as JSON, and as the rows of a table.
     async fn describe_result(&self, model: &DownloadedModel) -> Result<(Value, Vec<Vec<String>>)> {
-        let (path, mut value) = (&self.target.model_path, json!(model));
+        let (path, mut value) = (&self.target.find_model_path(), json!(model));
         value["output"] = path.to_string_lossy().into();
         let mut rows = format_fields!(
             "set digest" => model.set_digest,

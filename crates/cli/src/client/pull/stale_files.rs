@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
-use mergemesh_api::{MODEL_FILE_NAME, is_valid_directory, validate_file_name};
+use mergemesh_api::{is_valid_directory, validate_file_name};
 use mergemesh_client::{StagedFile, hash_file};
 use mergemesh_types::Hash;
 
@@ -77,10 +77,14 @@ fn list_files<'a>(root: &Path, names: impl Iterator<Item = &'a str>) -> Result<B
 
 /// Returns the files to delete from `directory` for a version with the files of `expected`. Fails
 /// if another file would change what is loaded.
-pub async fn find_stale_files(directory: &Path, expected: &Inventory) -> Result<BTreeSet<String>> {
+pub async fn find_stale_files(
+    directory: &Path,
+    model_name: &str,
+    expected: &Inventory,
+) -> Result<BTreeSet<String>> {
     let pulled = read_inventory(directory);
     let is_expected = |name: &String| {
-        name == MODEL_FILE_NAME || expected.iter().any(|(expected_name, _)| expected_name == name)
+        name == model_name || expected.iter().any(|(expected_name, _)| expected_name == name)
     };
     // An edited inventory must not lead out of the directory.
     let names =
@@ -103,7 +107,7 @@ pub async fn find_stale_files(directory: &Path, expected: &Inventory) -> Result<
         "--output {directory:?} has files that are no part of this model and would change what is \
          loaded: {}; remove them, choose another directory, or pull only the weights with --output {:?}",
         foreign_names.join(", "),
-        directory.join(MODEL_FILE_NAME)
+        directory.join(model_name)
     );
     Ok(stale_names)
 }

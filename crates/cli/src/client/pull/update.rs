@@ -1,9 +1,13 @@
 //! Changes the output of `pull` from one whole version to another.
 
-use std::path::{Path, PathBuf};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result};
 use mergemesh_api::{MODEL_FILE_NAME, Manifest};
+use mergemesh_checkpoint::{CONFIG_NAME, select_weights_name};
 use mergemesh_client::{
     Client, DownloadedModel, FileChange, LockedDirectory, ModelRequest, StagedFile, StagedModel,
     hash_file,
@@ -14,7 +18,7 @@ use super::stale_files::{Inventory, find_stale_files, read_inventory, write_inve
 use crate::module_files::read_module_files;
 
 pub struct PullOutput {
-    pub model_path: PathBuf,
+    model_path: PathBuf,
     /// Whether the output is a model directory, which also gets the pool's config files.
     pub is_directory: bool,
 }
@@ -25,6 +29,14 @@ impl PullOutput {
         Self {
             model_path: if is_directory { path.join(MODEL_FILE_NAME) } else { path },
             is_directory,
+        }
+    }
+
+    /// Returns the path of the weights after an update. In a directory, the config decides their name.
+    pub fn find_model_path(&self) -> PathBuf {
+        match self.is_directory.then(|| fs::read(self.model_path.with_file_name(CONFIG_NAME))) {
+            Some(Ok(config)) => self.model_path.with_file_name(select_weights_name(&config)),
+            _ => self.model_path.clone(),
         }
     }
 
@@ -46,21 +58,26 @@ impl PullOutput {
         let directory = self.model_path.parent().filter(|parent| *parent != Path::new(""));
         let directory = directory.unwrap_or(Path::new("."));
         let lock = LockedDirectory::lock(directory).await.with_context(describe_failure)?;
-        let (mut pool_files, mut inventory, mut stale_names) = Default::default();
-        if self.is_directory {
-            pool_files = client.list_files(request.pool).await?;
-            inventory =
-                Inventory::from_iter(pool_files.iter().map(|file| (file.name.clone(), file.hash)));
-            stale_names = find_stale_files(directory, &inventory).await?;
-        }
-        let StagedModel { model, manifest, file } =
-            client.stage_model(request, &self.model_path).await?;
         let mut changes = Vec::<FileChange>::new();
-        for entry in &pool_files {
-            let file = client.stage_pool_file(request.pool, entry, directory).await?;
-            changes.extend(file.map(|file| (PathBuf::from(&entry.name), Some(file))));
+        let (mut inventory, mut stale_names, mut model_name) =
+            (Inventory::new(), Default::default(), MODEL_FILE_NAME);
+        if self.is_directory {
+            for entry in client.list_files(request.pool).await? {
+                let file = client.stage_pool_file(request.pool, &entry, directory).await?;
+                if entry.name == CONFIG_NAME {
+                    let path = directory.join(CONFIG_NAME);
+                    let path = file.as_ref().map_or(&*path, StagedFile::get_path);
+                    model_name = select_weights_name(&fs::read(path)?);
+                }
+                changes.extend(file.map(|file| (PathBuf::from(&entry.name), Some(file))));
+                inventory.insert((entry.name, entry.hash));
+            }
+            stale_names = find_stale_files(directory, model_name, &inventory).await?;
         }
-        let weights_path = file.as_ref().map_or(&*self.model_path, StagedFile::get_path);
+        let model_path = self.model_path.with_file_name(model_name);
+        let StagedModel { model, manifest, file } =
+            client.stage_model(request, &model_path).await?;
+        let weights_path = file.as_ref().map_or(&*model_path, StagedFile::get_path);
         for (name, content) in read_module_files(weights_path)? {
             let (path, hash) = (directory.join(&name), Hash::hash_bytes(&content));
             if hash_file(&path).await.is_none_or(|file| file.hash != hash) {
@@ -72,12 +89,12 @@ impl PullOutput {
             inventory.insert((name, hash));
         }
         changes.extend(stale_names.into_iter().map(|name| (name.into(), None)));
-        changes.extend(file.map(|file| (MODEL_FILE_NAME.into(), Some(file))));
+        changes.extend(file.map(|file| (model_name.into(), Some(file))));
         if self.is_directory {
             // After a crash, the files of either version must count as pulled.
             write_inventory(directory, &(&read_inventory(directory) | &inventory))?;
         }
-        lock.apply_changes(changes).with_context(describe_failure)?;
+        lock.apply_changes(changes, model_name).with_context(describe_failure)?;
         if self.is_directory {
             write_inventory(directory, &inventory)?;
         }
