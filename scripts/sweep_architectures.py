@@ -51,12 +51,29 @@ SIZES = [
 ]
 LAYER_COUNT_KEYS = ("num_hidden_layers", "num_layers", "n_layer", "n_layers", "depth", "coder_layers")
 
+MAMBA_OUTPUTS = ("mixer.out_proj", "mamba.out_proj")
+MAMBA_OPTIONS = {"mamba_n_heads": 8, "mamba_d_head": 16, "mamba_d_state": 8, "mamba_d_ssm": 128}
+# What some model types need besides the sizes above.
+REQUIRED_OPTIONS: dict[str, dict[str, Any]] = {
+    "bamba": MAMBA_OPTIONS,
+    "dbrx": {"attn_config": {"kv_n_heads": 2, "rope_theta": 1e4, "clip_qkv": 8.0}},
+    "dots1": {"n_routed_experts": 4, "n_shared_experts": 1, "num_experts_per_tok": 2},
+    "falcon_h1": MAMBA_OPTIONS,
+    "granitemoehybrid": MAMBA_OPTIONS,
+    "lfm2_moe": {"layer_types": ["conv", "full_attention"] * 2},
+    "mamba2": {"num_heads": 8, "n_groups": 1},
+    "reformer": {"is_decoder": True, "axial_pos_embds_dim": [32, 32]},
+    "zaya": {"num_experts_per_tok": 1},
+}
+
 
 def shrink_value(key: str, value: Any, options: dict[str, Any], layer_count: int | None) -> Any:
     if isinstance(value, dict):
         return shrink_options(value, layer_count)
     if isinstance(value, list) and layer_count and len(value) == options.get("num_hidden_layers"):
         return value[:layer_count]
+    if value is None and key in ("head_dim", "num_key_value_heads"):
+        value = 1
     if type(value) is not int or value <= 0:
         return value
     if key.endswith(LAYER_COUNT_KEYS):
@@ -77,6 +94,7 @@ def save_base(model_class: Any, directory: Path) -> None:
     for layer_count in [4, None]:
         try:
             options = shrink_options(model_class.config_class().to_dict(), layer_count)
+            options |= REQUIRED_OPTIONS.get(options["model_type"], {})
             config = model_class.config_class.from_dict(options)
             with torch.device("meta"):
                 parameter_count = model_class(copy.deepcopy(config)).num_parameters()
@@ -105,7 +123,10 @@ def save_state_dict(model: Any, path: Path) -> None:
 
 
 def train_adapter(model: Any, directory: Path, **options: Any) -> Any:
-    config = peft.LoraConfig(r=2, lora_alpha=6, target_modules="all-linear", **options)
+    # PEFT refuses to adapt this module of a Mamba layer.
+    excluded = [name for name, _ in model.named_modules() if name.endswith(MAMBA_OUTPUTS)]
+    options = {"target_modules": "all-linear", "exclude_modules": excluded or None} | options
+    config = peft.LoraConfig(r=2, lora_alpha=6, **options)
     adapted_model = perturb_parameters(peft.get_peft_model(model, config), 0.05)
     adapted_model.save_pretrained(directory / "input")
     return adapted_model.merge_and_unload()
@@ -116,10 +137,7 @@ def train_experts(model: Any, directory: Path) -> Any:
     targets = {".".join(name.split(".")[-2:]) for name in stacks if "experts." in name}
     if not targets:
         raise ValueError("the model has no stacked experts")
-    config = peft.LoraConfig(r=2, lora_alpha=6, target_modules=[], target_parameters=[*targets])
-    adapted_model = perturb_parameters(peft.get_peft_model(model, config), 0.05)
-    adapted_model.save_pretrained(directory / "input")
-    return adapted_model.merge_and_unload()
+    return train_adapter(model, directory, target_modules=[], target_parameters=[*targets])
 
 
 def train_state_dict(model: Any, directory: Path) -> Any:

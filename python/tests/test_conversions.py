@@ -16,6 +16,7 @@ from torch.testing._internal.distributed.fake_pg import FakeStore
 
 import mergemesh
 from product import create_client, run_command
+from small_models import build_model, perturb_parameters
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
@@ -37,27 +38,6 @@ MODULE_FILES = {
 @pytest.fixture
 def client(cluster):
     return create_client(cluster.nodes[0])
-
-
-def build_model(is_tied=False):
-    torch.manual_seed(0)
-    config = transformers.LlamaConfig(
-        vocab_size=64,
-        hidden_size=16,
-        intermediate_size=64,
-        num_hidden_layers=1,
-        num_attention_heads=2,
-        tie_word_embeddings=is_tied,
-    )
-    return transformers.LlamaForCausalLM(config).eval()
-
-
-@torch.no_grad()
-def perturb_parameters(model, scale=0.005):
-    for parameter in model.parameters():
-        if parameter.requires_grad:
-            parameter.add_(torch.randn_like(parameter) * scale)
-    return model
 
 
 def save_base(directory, layout):

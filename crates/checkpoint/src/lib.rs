@@ -19,6 +19,7 @@ mod sample;
 mod shards;
 mod source;
 mod tensors;
+mod weight_files;
 
 pub use config::{CONFIG_NAME, FileDifference, ModelFiles, select_weights_name};
 pub use content::check_delta_content;
@@ -29,3 +30,4 @@ pub use error::CheckpointError;
 pub use module_file::{ModuleFile, list_module_files};
 pub use sample::{check_delta, sample_base};
 pub use source::{Source, read_json_file};
+pub use weight_files::WeightFiles;

@@ -6,9 +6,9 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use mergemesh_api::{MODEL_FILE_NAME, is_valid_directory};
-use mergemesh_tensor::{Layout, PayloadError, TensorSpec};
+use mergemesh_tensor::{Layout, PayloadError, Tensor, TensorSpec};
 
-/// A safetensors file that consists of `header` and of byte ranges of a model file.
+/// A file that consists of `header` and of byte ranges of a model file.
 #[derive(Clone, Debug)]
 pub struct ModuleFile {
     /// The path in the model directory.
@@ -33,31 +33,50 @@ pub(crate) fn split_tensor_name(name: &str) -> Option<(&str, &str)> {
 
 /// Returns the module files of a base or a model with `layout`, ordered by name.
 pub fn list_module_files(layout: &Layout) -> Result<Vec<ModuleFile>, PayloadError> {
-    let mut specs = BTreeMap::<&str, Vec<TensorSpec>>::new();
+    let mut files = BTreeMap::<&str, Vec<_>>::new();
     for tensor in layout.get_tensors() {
         if let Some((file_name, name)) = split_tensor_name(&tensor.name) {
-            let (name, dtype, shape) = (name.to_owned(), tensor.dtype, tensor.shape.clone());
-            specs.entry(file_name).or_default().push(TensorSpec { name, dtype, shape });
+            files.entry(file_name).or_default().push((name, tensor));
         }
     }
-    let create_file = |(file_name, specs): (&str, _)| {
-        let module = Layout::new(specs)?.with_metadata(&[("format", "pt")].into())?;
-        let tensor_ranges = module.get_tensors().iter().map(|tensor| {
-            let source = layout.find_tensor(&format!("{file_name}:{}", tensor.name));
-            let range = &source.expect("each spec comes from the layout").range;
-            layout.get_size() - range.end..layout.get_size() - range.start
-        });
-        Ok(ModuleFile {
-            name: file_name.to_owned(),
-            size: module.get_size(),
-            header: module.get_header().to_vec(),
-            tensor_ranges: tensor_ranges.collect(),
-        })
+    let create_file = |(name, tensors): (&str, Vec<_>)| {
+        ModuleFile::from_tensors(name.to_owned(), layout, &tensors)
     };
-    specs.into_iter().map(create_file).collect()
+    files.into_iter().map(create_file).collect()
 }
 
 impl ModuleFile {
+    /// Returns the file that has each of the `tensors` of `layout` under the name beside it.
+    pub(crate) fn from_tensors(
+        name: String,
+        layout: &Layout,
+        tensors: &[(&str, &Tensor)],
+    ) -> Result<Self, PayloadError> {
+        let create_spec = |(name, tensor): &(&str, &Tensor)| TensorSpec {
+            name: (*name).to_owned(),
+            dtype: tensor.dtype,
+            shape: tensor.shape.clone(),
+        };
+        let file = Layout::new(tensors.iter().map(create_spec).collect())?
+            .with_metadata(&[("format", "pt")].into())?;
+        let sources = BTreeMap::from_iter(tensors.iter().copied());
+        let tensor_ranges = file.get_tensors().iter().map(|tensor| {
+            let range = &sources[&*tensor.name].range;
+            layout.get_size() - range.end..layout.get_size() - range.start
+        });
+        Ok(Self {
+            name,
+            size: file.get_size(),
+            header: file.get_header().to_vec(),
+            tensor_ranges: tensor_ranges.collect(),
+        })
+    }
+
+    /// Returns a file that has only `content`.
+    pub(crate) fn from_content(name: String, content: Vec<u8>) -> Self {
+        Self { name, size: content.len() as u64, header: content, tensor_ranges: Vec::new() }
+    }
+
     /// Returns the bytes of `range`: a part of the header, followed by ranges of a model file that
     /// has `model_size` bytes.
     pub fn locate_range(&self, range: Range<u64>, model_size: u64) -> (&[u8], Vec<Range<u64>>) {

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use headers::{ContentLength, ContentRange, HeaderMapExt};
 use mergemesh_api::{ApiError, ErrorCode};
-use mergemesh_node::{BlobPart, ModuleFile, OpenBlob};
+use mergemesh_node::{BlobPart, ModuleFile, Node, OpenBlob};
 use mergemesh_quota::Permit;
 use mergemesh_types::{BlobRef, Hash};
 use serde::Serialize;
@@ -65,12 +65,22 @@ pub(crate) fn create_module_response(
     let blob =
         BlobRef { hash: derive_module_tag(module, model.get_blob().hash), size: module.size };
     create_range_response(state, request, blob, |range| {
-        let (header, ranges) = module.locate_range(range, model.get_blob().size);
-        let header = BlobPart { bytes: Bytes::copy_from_slice(header), segment: None };
-        let node = state.node.clone();
-        let data = stream::iter(ranges).flat_map(move |range| node.read_blob(model.clone(), range));
-        stream::iter([Ok(header)]).chain(data)
+        read_module(&state.node, model, module, range)
     })
+}
+
+/// Streams `range` of the file `module` of `model`.
+pub(crate) fn read_module(
+    node: &Node,
+    model: OpenBlob,
+    module: &ModuleFile,
+    range: Range<u64>,
+) -> impl Stream<Item = io::Result<BlobPart>> + Send + use<> {
+    let (header, ranges) = module.locate_range(range, model.get_blob().size);
+    let (header, node) =
+        (BlobPart { bytes: Bytes::copy_from_slice(header), segment: None }, node.clone());
+    let data = stream::iter(ranges).flat_map(move |range| node.read_blob(model.clone(), range));
+    stream::iter([Ok(header)]).chain(data)
 }
 
 fn create_range_response<S: Stream<Item = io::Result<BlobPart>> + Send + 'static>(

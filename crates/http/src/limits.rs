@@ -24,6 +24,8 @@ pub struct Limits {
     pub transfer_timeout: Duration,
     /// In bytes per second. A transfer that is `transfer_timeout` behind this rate is aborted.
     pub min_transfer_rate: u64,
+    /// In bytes. Hub clients get a larger model as shards, since they refuse a file of over 50 GB.
+    pub max_hub_file_size: u64,
 }
 
 impl Default for Limits {
@@ -40,6 +42,7 @@ impl Default for Limits {
             header_timeout: Duration::from_secs(30),
             transfer_timeout: Duration::from_secs(60),
             min_transfer_rate: 16 * 1024,
+            max_hub_file_size: 46 << 30,
         }
     }
 }

@@ -14,7 +14,7 @@ use crate::{
     error::{HttpError, HttpResult},
     limits::Limits,
     metrics::Metrics,
-    routes::FleetCache,
+    routes::{ChecksumCache, FleetCache},
 };
 
 pub(crate) type SharedState = State<Arc<ServerState>>;
@@ -34,6 +34,7 @@ pub(crate) struct ServerState {
     removal_limit: FairLimit,
     pub metrics: Arc<Metrics>,
     pub fleet_cache: FleetCache,
+    pub hub_checksums: ChecksumCache,
     pub shutdown: CancellationToken,
     /// Cancelled when the requests in progress have outlasted the shutdown's timeout.
     pub drain_deadline: CancellationToken,
@@ -62,6 +63,7 @@ impl ServerState {
             wait_limit: FairLimit::new(limits.max_waits, "concurrent waits"),
             metrics: Arc::default(),
             fleet_cache: FleetCache::default(),
+            hub_checksums: ChecksumCache::default(),
             shutdown,
             drain_deadline: CancellationToken::new(),
             tasks: TaskTracker::new(),

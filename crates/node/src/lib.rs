@@ -29,7 +29,7 @@ pub use config::{
     DEFAULT_SCRUB_INTERVAL, DEFAULT_SNAPSHOT_INTERVAL, NodeConfig,
 };
 pub use memory::limit_allocator_arenas;
-pub use mergemesh_checkpoint::ModuleFile;
+pub use mergemesh_checkpoint::{ModuleFile, WeightFiles};
 pub use mergemesh_protocol::{Counters, LATENCY_BOUNDS, LatencyHistogram, NotReady, PoolProblem};
 pub use merger::MergeCounters;
 pub use service::{

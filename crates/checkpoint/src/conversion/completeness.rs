@@ -9,7 +9,7 @@ use crate::{
     config::find_text_setting,
     error::{Result, list_names},
     mapping::Target,
-    names::{is_buffer, split_layer_index},
+    names::{is_buffer, remove_numbers, split_layer_index},
 };
 
 /// A tensor of the base that the input does not update, although it should.
@@ -18,11 +18,6 @@ pub(super) struct MissingTensor {
     /// False if the trained model may have lacked it too, as when a model is loaded without its
     /// pooler or its vision tower.
     is_required: bool,
-}
-
-/// Returns `name` without its numbers, which is the same for every layer.
-fn remove_numbers(name: &str) -> String {
-    name.replace(|character: char| character.is_ascii_digit(), "")
 }
 
 impl Conversion<'_> {

@@ -2,12 +2,18 @@
 
 use std::collections::BTreeMap;
 
+use mergemesh_tensor::Tensor;
+
 use super::{Conversion, Update};
 use crate::{
     CheckpointError,
+    config::find_text_setting,
     error::{Result, describe_collision},
     module_file::split_tensor_name,
-    names::{is_head, is_tieable, is_vocabulary_matrix, may_be_vocabulary_matrix},
+    names::{
+        is_head, is_shared_block, is_tieable, is_vocabulary_matrix, may_be_vocabulary_matrix,
+        remove_numbers,
+    },
     tensors::FloatTensor,
 };
 
@@ -42,7 +48,10 @@ impl Conversion<'_> {
     ) -> Result<bool> {
         let tensor = extra.get_tensor();
         // Two small vectors can be equal by chance, as untrained biases are.
-        if tensor.shape.len() != 2 && !tensor.name.ends_with("decoder.bias") {
+        if tensor.shape.len() != 2
+            && !tensor.name.ends_with("decoder.bias")
+            && !is_shared_block(&tensor.name)
+        {
             return Ok(false);
         }
         let mut frozen = self.list_tieable(&tensor.shape);
@@ -85,7 +94,44 @@ impl Conversion<'_> {
         Ok(None)
     }
 
-    /// A checkpoint saves a tied matrix once, and so does an adapter its trained tokens. Each matrix
+    /// Returns the other tensors of the base that a model may tie to `tensor`.
+    fn list_tie_candidates(&self, tensor: &Tensor) -> Vec<(usize, FloatTensor)> {
+        if is_shared_block(&tensor.name) {
+            let (tensors, template) =
+                (self.base.get_layout().get_tensors(), remove_numbers(&tensor.name));
+            let indexes = (0..tensors.len())
+                .filter(|&index| remove_numbers(&tensors[index].name) == template);
+            return indexes
+                .filter_map(|index| Some((index, FloatTensor::new(self.base, index)?)))
+                .collect();
+        } else if let Some(module) = tensor.name.strip_suffix(".bias") {
+            // A masked language model's head shares its bias with its decoder.
+            let other =
+                module.strip_suffix(".decoder").map_or(format!("{module}.decoder"), str::to_owned);
+            let index = self.base.get_layout().find_tensor_index(&format!("{other}.bias"));
+            return Vec::from_iter(
+                index.and_then(|index| Some((index, FloatTensor::new(self.base, index)?))),
+            );
+        }
+        let vocabulary_size = find_text_setting(&self.model_config, "vocab_size").as_u64();
+        let has_vocabulary_size =
+            vocabulary_size.is_some() && tensor.shape.first().copied() == vocabulary_size;
+        let (is_named, is_unnumbered) =
+            (is_tieable(&tensor.name), may_be_vocabulary_matrix(&tensor.name));
+        if !is_named && !is_unnumbered {
+            return Vec::new();
+        }
+        let mut candidates = self.list_matrices(&tensor.shape, |_| true);
+        candidates.retain(|(_, other)| {
+            let name = &other.get_tensor().name;
+            let is_plausible = is_named || is_tieable(name) || has_vocabulary_size;
+            is_named && is_tieable(name)
+                || is_unnumbered && may_be_vocabulary_matrix(name) && is_plausible
+        });
+        candidates
+    }
+
+    /// A checkpoint saves a tied tensor once, and so does an adapter its trained tokens. Each tensor
     /// of the base that stands for it gets the update: the base's copies of it, and an untied base's
     /// head.
     pub(super) fn extend_to_tied_tensors(&mut self, is_input_tied: Option<bool>) -> Result<()> {
@@ -97,14 +143,13 @@ impl Conversion<'_> {
         let mut tied_updates = BTreeMap::new();
         for update in self.updates.values() {
             let tensor = update.base.get_tensor();
-            let is_shared =
-                !self.source.is_adapter() || update.is_only_token_rows() && !self.is_base_untied;
-            if !is_tieable(&tensor.name) || !is_shared {
+            if self.source.is_adapter() && (self.is_base_untied || !update.is_only_token_rows()) {
                 continue;
             }
-            for (index, base) in self.list_tieable(&tensor.shape) {
+            for (index, base) in self.list_tie_candidates(tensor) {
                 let is_tied_head = has_tied_head
                     && is_vocabulary_matrix(&tensor.name)
+                    && is_tieable(&base.get_tensor().name)
                     && is_head(&tensor.name) != is_head(&base.get_tensor().name);
                 if !self.updates.contains_key(&index)
                     && (is_tied_head || base.is_copy_of(&update.base)?)

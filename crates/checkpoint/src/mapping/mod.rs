@@ -24,7 +24,7 @@ use crate::{
     adapter::AdapterConfig,
     error::{Result, list_names},
     loading::{LoadingRules, Parameter},
-    names::{is_buffer, is_tieable, normalize_names},
+    names::{is_buffer, is_tieable, normalize_names, remove_numbers},
 };
 
 /// A parameter of the base, as the input sees it.
@@ -52,6 +52,15 @@ pub(crate) struct Mapping {
 impl Mapping {
     fn count_failures(&self) -> usize {
         self.unmatched.len() + self.errors.len()
+    }
+
+    /// Returns what decides the delta, in an order that does not depend on the matching.
+    fn list_locations(&self) -> BTreeSet<impl Ord + use<>> {
+        let locate_elements =
+            |Placement { tensor, range, operand, offset, layout, .. }: &Placement| {
+                (*tensor, range.start, range.end, *operand, *offset, layout.is_transposed)
+            };
+        self.placements.iter().map(locate_elements).collect()
     }
 
     /// Returns the base's tensors that each operand updates.
@@ -197,8 +206,7 @@ impl Mapper<'_> {
             .map(|&index| &*self.operands[index].name)
             .chain(unused.map(|t| &*t.parameter.name));
         // The layers of a model repeat their names, so one of each selects the rules to try.
-        let samples: BTreeMap<_, _> =
-            names.map(|name| (name.replace(|c: char| c.is_ascii_digit(), ""), name)).collect();
+        let samples: BTreeMap<_, _> = names.map(|name| (remove_numbers(name), name)).collect();
         let try_type = |model_type: &'static str| {
             let rules = LoadingRules::assume_type(model_type, self.model_config);
             samples.values().any(|name| rules.is_changing(name)).then_some(())?;
@@ -209,7 +217,7 @@ impl Mapper<'_> {
             LoadingRules::list_distinct_types().into_par_iter().filter_map(try_type).collect();
         let best_count = found.iter().map(|(_, mapping)| mapping.count_failures()).min();
         found.retain(|(_, mapping)| Some(mapping.count_failures()) == best_count);
-        found.dedup_by(|(_, left), (_, right)| left.placements == right.placements);
+        found.dedup_by(|(_, left), (_, right)| left.list_locations() == right.list_locations());
         if found.len() > 1 {
             let types: Vec<_> = found.iter().map(|(model_type, _)| model_type).collect();
             return Err(CheckpointError::Mismatch(format!(

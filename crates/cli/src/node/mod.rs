@@ -195,6 +195,9 @@ fn create_http_config(
     );
     let mut limits =
         Limits { max_download_threads: get_io_thread_count(settings), ..Limits::default() };
+    if let Some(mebibytes) = settings.hub_file_limit {
+        limits.max_hub_file_size = u64::from(mebibytes) << 20;
+    }
     let file_share = raise_open_file_limit() / FILE_LIMIT_DIVISOR;
     limits.max_connections =
         limits.max_connections.min(file_share.try_into().unwrap_or(usize::MAX));

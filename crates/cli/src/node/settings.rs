@@ -63,6 +63,9 @@ pub struct NodeSettings {
     /// [default: the core count, at most 8]
     #[arg(long, env = "MERGEMESH_IO_THREADS", value_name = "N")]
     pub io_threads: Option<NonZeroUsize>,
+    /// Hub clients get a larger model as 8 shards; give every node the same value [default: 47104]
+    #[arg(long, env = "MERGEMESH_HUB_FILE_LIMIT", value_name = "MIB")]
+    pub hub_file_limit: Option<u32>,
     /// The shortest time between two verifications of each stored file [default: 3600]
     #[arg(long, env = "MERGEMESH_SCRUB_INTERVAL", value_name = "SECONDS")]
     pub scrub_interval: Option<NonZeroU32>,
@@ -121,6 +124,7 @@ impl NodeSettings {
             force_sharing: self.force_sharing,
             checkpoint_interval: self.checkpoint_interval.or(file.checkpoint_interval),
             io_threads: self.io_threads.or(file.io_threads),
+            hub_file_limit: self.hub_file_limit.or(file.hub_file_limit),
             scrub_interval: self.scrub_interval.or(file.scrub_interval),
             deleted_pool_retention: self.deleted_pool_retention.or(file.deleted_pool_retention),
             replaced_retention: self.replaced_retention.or(file.replaced_retention),

@@ -8,7 +8,6 @@ mod events;
 mod fleet;
 mod history;
 mod hub;
-mod hub_commit;
 mod pins;
 mod policy;
 mod pools;
@@ -27,6 +26,7 @@ use axum::{
     routing::get,
 };
 pub(crate) use fleet::FleetCache;
+pub(crate) use hub::ChecksumCache;
 use mergemesh_api::{ErrorCode, MAX_PAGE_LIMIT, quote_text};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -60,10 +60,18 @@ fn define_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(versions::get_payload))
         .routes(routes!(hub::get_hub_model))
         .routes(routes!(hub::get_hub_revision))
-        .routes(routes!(hub::list_hub_files))
+        .routes(routes!(hub::tree::list_hub_files))
+        .routes(routes!(hub::tree::describe_hub_paths))
+        .routes(routes!(hub::history::list_hub_refs))
+        .routes(routes!(hub::history::list_hub_commits))
+        .routes(routes!(hub::access::get_hub_user))
+        .routes(routes!(hub::access::check_hub_access))
         .routes(routes!(hub::get_hub_file))
         // An OpenAPI path parameter is one segment, but a file's path may have several.
-        .route("/api/models/mergemesh/{pool}/tree/{revision}/{*path}", get(hub::list_hub_files))
+        .route(
+            "/api/models/mergemesh/{pool}/tree/{revision}/{*path}",
+            get(hub::tree::list_hub_files),
+        )
         .route("/mergemesh/{pool}/resolve/{revision}/{path}/{*rest}", get(hub::get_hub_file))
         .route("/v1/pools/{pool}/files/{name}/{*rest}", get(base::get_file))
         .routes(routes!(history::list_versions))

@@ -8,7 +8,7 @@ use mergemesh_api::{
     ApiError, BaseSample, ErrorCode, FileEntry, FilesStored, MAX_ARCHIVE_SIZE, PoolAddress,
     quote_text,
 };
-use mergemesh_checkpoint::{ModuleFile, list_module_files, sample_base};
+use mergemesh_checkpoint::{CONFIG_NAME, WeightFiles, sample_base, select_weights_name};
 use mergemesh_crdt::{BundledFile, PoolFiles};
 use mergemesh_protocol::WriteRequest;
 use mergemesh_tensor::{Ingest, IngestLimits};
@@ -104,13 +104,32 @@ impl Node {
         Ok(OpenPoolFile { bundle, offset, content })
     }
 
-    /// Returns the weight files that every model of the pool has in subdirectories.
-    pub async fn list_module_files(
+    /// Returns the files as which every model of the pool is served, none much above `max_size`.
+    pub async fn list_weight_files(
         &self,
         address: &PoolAddress,
-    ) -> Result<Vec<ModuleFile>, ApiError> {
+        max_size: u64,
+    ) -> Result<WeightFiles, ApiError> {
         let layout = self.load_base_layout(address, self.resolve_pool(address).await?).await?;
-        list_module_files(&layout).map_err(|error| ApiError::new(ErrorCode::InvalidPayload, error))
+        let mut config = Vec::new();
+        match self.open_file(address, CONFIG_NAME).await {
+            Err(error) if error.code == ErrorCode::NotFound => {}
+            result => {
+                let OpenPoolFile { bundle, offset, content } = result?;
+                let mut parts = pin!(self.read_blob(bundle, offset..offset + content.size));
+                while let Some(part) = parts.try_next().await.map_err(|error| {
+                    let message =
+                        format!("this node is repairing the files of pool {address}: {error}");
+                    ApiError::new(ErrorCode::CatchingUp, message)
+                })? {
+                    config.extend_from_slice(&part.bytes);
+                }
+            }
+        }
+        let list_files = move || WeightFiles::new(&layout, select_weights_name(&config), max_size);
+        run_and_wait(list_files)
+            .await
+            .map_err(|error| ApiError::new(ErrorCode::InvalidPayload, error))
     }
 
     pub async fn open_base(&self, address: &PoolAddress) -> Result<OpenBlob, ApiError> {

@@ -1,29 +1,35 @@
 //! The download protocol of the Hugging Face Hub. A pool is the repository `mergemesh/POOL`.
 
-use std::collections::BTreeSet;
+pub(super) mod access;
+mod checksums;
+mod commit;
+pub(super) mod history;
+pub(super) mod tree;
+mod weights;
 
 use axum::{
     Json,
-    extract::{FromRequestParts, RawQuery},
+    extract::FromRequestParts,
     http::{HeaderValue, request::Parts},
     response::{IntoResponse, Redirect, Response},
 };
 use mergemesh_api::{
     ApiError, ErrorCode, FileEntry, MODEL_FILE_NAME, PoolAddress, VersionParameters, quote_text,
 };
-use mergemesh_node::{Access, Node, ResolvedVersion};
+use mergemesh_node::{Access, Node, ResolvedVersion, WeightFiles};
 use mergemesh_types::Hash;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+pub(crate) use self::checksums::ChecksumCache;
+use self::{commit::Commit, weights::list_weight_files};
 use super::{
     base::{BinaryFile, create_file_response, join_segments},
-    hub_commit::Commit,
     versions::create_version_headers,
 };
 use crate::{
-    download::{create_blob_response, create_module_response, derive_module_tag},
+    download::{create_blob_response, create_module_response},
     error::HttpError,
     extract::PathParameters,
     state::RequestState,
@@ -72,9 +78,23 @@ struct RawPath {
 
 pub struct HubPath {
     pool: PoolAddress,
+    /// The pool's name as the client has written it.
+    repository: String,
     /// `None` is `main`, the latest version.
     revision: Option<String>,
     path: String,
+}
+
+/// Clients refuse some pool names, such as `a--b`. In a name that starts with `_`, which no pool's
+/// does, a further `_` follows each `-`, `.` and `_`.
+fn unescape_pool_name(name: &str) -> String {
+    let Some(escaped) = name.strip_prefix('_') else { return name.to_owned() };
+    let (mut characters, mut unescaped) = (escaped.chars().peekable(), String::new());
+    while let Some(character) = characters.next() {
+        unescaped.push(character);
+        characters.next_if(|next| *next == '_' && "-._".contains(character));
+    }
+    unescaped
 }
 
 impl<S: Send + Sync> FromRequestParts<S> for HubPath {
@@ -84,7 +104,12 @@ impl<S: Send + Sync> FromRequestParts<S> for HubPath {
         let PathParameters(RawPath { pool, revision, path, rest }) =
             PathParameters::from_request_parts(parts, state).await?;
         let revision = revision.filter(|revision| revision != "main");
-        Ok(Self { pool: pool.parse()?, revision, path: join_segments(path, rest) })
+        Ok(Self {
+            pool: unescape_pool_name(&pool).parse()?,
+            repository: pool,
+            revision,
+            path: join_segments(path, rest),
+        })
     }
 }
 
@@ -162,15 +187,6 @@ struct HubSibling {
     rfilename: String,
 }
 
-#[derive(Serialize, ToSchema)]
-pub struct HubFile {
-    r#type: &'static str,
-    path: String,
-    size: u64,
-    /// A file's `ETag`.
-    oid: String,
-}
-
 /// Hub protocol: resolve `main`, a commit, a set digest, a pin or a channel to a commit
 #[utoipa::path(
     get, path = "/api/models/mergemesh/{pool}/revision/{revision}",
@@ -182,13 +198,18 @@ pub async fn get_hub_revision(
     path: HubPath,
 ) -> Result<Json<HubModel>, HubError> {
     let Snapshot { commit, files, .. } = path.resolve_snapshot(&state.node).await?;
-    let modules = state.node.list_module_files(&path.pool).await?;
+    let WeightFiles { whole_name, views } = list_weight_files(&state, &path.pool).await?;
     let names = (files.into_iter().map(|file| file.name))
-        .chain([MODEL_FILE_NAME.to_owned()])
-        .chain(modules.into_iter().map(|module| module.name));
+        .chain(whole_name.map(str::to_owned))
+        .chain(views.into_iter().map(|view| view.name));
     let sha = commit.to_string();
     let siblings = names.map(|rfilename| HubSibling { rfilename }).collect();
-    Ok(Json(HubModel { id: format!("mergemesh/{}", path.pool), sha, private: true, siblings }))
+    Ok(Json(HubModel {
+        id: format!("mergemesh/{}", path.repository),
+        sha,
+        private: true,
+        siblings,
+    }))
 }
 
 /// Hub protocol: resolve `main` to a commit
@@ -198,55 +219,6 @@ pub async fn get_hub_revision(
 )]
 pub async fn get_hub_model(state: RequestState, path: HubPath) -> Result<Json<HubModel>, HubError> {
     get_hub_revision(state, path).await
-}
-
-/// Hub protocol: list a version's files
-#[utoipa::path(
-    get, path = "/api/models/mergemesh/{pool}/tree/{revision}",
-    params(("pool" = String, Path), ("revision" = String, Path)),
-    responses((status = 200, description = "The files", body = Vec<HubFile>)),
-)]
-pub async fn list_hub_files(
-    state: RequestState,
-    path: HubPath,
-    RawQuery(query): RawQuery,
-) -> Result<Json<Vec<HubFile>>, HubError> {
-    let Snapshot { set_digest, mut files, .. } = path.resolve_snapshot(&state.node).await?;
-    let model = path.open_version(&state.node, set_digest).await?.model.get_blob();
-    files.push(FileEntry { name: MODEL_FILE_NAME.to_owned(), size: model.size, hash: model.hash });
-    for module in state.node.list_module_files(&path.pool).await? {
-        let hash = derive_module_tag(&module, model.hash);
-        files.push(FileEntry { name: module.name, size: module.size, hash });
-    }
-    let is_recursive =
-        form_urlencoded::parse(query.unwrap_or_default().as_bytes()).any(|(name, value)| {
-            name == "recursive" && ["true", "1"].contains(&&*value.to_lowercase())
-        });
-    let entries = list_directory(&files, &path.path, is_recursive);
-    // Clients probe for some directories, and expect `EntryNotFound`.
-    if entries.is_empty() { Err(path.describe_absence("directory")) } else { Ok(Json(entries)) }
-}
-
-/// Returns the files and the subdirectories in `directory`, which is empty for the root.
-fn list_directory(files: &[FileEntry], directory: &str, is_recursive: bool) -> Vec<HubFile> {
-    let prefix = if directory.is_empty() { String::new() } else { format!("{directory}/") };
-    let subdirectories: BTreeSet<&str> = (files.iter())
-        .flat_map(|file| file.name.match_indices('/').map(|(index, _)| &file.name[..index]))
-        .collect();
-    let create_entry = |r#type, path: &str, size, hash: Hash| HubFile {
-        r#type,
-        path: path.to_owned(),
-        size,
-        oid: hash.to_string(),
-    };
-    let subdirectories = (subdirectories.into_iter())
-        .map(|path| create_entry("directory", path, 0, Hash::hash_bytes(path.as_bytes())));
-    (files.iter().map(|file| create_entry("file", &file.name, file.size, file.hash)))
-        .chain(subdirectories)
-        .filter(|entry| {
-            entry.path.strip_prefix(&prefix).is_some_and(|rest| is_recursive || !rest.contains('/'))
-        })
-        .collect()
 }
 
 /// Hub protocol: download a file of a version
@@ -284,17 +256,26 @@ pub async fn get_hub_file(
         let location = format!("/mergemesh/{}/resolve/{commit}/{name}", path.pool);
         return Ok(Redirect::temporary(&location).into_response());
     }
-    let response = if path.path == MODEL_FILE_NAME {
+    let is_weights = path.path.trim_end_matches(".index.json").ends_with(".safetensors");
+    let response = if is_weights {
+        let WeightFiles { whole_name, views } = list_weight_files(&state, &path.pool).await?;
+        let view = views.iter().find(|view| view.name == path.path);
+        // Every pool that is served as one file has it under the usual name too.
+        let is_whole =
+            whole_name.is_some_and(|name| [name, MODEL_FILE_NAME].contains(&&*path.path));
+        if view.is_none() && !is_whole {
+            return Err(path.describe_absence("file"));
+        }
         let ResolvedVersion { description, model } =
             path.open_version(&state.node, set_digest).await?;
-        (create_version_headers(&description), create_blob_response(&state, &request, model)?)
-            .into_response()
-    } else if path.path.ends_with(MODEL_FILE_NAME) {
-        let modules = state.node.list_module_files(&path.pool).await?;
-        let module = modules.iter().find(|module| module.name == path.path);
-        let module = module.ok_or_else(|| path.describe_absence("file"))?;
-        let model = path.open_version(&state.node, set_digest).await?.model;
-        create_module_response(&state, &request, model, module)?
+        match view {
+            Some(view) => create_module_response(&state, &request, model, view)?,
+            None => (
+                create_version_headers(&description),
+                create_blob_response(&state, &request, model)?,
+            )
+                .into_response(),
+        }
     } else {
         // A 404 has no commit, so clients do not cache the absence of files that are stored later.
         create_file_response(&state, &request, &path.pool, &path.path).await?

@@ -1,0 +1,47 @@
+//! The SHA-256 of files, which Hub clients verify against. A node otherwise knows only BLAKE3.
+
+use std::{io, pin::pin, sync::Arc};
+
+use aws_lc_rs::digest::{Context, SHA256};
+use futures::{Stream, TryStreamExt};
+use indexmap::IndexMap;
+use mergemesh_node::BlobPart;
+use mergemesh_types::Hash;
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+const MAX_ENTRY_COUNT: usize = 1024;
+
+/// The checksums by `ETag`, the oldest first. Concurrent requests for one file hash it once.
+#[derive(Default)]
+pub(crate) struct ChecksumCache(Mutex<IndexMap<Hash, Arc<OnceCell<Hash>>>>);
+
+async fn compute_checksum(parts: impl Stream<Item = io::Result<BlobPart>>) -> io::Result<Hash> {
+    let (mut parts, mut context) = (pin!(parts), Context::new(&SHA256));
+    while let Some(part) = parts.try_next().await? {
+        let hash_part = move || {
+            context.update(&part.bytes);
+            context
+        };
+        context = tokio::task::spawn_blocking(hash_part).await?;
+    }
+    Ok(Hash(context.finish().as_ref().try_into().expect("SHA-256 has 32 bytes")))
+}
+
+impl ChecksumCache {
+    /// Returns the checksum of the file with `tag`. Only if it is unknown, `read_file` is called.
+    pub(super) async fn get_checksum<S: Stream<Item = io::Result<BlobPart>>>(
+        &self,
+        tag: Hash,
+        read_file: impl FnOnce() -> S,
+    ) -> io::Result<Hash> {
+        let cell = {
+            let mut entries = self.0.lock();
+            if entries.len() == MAX_ENTRY_COUNT && !entries.contains_key(&tag) {
+                entries.shift_remove_index(0);
+            }
+            entries.entry(tag).or_default().clone()
+        };
+        cell.get_or_try_init(|| compute_checksum(read_file())).await.copied()
+    }
+}
