@@ -242,7 +242,7 @@ def get_hub_options(node, cache_directory):
 
 
 def read_files(directory):
-    paths = [path for path in Path(directory).rglob("*") if path.is_file()]
+    paths = [path for path in Path(directory).rglob("[!.]*") if path.is_file()]
     return {str(path.relative_to(directory)): path.read_bytes() for path in paths}
 
 

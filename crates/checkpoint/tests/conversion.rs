@@ -389,3 +389,66 @@ fn refuses_an_adapter_that_lacks_a_selected_module() {
         }
     }
 }
+
+/// Converts the state dict `input` of a model of `model_type`.
+fn convert_loaded(model_type: &str, base: Tensors, input: Tensors) -> Result<Delta, String> {
+    let directory = create_f32_model(input);
+    let config = json!({"model_type": model_type}).to_string();
+    fs::write(directory.path().join("config.json"), config).unwrap();
+    Ok(convert_directory(base, &directory)?.0)
+}
+
+#[test]
+fn restores_transposed_and_interleaved_layouts_across_chunks() {
+    let (matrix_count, row_count, column_count) = (3, 302, 487);
+    let count = matrix_count * row_count * column_count;
+    let values: Vec<f32> = (0..count).map(|index| index as f32).collect();
+    let (zeros, shape) = (vec![0.0; count], [3, 302, 487]);
+    let list_expected = |locate: &dyn Fn(usize, usize) -> usize| -> Vec<f32> {
+        let get_value = |index: usize| {
+            let (origin, row) =
+                (index - index % (row_count * column_count), index / column_count % row_count);
+            (origin + locate(row, index % column_count)) as f32
+        };
+        (0..count).map(get_value).collect()
+    };
+    let name = "layers.0.mlp.experts.down_proj";
+    let delta = convert_loaded(
+        "qwen3_vl_moe",
+        &[(name, &shape, &zeros)],
+        &[(name, &[3, 487, 302], &values)],
+    );
+    assert!(
+        delta == create_delta(&[(name, &list_expected(&|row, column| column * row_count + row))])
+    );
+
+    let (name, loaded_name) =
+        ("layers.0.mlp.experts.w13_weight", "layers.0.mlp.experts.gate_up_proj");
+    let delta = convert_loaded(
+        "inkling2_text",
+        &[(name, &shape, &zeros)],
+        &[(loaded_name, &shape, &values)],
+    );
+    let locate = |row: usize, column| (row % 2 * row_count / 2 + row / 2) * column_count + column;
+    assert!(delta == create_delta(&[(name, &list_expected(&locate))]));
+}
+
+#[test]
+fn names_the_candidates_of_an_ambiguous_match() {
+    let towers: Tensors = &[("text_model.h.w", ONE, &[1.0]), ("vision_model.h.w", ONE, &[1.0])];
+    let result = convert_checkpoint(towers, &[("model.h.w", ONE, &[2.0])]);
+    assert_refusal(result, r#"each of "text_model.h.w", "vision_model.h.w""#);
+    let delta = convert_checkpoint(towers, &[("h.text_model.w", ONE, &[2.0])]);
+    assert_eq!(delta, create_delta(&[("text_model.h.w", &[1.0])]));
+    assert_refusal(
+        convert_checkpoint(&towers[1..], &[("text_model.h.w", ONE, &[2.0])]),
+        "no tensors",
+    );
+
+    let base: Tensors =
+        &[("h.e.first", &[2, 1, 2], &[1.0; 4]), ("h.e.second", &[2, 2, 1], &[1.0; 4])];
+    let factors: Tensors =
+        &[("h.e.lora_A.weight", SQUARE, &[1.0; 4]), ("h.e.lora_B.weight", &[1, 2], &[1.0; 2])];
+    let result = convert_adapter(base, factors, json!({"target_parameters": ["first", "second"]}));
+    assert_refusal(result, r#"fit several of its parameters "first", "second""#);
+}

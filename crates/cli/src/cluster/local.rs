@@ -179,7 +179,12 @@ impl NodeSpawner<'_> {
             let bytes = variable.as_encoded_bytes();
             let is_inherited = bytes.starts_with(b"MERGEMESH_LOG_")
                 || bytes.ends_with(b"_RETENTION")
-                || matches!(bytes, b"MERGEMESH_MERGE_MEMORY" | b"MERGEMESH_VERSION_CACHE_MIB");
+                || matches!(
+                    bytes,
+                    b"MERGEMESH_HUB_FILE_LIMIT"
+                        | b"MERGEMESH_MERGE_MEMORY"
+                        | b"MERGEMESH_VERSION_CACHE_MIB"
+                );
             if bytes.starts_with(b"MERGEMESH_") && !is_inherited {
                 command.env_remove(variable);
             }
