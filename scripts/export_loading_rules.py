@@ -65,6 +65,11 @@ def export_layer_pairs() -> list[Rule]:
 def export_transform(transform: Any) -> list[Rule]:
     sources, targets = transform.source_patterns, transform.target_patterns
     match type(transform).__name__:
+        case "PrefixChange" if re.fullmatch(
+            r"(\w+_)?model", transform.prefix_to_add or transform.prefix_to_remove
+        ):
+            # The matching of names ignores such containers, and also tells two towers apart.
+            return []
         case "WeightRenaming" | "PrefixChange":
             return [{"from": [source], "to": targets} for source in sources]
         case "GroupWeightRename":

@@ -210,17 +210,20 @@ def check_kind(model_class: Any, kind: str, root: Path, options: Any) -> tuple[s
         expected_model = KINDS[kind](model_class.from_pretrained(root / "base"), directory)
     except Exception as error:
         return "skipped", repr(error)
-    reference = run_merge(options.reference, directory) if options.reference else {}
-    result = run_merge(options.binary, directory)
-    if "error" in result:
-        is_regression = "set_digest" in reference
-        return "changed" if is_regression else "refused", result["error"]["message"]
-    merged_model = model_class.from_pretrained(directory / "output")
-    if difference := find_difference(merged_model, expected_model):
-        return "wrong", difference
-    if reference.get("set_digest", result["set_digest"]) != result["set_digest"]:
-        return "changed", "the reference gives another contribution id"
-    return "correct", ""
+
+    def check_binary(binary: Path) -> tuple[str, str]:
+        result = run_merge(binary, directory)
+        if "error" in result:
+            return "refused", result["error"]["message"]
+        merged_model = model_class.from_pretrained(directory / "output")
+        difference = find_difference(merged_model, expected_model)
+        return ("wrong", difference) if difference else ("correct", result["set_digest"])
+
+    outcome, detail = check_binary(options.binary)
+    reference = check_binary(options.reference) if options.reference else (outcome, detail)
+    if reference[0] == "correct" and reference != (outcome, detail):
+        return "changed", f"the reference is correct, and the binary gives: {outcome}: {detail}"
+    return outcome, "" if outcome == "correct" else detail
 
 
 def check_architecture(class_name: str, options: Any) -> dict[str, tuple[str, str]]:

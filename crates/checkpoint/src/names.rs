@@ -128,8 +128,3 @@ pub(crate) fn split_layer_index(name: &str) -> Option<(&str, u64, &str)> {
 pub(crate) fn remove_numbers(name: &str) -> String {
     name.replace(|character: char| character.is_ascii_digit(), "")
 }
-
-/// Recognizes the tensors of a transformer block that several layers of a hybrid model share.
-pub(crate) fn is_shared_block(name: &str) -> bool {
-    name.contains(".shared_transf")
-}

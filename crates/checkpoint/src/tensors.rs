@@ -196,6 +196,13 @@ impl FloatTensor {
         self.read_values(0..self.get_tensor().count_elements())
     }
 
+    /// Returns whether the first elements are all equal, as in an untrained norm or bias.
+    pub fn is_constant(&self) -> io::Result<bool> {
+        let values =
+            self.read_values(0..self.get_tensor().count_elements().min(BLOCK_ELEMENT_COUNT))?;
+        Ok(values.iter().all(|value| *value == values[0]))
+    }
+
     /// Returns whether this tensor is `original`, rounded to the dtype in which it was saved. It
     /// stops at the first block that differs.
     pub fn is_copy_of(&self, original: &Self) -> io::Result<bool> {

@@ -140,6 +140,9 @@ impl<'a> Conversion<'a> {
         let placed_indexes: BTreeSet<_> = self.updates.keys().copied().collect();
         self.resolve_unmatched(&mapping)?;
         self.extend_to_tied_tensors(is_input_tied)?;
+        if let Some(is_tied) = is_input_tied.filter(|_| !self.source.is_adapter()) {
+            self.extend_to_shared_tensors(is_tied)?;
+        }
         for target in &mut mapping.targets {
             let index = target.parameter.runs[0].tensor;
             target.is_matched |=

@@ -7,13 +7,9 @@ use mergemesh_tensor::Tensor;
 use super::{Conversion, Update};
 use crate::{
     CheckpointError,
-    config::find_text_setting,
     error::{Result, describe_collision},
     module_file::split_tensor_name,
-    names::{
-        is_head, is_shared_block, is_tieable, is_vocabulary_matrix, may_be_vocabulary_matrix,
-        remove_numbers,
-    },
+    names::{is_buffer, is_head, is_tieable, is_vocabulary_matrix, may_be_vocabulary_matrix},
     tensors::FloatTensor,
 };
 
@@ -47,10 +43,10 @@ impl Conversion<'_> {
         matched: &[FloatTensor],
     ) -> Result<bool> {
         let tensor = extra.get_tensor();
-        // Two small vectors can be equal by chance, as untrained biases are.
+        // Two untrained vectors can be equal without being tied.
         if tensor.shape.len() != 2
             && !tensor.name.ends_with("decoder.bias")
-            && !is_shared_block(&tensor.name)
+            && extra.is_constant()?
         {
             return Ok(false);
         }
@@ -94,41 +90,57 @@ impl Conversion<'_> {
         Ok(None)
     }
 
-    /// Returns the other tensors of the base that a model may tie to `tensor`.
+    /// Returns the tensors of the base whose name says that a model may tie them to `tensor`.
     fn list_tie_candidates(&self, tensor: &Tensor) -> Vec<(usize, FloatTensor)> {
-        if is_shared_block(&tensor.name) {
-            let (tensors, template) =
-                (self.base.get_layout().get_tensors(), remove_numbers(&tensor.name));
-            let indexes = (0..tensors.len())
-                .filter(|&index| remove_numbers(&tensors[index].name) == template);
-            return indexes
-                .filter_map(|index| Some((index, FloatTensor::new(self.base, index)?)))
-                .collect();
-        } else if let Some(module) = tensor.name.strip_suffix(".bias") {
-            // A masked language model's head shares its bias with its decoder.
-            let other =
-                module.strip_suffix(".decoder").map_or(format!("{module}.decoder"), str::to_owned);
-            let index = self.base.get_layout().find_tensor_index(&format!("{other}.bias"));
-            return Vec::from_iter(
-                index.and_then(|index| Some((index, FloatTensor::new(self.base, index)?))),
-            );
+        let Some(module) = tensor.name.strip_suffix(".bias") else {
+            return if is_tieable(&tensor.name) {
+                self.list_tieable(&tensor.shape)
+            } else {
+                Vec::new()
+            };
+        };
+        // A masked language model's head shares its bias with its decoder.
+        let other =
+            module.strip_suffix(".decoder").map_or(format!("{module}.decoder"), str::to_owned);
+        let index = self.base.get_layout().find_tensor_index(&format!("{other}.bias"));
+        Vec::from_iter(index.and_then(|index| Some((index, FloatTensor::new(self.base, index)?))))
+    }
+
+    /// `save_pretrained` saves any shared tensor once, whatever its names are. So if all that a saved
+    /// checkpoint lacks are copies in the base, each gets the update of its original. A checkpoint
+    /// that lacks anything else, or a large part of the model, omits frozen tensors instead.
+    pub(super) fn extend_to_shared_tensors(&mut self, is_input_tied: bool) -> Result<()> {
+        let tensors = self.base.get_layout().get_tensors();
+        let is_absent =
+            |index: &usize| !self.updates.contains_key(index) && !is_buffer(&tensors[*index].name);
+        let absent: Vec<_> = (0..tensors.len()).filter(is_absent).collect();
+        if 3 * absent.len() > tensors.len() {
+            return Ok(());
         }
-        let vocabulary_size = find_text_setting(&self.model_config, "vocab_size").as_u64();
-        let has_vocabulary_size =
-            vocabulary_size.is_some() && tensor.shape.first().copied() == vocabulary_size;
-        let (is_named, is_unnumbered) =
-            (is_tieable(&tensor.name), may_be_vocabulary_matrix(&tensor.name));
-        if !is_named && !is_unnumbered {
-            return Vec::new();
+        let mut shared_updates = BTreeMap::new();
+        for index in absent {
+            let Some(base) = FloatTensor::new(self.base, index) else { continue };
+            if base.is_constant()? {
+                continue;
+            }
+            let mut originals = Vec::new();
+            for update in self.updates.values() {
+                originals.extend(base.is_copy_of(&update.base)?.then_some(update));
+            }
+            match &originals[..] {
+                [first, others @ ..] if is_input_tied || !is_tieable(&tensors[index].name) => {
+                    for other in others {
+                        if !first.has_same_result(other)? {
+                            return Ok(());
+                        }
+                    }
+                    shared_updates.insert(index, Update { base, ..(*first).clone() });
+                }
+                _ => return Ok(()),
+            }
         }
-        let mut candidates = self.list_matrices(&tensor.shape, |_| true);
-        candidates.retain(|(_, other)| {
-            let name = &other.get_tensor().name;
-            let is_plausible = is_named || is_tieable(name) || has_vocabulary_size;
-            is_named && is_tieable(name)
-                || is_unnumbered && may_be_vocabulary_matrix(name) && is_plausible
-        });
-        candidates
+        self.updates.append(&mut shared_updates);
+        Ok(())
     }
 
     /// A checkpoint saves a tied tensor once, and so does an adapter its trained tokens. Each tensor
@@ -149,7 +161,6 @@ impl Conversion<'_> {
             for (index, base) in self.list_tie_candidates(tensor) {
                 let is_tied_head = has_tied_head
                     && is_vocabulary_matrix(&tensor.name)
-                    && is_tieable(&base.get_tensor().name)
                     && is_head(&tensor.name) != is_head(&base.get_tensor().name);
                 if !self.updates.contains_key(&index)
                     && (is_tied_head || base.is_copy_of(&update.base)?)

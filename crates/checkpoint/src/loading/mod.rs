@@ -164,6 +164,16 @@ impl<'a> LoadingRules<'a> {
         for rule in converters {
             loaded.extend(rule.convert_tensors(&mut pending, self.config, find_shape));
         }
+        // Rules that give two tensors one name were not meant for them.
+        let mut name_counts = BTreeMap::<String, usize>::new();
+        for tensor in &pending {
+            *name_counts.entry(tensor.name.clone()).or_default() += 1;
+        }
+        let original_names: BTreeMap<_, _> =
+            stored.iter().map(|t| (t.runs[0].tensor, &t.name)).collect();
+        for tensor in pending.iter_mut().filter(|tensor| name_counts[&tensor.name] > 1) {
+            tensor.name.clone_from(original_names[&tensor.runs[0].tensor]);
+        }
         loaded.append(&mut pending);
         loaded
     }

@@ -59,10 +59,10 @@ struct Match<'a> {
 
 impl Rule {
     /// Unless `is_root`, the rule belongs to a submodule whose path is not known, so its `^` matches
-    /// at any segment. A rule that then matches every name is omitted.
+    /// at any segment. A rule that adds or removes that submodule's prefix is omitted.
     pub fn compile(entry: &'static RuleEntry, is_root: bool) -> Option<Self> {
         let compile_source = |source: &String| {
-            if !is_root && source.starts_with('^') && source.ends_with("))(.+)") {
+            if !is_root && source.starts_with('^') && source.ends_with("(.+)") {
                 return None;
             }
             let (start, body) = match source.strip_prefix('^') {

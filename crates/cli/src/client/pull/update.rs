@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use mergemesh_api::{MODEL_FILE_NAME, Manifest};
+use mergemesh_api::{FileEntry, MODEL_FILE_NAME, Manifest, PoolAddress};
 use mergemesh_checkpoint::{CONFIG_NAME, select_weights_name};
 use mergemesh_client::{
     Client, DownloadedModel, FileChange, LockedDirectory, ModelRequest, StagedFile, StagedModel,
@@ -21,6 +21,25 @@ pub struct PullOutput {
     model_path: PathBuf,
     /// Whether the output is a model directory, which also gets the pool's config files.
     pub is_directory: bool,
+}
+
+/// Returns the name of the weights beside the pool's `files`, and changes nothing in `directory`.
+async fn fetch_model_name(
+    client: &Client,
+    pool: &PoolAddress,
+    files: &[FileEntry],
+    directory: &Path,
+) -> Result<&'static str> {
+    let Some(entry) = files.iter().find(|file| file.name == CONFIG_NAME) else {
+        return Ok(MODEL_FILE_NAME);
+    };
+    let mut config = fs::read(directory.join(CONFIG_NAME)).unwrap_or_default();
+    if Hash::hash_bytes(&config) != entry.hash {
+        let temporary_directory = tempfile::tempdir_in(directory)?;
+        let file = client.stage_pool_file(pool, entry, temporary_directory.path()).await?;
+        config = file.map(|file| fs::read(file.get_path())).transpose()?.unwrap_or_default();
+    }
+    Ok(select_weights_name(&config))
 }
 
 impl PullOutput {
@@ -58,25 +77,23 @@ impl PullOutput {
         let directory = self.model_path.parent().filter(|parent| *parent != Path::new(""));
         let directory = directory.unwrap_or(Path::new("."));
         let lock = LockedDirectory::lock(directory).await.with_context(describe_failure)?;
-        let mut changes = Vec::<FileChange>::new();
-        let (mut inventory, mut stale_names, mut model_name) =
-            (Inventory::new(), Default::default(), MODEL_FILE_NAME);
+        let (mut pool_files, mut inventory, mut stale_names) = Default::default();
+        let mut model_name = MODEL_FILE_NAME;
         if self.is_directory {
-            for entry in client.list_files(request.pool).await? {
-                let file = client.stage_pool_file(request.pool, &entry, directory).await?;
-                if entry.name == CONFIG_NAME {
-                    let path = directory.join(CONFIG_NAME);
-                    let path = file.as_ref().map_or(&*path, StagedFile::get_path);
-                    model_name = select_weights_name(&fs::read(path)?);
-                }
-                changes.extend(file.map(|file| (PathBuf::from(&entry.name), Some(file))));
-                inventory.insert((entry.name, entry.hash));
-            }
+            pool_files = client.list_files(request.pool).await?;
+            inventory =
+                Inventory::from_iter(pool_files.iter().map(|file| (file.name.clone(), file.hash)));
+            model_name = fetch_model_name(client, request.pool, &pool_files, directory).await?;
             stale_names = find_stale_files(directory, model_name, &inventory).await?;
         }
         let model_path = self.model_path.with_file_name(model_name);
         let StagedModel { model, manifest, file } =
             client.stage_model(request, &model_path).await?;
+        let mut changes = Vec::<FileChange>::new();
+        for entry in &pool_files {
+            let file = client.stage_pool_file(request.pool, entry, directory).await?;
+            changes.extend(file.map(|file| (PathBuf::from(&entry.name), Some(file))));
+        }
         let weights_path = file.as_ref().map_or(&*model_path, StagedFile::get_path);
         for (name, content) in read_module_files(weights_path)? {
             let (path, hash) = (directory.join(&name), Hash::hash_bytes(&content));
