@@ -89,8 +89,8 @@ def shrink_options(options: dict[str, Any], layer_count: int | None) -> dict[str
     }
 
 
-def save_base(model_class: Any, directory: Path) -> None:
-    """Save a small model. Some architectures are valid only with all of their layers."""
+def save_base(model_class: Any, directory: Path) -> Any:
+    """Save and return a small model. Some architectures are valid only with all of their layers."""
     for layer_count in [4, None]:
         try:
             options = shrink_options(model_class.config_class().to_dict(), layer_count)
@@ -101,8 +101,9 @@ def save_base(model_class: Any, directory: Path) -> None:
             if parameter_count > MAX_PARAMETER_COUNT:
                 raise ValueError(f"the model has {parameter_count} parameters")
             # Zeros and ones at initialization would hide a tensor that is in a wrong position.
-            perturb_parameters(model_class(config), 0.02).save_pretrained(directory)
-            return
+            model = perturb_parameters(model_class(config), 0.02)
+            model.save_pretrained(directory)
+            return model
         except Exception:
             if layer_count is None:
                 raise
@@ -236,9 +237,8 @@ def check_architecture(class_name: str, options: Any) -> dict[str, tuple[str, st
         directory = Path(name)
         try:
             model_class = getattr(transformers, class_name)
-            save_base(model_class, directory / "base")
-            model, copied_model = (model_class.from_pretrained(directory / "base") for _ in "12")
-            if difference := find_difference(model, copied_model):
+            model = save_base(model_class, directory / "base")
+            if difference := find_difference(model_class.from_pretrained(directory / "base"), model):
                 raise ValueError(f"transformers does not restore what it has saved: {difference}")
         except Exception as error:
             return dict.fromkeys(options.kinds, ("not built", repr(error)))

@@ -133,6 +133,21 @@ impl Client {
         Ok(self.get_json::<FileList>(&["pools", &pool.to_string(), "files"]).await?.files)
     }
 
+    /// Returns the content of a file in the root of the pool's model directory.
+    pub async fn read_pool_file(
+        &self,
+        pool: &PoolAddress,
+        name: &str,
+    ) -> Result<Vec<u8>, ClientError> {
+        let segments = ["pools", &pool.to_string(), "files", name];
+        self.run_with_failover(Operation::Read, |endpoint| async move {
+            let response =
+                endpoint.send_request(endpoint.build_request(Method::GET, &segments)).await?;
+            Ok(endpoint.stream_body(response).try_collect::<Vec<_>>().await?.concat())
+        })
+        .await
+    }
+
     /// Returns the path of a verified copy of each of the pool's files: the one in `local_paths` if
     /// it is identical, and otherwise one in `cache_directory`, which is downloaded once.
     pub async fn fetch_files(

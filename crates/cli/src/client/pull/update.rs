@@ -35,9 +35,7 @@ async fn fetch_model_name(
     };
     let mut config = fs::read(directory.join(CONFIG_NAME)).unwrap_or_default();
     if Hash::hash_bytes(&config) != entry.hash {
-        let temporary_directory = tempfile::tempdir_in(directory)?;
-        let file = client.stage_pool_file(pool, entry, temporary_directory.path()).await?;
-        config = file.map(|file| fs::read(file.get_path())).transpose()?.unwrap_or_default();
+        config = client.read_pool_file(pool, CONFIG_NAME).await?;
     }
     Ok(select_weights_name(&config))
 }
