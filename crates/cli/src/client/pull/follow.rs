@@ -69,7 +69,7 @@ async fn run_updates(client: &Client, arguments: PullArguments, output: Output) 
                 .await?;
         }
         // Freeing a large file takes tenths of a second. Keeping it open defers that until here.
-        let replaced_file = old_file.replace(File::open(&follower.pull.target.find_model_path()));
+        let replaced_file = old_file.replace(File::open(follower.pull.target.find_model_path()));
         tokio::task::spawn_blocking(move || drop(replaced_file));
         model = retry_request(async || follower.update_output().await).await?;
     }
