@@ -211,6 +211,19 @@ tests:
             exp_annotations:
               summary: A stored file failed verification.
       - {eval_time: 70m, alertname: MergemeshCorruptFiles, exp_alerts: []}
+  - name: a channel's rollback is lost only once every node lacks a payload
+    interval: 1m
+    input_series:
+      - {series: 'mergemesh_channel_missing_payloads{instance="a",pool="chat",channel="production"}', values: 1x40}
+      - {series: 'mergemesh_channel_missing_payloads{instance="b",pool="chat",channel="production"}', values: 0x20 2x19}
+    alert_rule_test:
+      - {eval_time: 25m, alertname: MergemeshChannelRollbackLost, exp_alerts: []}
+      - eval_time: 35m
+        alertname: MergemeshChannelRollbackLost
+        exp_alerts:
+          - exp_labels: {severity: critical, pool: chat, channel: production}
+            exp_annotations:
+              summary: No node has every payload of this channel's version, so a rollback to it may fail.
   - name: a retraction in a channel fires once for the fleet, until the channel moves
     interval: 1m
     input_series:

@@ -50,6 +50,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: This channel serves a contribution that was retracted after its promotion.
+      - alert: MergemeshChannelRollbackLost
+        expr: min by (pool, channel) (mergemesh_channel_missing_payloads) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: No node has every payload of this channel's version, so a rollback to it may fail.
       - alert: MergemeshPoolStopped
         expr: mergemesh_pool_stopped > 0
         for: 1m

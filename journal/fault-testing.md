@@ -283,7 +283,7 @@ encoded payloads, and the fourth reviewer's own. It judged them by reading, and 
 |---|---|
 | `no-gap` replaces `removal-needs-retraction` for a slot's contributions | **Looser**: any disk error of a node excused a gap. Now no replica may be able to supply the payload either. Still looser in one case: a restart after a power loss resets the slot's order also on a named replica, which the old check never excused. Closed: a power loss resets nothing, a named replica has no excuse, and after the loss of its disk a node must have each push whose replica it could reach. A plain push now needs the same lack of a supplier |
 | In pulls and after restarts, a slot's contribution counts as dropped only at the named replicas of its retraction | Accepted: elsewhere a removal may be a replacement. Each node's own versions are still checked for its return |
-| A promoted digest counts as pinned | **Looser** than promises 46 and 56: it counts forever, not until 3 later moves. A node that serves a released version with a retracted contribution would pass. The simulation's `NoLeak` covers only the files. Open |
+| A promoted digest counts as pinned | **Looser** than promises 46 and 56: it counts forever, not until 3 later moves. A node that serves a released version with a retracted contribution would pass. Settled: three later moves release it; see [retention.md](retention.md#changed-checks) |
 | `documented-response` accepts a truncated pull from a node that was down or has had disk errors | Right, since a flip stays until it is read. It had no test, and has one now |
 | `atomic-rollback` skips the slots that a rollback leaves unchanged; only an outage after a write's start excuses its payload | Right: such a slot is not in the batch. The second is stricter |
 | Listings are required only with mixed writes; `--skip-reference-fold`; samples count missing files | Accepted. Only mixed writes make inactive contributions, and no fault scenario skips the fold |

@@ -240,7 +240,7 @@ counts only with its base, and for a publication only once it was decoded. The f
   finds the only holder of a replaced payload, in a pool that requires an upgrade.
 - Every write leases its pool's base, so a pool whose base is lost refuses even a retraction until `pool create` is repeated.
 - A push gives its weight to the other slots that select the same bytes, whose heads its client has not named.
-- After a start, a clock that is days ahead ends a deleted pool's retention on that node. The oracle allows that.
+- After a start, a clock that is days ahead ends a deleted pool's retention on that node. The oracle allowed that, until [ages stopped using wall clocks](retention.md#ages).
 - Under a non-transitive partition, members are marked down and refute that without end. One run of 45 nodes sent about
   90 directory messages per node and second until the heal. This was before the changes in [membership.md](membership.md),
   and was not measured again.

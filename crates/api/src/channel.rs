@@ -6,7 +6,7 @@ use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::PinState;
+use crate::{PinState, RollbackState};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
@@ -78,6 +78,9 @@ pub struct ChannelEntry {
     /// The version's contributions that were retracted after its promotion.
     #[schema(value_type = Vec<String>)]
     pub retracted: Vec<Hash>,
+    /// For the current version.
+    #[serde(default)]
+    pub rollback: RollbackState,
 }
 
 impl ChannelEntry {

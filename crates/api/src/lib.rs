@@ -44,7 +44,8 @@ pub use name::{
     validate_slot_name, validate_team_name,
 };
 pub use pin::{
-    PinCreated, PinDeleted, PinEntry, PinList, PinParameters, PinState, UnpinParameters,
+    PinCreated, PinDeleted, PinEntry, PinList, PinParameters, PinState, RollbackState,
+    UnpinParameters,
 };
 pub use policy::{PolicyEntry, PolicyParameters, PolicyResponse, validate_policy};
 pub use pool::{

@@ -63,6 +63,25 @@ pub struct PinEntry {
     pub state: PinState,
     /// True if another version was pinned concurrently under this name, or a channel has it.
     pub conflict: bool,
+    #[serde(default)]
+    pub rollback: RollbackState,
+}
+
+/// Whether the answering node has all that a rollback to a pinned version needs.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, strum::Display,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum RollbackState {
+    Possible,
+    /// This node lacks a payload. A rollback still works if another node has it.
+    PayloadsMissing,
+    /// A contribution is retracted, so a rollback is refused. The node holds the others.
+    Retracted,
+    /// The version is unpinned, or this node has not read its manifest.
+    #[default]
+    Unknown,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, strum::Display)]

@@ -230,6 +230,12 @@ impl Metrics {
         }
         let help = "Contributions of a channel's version that were retracted after its promotion";
         registry.register("channel_retractions", help, retractions);
+        let missing_payloads = Family::<_, Gauge<u64, AtomicU64>>::default();
+        for (pool, channel, count) in node.count_missing_channel_payloads() {
+            missing_payloads.get_or_create(&[("pool", pool), ("channel", channel)]).set(count);
+        }
+        let help = "Payloads that this node lacks for a rollback to a channel's current version";
+        registry.register("channel_missing_payloads", help, missing_payloads);
         if let Some(root) = node.compute_settled_root() {
             let help =
                 "The first 12 hex digits of the root of the records older than 2 to 5 minutes";

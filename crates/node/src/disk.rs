@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fs, sync::Arc};
 
 use anyhow::Result;
 use mergemesh_protocol::RestoredState;
-use mergemesh_store::{BlobStore, DataDirectory, RecordLog, Reserve, VersionLog};
+use mergemesh_store::{BlobStore, DataDirectory, RecordLog, Reserve, VersionLog, get_free_size};
 use mergemesh_types::{ContributionSet, Hash};
 
 pub(crate) const MEMBERS_FILE: &str = "members";
@@ -27,8 +27,7 @@ impl Disk {
     /// Returns the available and the total bytes of the data directory's file system.
     pub fn get_space(&self) -> std::io::Result<(u64, u64)> {
         let statistics = rustix::fs::statvfs(self.directory.get_path("."))?;
-        let convert_to_bytes = |blocks: u64| blocks.saturating_mul(statistics.f_frsize);
-        Ok((convert_to_bytes(statistics.f_bavail), convert_to_bytes(statistics.f_blocks)))
+        Ok((get_free_size(&statistics), statistics.f_blocks.saturating_mul(statistics.f_frsize)))
     }
 }
 

@@ -182,7 +182,7 @@ impl BlobWriter {
 
     /// Allocates the whole file, so that later writes cannot find the disk full.
     pub fn allocate(&self) -> io::Result<()> {
-        allocate_file(&self.file, get_file_size(self.blob_size))
+        allocate_file(&self.file, 0..get_file_size(self.blob_size))
     }
 
     /// Writes the trailer of a canonical blob.

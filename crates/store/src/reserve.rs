@@ -7,6 +7,8 @@
 use std::{
     fs::File,
     io,
+    ops::Range,
+    os::unix::fs::MetadataExt,
     path::Path,
     sync::{
         Mutex, MutexGuard, PoisonError,
@@ -14,7 +16,7 @@ use std::{
     },
 };
 
-use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
+use rustix::fs::{FallocateFlags, StatVfs, fallocate, fstatvfs};
 
 use crate::{BlobWriter, TemporaryPath};
 
@@ -62,10 +64,17 @@ pub fn is_disk_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
-/// Allocates the first `size` bytes of `file`, where the file system can.
-pub(crate) fn allocate_file(file: &File, size: u64) -> io::Result<()> {
-    match fallocate(file, FallocateFlags::empty(), 0, size) {
-        Err(rustix::io::Errno::OPNOTSUPP) => file.set_len(size),
+/// A full XFS file system can report a negative count of free blocks, which is read as a huge one.
+pub fn get_free_size(statistics: &StatVfs) -> u64 {
+    let block_count = statistics.f_bavail.cast_signed().max(0).cast_unsigned();
+    block_count.saturating_mul(statistics.f_frsize)
+}
+
+/// Allocates `range` of `file`, where the file system can. XFS needs free space for all of `range`,
+/// also for the blocks that the file has already.
+pub(crate) fn allocate_file(file: &File, range: Range<u64>) -> io::Result<()> {
+    match fallocate(file, FallocateFlags::empty(), range.start, range.end - range.start) {
+        Err(rustix::io::Errno::OPNOTSUPP) => file.set_len(range.end.max(file.metadata()?.len())),
         result => Ok(result?),
     }
 }
@@ -80,7 +89,10 @@ impl Reserve {
     pub fn open(path: &Path) -> io::Result<Self> {
         let file = File::options().write(true).create(true).truncate(false).open(path)?;
         // After a power loss or a copy, the file may be sparse.
-        if allocate_file(&file, file.metadata()?.len()).is_err() {
+        let metadata = file.metadata()?;
+        if metadata.blocks() * 512 < metadata.len()
+            && allocate_file(&file, 0..metadata.len()).is_err()
+        {
             file.set_len(0)?;
         }
         let size = file.metadata()?.len();
@@ -124,8 +136,7 @@ impl Reserve {
     }
 
     fn read_free_size(&self) -> io::Result<u64> {
-        let statistics = fstatvfs(&self.file)?;
-        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+        Ok(get_free_size(&fstatvfs(&self.file)?))
     }
 
     /// Returns how many bytes must be freed for a payload of `size` bytes to be admitted.
@@ -147,7 +158,7 @@ impl Reserve {
             let free_size = self.read_free_size()?.saturating_sub(claimed_size);
             size = size.min(old_size + free_size - free_size / 256);
         }
-        if size > old_size && allocate_file(&self.file, size).is_err() {
+        if size > old_size && allocate_file(&self.file, old_size..size).is_err() {
             size = old_size;
             self.file.set_len(size)?;
         } else if size < old_size {

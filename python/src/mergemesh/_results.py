@@ -4,6 +4,7 @@ from pathlib import Path
 from typing import Any, Literal, Self, TypeAlias
 
 ContributionState: TypeAlias = Literal["pending", "live", "inactive", "replaced", "retracted"]
+RollbackState: TypeAlias = Literal["possible", "payloads_missing", "retracted", "unknown"]
 
 
 @dataclass(frozen=True)
@@ -180,6 +181,7 @@ class PinInfo(_Result):
     pinned_at_ms: int
     state: Literal["pending", "live", "unpinned"]
     conflict: bool
+    rollback: RollbackState
 
 
 @dataclass(frozen=True)
@@ -205,6 +207,7 @@ class Channel(_Result):
     previous: list[str]
     conflicts: list[str]
     retracted: list[str]
+    rollback: RollbackState
 
 
 @dataclass(frozen=True)

@@ -28,6 +28,8 @@ pub struct Case {
     pub seed: u64,
     #[arg(long = "quick")]
     pub is_quick: bool,
+    #[arg(long = "xfs")]
+    pub uses_xfs: bool,
     #[arg(long = "defect", value_parser = find_defect_test)]
     pub defect_test: Option<&'static DefectTest>,
 }
@@ -52,6 +54,7 @@ impl Case {
         let mut arguments =
             vec![self.scenario.name.into(), get_name(self.load), self.seed.to_string()];
         arguments.extend(self.is_quick.then(|| "--quick".into()));
+        arguments.extend(self.uses_xfs.then(|| "--xfs".into()));
         arguments
             .extend(self.defect_test.map(|test| format!("--defect={}", test.defect.get_name())));
         arguments
@@ -76,7 +79,7 @@ impl Case {
             setup.upgrade_binary = Some(std::mem::replace(&mut binary, previous.into()));
         }
         let run = Run::create_local(&binary, cluster, options, output_directory)?;
-        let mut context = Context::new(run, setup)?;
+        let mut context = Context::new(run, setup, self.uses_xfs)?;
         context.run.set_up().await.context("cannot set up the cluster")?;
         if let Some(test) = self.defect_test {
             for node in context.list_nodes() {
@@ -92,7 +95,7 @@ impl Case {
         }
         context.stop_load().await?;
         let (mut failures, wrong_node) = (context.take_failures(), context.setup.wrong_node);
-        let Context { run, disks: _disks, .. } = context;
+        let Context { run, disks: _disks, xfs_disks: _xfs_disks, .. } = context;
         let mut history = run.finish().await?;
 
         if let Some(node) = wrong_node {

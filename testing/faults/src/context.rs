@@ -29,7 +29,10 @@ use rand::{
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
-use crate::{disk::SimulatedDisk, scenarios::Setup};
+use crate::{
+    disk::{SimulatedDisk, XfsDisk},
+    scenarios::Setup,
+};
 
 /// Above every delta index of the background load.
 const FIRST_DELTA_INDEX: u32 = 1 << 30;
@@ -38,6 +41,8 @@ pub struct Context {
     pub run: Run,
     /// One for each node, or none if the scenario uses the real file system.
     pub disks: Vec<SimulatedDisk>,
+    /// With `--xfs`, these replace `disks`.
+    pub xfs_disks: Vec<XfsDisk>,
     pub setup: Setup,
     rng: Mutex<Xoshiro256PlusPlus>,
     next_delta_index: AtomicU32,
@@ -55,15 +60,18 @@ impl Drop for RecordedFault<'_> {
 }
 
 impl Context {
-    pub fn new(run: Run, setup: Setup) -> Result<Self> {
+    pub fn new(run: Run, setup: Setup, uses_xfs: bool) -> Result<Self> {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(setup.options.workload.seed);
         let disk_count = if setup.has_simulated_disks { setup.cluster.node_count } else { 0 };
+        let (disk_count, xfs_count) = if uses_xfs { (0, disk_count) } else { (disk_count, 0) };
+        let create_xfs_disk = |node| XfsDisk::create(run.get_cluster().get_data_directory(node));
         let create_disk = |node| {
             let path = run.get_cluster().get_data_directory(node);
             SimulatedDisk::create(path, Xoshiro256PlusPlus::from_rng(&mut rng))
         };
         Ok(Self {
             disks: (0..disk_count).map(create_disk).collect::<Result<_>>()?,
+            xfs_disks: (0..xfs_count).map(create_xfs_disk).collect::<Result<_>>()?,
             run,
             setup,
             rng: rng.into(),

@@ -40,6 +40,9 @@ enum Command {
         /// Run short forms of about half of the scenarios, each under one load.
         #[arg(long = "quick")]
         is_quick: bool,
+        /// Run the `full-disk` scenarios on XFS images instead of simulated disks. It needs root.
+        #[arg(long = "xfs")]
+        uses_xfs: bool,
         /// Run only under this load [default: both].
         #[arg(long)]
         load: Option<Load>,
@@ -83,13 +86,16 @@ fn select_items<T>(selected: Vec<&'static T>, all: &'static [T]) -> Vec<&'static
 
 async fn run_command(command: Command) -> Result<bool> {
     match command {
-        Command::Run { scenarios, is_quick, load, seed, seed_count, options } => {
+        Command::Run { scenarios, is_quick, uses_xfs, load, seed, seed_count, options } => {
             let mut cases = Vec::new();
             for scenario in select_items(scenarios, SCENARIOS) {
+                if uses_xfs && !scenario.name.starts_with("full-disk") {
+                    continue;
+                }
                 let loads = if is_quick { scenario.quick_load.as_slice() } else { scenario.loads };
                 for &load in loads.iter().filter(|&&other| load.is_none_or(|load| load == other)) {
                     let create_case =
-                        |seed| Case { scenario, load, seed, is_quick, defect_test: None };
+                        |seed| Case { scenario, load, seed, is_quick, uses_xfs, defect_test: None };
                     cases.extend((seed..seed.saturating_add(seed_count)).map(create_case));
                 }
             }
@@ -101,6 +107,7 @@ async fn run_command(command: Command) -> Result<bool> {
                 load: test.load,
                 seed,
                 is_quick: true,
+                uses_xfs: false,
                 defect_test: Some(test),
             };
             let cases: Vec<_> =

@@ -25,14 +25,15 @@ use crate::{
 /// A full or failing disk. Dropping it repairs the disk.
 #[must_use]
 pub struct DiskFault<'a> {
-    disk: &'a SimulatedDisk,
-    repair: fn(&SimulatedDisk),
+    context: &'a Context,
+    node: usize,
+    repair: fn(&Context, usize),
     _fault: RecordedFault<'a>,
 }
 
 impl Drop for DiskFault<'_> {
     fn drop(&mut self) {
-        (self.repair)(self.disk);
+        (self.repair)(self.context, self.node);
     }
 }
 
@@ -133,19 +134,33 @@ impl Context {
         Ok(file_count)
     }
 
+    /// Leaves `free_size` bytes on the disk of `node`, or removes that limit.
+    pub fn limit_free_size(&self, node: usize, free_size: Option<u64>) {
+        match self.xfs_disks.get(node).map(|disk| disk.limit_free_size(free_size)) {
+            Some(result) => self.require(result.is_ok(), || format!("precondition: {result:?}")),
+            None => self.disks[node].limit_free_size(free_size),
+        }
+    }
+
+    pub fn limit_all_free_sizes(&self, free_size: Option<u64>) {
+        self.list_nodes().into_iter().for_each(|node| self.limit_free_size(node, free_size));
+    }
+
     pub fn fill_disk(&self, node: usize) -> DiskFault<'_> {
         self.log_step(format!("fill the disk of node {node}"));
         let _fault = self.record_fault(FaultKind::Degraded(node, Degradation::DiskFull));
-        self.disks[node].limit_free_size(Some(0));
-        DiskFault { disk: &self.disks[node], repair: |disk| disk.limit_free_size(None), _fault }
+        self.limit_free_size(node, Some(0));
+        let repair = |context: &Self, node| context.limit_free_size(node, None);
+        DiskFault { context: self, node, repair, _fault }
     }
 
     pub fn fail_syncs(&self, node: usize, probability: f64) -> DiskFault<'_> {
         self.log_step(format!("fail fsyncs of node {node} with probability {probability}"));
         let _fault = self.record_fault(FaultKind::Degraded(node, Degradation::DiskErrors));
         self.disks[node].set_sync_error_probability(probability);
-        let repair = |disk: &SimulatedDisk| disk.set_sync_error_probability(0.0);
-        DiskFault { disk: &self.disks[node], repair, _fault }
+        let repair =
+            |context: &Self, node: usize| context.disks[node].set_sync_error_probability(0.0);
+        DiskFault { context: self, node, repair, _fault }
     }
 
     /// Cuts the power of `nodes` at one instant, and leaves them stopped. Each unsynced write

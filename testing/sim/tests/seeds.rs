@@ -60,6 +60,21 @@ fn the_first_seeds_keep_every_promise() {
     assert!(reports.iter().map(|report| report.decoding_count).sum::<u64>() > 1000);
 }
 
+#[test]
+fn wrong_clocks_end_no_retention_period_at_a_restart() {
+    let period = Duration::from_secs(3600);
+    let retention = RetentionConfig {
+        deleted_pool_period: period,
+        replaced_period: period,
+        max_size: u64::MAX,
+    };
+    (0..8).into_par_iter().for_each(|seed| {
+        let faults = vec![Fault::ClockJump, Fault::Kill];
+        let scenario = Scenario { retention, ..create_slot_scenario(seed, faults) };
+        run_scenario(scenario, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    });
+}
+
 /// A replica stores a deferred retraction only after its merge, which outlasts a write's timeouts.
 #[test]
 fn long_merges_fail_no_write_in_a_healthy_fleet() {

@@ -83,6 +83,7 @@ fn format_channel_row(channel: &ChannelEntry) -> Vec<String> {
         channel.owner.clone(),
         format_time(channel.promoted_at_ms),
         channel.set_digest.to_string(),
+        channel.rollback.to_string(),
         format_prefixes("", &channel.previous).unwrap_or_default(),
         notes.collect::<Vec<_>>().join("; "),
     ]
@@ -90,6 +91,7 @@ fn format_channel_row(channel: &ChannelEntry) -> Vec<String> {
 
 pub async fn list_channels(client: &Client, pool: &str, output: Output) -> Result<()> {
     let list = client.list_channels(&resolve_pool(client, pool).await?).await?;
-    let header = ["NAME", "STATE", "OWNER", "PROMOTED", "SET DIGEST", "PREVIOUS", "NOTES"];
+    let header =
+        ["NAME", "STATE", "OWNER", "PROMOTED", "SET DIGEST", "ROLLBACK", "PREVIOUS", "NOTES"];
     output.print_result(&list, create_table(&header, list.channels.iter().map(format_channel_row)))
 }

@@ -90,11 +90,12 @@ pub async fn run_command(client: &Client, command: VersionCommand, output: Outpu
                     pin.team.clone(),
                     format_time(pin.pinned_at_ms),
                     pin.set_digest.to_string(),
+                    pin.rollback.to_string(),
                 ]
             });
             output.print_result(
                 &list,
-                create_table(&["NAME", "STATE", "TEAM", "PINNED", "SET DIGEST"], rows),
+                create_table(&["NAME", "STATE", "TEAM", "PINNED", "SET DIGEST", "ROLLBACK"], rows),
             )
         }
         VersionCommand::Log { pool, limit, before } => {

@@ -19,6 +19,7 @@ mod patches;
 mod policies;
 mod pools;
 mod pull_output;
+mod retention;
 mod rights;
 mod shutdown;
 mod slots;

@@ -25,6 +25,8 @@ pub(crate) enum StateCondition {
     },
     /// Or no longer held.
     BlobSynced(PayloadId),
+    /// Every held manifest of the pool's pins and channels has been read.
+    ManifestsRead(Hash),
     /// The pool has a readable version, or none is about to be published.
     PoolServedOrStopped(Hash),
 }
@@ -47,6 +49,7 @@ impl StateCondition {
                     || pool.is_none_or(|pool| pool.contributions.get_saved(payload_hash).is_none())
             }
             Self::BlobSynced(payload_id) => !core.is_blob_unsynced(payload_id),
+            Self::ManifestsRead(pool_id) => !core.has_readable_manifest(pool_id),
             Self::PoolServedOrStopped(pool_id) => {
                 let versions = pools.get(pool_id);
                 let served = versions.and_then(PoolVersions::get_served);

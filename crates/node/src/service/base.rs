@@ -52,7 +52,8 @@ impl Node {
         }
         let (pieces, files) = run_and_wait(move || create_bundle(&archive)).await?;
         let ingest = Ingest::for_base(IngestLimits::default());
-        let upload = self.receive_upload(ingest, stream::iter(pieces.into_iter().map(Ok))).await?;
+        let upload =
+            self.receive_upload(ingest, false, stream::iter(pieces.into_iter().map(Ok))).await?;
         let (entries, bundle) = (list_entries(&files), upload.file.blob.get_payload());
         let request = WriteRequest::SetFiles(PoolFiles { pool_id, bundle, files });
         let ack = self.write_upload(upload, request).await?;

@@ -16,7 +16,7 @@ use mergemesh_protocol::Core;
 use mergemesh_types::{ContributionSet, Hash};
 use tokio::time::{Instant, timeout};
 
-use super::list_pool_addresses;
+use super::{list_pool_addresses, rollback_states::RollbackStates};
 use crate::{Node, driver::StateCondition, versions::create_event};
 
 /// How long a read waits for a channel's new version before it gets the old one. It covers the
@@ -64,7 +64,13 @@ fn select_version(core: &Core, pool_id: Hash, name: &str) -> Option<ChannelVersi
     Some(core.get_served_channel(&pool_id, name).unwrap_or(current))
 }
 
-fn create_entry(core: &Core, pool_id: Hash, name: &str, channel: &Channel) -> ChannelEntry {
+fn create_entry(
+    core: &Core,
+    pool_id: Hash,
+    name: &str,
+    channel: &Channel,
+    states: &RollbackStates,
+) -> ChannelEntry {
     let (record, head) = channel.get_head();
     let is_served = core.get_served_channel(&pool_id, name) == Some(head.current);
     let conflicts = channel.iter_conflicts().map(|(_, loser)| loser.current.version.set_digest);
@@ -81,6 +87,7 @@ fn create_entry(core: &Core, pool_id: Hash, name: &str, channel: &Channel) -> Ch
         previous: head.iter_versions().skip(1).map(|pinned| pinned.version.set_digest).collect(),
         conflicts: conflicts.collect(),
         retracted: Vec::new(),
+        rollback: states.get_state(&head.current.version),
     }
 }
 
@@ -138,7 +145,10 @@ impl Node {
             let core = &self.read_state().core;
             let pools = core.get_pools().get_pool(&pool_id).into_iter();
             let channels = pools.flat_map(|pool| pool.channels.iter_channels());
-            channels.map(|(name, channel)| create_entry(core, pool_id, name, channel)).collect()
+            let states = RollbackStates::new(core, &pool_id);
+            channels
+                .map(|(name, channel)| create_entry(core, pool_id, name, channel, &states))
+                .collect()
         };
         let mut channels = Vec::new();
         for entry in entries {
@@ -149,6 +159,7 @@ impl Node {
 
     pub async fn list_channels(&self, address: &PoolAddress) -> Result<ChannelList, ApiError> {
         let pool_id = self.resolve_pool(address).await?;
+        self.wait_for_manifests(pool_id).await;
         Ok(ChannelList { channels: self.list_channel_entries(pool_id).await })
     }
 
@@ -161,9 +172,11 @@ impl Node {
         validate_channel_name(name)?;
         let pool_id = self.resolve_pool(address).await?;
         self.refresh_heads().await?;
+        self.wait_for_manifests(pool_id).await;
         let entry = {
             let core = &self.read_state().core;
-            create_entry(core, pool_id, name, find_channel(core, pool_id, name)?)
+            let states = RollbackStates::new(core, &pool_id);
+            create_entry(core, pool_id, name, find_channel(core, pool_id, name)?, &states)
         };
         Ok(self.add_retractions(pool_id, entry).await)
     }

@@ -20,6 +20,7 @@ mod promote;
 mod reads;
 mod resolve;
 mod revocations;
+mod rollback_states;
 mod slots;
 mod teams;
 mod upload;

@@ -11,7 +11,10 @@ use mergemesh_protocol::{Action, ActionKind, Core, WriteRequest};
 use mergemesh_types::{BlobRef, Hash, PayloadId};
 use tokio::time::Instant;
 
-use super::{Access, channels::find_channel, upload::convert_disk_error, writes::wait_for_ack};
+use super::{
+    Access, channels::find_channel, rollback_states::RollbackStates, upload::convert_disk_error,
+    writes::wait_for_ack,
+};
 use crate::{
     Node, OpenBlob, ResolvedVersion, VersionDescription,
     driver::{StateCondition, WriteResult},
@@ -31,7 +34,12 @@ fn get_pins(core: &Core, pool_id: Hash) -> Option<&PinSet> {
     core.get_pools().get_pool(&pool_id).map(|pool| &pool.pins)
 }
 
-fn create_entry(core: &Core, pins: &PinSet, element: &PinElement) -> Option<PinEntry> {
+fn create_entry(
+    core: &Core,
+    pins: &PinSet,
+    element: &PinElement,
+    states: &RollbackStates,
+) -> Option<PinEntry> {
     let (record, pin) = element.pin.as_ref()?;
     let state = match element.get_live() {
         None => PinState::Unpinned,
@@ -49,6 +57,7 @@ fn create_entry(core: &Core, pins: &PinSet, element: &PinElement) -> Option<PinE
         state,
         conflict: state != PinState::Unpinned
             && (live_count > 1 || find_channel(core, pin.pool_id, &pin.name).is_ok()),
+        rollback: states.get_state(&pin.get_version()),
     })
 }
 
@@ -141,9 +150,12 @@ impl Node {
 
     pub async fn list_pins(&self, address: &PoolAddress) -> Result<PinList, ApiError> {
         let pool_id = self.resolve_pool(address).await?;
+        self.wait_for_manifests(pool_id).await;
         let core = &self.read_state().core;
+        let states = &RollbackStates::new(core, &pool_id);
         let entries = get_pins(core, pool_id).into_iter().flat_map(|pins| {
-            pins.iter_elements().filter_map(move |element| create_entry(core, pins, element))
+            pins.iter_elements()
+                .filter_map(move |element| create_entry(core, pins, element, states))
         });
         Ok(PinList { pins: entries.collect() })
     }

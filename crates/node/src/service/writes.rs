@@ -101,9 +101,11 @@ impl Node {
         let convert_error = |error| ApiError::new(ErrorCode::InvalidParameter, error);
         options.validate().map_err(convert_error)?;
         check_caught_up(&self.read_state().core)?;
-        let upload = self.receive_upload(Ingest::for_base(IngestLimits::default()), body).await?;
+        let is_new =
+            self.read_state().core.get_pools().iter_existing().all(|pool| pool.1.name != name);
+        let upload =
+            self.receive_upload(Ingest::for_base(IngestLimits::default()), is_new, body).await?;
         let base = upload.file.blob.get_payload();
-        self.admit_new_pool(name, base.size).await?;
         let recipe = match self.find_existing_recipe(name, base.hash, &options) {
             Some(recipe) => recipe,
             None => {

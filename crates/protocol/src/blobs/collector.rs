@@ -10,6 +10,7 @@ use mergemesh_crdt::{BlobUse, Change};
 use mergemesh_types::{BlobRef, Hash, PayloadId, defects::Defect};
 
 use super::{
+    Blobs,
     hold::{BlobUsers, CollectorView, Hold},
     pins::{PinIndex, RollbackGaps},
     prefetch::Prefetch,
@@ -142,11 +143,7 @@ impl Collector {
     }
 
     /// Must precede every eviction, so that a pin protects its payloads from its record on.
-    pub(super) fn update_pins(
-        &mut self,
-        context: &mut Context,
-        view: &CollectorView<impl BlobUsers>,
-    ) {
+    pub fn update_pins(&mut self, context: &mut Context, view: &CollectorView<impl BlobUsers>) {
         if std::mem::take(&mut self.are_pins_outdated) {
             let payload_ids = self.pins.update_pools(view.pools);
             self.update_ranks(view, payload_ids);
@@ -172,6 +169,10 @@ impl Collector {
                 self.candidates.entry(payload_id).or_insert(view.now);
             }
         }
+    }
+
+    pub fn has_readable_manifest(&self, pool_id: &Hash, blobs: &Blobs) -> bool {
+        self.pins.has_readable_manifest(pool_id, blobs)
     }
 
     pub fn list_rollback_gaps(

@@ -6,6 +6,8 @@
 
 mod bases;
 mod collector;
+#[cfg(test)]
+mod collector_tests;
 mod durability;
 mod eviction;
 mod hold;

@@ -124,6 +124,12 @@ impl PinIndex {
         payload_ids
     }
 
+    pub fn has_readable_manifest(&self, pool_id: &Hash, blobs: &Blobs) -> bool {
+        let is_readable =
+            |pins: &PoolPins| pins.unread_manifests.iter().any(|id| blobs.is_held(id));
+        self.pools.get(pool_id).is_some_and(is_readable)
+    }
+
     /// Requests the unread manifests that are held.
     pub fn read_manifests(&mut self, context: &mut Context, blobs: &Blobs) {
         for manifest_id in self.pools.values().flat_map(|pins| &pins.unread_manifests) {

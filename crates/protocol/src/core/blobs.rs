@@ -50,6 +50,15 @@ impl Core {
         self.channels.handle_blob_held(&mut self.context, pools, &payload_id, is_held);
         self.advance_blob_leases(&payload_id);
         self.advance_dependents(&payload_id);
+        self.update_pins();
+    }
+
+    /// Starts reading the manifests that have become pinned or held.
+    pub(super) fn update_pins(&mut self) {
+        if self.catch_up.is_complete() {
+            let view = collector_view!(self);
+            self.collector.update_pins(&mut self.context, view);
+        }
     }
 
     /// Turns `file` back into a transfer, if it is held, and likewise the files that depend on it.

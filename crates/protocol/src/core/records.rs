@@ -49,6 +49,7 @@ impl Core {
                 changes.into_iter().for_each(|change| self.route_change(change));
             }
         }
+        self.update_pins();
         if self.records.remove_from_backlog(records) {
             self.retry_backlog();
             self.block_pools_with_unstored_removals();

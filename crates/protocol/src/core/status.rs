@@ -223,6 +223,11 @@ impl Core {
             || self.collector.is_prefetched(collector_view!(self), &file.get_payload_id())
     }
 
+    /// Returns whether a manifest of the pool's pinned versions is held, and has yet to be read.
+    pub fn has_readable_manifest(&self, pool_id: &Hash) -> bool {
+        self.collector.has_readable_manifest(pool_id, &self.blobs)
+    }
+
     /// Returns what this node lacks for a rollback to each of the pool's pinned versions, by manifest.
     /// It leaves out the versions whose manifests it has not read.
     pub fn list_rollback_gaps(&self, pool_id: &Hash) -> BTreeMap<PayloadId, RollbackGaps> {

@@ -13,10 +13,10 @@ use std::{
 };
 
 use mergemesh_tensor::ChunkSink;
-use mergemesh_types::{BlobFile, CHUNK_SIZE, Hash, StoredBlob, count_chunks};
+use mergemesh_types::{BlobFile, CHUNK_SIZE, Hash, StoredBlob, count_chunks, get_chunk_range};
 
 use super::{BlobStore, scan::encode_table};
-use crate::{BlobWriter, Purpose, TemporaryPath, blob_file::append_chunk};
+use crate::{BlobWriter, Purpose, TemporaryPath, blob_file::append_chunk, reserve::allocate_file};
 
 /// By file id, until the file is synced or deleted.
 #[derive(Debug, Default)]
@@ -132,7 +132,9 @@ impl BlobStore {
         let missing_size = blob.size.saturating_sub(written_size as u64) + table.len() as u64;
         let writer = growing.create_writer(blob.size)?;
         self.reserve.allocate_space(Purpose::Payload, missing_size, || {
-            writer.allocate()?;
+            for index in (0..count_chunks(blob.size)).filter(|index| !chunks.contains_key(index)) {
+                allocate_file(&writer.file, get_chunk_range(blob.size, index))?;
+            }
             writer.file.write_all_at(&table, blob.size)?;
             writer.write_trailer_of(blob.form, &blob.hash)
         })?;

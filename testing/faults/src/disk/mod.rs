@@ -3,6 +3,7 @@
 mod content;
 mod filesystem;
 mod model;
+mod xfs;
 
 use std::{path::PathBuf, sync::Arc};
 
@@ -11,6 +12,7 @@ use fuser::{BackgroundSession, Config};
 use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
 
+pub use self::xfs::XfsDisk;
 use self::{
     filesystem::ModelFilesystem,
     model::{Counters, DEFAULT_CAPACITY, Model},

@@ -12,7 +12,7 @@ use crate::{
 /// Pushes through `node` until it answers `disk_full`. The load's retractions free some space.
 async fn push_until_full(context: &Context, node: usize) -> Result<()> {
     for _ in 0..200 {
-        context.disks[node].limit_free_size(Some(0));
+        context.limit_free_size(node, Some(0));
         let response = context.send_write(&context.prepare_push().await?, node).await;
         if has_error_code(&response, "disk_full") {
             return Ok(());
@@ -35,14 +35,14 @@ pub async fn fill_disks(context: &Context) -> Result<()> {
     push_until_full(context, full_node).await?;
     context.publish_push(others).await?;
     sleep_seconds(context.select_by_suite(1.0, 10.0)).await;
-    context.disks[full_node].limit_free_size(Some(0));
+    context.limit_free_size(full_node, Some(0));
     context.publish_write(&retractions.next().expect("there are 3"), &nodes).await?;
 
     // All nodes are full, and in the full suite one of them restarts.
     faults.extend(others.iter().map(|&node| context.fill_disk(node)));
     for (retraction, &node) in retractions.zip(others) {
         push_until_full(context, node).await?;
-        context.disks.iter().for_each(|disk| disk.limit_free_size(Some(0)));
+        context.limit_all_free_sizes(Some(0));
         if node == others[2] {
             context.kill_nodes(&[node])?;
             context.start_nodes(&[node])?;

@@ -1,6 +1,6 @@
 //! What takes the last space of a disk must not stop retractions.
 
-use std::fs;
+use std::{fs, process::Output};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -18,6 +18,7 @@ use crate::{
 const MIB: u64 = 1 << 20;
 /// Exceeds a connection's socket buffers, and the records' share of the reserve.
 const MODEL_MIB: u64 = 16;
+const ELEMENT_COUNT: usize = (MODEL_MIB * MIB) as usize / size_of::<f32>();
 const POOL_PATH: &str = "/v1/pools/large";
 
 pub fn configure_three_nodes(setup: &mut Setup) {
@@ -33,8 +34,12 @@ pub fn configure_four_nodes(setup: &mut Setup) {
 
 /// As a delta, it takes `MODEL_MIB` on every disk.
 fn encode_large_tensors(seed: usize) -> Bytes {
-    let element_count = (MODEL_MIB * MIB) as usize / size_of::<f32>();
-    encode_random_tensors(seed as u64, Entropy::High, &[("weight", element_count), ("bias", 1)])
+    encode_random_tensors(seed as u64, Entropy::High, &[("weight", ELEMENT_COUNT), ("bias", 1)])
+}
+
+/// A node stores it in about 6 MiB.
+fn encode_compressible_tensor(seed: u64) -> Bytes {
+    encode_random_tensors(seed, Entropy::Low, &[("weight", ELEMENT_COUNT)])
 }
 
 fn encode_small_tensor(value: usize) -> Bytes {
@@ -75,7 +80,9 @@ async fn limit_disk(context: &Context, node: usize, free_size: u64) -> Result<()
     context.wait_for_replies(&[node], "/readyz", Reply::is_success).await?;
     // An upload completes the reserve. This one is invalid at its end, and leaves nothing.
     send_push(context, node, encode_large_tensors(0).slice(..1000)).await?;
-    context.disks[node].limit_free_size(Some(free_size));
+    // The kernel releases that file in the background, which would add its size to the free space.
+    sleep_seconds(1.0).await;
+    context.limit_free_size(node, Some(free_size));
     Ok(())
 }
 
@@ -109,7 +116,7 @@ pub async fn exhaust_reserve_with_records(context: &Context) -> Result<()> {
         context.start_nodes(stopped_nodes)?;
         context.wait_for_replies(&[0], "/readyz", Reply::is_success).await?;
         wait_for_count(context, &[0], 1 - round).await?;
-        context.disks[0].limit_free_size(None);
+        context.limit_free_size(0, None);
         let is_complete = |reply: &Reply| reply.body["contribution_count"] == 5000 * (round + 1);
         context.wait_for_replies(&[0], "/v1/pools/small/version", is_complete).await?;
     }
@@ -122,7 +129,7 @@ pub async fn exhaust_reserve_with_models(context: &Context) -> Result<()> {
     let paths = create_large_pool(context, 8, encode_small_tensor).await?;
     let retract_delta = async |index: usize| {
         context.delete_resource(1, &paths[index]).await?;
-        wait_for_count(context, &[0], paths.len() - index - 1).await
+        wait_for_count(context, &[0, 1], paths.len() - index - 1).await
     };
     limit_disk(context, 0, 0).await?;
     let fleet = &context.get_client().fleet;
@@ -137,13 +144,17 @@ pub async fn exhaust_reserve_with_models(context: &Context) -> Result<()> {
 
     // Downloads hold both model files, so the older one must end, and only that one.
     for index in [1, 3] {
-        let older_download = start_download(0).await?;
+        let (older_download, older_bytes) =
+            (start_download(0).await?, start_download(1).await?.bytes().await?);
         retract_delta(index).await?;
-        wait_for_count(context, &[1], paths.len() - index - 1).await?;
         let (newer_download, expected) =
             (start_download(0).await?, start_download(1).await?.bytes().await?);
         retract_delta(index + 1).await?;
-        ensure!(older_download.bytes().await.is_err(), "precondition: the download kept its model");
+        if let Ok(bytes) = older_download.bytes().await {
+            // With reflinks, these models share nearly all their blocks.
+            ensure!(!context.xfs_disks.is_empty(), "precondition: the download kept its model");
+            ensure!(bytes == older_bytes, "the older download has other bytes");
+        }
         ensure!(newer_download.bytes().await? == expected, "the newer download has other bytes");
     }
 
@@ -157,7 +168,7 @@ pub async fn exhaust_reserve_with_models(context: &Context) -> Result<()> {
     context.save_request(1, Method::PUT, path, encode_large_tensors(100)).await?;
     wait_until_unready(context, 0, "the disk is full").await?;
     retract_delta(5).await?;
-    context.disks[0].limit_free_size(None);
+    context.limit_free_size(0, None);
     context.wait_for_replies(&[0], "/readyz", Reply::is_success).await?;
     context.wait_for_replies(&[0], "/v1/pools/new/version", Reply::is_success).await?;
 
@@ -166,7 +177,7 @@ pub async fn exhaust_reserve_with_models(context: &Context) -> Result<()> {
         fs::remove_dir_all(directory.join("models"))?;
         Ok(fs::remove_file(directory.join("reserve"))?)
     })?;
-    context.disks[0].limit_free_size(Some((2 * MODEL_MIB + 7) * MIB));
+    context.limit_free_size(0, Some((2 * MODEL_MIB + 7) * MIB));
     context.start_nodes(&[0])?;
     wait_for_count(context, &[0], 2).await?;
     retract_delta(6).await?;
@@ -174,7 +185,7 @@ pub async fn exhaust_reserve_with_models(context: &Context) -> Result<()> {
     wait_for_count(context, &[1], 0).await?;
     let expected = start_download(1).await?.bytes().await?;
     ensure!(start_download(0).await?.bytes().await? == expected, "the overwritten model is wrong");
-    context.disks[0].limit_free_size(None);
+    context.limit_free_size(0, None);
     context.wait_until_recovered().await
 }
 
@@ -212,47 +223,145 @@ pub async fn compete_for_space(context: &Context) -> Result<()> {
     wait_for_count(context, &nodes, DELTA_COUNT).await?;
 
     // Only the replicas lack space.
-    context.disks[0].limit_free_size(None);
+    context.limit_free_size(0, None);
     let reply = send_push(context, 0, encode_large_tensors(1000)).await?;
     ensure!(reply.has_error_code("disk_full"), "a push without replicas got {reply:?}");
-    context.disks.iter().for_each(|disk| disk.limit_free_size(None));
+    context.limit_all_free_sizes(None);
     context.wait_until_recovered().await
 }
 
 /// A run pushes three times as many checkpoints as the disks have room for.
 pub async fn replace_on_full_disks(context: &Context) -> Result<()> {
     const FREE_DELTA_COUNT: u64 = 4;
-    let (nodes, fleet) = (context.list_nodes(), &context.get_client().fleet);
+    let nodes = context.list_nodes();
     create_large_pool(context, 0, encode_small_tensor).await?;
-    let wait_for_write = async |reply: Reply| {
-        ensure!(reply.is_success(), "a write that fits after an eviction got {reply:?}");
-        let path = format!("{POOL_PATH}/wait?scope=fleet&write={}", reply.get_string("write_id")?);
-        context.wait_for_replies(&[0], &path, |reply| reply.body["complete"] == true).await?;
-        get_reply(fleet, 0, &format!("{POOL_PATH}/version")).await?.get_string("set_digest")
-    };
-    let push_checkpoint = async |value: usize| {
-        let (path, delta) =
-            (format!("{POOL_PATH}/contributions?slot=run"), encode_large_tensors(value));
-        wait_for_write(send_request(fleet, value % 3, Method::POST, &path, delta).await?).await
-    };
-    let pinned_digest = push_checkpoint(1).await?;
+    let pinned_digest = push_checkpoint(context, 1).await?;
     context.save_request(0, Method::PUT, &format!("{POOL_PATH}/pins/first"), Bytes::new()).await?;
-    let evicted_digest = push_checkpoint(2).await?;
+    let evicted_digest = push_checkpoint(context, 2).await?;
     for &node in &nodes {
         limit_disk(context, node, (FREE_DELTA_COUNT * MODEL_MIB + 4) * MIB).await?;
     }
     for value in 3..3 + 3 * FREE_DELTA_COUNT as usize {
-        push_checkpoint(value).await?;
+        push_checkpoint(context, value).await?;
     }
-    let roll_back = async |digest: &str| {
-        let path = format!("{POOL_PATH}/rollback?version={digest}");
-        context.complete_request(0, Method::POST, &path, Bytes::new()).await
-    };
-    let reply = roll_back(&evicted_digest).await?;
+    let reply = send_rollback(context, &evicted_digest).await?;
     ensure!(reply.has_error_code("version_gone"), "a rollback to an evicted version got {reply:?}");
-    let digest = wait_for_write(roll_back(&pinned_digest).await?).await?;
+    let digest = wait_for_write(context, send_rollback(context, &pinned_digest).await?).await?;
     ensure!(digest == pinned_digest, "the rollback to the pin gave version {digest}");
-    context.disks.iter().for_each(|disk| disk.limit_free_size(None));
+    context.limit_all_free_sizes(None);
+    context.wait_until_recovered().await
+}
+
+/// The spare model file shares most blocks with the served one, if the file system has reflinks.
+/// The retraction changes every chunk, and frees no space.
+pub async fn overwrite_spare_model(context: &Context) -> Result<()> {
+    let encode_delta = |value| match value {
+        1 => encode_tensors(1.0, &[("weight", ELEMENT_COUNT)]),
+        _ => encode_small_tensor(value),
+    };
+    let paths = create_large_pool(context, 1, encode_delta).await?;
+    for value in 2..=5 {
+        ensure!(send_push(context, 1, encode_delta(value)).await?.is_success(), "a push failed");
+        wait_for_count(context, &[0], value).await?;
+    }
+    context.limit_free_size(0, Some(0));
+    context.delete_resource(1, &paths[0]).await?;
+    wait_for_count(context, &[0], 4).await?;
+    context.limit_free_size(0, None);
+    context.wait_until_recovered().await
+}
+
+/// Pushes a checkpoint to one slot, and returns the digest once every node serves it.
+async fn push_checkpoint(context: &Context, value: usize) -> Result<String> {
+    let (fleet, path) =
+        (&context.get_client().fleet, format!("{POOL_PATH}/contributions?slot=run"));
+    let reply = send_request(fleet, value % 3, Method::POST, &path, encode_large_tensors(value));
+    wait_for_write(context, reply.await?).await
+}
+
+async fn wait_for_write(context: &Context, reply: Reply) -> Result<String> {
+    ensure!(reply.is_success(), "a write that fits after an eviction got {reply:?}");
+    let path = format!("{POOL_PATH}/wait?scope=fleet&write={}", reply.get_string("write_id")?);
+    context.wait_for_replies(&[0], &path, |reply| reply.body["complete"] == true).await?;
+    let fleet = &context.get_client().fleet;
+    get_reply(fleet, 0, &format!("{POOL_PATH}/version")).await?.get_string("set_digest")
+}
+
+async fn send_rollback(context: &Context, digest: &str) -> Result<Reply> {
+    let path = format!("{POOL_PATH}/rollback?version={digest}");
+    context.complete_request(0, Method::POST, &path, Bytes::new()).await
+}
+
+/// Runs `mergemesh push` through node 0, which encodes the delta and so knows no size at first.
+async fn run_push_command(context: &Context, delta: Bytes) -> Result<Output> {
+    let (fleet, directory) = (&context.get_client().fleet, context.get_cluster().get_directory());
+    fs::write(directory.join("delta.safetensors"), delta)?;
+    let mut command =
+        context.build_product_command(&["push", "large", "delta.safetensors", "--force"]);
+    command.args(["--retry-timeout", "0s"]);
+    command.current_dir(directory).env("MERGEMESH_CACHE_DIR", directory.join("cache"));
+    command
+        .env("MERGEMESH_URL", &fleet.nodes[0].url)
+        .env("MERGEMESH_TOKEN", context.create_token()?.0);
+    Ok(tokio::task::spawn_blocking(move || command.output()).await??)
+}
+
+/// Writes that cannot fit evict nothing, and an upload of unknown size that can fit is saved.
+pub async fn refuse_without_eviction(context: &Context) -> Result<()> {
+    let (nodes, fleet) = (context.list_nodes(), &context.get_client().fleet);
+    create_large_pool(context, 0, encode_small_tensor).await?;
+    let (path, mut payload_paths) = (format!("{POOL_PATH}/contributions?slot=run"), Vec::new());
+    // The replaced payloads take 6 MiB and a few bytes.
+    for delta in [encode_compressible_tensor(1), encode_small_tensor(1), encode_small_tensor(2)] {
+        let reply = context.save_request(0, Method::POST, &path, delta).await?;
+        payload_paths.push(format!("/v1/payloads/{}", reply.get_string("payload_hash")?));
+        wait_for_write(context, reply).await?;
+    }
+    for &node in &nodes {
+        limit_disk(context, node, 4 * MIB).await?;
+    }
+    let output = run_push_command(context, encode_large_tensors(2)).await?;
+    let is_refused = String::from_utf8_lossy(&output.stdout).contains("disk_full");
+    ensure!(is_refused, "a push without room gave {output:?}");
+    // The base alone would fit after an eviction.
+    let base = encode_random_tensors(3, Entropy::High, &[("weight", ELEMENT_COUNT / 2)]);
+    let reply = send_request(fleet, 0, Method::PUT, "/v1/pools/new?strategy=average", base).await?;
+    ensure!(reply.has_error_code("disk_full"), "a pool without room got {reply:?}");
+    for &node in &nodes {
+        let reply = get_reply(fleet, node, &payload_paths[0]).await?;
+        ensure!(reply.is_success(), "node {node} has evicted a payload for a refused write");
+    }
+    let output = run_push_command(context, encode_compressible_tensor(4)).await?;
+    ensure!(output.status.success(), "a push that fits after an eviction gave {output:?}");
+    let reply = get_reply(fleet, 0, &payload_paths[0]).await?;
+    ensure!(!reply.is_success(), "precondition: the push needed no eviction");
+    context.limit_all_free_sizes(None);
+    context.wait_until_recovered().await
+}
+
+/// Stalled downloads of each version fill the disks. They end before any payload is evicted.
+pub async fn stall_downloads_of_each_version(context: &Context) -> Result<()> {
+    const PUSH_COUNT: u64 = 6;
+    let (nodes, fleet) = (context.list_nodes(), &context.get_client().fleet);
+    create_large_pool(context, 0, encode_small_tensor).await?;
+    let first_digest = push_checkpoint(context, 1).await?;
+    for &node in &nodes {
+        limit_disk(context, node, ((PUSH_COUNT + 1) * MODEL_MIB + 4) * MIB).await?;
+    }
+    let mut downloads = Vec::new();
+    for value in 2..2 + PUSH_COUNT as usize {
+        for &node in &nodes {
+            let request =
+                fleet.build_request(Method::GET, node, &format!("{POOL_PATH}/model"), None);
+            downloads.push(request.send().await?.error_for_status()?);
+        }
+        push_checkpoint(context, value).await?;
+    }
+    let digest = wait_for_write(context, send_rollback(context, &first_digest).await?).await?;
+    ensure!(digest == first_digest, "the rollback gave version {digest}");
+    let oldest = downloads.swap_remove(0);
+    ensure!(oldest.bytes().await.is_err(), "precondition: the oldest download kept its model");
+    context.limit_all_free_sizes(None);
     context.wait_until_recovered().await
 }
 

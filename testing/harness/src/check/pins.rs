@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// Time for an acknowledged record to reach every connected node.
-const SPREAD_MARGIN: Micros = 2 * SECOND;
+pub(super) const SPREAD_MARGIN: Micros = 2 * SECOND;
 /// Time for a node to link with its peers again after a partition or a pause.
 const RECOVERY_MARGIN: Micros = 10 * SECOND;
 
@@ -212,7 +212,7 @@ impl Checker<'_> {
         if matches!(pull.selector, Selector::Digest(_)) && !dropped.is_empty() {
             let check =
                 if pins.is_empty() { Check::RetractionIsFinal } else { Check::UnpinIsFinal };
-            let is_kept = may_be_pinned || self.may_be_promoted(download.set_digest.into(), end);
+            let is_kept = may_be_pinned || self.may_be_in_channel(download.set_digest.into(), pull);
             self.require(check, is_kept, describe);
         }
         let is_complete = if model.retracted.len() == model.retracted_count {

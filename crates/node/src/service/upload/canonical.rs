@@ -10,6 +10,8 @@ use mergemesh_types::{Norm, StoredBlob};
 use super::{BATCH_SIZE, BatchWriter, Progress, UploadedFile, reserve_disk_space};
 
 pub(super) struct CanonicalWriter {
+    /// Whether the disk must also have room for two models of the upload's size.
+    pub is_new_base: bool,
     space_permit: Option<Permit>,
     progress: Progress,
     writer: PayloadWriter<Upload, TemporarySpill>,
@@ -18,7 +20,7 @@ pub(super) struct CanonicalWriter {
 impl CanonicalWriter {
     pub fn new(progress: Progress, ingest: Ingest) -> Self {
         let writer = PayloadWriter::new(ingest, progress.create_spill());
-        Self { space_permit: None, progress, writer }
+        Self { is_new_base: false, space_permit: None, progress, writer }
     }
 }
 
@@ -27,6 +29,15 @@ impl BatchWriter for CanonicalWriter {
         let node = &self.progress.node;
         self.writer.consume_bytes(batch, |layout| {
             let size = layout.get_size();
+            // One request for all three, so that a pool that cannot fit evicts nothing.
+            if self.is_new_base {
+                node.0.components.storage.admit_size(3 * size).map_err(|error| {
+                    io::Error::new(
+                        error.kind(),
+                        format!("a pool needs room for two models, and {error}"),
+                    )
+                })?;
+            }
             if size > BATCH_SIZE as u64 {
                 self.space_permit = Some(reserve_disk_space(node, size).map_err(io::Error::other)?);
             }

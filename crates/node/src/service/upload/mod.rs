@@ -268,31 +268,20 @@ async fn write_body(
 }
 
 impl Node {
-    /// Fails unless the model of a new pool with a base of `size` bytes, and its successor, fit.
-    pub(super) async fn admit_new_pool(&self, name: &str, size: u64) -> Result<(), ApiError> {
-        if self.read_state().core.get_pools().iter_existing().any(|pool| pool.1.name == name) {
-            return Ok(());
-        }
-        let storage = self.0.components.storage.clone();
-        run_and_wait(move || storage.admit_size(2 * size)).await.map_err(|error| {
-            let error = io::Error::new(
-                error.kind(),
-                format!("a pool needs room for two models, and {error}"),
-            );
-            convert_disk_error(error)
-        })
-    }
-
-    /// Stores a safetensors file in its canonical form.
+    /// Stores a safetensors file in its canonical form. With `is_new_base`, the pool's first two
+    /// models must fit too.
     pub(super) async fn receive_upload(
         &self,
         ingest: Ingest,
+        is_new_base: bool,
         body: impl Stream<Item = Result<Bytes, ApiError>>,
     ) -> Result<UploadedFile, ApiError> {
         let (progress, mut body) = (Progress::new(self), pin!(body));
         self.require_replicas(async {
             let first = read_first_batch(&mut body).await?;
-            write_body(self, CanonicalWriter::new(progress, ingest), first, body).await
+            let mut writer = CanonicalWriter::new(progress, ingest);
+            writer.is_new_base = is_new_base;
+            write_body(self, writer, first, body).await
         })
         .await
     }

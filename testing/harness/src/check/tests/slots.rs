@@ -391,3 +391,23 @@ fn detects_a_channel_that_fails_to_resolve_or_moves_back() {
         builder.pull_channel(200.0, Ok(old_set));
     });
 }
+
+#[test]
+fn detects_a_retracted_contribution_in_a_version_that_three_moves_have_released() {
+    let later_sets: [&[u32]; 3] = [&[1], &[1, 3, 6], &[1, 4, 7]];
+    for (move_count, expected) in [(2, &[][..]), (3, &[RetractionIsFinal])] {
+        assert_slot_failures(expected, |builder| {
+            builder.add_promotion(5.0, &[0, 1]);
+            for (index, set) in later_sets[..move_count].iter().enumerate() {
+                builder.add_promotion(40.0 + 5.0 * index as f64, set);
+            }
+            builder.pull_channel(60.0, Ok(later_sets[move_count - 1]));
+            let selector = Selector::Digest(builder.compute_hashes(&[0, 1]).0);
+            builder.add_slot_pull(0, 70.0, selector, Ok(&[0, 1]));
+            let retracted = vec![builder.get_id(0)];
+            let model = builder.history.pulls.last_mut().unwrap().value.result.as_mut().unwrap();
+            (model.retracted, model.retracted_count) = (retracted, 1);
+            builder.pull_channel(200.0, Ok(later_sets[move_count - 1]));
+        });
+    }
+}

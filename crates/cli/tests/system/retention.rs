@@ -1,0 +1,83 @@
+//! What nodes keep of replaced contributions and deleted pools.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+/// A replaced payload expires at once.
+const VARIABLES: [(&str, &str); 2] =
+    [("MERGEMESH_REPLACED_RETENTION", "0"), ("MERGEMESH_CHECKPOINT_INTERVAL", "1")];
+
+fn start_cluster() -> TestCluster {
+    let cluster = TestCluster::start_with_variables(tempfile::tempdir().unwrap(), &VARIABLES);
+    cluster.write_checkpoint("base.safetensors", 1.0);
+    cluster.run_json("pool create chat --base base.safetensors --strategy average");
+    cluster
+}
+
+fn push_delta(cluster: &TestCluster, value: f32, flags: &str) -> Value {
+    cluster.write_checkpoint("delta.safetensors", value);
+    cluster.run_json(&format!("push chat delta.safetensors --force --wait fleet {flags}"))
+}
+
+fn count_holders(cluster: &TestCluster, push: &Value) -> usize {
+    let request_line = format!("HEAD /v1/payloads/{}", get_text(&push["payload_hash"]));
+    let is_holder = |&index: &usize| {
+        cluster.build_request(index, &request_line).send().unwrap().status() == 200
+    };
+    (0..NODE_COUNT).filter(is_holder).count()
+}
+
+/// Returns whether the node could roll back to its first pin, and to its first channel.
+fn get_rollback_states(cluster: &TestCluster, node_index: usize) -> Value {
+    let get_state = |kind| {
+        cluster.get_json(node_index, &format!("/v1/pools/chat/{kind}"))[kind][0]["rollback"].clone()
+    };
+    json!(["pins", "channels"].map(get_state))
+}
+
+#[test]
+fn the_payloads_of_a_pin_and_a_channel_outlast_the_period_and_a_restart() {
+    let cluster = start_cluster();
+    let pinned = push_delta(&cluster, 2.0, "--slot run");
+    let pin = cluster.run_json("pin chat paper");
+    let promoted = push_delta(&cluster, 3.0, "--slot run");
+    let promotion = cluster.run_json("promote chat production");
+    let unpinned = push_delta(&cluster, 4.0, "--slot run");
+    push_delta(&cluster, 5.0, "--slot run");
+    wait_until_equal(|| count_holders(&cluster, &unpinned), 0);
+    assert_eq!([&pinned, &promoted].map(|push| count_holders(&cluster, push)), [NODE_COUNT; 2]);
+
+    // A node that has lost its disk fetches only the channel's payload.
+    let TestCluster { mut process, directory, .. } = cluster;
+    process.stop(Signal::TERM);
+    fs::remove_dir_all(directory.path().join("data/node-2")).unwrap();
+    let cluster = TestCluster::start_with_variables(directory, &VARIABLES);
+    wait_until_equal(|| get_rollback_states(&cluster, 2), json!(["payloads_missing", "possible"]));
+    wait_until_equal(|| get_rollback_states(&cluster, 0), json!(["possible", "possible"]));
+    let metrics = cluster.build_request(2, "GET /metrics").send().unwrap().text().unwrap();
+    let series = "mergemesh_channel_missing_payloads{pool=\"chat\",channel=\"production\"} 0";
+    assert!(metrics.contains(series), "{metrics}");
+
+    for (name, version) in [("production", promotion), ("paper", pin)] {
+        let rollback = cluster.run_json(&format!("rollback chat {name} --wait fleet"));
+        assert_eq!(rollback["set_digest"], version["set_digest"]);
+    }
+    cluster.run_json(&format!("retract chat {}", get_text(&promoted["contribution_id"])));
+    wait_until_equal(|| get_rollback_states(&cluster, 0), json!(["possible", "retracted"]));
+    assert!(run_command(&mut cluster.build_command("channels chat")).contains("ROLLBACK"));
+}
+
+#[test]
+fn a_deleted_pool_counts_its_inactive_contributions_as_retained() {
+    let cluster = start_cluster();
+    push_delta(&cluster, 2.0, "--stage");
+    push_delta(&cluster, 3.0, "");
+    cluster.run_json("pool delete chat");
+    let table = run_command(&mut cluster.build_command("pool list --deleted"));
+    let column = table.lines().map(|line| line.split_whitespace().nth(2).unwrap());
+    assert_eq!(Vec::from_iter(column), ["RETAINED", "2"]);
+}

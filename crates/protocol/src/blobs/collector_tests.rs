@@ -1,0 +1,369 @@
+use std::{collections::BTreeMap, time::Duration};
+
+use mergemesh_crdt::{Operation, Pin, PinnedVersion, Record};
+use mergemesh_types::{BlobRef, CHUNK_SIZE, Hash, PayloadId, StoredBlob, derive_contribution_id};
+
+use super::{
+    BlobUsers, Blobs, Collector, CollectorView, Hold, RetentionAge, RetentionConfig, RollbackGaps,
+    tuning::{PREFETCH_PAUSE, RECHECK_INTERVAL},
+};
+use crate::{
+    Effect,
+    context::Context,
+    records::Records,
+    test_support::{
+        create_blobs, create_context, create_file, create_payload, create_pool_record,
+        create_records, create_retraction_record, create_slot_records, take_effects,
+    },
+};
+
+const PERIOD: Duration = Duration::from_secs(1000);
+const BLOB_SIZE: u64 = CHUNK_SIZE as u64;
+const BASE: u8 = 100;
+const NOTHING: [u8; 0] = [];
+
+/// The hold that another component has on each blob number.
+type Users = BTreeMap<u8, Hold>;
+
+impl BlobUsers for &Users {
+    fn has_hold(&self, hold: Hold, payload_id: &PayloadId) -> bool {
+        self.get(&get_number(payload_id)) == Some(&hold)
+    }
+
+    fn get_transferred_blob(&self, _: &PayloadId) -> Option<StoredBlob> {
+        None
+    }
+
+    fn get_last_progress(&self, _: &PayloadId) -> Option<Duration> {
+        None
+    }
+
+    fn has_partial_file(&self, _: &PayloadId) -> bool {
+        false
+    }
+}
+
+fn get_number(payload_id: &PayloadId) -> u8 {
+    payload_id.0.0[0]
+}
+
+fn get_id(number: u8) -> PayloadId {
+    create_payload(number).get_payload_id()
+}
+
+/// A node with one pool, whose blobs are named by numbers.
+struct Fixture {
+    context: Context,
+    blobs: Blobs,
+    records: Records,
+    users: Users,
+    collector: Collector,
+    config: RetentionConfig,
+    pool_id: Hash,
+}
+
+macro_rules! create_view {
+    ($fixture:expr) => {
+        &CollectorView {
+            now: $fixture.context.now,
+            blobs: &$fixture.blobs,
+            pools: $fixture.records.get_pools(),
+            users: &$fixture.users,
+        }
+    };
+}
+
+impl Fixture {
+    fn new(max_size: u64) -> Self {
+        let (pool_id, creation) = create_pool_record(create_payload(BASE));
+        let config =
+            RetentionConfig { deleted_pool_period: 7 * PERIOD, replaced_period: PERIOD, max_size };
+        let mut fixture = Self {
+            context: create_context(),
+            blobs: create_blobs(),
+            records: create_records(&[creation]),
+            users: Users::new(),
+            collector: Collector::new(config, Vec::new()),
+            config,
+            pool_id,
+        };
+        fixture.blobs.restore_file(create_file(BASE, 1));
+        fixture.restart(Vec::new());
+        fixture
+    }
+
+    fn restart(&mut self, ages: Vec<RetentionAge>) {
+        (self.context, self.collector) = (create_context(), Collector::new(self.config, ages));
+        for payload_id in self.blobs.iter_payload_ids() {
+            self.collector.add_restored_blob(payload_id, Duration::ZERO);
+        }
+        let view = create_view!(self);
+        self.collector.handle_catch_up(&mut self.context, view);
+    }
+
+    fn store_records(&mut self, records: &[Record]) {
+        for change in records.iter().flat_map(|record| self.records.apply_record(record, true)) {
+            self.collector.observe_change(&change);
+        }
+        assert_eq!(self.collector.release_all_blobs(create_view!(self), [].into_iter()), []);
+    }
+
+    fn select_payload(&mut self, number: u8) {
+        let selection = [("run", create_payload(number))];
+        self.store_records(&create_slot_records(
+            self.records.get_pools(),
+            self.pool_id,
+            &selection,
+        ));
+    }
+
+    /// Pushes each of `numbers` to the slot, and returns what the collections between them delete.
+    fn push_payloads(&mut self, numbers: &[u8]) -> Vec<u8> {
+        let push_payload = |&number: &u8| {
+            self.blobs.restore_file(create_file(number, 1));
+            self.select_payload(number);
+            self.collect_after(RECHECK_INTERVAL)
+        };
+        numbers.iter().flat_map(push_payload).collect()
+    }
+
+    /// The version of payload `number` has the manifest `200 + number`, which is not held yet.
+    fn pin_payload(&mut self, number: u8, channel: Option<&str>) {
+        let (pool_id, team) = (self.pool_id, "t".to_owned());
+        let (set_digest, model) = (Hash([number; 32]), create_payload(BASE));
+        let manifest = create_payload(200 + number);
+        let channels = &self.records.get_pools().get_pool(&pool_id).unwrap().channels;
+        let operation = match channel {
+            Some(name) => {
+                let version = PinnedVersion { set_digest, model, manifest };
+                Operation::Promote(
+                    channels.create_promotion(pool_id, name, &team, set_digest, version),
+                )
+            }
+            None => {
+                let name = "paper".to_owned();
+                Operation::Pin(Pin {
+                    pool_id,
+                    name,
+                    set_digest,
+                    revision: 0,
+                    model,
+                    manifest,
+                    team,
+                })
+            }
+        };
+        self.store_records(&[Record::new(5, &operation)]);
+    }
+
+    fn read_manifest(&mut self, number: u8) {
+        self.blobs.restore_file(create_file(200 + number, 1));
+        assert_eq!(self.collect_after(Duration::ZERO), NOTHING);
+        let (manifest_id, effects) = (get_id(200 + number), take_effects(&mut self.context));
+        assert!(
+            effects.iter().any(|it| matches!(it, Effect::ReadManifest(id) if *id == manifest_id))
+        );
+        let contribution_ids = vec![derive_contribution_id(&get_id(number), 0)];
+        self.collector.handle_manifest_read(
+            create_view!(self),
+            manifest_id,
+            Some(contribution_ids),
+        );
+    }
+
+    fn push_pinned(&mut self, number: u8, channel: Option<&str>) {
+        assert_eq!(self.push_payloads(&[number]), NOTHING);
+        self.pin_payload(number, channel);
+        self.read_manifest(number);
+    }
+
+    fn delete_pool(&mut self) {
+        let pool = self.records.get_pools().get_pool(&self.pool_id).unwrap();
+        let deletions =
+            pool.create_deletions(self.pool_id).into_iter().map(Operation::SoftDeletePool);
+        self.store_records(&Vec::from_iter(deletions.map(|deletion| Record::new(5, &deletion))));
+        assert_eq!(self.collect_after(RECHECK_INTERVAL), NOTHING);
+    }
+
+    fn delete_blobs(&mut self, payload_ids: Vec<PayloadId>) -> Vec<u8> {
+        payload_ids.iter().for_each(|id| self.blobs.delete_blob(&mut self.context, id, None));
+        payload_ids.iter().map(get_number).collect()
+    }
+
+    fn collect_after(&mut self, delay: Duration) -> Vec<u8> {
+        self.context.now += delay;
+        let view = create_view!(self);
+        let garbage = self.collector.collect_garbage(&mut self.context, view);
+        self.delete_blobs(garbage)
+    }
+
+    fn evict_blobs(&mut self, blob_count: u64, may_evict_pinned: bool) -> Vec<u8> {
+        let (view, size) = (create_view!(self), blob_count * BLOB_SIZE);
+        let evicted =
+            self.collector.evict_for_space(&mut self.context, view, size, may_evict_pinned);
+        self.delete_blobs(evicted)
+    }
+
+    fn poll_prefetches(&mut self, delay: Duration) -> Vec<BlobRef> {
+        assert_eq!(self.collect_after(delay), NOTHING);
+        self.collector.poll_prefetches(create_view!(self))
+    }
+
+    fn take_saved_ages(&mut self) -> Vec<RetentionAge> {
+        let get_ages = |effect| match effect {
+            Effect::SaveRetentionAges(ages) => Some(ages),
+            _ => None,
+        };
+        take_effects(&mut self.context).into_iter().rev().find_map(get_ages).unwrap()
+    }
+}
+
+#[test]
+fn a_blob_without_a_record_is_deleted_once_its_last_hold_ends() {
+    use Hold::*;
+    for hold in [Lease, Offer, ServedChannel, Publisher, Dependent, Merge] {
+        let mut fixture = Fixture::new(u64::MAX);
+        fixture.blobs.restore_file(create_file(1, 1));
+        fixture.users.insert(1, hold);
+        fixture.store_records(&[]);
+        assert_eq!(fixture.collect_after(PERIOD), NOTHING, "{hold:?}");
+        assert_eq!(fixture.evict_blobs(1, true), NOTHING, "{hold:?}");
+        fixture.users.clear();
+        assert_eq!(fixture.collect_after(RECHECK_INTERVAL), [1], "{hold:?}");
+    }
+}
+
+#[test]
+fn a_replaced_payload_expires_only_once_its_successor_is_held_and_no_version_has_it() {
+    let mut fixture = Fixture::new(u64::MAX);
+    fixture.push_payloads(&[1]);
+    fixture.select_payload(2);
+    for delay in [RECHECK_INTERVAL, PERIOD] {
+        assert_eq!(fixture.collect_after(delay), NOTHING);
+        assert_eq!(fixture.evict_blobs(1, true), NOTHING);
+    }
+    fixture.blobs.restore_file(create_file(2, 1));
+    fixture.users.insert(1, Hold::Version);
+    assert_eq!(fixture.collect_after(PERIOD), NOTHING);
+    fixture.users.clear();
+    assert_eq!(fixture.collect_after(Duration::ZERO), [1]);
+    assert_eq!(
+        (fixture.collector.get_retained_size(), fixture.context.counters.evicted_blobs),
+        (0, 1)
+    );
+}
+
+#[test]
+fn a_missing_winner_may_take_the_space_of_all_its_predecessors_but_the_newest() {
+    let mut fixture = Fixture::new(u64::MAX);
+    fixture.push_payloads(&[3, 2, 1]);
+    fixture.select_payload(4);
+    assert_eq!(fixture.collect_after(PERIOD), NOTHING);
+    assert_eq!(fixture.evict_blobs(3, true), NOTHING);
+    assert_eq!(fixture.evict_blobs(2, true), [3, 2]);
+}
+
+#[test]
+fn the_size_limit_evicts_the_oldest_payloads_and_does_not_count_pinned_ones() {
+    let mut fixture = Fixture::new(2 * BLOB_SIZE);
+    fixture.push_pinned(9, None);
+    assert_eq!(fixture.push_payloads(&[3, 1, 2]), NOTHING);
+    assert_eq!(fixture.push_payloads(&[4, 5]), [3, 1]);
+}
+
+#[test]
+fn a_write_evicts_a_channels_current_version_last_and_only_if_it_then_fits() {
+    let mut fixture = Fixture::new(u64::MAX);
+    fixture.push_pinned(1, Some("production"));
+    fixture.push_pinned(2, Some("production"));
+    fixture.push_pinned(3, None);
+    fixture.push_payloads(&[5, 4, 6]);
+    assert_eq!(fixture.evict_blobs(6, true), NOTHING);
+    assert_eq!(fixture.evict_blobs(3, false), NOTHING);
+    assert_eq!(fixture.evict_blobs(5, true), [5, 4, 1, 3, 2]);
+}
+
+#[test]
+fn a_channels_payload_expires_only_after_three_later_moves_but_is_deleted_by_a_retraction() {
+    let mut fixture = Fixture::new(0);
+    [1, 2, 3].into_iter().for_each(|number| fixture.push_pinned(number, Some("production")));
+    assert_eq!(fixture.collect_after(100 * PERIOD), NOTHING);
+    fixture.store_records(&[create_retraction_record(fixture.pool_id, create_payload(2))]);
+    assert_eq!(fixture.collect_after(RECHECK_INTERVAL), [2]);
+
+    fixture.push_payloads(&[4]);
+    fixture.pin_payload(4, Some("production"));
+    fixture.read_manifest(4);
+    assert_eq!(fixture.collect_after(RECHECK_INTERVAL), [201, 1]);
+}
+
+#[test]
+fn nothing_expires_while_a_manifest_is_missing_and_nothing_is_evicted_while_it_is_read() {
+    let mut fixture = Fixture::new(u64::MAX);
+    fixture.push_payloads(&[2, 1, 3, 4]);
+    fixture.pin_payload(1, None);
+    assert_eq!(fixture.collect_after(2 * PERIOD), NOTHING);
+    assert_eq!(fixture.evict_blobs(1, true), [2]);
+    fixture.read_manifest(1);
+
+    fixture.restart(Vec::new());
+    assert_eq!(fixture.evict_blobs(1, true), NOTHING);
+    fixture.read_manifest(1);
+    assert_eq!(fixture.collect_after(PERIOD), [3]);
+}
+
+#[test]
+fn a_deleted_pool_keeps_the_payloads_of_its_pins_for_its_own_period() {
+    let mut fixture = Fixture::new(u64::MAX);
+    fixture.push_pinned(1, Some("production"));
+    fixture.push_payloads(&[2]);
+    assert_eq!(fixture.collect_after(100 * PERIOD), NOTHING);
+    fixture.delete_pool();
+    assert_eq!(fixture.collect_after(6 * PERIOD), NOTHING);
+    assert_eq!(fixture.collect_after(PERIOD), [1, 2, BASE, 201]);
+}
+
+#[test]
+fn a_restart_continues_a_period_whatever_the_wall_clock_says() {
+    let mut fixture = Fixture::new(u64::MAX);
+    fixture.delete_pool();
+    assert_eq!(fixture.collect_after(4 * PERIOD), NOTHING);
+    let ages = fixture.take_saved_ages();
+    fixture.restart(ages);
+    fixture.context.unix_ms = u64::MAX;
+    assert_eq!(fixture.collect_after(3 * PERIOD - RECHECK_INTERVAL), NOTHING);
+    assert_eq!(fixture.collect_after(RECHECK_INTERVAL), [BASE]);
+}
+
+#[test]
+fn an_age_that_was_saved_before_a_later_removal_does_not_count() {
+    let mut fixture = Fixture::new(u64::MAX);
+    fixture.push_payloads(&[1, 2]);
+    assert_eq!(fixture.collect_after(PERIOD / 2), NOTHING);
+    let ages = fixture.take_saved_ages();
+    fixture.delete_pool();
+    fixture.restart(ages);
+    assert_eq!(fixture.collect_after(PERIOD - RECHECK_INTERVAL), NOTHING);
+    assert_eq!(fixture.collect_after(RECHECK_INTERVAL), [1]);
+}
+
+#[test]
+fn only_a_channels_current_payloads_are_fetched_again_and_the_gaps_are_reported() {
+    let mut fixture = Fixture::new(u64::MAX);
+    fixture.push_pinned(1, None);
+    fixture.push_pinned(2, Some("production"));
+    fixture.push_pinned(3, Some("staging"));
+    fixture.push_payloads(&[4]);
+    assert_eq!(fixture.evict_blobs(3, true), [1, 2, 3]);
+    fixture.store_records(&[create_retraction_record(fixture.pool_id, create_payload(3))]);
+
+    let gaps = fixture.collector.list_rollback_gaps(create_view!(fixture), &fixture.pool_id);
+    let missing = RollbackGaps { retracted_count: 0, missing_count: 1 };
+    let retracted = RollbackGaps { retracted_count: 1, missing_count: 0 };
+    assert_eq!(Vec::from_iter(gaps.into_values()), [missing, missing, retracted]);
+
+    assert_eq!(fixture.collect_after(RECHECK_INTERVAL), [3]);
+    assert_eq!(fixture.poll_prefetches(Duration::ZERO), []);
+    assert_eq!(fixture.poll_prefetches(PREFETCH_PAUSE), [create_payload(2)]);
+    assert!(fixture.collector.is_prefetched(create_view!(fixture), &get_id(2)));
+}
