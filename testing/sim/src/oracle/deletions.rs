@@ -85,7 +85,8 @@ impl World {
             }
         }
         let disk = &self.hosts[node].disk;
-        hashes.iter().flat_map(|hash| disk.iter_copies(*hash).take(1)).map(|file| file.size).sum()
+        // An upload in another form may just have replaced a file, and forms differ in size.
+        hashes.iter().filter_map(|hash| disk.iter_copies(*hash).map(|file| file.size).max()).sum()
     }
 
     /// Fails unless a deletion or a replacement has observed every write that needs the blob, and
