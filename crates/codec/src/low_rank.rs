@@ -14,6 +14,8 @@ pub(crate) const MAX_RANK: usize = 512;
 pub(crate) const MAX_FACTOR_COUNT: u64 = 1 << 24;
 /// The columns of the right factor that are stored together: the most f32 lanes of any SIMD level.
 const PANEL_WIDTH: usize = 16;
+/// The rows that are computed together. Their 12 sums and 3 operands fit the 16 registers of AVX2.
+const MAX_BLOCK_HEIGHT: usize = 6;
 
 /// `scale * left * right`, of row-major matrices.
 #[derive(Clone, Debug, PartialEq)]
@@ -103,27 +105,41 @@ impl RightFactor {
     }
 
     /// Fills `output` with the product of the rows `left` and this factor, from index `start` on.
+    ///
+    /// The range's first and last rows are partial, so its columns form up to three rectangles. Each is
+    /// computed in blocks of rows, since a row alone is bound by the latency of its one sum.
     pub fn expand_range(&self, level: Level, left: &[f32], start: u64, output: &mut [u8]) {
-        let (mut index, mut output) = (start as usize, output.as_chunks_mut::<4>().0);
-        let mut widened = vec![0.0; 4 * self.rank];
-        while !output.is_empty() {
-            let (row, column) = (index / self.column_count, index % self.column_count);
-            let columns = column..self.column_count.min(column + output.len());
-            let whole_count = if column == 0 { output.len() / self.column_count } else { 0 };
-            let row_count = [4, 2].into_iter().find(|&count| count <= whole_count).unwrap_or(1);
-            let block = output.split_off_mut(..row_count * columns.len()).expect("the rows fit");
-            index += block.len();
-            let left = &left[row * self.rank..][..row_count * self.rank];
-            dispatch!(level, simd => match row_count {
-                4 => self.expand_rows::<_, 4>(simd, left, &mut widened, columns, block),
-                2 => self.expand_rows::<_, 2>(simd, left, &mut widened, columns, block),
-                _ => self.expand_rows::<_, 1>(simd, left, &mut widened, columns, block),
-            });
+        let (output, width) = (output.as_chunks_mut::<4>().0, self.column_count);
+        if output.is_empty() {
+            return;
+        }
+        let (start, end) = (start as usize, start as usize + output.len());
+        let mut widened = vec![0.0; MAX_BLOCK_HEIGHT * self.rank];
+        let mut bounds = [0, start % width, end % width, width];
+        bounds.sort_unstable();
+        for columns in bounds.windows(2).map(|pair| pair[0]..pair[1]).filter(|c| !c.is_empty()) {
+            let [mut row, end_row] = [start, end]
+                .map(|index| index / width + usize::from(columns.start < index % width));
+            while row < end_row {
+                let height = (end_row - row).div_ceil((end_row - row).div_ceil(MAX_BLOCK_HEIGHT));
+                let left = &left[row * self.rank..][..height * self.rank];
+                let (block, columns) =
+                    (&mut output[row * width + columns.start - start..], columns.clone());
+                dispatch!(level, simd => match height {
+                    1 => self.expand_rows::<_, 1>(simd, left, &mut widened, columns, block),
+                    2 => self.expand_rows::<_, 2>(simd, left, &mut widened, columns, block),
+                    3 => self.expand_rows::<_, 3>(simd, left, &mut widened, columns, block),
+                    4 => self.expand_rows::<_, 4>(simd, left, &mut widened, columns, block),
+                    5 => self.expand_rows::<_, 5>(simd, left, &mut widened, columns, block),
+                    _ => self.expand_rows::<_, MAX_BLOCK_HEIGHT>(simd, left, &mut widened, columns, block),
+                });
+                row += height;
+            }
         }
     }
 
-    /// Fills `output` with `columns` of the `N` rows whose part of the left factor is `left`. Four
-    /// rows have the 8 sums that hide the latency of two multiply-add units.
+    /// Computes `columns` of the `N` rows whose part of the left factor is `left`. `output` starts at
+    /// the first of those elements.
     #[inline(always)]
     fn expand_rows<S: Simd, const N: usize>(
         &self,
@@ -152,7 +168,7 @@ impl RightFactor {
             for (row, [low, high]) in sums.into_iter().enumerate() {
                 let values = (low * self.scale).narrow(high * self.scale);
                 let elements: &[[u8; 4]] = bytemuck::cast_slice(values.as_slice());
-                let output = &mut output[row * columns.len() + used.start - columns.start..];
+                let output = &mut output[row * self.column_count + used.start - columns.start..];
                 if used.len() == width {
                     output[..width].copy_from_slice(elements);
                 } else {
