@@ -137,7 +137,6 @@ pub(crate) struct FrameEncoder {
     planes: PlaneEncoder,
     decoder: FrameDecoder,
     alternative: Vec<u8>,
-    decoded: AlignedBuffer,
 }
 
 impl FrameEncoder {
@@ -147,7 +146,6 @@ impl FrameEncoder {
             planes: PlaneEncoder::new(level, EntropyEncoder::new(codec)),
             decoder: FrameDecoder::default(),
             alternative: Vec::new(),
-            decoded: AlignedBuffer::default(),
         }
     }
 
@@ -158,7 +156,7 @@ impl FrameEncoder {
         bytes: &[u8],
         output: &mut Vec<u8>,
     ) -> io::Result<bool> {
-        let Self { codec, planes, decoder, alternative, decoded } = self;
+        let Self { codec, planes, decoder, alternative } = self;
         output.extend(frame.compute_checksum(bytes));
         output.push(RAW);
         let (start, mut encoding) = (output.len(), RAW);
@@ -178,27 +176,18 @@ impl FrameEncoder {
                 encoding = PLANES;
             }
         }
-        let (level, mut input) = (planes.level, Input(&output[start..]));
-        let decoded = decoded.ensure_length(bytes.len());
-        let is_lossless = input.0.len() < bytes.len()
-            && match base.filter(|_| encoding == DIFFERENCE) {
-                Some(base) => decoder.difference.read_deltas(
-                    (level, &mut decoder.planes),
-                    base,
-                    &mut input,
-                    decoded,
-                ),
-                None => {
-                    decoder.planes.read_elements(level, frame.get_format(), &mut input, decoded)
-                }
-            }
-            .is_ok_and(|()| input.0.is_empty() && decoded == bytes);
-        if !is_lossless {
+        if output.len() - start >= bytes.len() {
             output.truncate(start);
             output.extend_from_slice(bytes);
             encoding = RAW;
         }
         output[start - 1] = encoding;
+        // The entry node refuses a frame that decodes to other bytes, so only tests pay for this check.
+        if cfg!(debug_assertions) {
+            let (encoded, decoded) =
+                (&output[start - FRAME_HEADER_SIZE..], &mut vec![0; bytes.len()]);
+            decoder.decode_frame(planes.level, frame, encoded, decoded)?;
+        }
         Ok(encoding == DIFFERENCE)
     }
 }
