@@ -13,7 +13,10 @@ use super::{
 
 /// The bracket's half-width in standard deviations. It misses about once in 16,000 tensors.
 const BRACKET_DEVIATIONS: f64 = 4.0;
-const PIECE_LENGTH: usize = 1024;
+const PIECE_LENGTH: usize = 2048;
+/// The vectors that are loaded before any is stored. A store's address depends on the previous
+/// vector, and a virtual machine may forbid a load to pass a store whose address is unknown.
+const GROUP_LENGTH: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Bracket {
@@ -68,24 +71,29 @@ impl Bracket {
         let mut inside = [0; PIECE_LENGTH + MAX_LANE_COUNT];
         for piece in bytemuck::cast_slice::<f32, i32>(values).chunks(PIECE_LENGTH) {
             let (mut counts, mut inside_count) = ([S::i32s::splat(simd, 0); 3], 0);
-            let mut vectors = piece.chunks_exact(S::i32s::LEN);
-            for vector in &mut vectors {
-                let magnitudes = S::i32s::from_slice(simd, vector) & i32::MAX;
-                let is_high = magnitudes.simd_gt(high - 1);
-                let is_inside = magnitudes.simd_gt(low) & !is_high;
-                // A true lane is -1.
-                counts[0] -= magnitudes.simd_gt(high).to_vector();
-                counts[1] -= is_high.to_vector();
-                counts[2] -= magnitudes.simd_gt(low - 1).to_vector();
-                // The remainder only removes the bounds check.
-                let targets = &mut inside[inside_count % PIECE_LENGTH..][..S::i32s::LEN];
-                magnitudes.compress(is_inside).store_slice(targets);
-                inside_count += is_inside.to_bitmask().count_ones() as usize;
+            let mut groups = piece.chunks_exact(GROUP_LENGTH * S::i32s::LEN);
+            for group in &mut groups {
+                let mut vectors = [S::i32s::splat(simd, 0); GROUP_LENGTH];
+                for (vector, values) in vectors.iter_mut().zip(group.chunks_exact(S::i32s::LEN)) {
+                    *vector = S::i32s::from_slice(simd, values) & i32::MAX;
+                }
+                for magnitudes in vectors {
+                    let is_below_high = magnitudes.simd_lt(high);
+                    let is_inside = magnitudes.simd_gt(low) & is_below_high;
+                    // A true lane is -1.
+                    counts[0] -= magnitudes.simd_gt(high).to_vector();
+                    counts[1] += is_below_high.to_vector() + 1;
+                    counts[2] -= magnitudes.simd_gt(low - 1).to_vector();
+                    // The remainder only removes the bounds check.
+                    let targets = &mut inside[inside_count % PIECE_LENGTH..][..S::i32s::LEN];
+                    magnitudes.compress(is_inside).store_slice(targets);
+                    inside_count += is_inside.to_bitmask().count_ones() as usize;
+                }
             }
             self.above_count += counts[0].reduce_sum() as u64;
             self.high_count += counts[1].reduce_sum() as u64;
             self.low_count += counts[2].reduce_sum() as u64;
-            for magnitude in vectors.remainder().iter().map(|bits| bits & i32::MAX) {
+            for magnitude in groups.remainder().iter().map(|bits| bits & i32::MAX) {
                 inside[inside_count] = magnitude;
                 inside_count += usize::from(low < magnitude && magnitude < high);
                 self.above_count += u64::from(magnitude > high);
