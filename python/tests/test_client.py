@@ -203,6 +203,16 @@ def test_watch_continues_on_another_node(tmp_path):
             assert (event.added, event.removed) == ([], [first.contribution_id])
 
 
+def test_pull_derives_another_recipe(cluster, tmp_path):
+    client, recipe = create_client(cluster.nodes[0]), {"strategy": "ties", "density": 0.5}
+    client.create_pool("averaged", BASE, strategy="average")
+    client.create_pool("trimmed", BASE, normalize=False, **recipe)
+    for pool in ["averaged", "trimmed"]:
+        client.push(pool, DELTA, wait="fleet")
+    derived = client.pull("averaged", tmp_path / "derived", recipe=recipe | {"normalize": False})
+    assert derived.model_hash == client.pull("trimmed", tmp_path / "expected").model_hash
+
+
 def test_follow_leaves_the_output_alone_until_the_next_item_is_requested(cluster, tmp_path):
     client = create_client(cluster.nodes[0])
     client.create_pool("followed", BASE, strategy="average")

@@ -36,11 +36,35 @@ pub struct VersionParameters {
     /// Comma-separated contribution ids to remove from the version.
     #[param(value_type = Option<String>)]
     pub without: Option<IdList>,
+    /// Derives the set under another recipe. With it, the other recipe parameters have the defaults
+    /// of a new pool. Without it, they have the pool's values.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub strategy: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub density: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lambda: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub normalize: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mask: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rounding: Option<String>,
 }
 
 impl VersionParameters {
     pub fn for_digest(set_digest: Hash) -> Self {
         Self { version: Some(set_digest.to_string()), ..Self::default() }
+    }
+
+    pub fn has_recipe(&self) -> bool {
+        let Self { strategy, density, lambda, normalize, mask, rounding, .. } = self;
+        [strategy, density, lambda, normalize, mask, rounding].iter().any(|value| value.is_some())
+    }
+
+    /// Returns whether the node derives another model from the selected version.
+    pub fn is_variant(&self) -> bool {
+        self.with.is_some() || self.without.is_some() || self.has_recipe()
     }
 }
 

@@ -11,13 +11,14 @@ use mergemesh_checkpoint::{
     CheckpointError, Source, check_delta, check_delta_content, read_json_file, sample_base,
 };
 use mergemesh_merge::{
-    CheckpointPaths, DeltaFile, Manifest, OfflineMerge, Recipe, RecipeOptions, merge_files,
-    merge_locked_files,
+    CheckpointPaths, DeltaFile, Manifest, OfflineError, OfflineMerge, Recipe, RecipeOptions,
+    merge_files, merge_locked_files,
 };
 use mergemesh_types::Weight;
 use serde_json::json;
 
 use crate::{
+    client::lockfile::describe_origin,
     module_files::write_module_files,
     output::{Output, format_fields},
     prepare::{InputArguments, PayloadFile, format_omissions},
@@ -90,7 +91,8 @@ pub fn run_merge(arguments: MergeArguments, output: Output) -> Result<()> {
                 &Vec::from_iter(deltas),
                 thread_count,
                 &output_path,
-            )?
+            )
+            .map_err(|error| add_origin(error, &path))?
         }
         None => {
             let deltas: Vec<_> =
@@ -203,6 +205,17 @@ fn prepare_inputs<'a>(
         Ok(MergeInput { path, delta_paths, generated_file })
     };
     paths.iter().map(prepare_input).collect()
+}
+
+/// Says who pushed the input that a lockfile lacks.
+fn add_origin(error: OfflineError, lockfile: &Path) -> anyhow::Error {
+    let OfflineError::MissingDeltas { first, .. } = &error else { return error.into() };
+    match describe_origin(lockfile, first.contribution_id) {
+        Some(origin) => {
+            anyhow::Error::from(error).context(format!("the input of {origin} is missing"))
+        }
+        None => error.into(),
+    }
 }
 
 /// Recipe flags may accompany a lockfile only if they agree with its `recipe`.

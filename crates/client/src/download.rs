@@ -203,7 +203,7 @@ impl<'a> ModelDownload<'a> {
     ) -> Result<(Transfer, Option<Manifest>), ClientError> {
         let interrupted_version = self.interrupted_version.lock().unwrap().clone();
         if let Some((set_digest, manifest)) = interrupted_version {
-            match self.start_transfer(endpoint, &[("version", set_digest)]).await {
+            match self.start_transfer(endpoint, &self.select_digest(set_digest)).await {
                 Err(error) if is_version_unavailable(&error) => {}
                 result => return Ok((result?, manifest)),
             }
@@ -215,7 +215,7 @@ impl<'a> ModelDownload<'a> {
             let request = endpoint.build_request(Method::GET, &["pools", &self.pool, "manifest"]);
             let response = endpoint.send_request(request.query(self.parameters)).await?;
             let manifest: Manifest = endpoint.read_json(response).await?;
-            match self.start_transfer(endpoint, &[("version", manifest.set_digest)]).await {
+            match self.start_transfer(endpoint, &self.select_digest(manifest.set_digest)).await {
                 Err(error) if is_version_unavailable(&error) && self.is_for_moving_version() => {}
                 result => return Ok((result?, Some(manifest))),
             }
@@ -223,6 +223,15 @@ impl<'a> ModelDownload<'a> {
         Err(endpoint.create_transport_error(format!(
             "the served version changed {MAX_VERSION_RACE_COUNT} times between manifest and model"
         )))
+    }
+
+    /// Returns the parameters that keep a download at the version with `set_digest`. A model of
+    /// another recipe cannot be requested by its digest.
+    fn select_digest(&self, set_digest: Hash) -> VersionParameters {
+        match self.parameters.has_recipe() {
+            true => self.parameters.clone(),
+            false => VersionParameters::for_digest(set_digest),
+        }
     }
 
     fn is_for_moving_version(&self) -> bool {
@@ -233,7 +242,7 @@ impl<'a> ModelDownload<'a> {
     async fn start_transfer(
         &self,
         endpoint: &Endpoint,
-        query: &(impl Serialize + ?Sized),
+        query: &VersionParameters,
     ) -> Result<Transfer, ClientError> {
         let mut request = endpoint.build_request(Method::GET, &["pools", &self.pool, "model"]);
         // Even without a reference, this makes the node keep one for the next pull.

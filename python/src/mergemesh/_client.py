@@ -258,12 +258,14 @@ class Client:
         excludes: str | None = None,
         with_: str | Sequence[str] = (),
         without: str | Sequence[str] = (),
+        recipe: Mapping[str, str | float | bool] | None = None,
     ) -> PulledModel:
         """Download `version` (a set digest, a pin or a channel; default latest), and verify it.
 
         `output` is a file if it ends in `.safetensors`, and otherwise a model directory.
         An existing `lockfile` selects the version unless another argument does; else it is written.
         `with_` and `without` are contribution ids to add to the version and to remove from it.
+        `recipe` derives the set under other parameters, such as `{"strategy": "average"}`.
         """
         result = self._run_command(
             "pull",
@@ -274,6 +276,7 @@ class Client:
             includes=includes,
             excludes=excludes,
             **{"with": _join_ids(with_), "without": _join_ids(without)},
+            **{name: str(value).lower() for name, value in (recipe or {}).items()},
         )
         return _parse_pulled_model(result)
 

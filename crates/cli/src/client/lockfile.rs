@@ -1,27 +1,68 @@
 //! The lockfiles of `pull`.
 
-use std::path::Path;
+use std::{collections::BTreeMap, future::ready, path::Path};
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, stream};
 use mergemesh_api::{ErrorCode, Manifest, PoolAddress, VersionParameters};
 use mergemesh_client::Client;
-use mergemesh_types::{Contribution, ContributionSet};
+use mergemesh_types::{Contribution, ContributionSet, Hash};
 use serde::{Deserialize, Serialize};
 
 use crate::output::write_json_file;
+
+/// A larger set has no origins in its lockfile, since each takes a request.
+const MAX_ORIGIN_COUNT: usize = 1000;
+const CONCURRENT_REQUEST_COUNT: usize = 8;
+
+/// Tells a reader of the lockfile where to find a contribution's input.
+#[derive(Serialize, Deserialize)]
+struct Origin {
+    team: String,
+    label: String,
+}
 
 #[derive(Serialize, Deserialize)]
 struct Lockfile {
     #[serde(flatten)]
     manifest: Manifest,
-    /// No node's history has a set from `--with` or `--without`, so it is derived again.
+    /// Only the node that derived a variant has it in its history, so another one derives it again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     derived_from: Option<VersionParameters>,
+    /// By contribution id.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    origins: BTreeMap<Hash, Origin>,
 }
 
-pub fn write_lockfile(path: &Path, manifest: Manifest, version: &VersionParameters) -> Result<()> {
-    let is_variant = version.with.is_some() || version.without.is_some();
-    write_json_file(path, &Lockfile { manifest, derived_from: is_variant.then(|| version.clone()) })
+pub async fn write_lockfile(
+    client: &Client,
+    pool: &PoolAddress,
+    path: &Path,
+    manifest: Manifest,
+    version: &VersionParameters,
+) -> Result<()> {
+    let entries =
+        manifest.contributions.iter().filter(|_| manifest.contributions.len() <= MAX_ORIGIN_COUNT);
+    let fetch_origin = async |id: Hash| {
+        let entry = client.get_contribution(pool, &id).await.ok()?;
+        Some((id, Origin { team: entry.team, label: entry.label }))
+    };
+    // The model has been pulled, so the lockfile is written even if the nodes stop answering.
+    let results = stream::iter(entries).map(|entry| fetch_origin(entry.contribution_id));
+    let origins = results
+        .buffered(CONCURRENT_REQUEST_COUNT)
+        .scan((), |_, origin| ready(origin))
+        .collect()
+        .await;
+    let derived_from = version.is_variant().then(|| version.clone());
+    write_json_file(path, &Lockfile { manifest, derived_from, origins })
+}
+
+/// Returns the team and the label of a contribution, if the lockfile at `path` has them.
+pub fn describe_origin(path: &Path, contribution_id: Hash) -> Option<String> {
+    let lockfile: Lockfile = mergemesh_checkpoint::read_json_file(path).ok()?;
+    let Origin { team, label } = lockfile.origins.get(&contribution_id)?;
+    Some(format!("team {team:?} with label {label:?}"))
 }
 
 /// Returns the first contribution of `entries` that `others` lacks, or has with another weight.
@@ -68,9 +109,11 @@ pub async fn select_locked_version(
     pool: &PoolAddress,
     path: &Path,
 ) -> Result<VersionParameters> {
-    let Lockfile { manifest: locked, derived_from } =
+    let Lockfile { manifest: locked, derived_from, .. } =
         mergemesh_checkpoint::read_json_file(path).context("cannot read lockfile")?;
-    let version = VersionParameters::for_digest(locked.set_digest);
+    // A model of another recipe cannot be requested by its digest.
+    let version = derived_from.clone().filter(VersionParameters::has_recipe);
+    let version = version.unwrap_or_else(|| VersionParameters::for_digest(locked.set_digest));
     let actual = match (client.get_manifest(pool, &version).await, derived_from) {
         (Err(error), Some(variant)) if error.get_code() == Some(ErrorCode::VersionNotFound) => {
             let derived = client.get_manifest(pool, &variant).await?;

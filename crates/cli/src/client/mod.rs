@@ -4,7 +4,7 @@ mod base_copy;
 mod channels;
 mod contributions;
 mod fleet;
-mod lockfile;
+pub mod lockfile;
 mod pool;
 mod prefix;
 mod progress;

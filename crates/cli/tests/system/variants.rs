@@ -30,9 +30,10 @@ fn derives_the_version_that_a_retraction_would_publish() {
     let flags = format!("--version {} --with {}", get_text(&variant.0), ids[0]);
     assert!(pull_model(&cluster, &flags) == latest);
 
-    // The restart empties every cache, and no history has the variant.
+    // The restart empties every cache, and then no history has the variant.
     let mut cluster = cluster;
     cluster.process.stop(Signal::TERM);
+    fs::remove_dir_all(cluster.get_path("data/node-0/history")).unwrap();
     let cluster = TestCluster::start_in(cluster.directory);
     assert!(pull_model(&cluster, "--lockfile lock.json") == variant);
 
@@ -132,4 +133,61 @@ fn derives_the_version_that_an_activation_would_publish() {
     let variant = pull_model(&cluster, &format!("--with {first_id}"));
     cluster.run_json(&format!("promote chat trial --version {}", get_text(&variant.0)));
     assert!(crate::versions::download_model(&cluster, 2, "trial") == variant.1);
+}
+
+#[test]
+fn promotes_a_variant_that_no_cache_has_through_another_node() {
+    let mut cluster = TestCluster::start_with_pool();
+    let ids = [2.0, 4.0].map(|value| push_delta(&cluster, value, "--wait fleet"));
+    let (set_digest, model) = pull_model(&cluster, &format!("--without {}", ids[0]));
+    cluster.process.stop(Signal::TERM);
+    let cluster = TestCluster::start_in(cluster.directory);
+    let (set_digest, url) = (get_text(&set_digest), cluster.get_url(2));
+    cluster.run_json(&format!("promote chat trial --version {set_digest} --url {url}"));
+    assert!(crate::versions::download_model(&cluster, 1, "trial") == model);
+}
+
+#[test]
+fn derives_the_bytes_of_a_pool_with_another_recipe() {
+    let cluster = TestCluster::start_with_pool();
+    let ids = [2.0, -4.0, 16.0].map(|value| push_delta(&cluster, value, "--wait fleet"));
+    let latest = pull_model(&cluster, "");
+    assert!(pull_model(&cluster, "--strategy average") == latest);
+    for (name, flags) in [("dare", "--strategy dare_ties --density 0.5"), ("half", "--lambda 0.5")]
+    {
+        let derived = pull_model(&cluster, &format!("{flags} --lockfile lock.json"));
+        assert!(derived.1 != latest.1 && pull_model(&cluster, "") == latest);
+        assert!(pull_model(&cluster, "--lockfile lock.json") == derived);
+        let set_digest = get_text(&derived.0);
+        for command in ["pin chat trial", "promote chat trial"] {
+            let mut command = cluster.build_command(&format!("{command} --version {set_digest}"));
+            assert_command_fails(&mut command, "version_not_found");
+        }
+        cluster.run_json(&format!("pool fork chat {name} {flags}"));
+        let get_digest =
+            || cluster.get_json(0, &format!("/v1/pools/{name}/version"))["set_digest"].clone();
+        wait_until_equal(get_digest, derived.0);
+        cluster.run_json(&format!("pull {name} --output fork.safetensors"));
+        assert!(fs::read(cluster.get_path("fork.safetensors")).unwrap() == derived.1);
+    }
+    let mut command = cluster.build_command("pull chat --output unused --strategy ties");
+    assert_command_fails(&mut command, "density");
+    cluster.run_json(&format!("retract chat {} --wait fleet", ids[0]));
+    let mut command = cluster.build_command("pull chat --output unused --lockfile lock.json");
+    assert_command_fails(&mut command, "version_gone");
+}
+
+#[test]
+fn names_the_team_and_label_of_an_input_that_a_lockfile_needs() {
+    let cluster = TestCluster::start_with_pool();
+    push_delta(&cluster, 2.0, "--label math-step-500");
+    push_delta(&cluster, 4.0, "--label code --wait fleet");
+    cluster.wait_for_contribution_count(2);
+    pull_model(&cluster, "--lockfile lock.json");
+    let arguments =
+        "merge --base base.safetensors --lockfile lock.json --output out delta.safetensors";
+    assert_command_fails(
+        &mut cluster.build_command(arguments),
+        r#"team "admin" with label "math-step-500""#,
+    );
 }

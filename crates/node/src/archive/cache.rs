@@ -95,6 +95,12 @@ impl VersionCache {
         Some(entry)
     }
 
+    /// Finds only a version of the pool's own recipe.
+    pub fn get_description(&self, pool_id: Hash, set_digest: Hash) -> Option<VersionDescription> {
+        Some(self.get_entry(pool_id, set_digest)?.description)
+            .filter(|version| !version.has_other_recipe)
+    }
+
     pub(super) fn find_model(&self, pool_id: Hash, model_hash: Hash) -> Option<OpenBlob> {
         let has_model = |entry: &&CacheEntry| {
             (entry.description.pool_id, entry.description.model_hash) == (pool_id, model_hash)
@@ -109,6 +115,7 @@ impl VersionCache {
     pub fn find_digest(&self, pool_id: Hash, prefix: u64) -> Option<Hash> {
         let state = self.state.lock();
         (state.entries.iter().map(|entry| &entry.description))
+            .filter(|version| !version.has_other_recipe)
             .find(|version| version.pool_id == pool_id && version.set_digest.get_prefix() == prefix)
             .map(|version| version.set_digest)
     }

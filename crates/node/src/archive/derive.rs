@@ -87,7 +87,8 @@ impl Archive {
                 .map(Arc::new)
                 .map_err(|error| self.convert_merge_error(error))
         };
-        let engine = self.merger.get_engine(pool_id).map_or_else(open_new_engine, Ok)?;
+        let pool_engine = self.merger.get_engine(pool_id).filter(|_| !description.has_other_recipe);
+        let engine = pool_engine.map_or_else(open_new_engine, Ok)?;
         let size = engine.get_model_size();
         let name = format!("models/{pool_id}.derived.{:016x}", rand::random::<u64>());
         let path = self.disk.directory.get_path(&name);
@@ -120,6 +121,9 @@ impl Archive {
         let reader = writer.into_reader(model_hash).map_err(convert_io_error)?;
         let model = OpenBlob::for_model(reader, *pool_id, path.into());
         self.merger.add_unserved_model(&model);
+        if expected_hash.is_none() && !description.has_other_recipe {
+            self.record_variant(&VersionDescription { model_hash, ..description.clone() });
+        }
         Ok(model)
     }
 }

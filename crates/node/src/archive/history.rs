@@ -13,7 +13,7 @@ use mergemesh_quota::{Account, FairQueue};
 use mergemesh_store::{Publication, Purpose, Reserve, VersionLog};
 use mergemesh_types::{Contribution, ContributionSet, Hash};
 
-use super::Archive;
+use super::{Archive, VersionDescription};
 use crate::{threads::run_and_wait, versions::PublishedVersion};
 
 /// While the disk is stalled, older publications than these are left out of the history.
@@ -22,7 +22,15 @@ const MAX_QUEUED_COUNT: usize = 64;
 /// Bounds a frame without its contributions.
 const FRAME_SIZE: usize = 256;
 
-type Logs = HashMap<Hash, VersionLog>;
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum LogKind {
+    Published,
+    /// The sets that were derived for `with` and `without`. A client may promote one much later.
+    Variants,
+}
+
+/// By pool id and kind.
+type Logs = HashMap<(Hash, LogKind), VersionLog>;
 
 pub(crate) struct History {
     directory: PathBuf,
@@ -39,19 +47,42 @@ struct QueuedVersion {
     contributions: ContributionSet,
 }
 
+fn get_unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
 impl History {
     pub fn new(directory: PathBuf, reserve: Arc<Reserve>) -> Self {
         let readers = FairQueue::new(1);
         Self { directory, reserve, queue: Mutex::default(), logs: Mutex::default(), readers }
     }
 
-    fn open_log<'a>(&self, logs: &'a mut Logs, pool_id: Hash) -> io::Result<&'a mut VersionLog> {
-        Ok(match logs.entry(pool_id) {
+    fn open_log<'a>(
+        &self,
+        logs: &'a mut Logs,
+        pool_id: Hash,
+        kind: LogKind,
+    ) -> io::Result<&'a mut VersionLog> {
+        Ok(match logs.entry((pool_id, kind)) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                entry.insert(VersionLog::open(self.directory.join(pool_id.to_string()))?)
+                let mut directory = self.directory.join(pool_id.to_string());
+                directory.extend((kind == LogKind::Variants).then_some("variants"));
+                entry.insert(VersionLog::open(directory)?)
             }
         })
+    }
+
+    fn append_version(
+        &self,
+        log: &mut VersionLog,
+        publication: Publication,
+        contributions: &ContributionSet,
+    ) -> io::Result<()> {
+        // The first frame of a segment lists the whole set.
+        let max_size = FRAME_SIZE + contributions.len() * size_of::<Contribution>();
+        let append = || log.append(publication, contributions.clone());
+        self.reserve.allocate_space(Purpose::Record, max_size as u64, append)
     }
 
     /// Appends the queue first, so `read` sees every version that has been served. It blocks.
@@ -59,15 +90,12 @@ impl History {
         let mut logs = self.logs.lock().unwrap_or_else(PoisonError::into_inner);
         let queue = std::mem::take(&mut *self.queue.lock().unwrap_or_else(PoisonError::into_inner));
         for QueuedVersion { pool_id, publication, contributions } in queue {
-            let result = self.open_log(&mut logs, pool_id).and_then(|log| {
+            let result = self.open_log(&mut logs, pool_id, LogKind::Published).and_then(|log| {
                 // A repaired model file is published again under its old sequence number.
                 if publication.sequence <= log.get_last_sequence() {
                     return Ok(());
                 }
-                // The first frame of a segment lists the whole set.
-                let max_size = FRAME_SIZE + contributions.len() * size_of::<Contribution>();
-                let append = || log.append(publication, contributions.clone());
-                self.reserve.allocate_space(Purpose::Record, max_size as u64, append)
+                self.append_version(log, publication, &contributions)
             });
             if let Err(error) = result {
                 tracing::warn!(%error, "cannot append to the version history");
@@ -78,7 +106,7 @@ impl History {
 
     fn remove_pool(&self, pool_id: Hash) {
         self.read_logs(|logs| {
-            logs.remove(&pool_id);
+            logs.retain(|(other_id, _), _| *other_id != pool_id);
             let _ = fs::remove_dir_all(self.directory.join(pool_id.to_string()));
         });
     }
@@ -90,7 +118,7 @@ impl Archive {
         self.cache.set_served_digest(pool_id, version.set_digest);
         let publication = Publication {
             sequence: version.sequence,
-            unix_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+            unix_ms: get_unix_ms(),
             set_digest: version.set_digest,
             model_hash: version.get_model_hash(),
         };
@@ -104,17 +132,61 @@ impl Archive {
         queue.push_back(QueuedVersion { pool_id, publication, contributions });
     }
 
+    /// It blocks.
+    pub(super) fn record_variant(&self, variant: &VersionDescription) {
+        let VersionDescription { pool_id, set_digest, model_hash, .. } = *variant;
+        let result = self.history.read_logs(|logs| {
+            let log = self.history.open_log(logs, pool_id, LogKind::Variants)?;
+            let (sequence, unix_ms) = (log.get_last_sequence() + 1, get_unix_ms());
+            let publication = Publication { sequence, unix_ms, set_digest, model_hash };
+            self.history.append_version(log, publication, &variant.contributions)
+        });
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot append to the history of variants");
+        }
+    }
+
+    /// Calls `read` with the log of the pool's published versions.
     pub async fn read_history<T: Send + 'static>(
         self: &Arc<Self>,
         account: &Account,
         pool_id: Hash,
         read: impl FnOnce(&mut VersionLog) -> io::Result<T> + Send + 'static,
     ) -> Result<T, ApiError> {
+        self.run_reader(account, move |history, logs| {
+            read(history.open_log(logs, pool_id, LogKind::Published)?)
+        })
+        .await
+    }
+
+    /// Returns what `find` finds among the pool's published versions, or else among its variants.
+    pub async fn search_history<T: Send + 'static>(
+        self: &Arc<Self>,
+        account: &Account,
+        pool_id: Hash,
+        find: impl Fn(&mut VersionLog) -> io::Result<Option<T>> + Send + 'static,
+    ) -> Option<T> {
+        let search = move |history: &History, logs: &mut Logs| match find(history.open_log(
+            logs,
+            pool_id,
+            LogKind::Published,
+        )?)? {
+            None => find(history.open_log(logs, pool_id, LogKind::Variants)?),
+            found => Ok(found),
+        };
+        self.run_reader(account, search).await.ok()?
+    }
+
+    async fn run_reader<T: Send + 'static>(
+        self: &Arc<Self>,
+        account: &Account,
+        read: impl FnOnce(&History, &mut Logs) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, ApiError> {
         let permit = self.history.readers.wait_for_permit(account).await;
         let archive = self.clone();
         let result = run_and_wait(move || {
             let (history, _permit) = (&archive.history, permit);
-            history.read_logs(|logs| read(history.open_log(logs, pool_id)?))
+            history.read_logs(|logs| read(history, logs))
         });
         result.await.map_err(|error| {
             ApiError::new(ErrorCode::Internal, format!("cannot read the version history: {error}"))
@@ -130,7 +202,9 @@ impl Archive {
     pub fn read_last_sequence(&self, pool_id: Hash) -> u64 {
         let history = &self.history;
         history.read_logs(|logs| {
-            history.open_log(logs, pool_id).map_or(0, |log| log.get_last_sequence())
+            history
+                .open_log(logs, pool_id, LogKind::Published)
+                .map_or(0, |log| log.get_last_sequence())
         })
     }
 

@@ -41,6 +41,9 @@ pub struct VersionDescription {
     pub set_digest: Hash,
     pub model_hash: Hash,
     pub recipe: Recipe,
+    /// Whether `recipe` is not the pool's. Such a model is no version of the pool, so no lookup by
+    /// its digest finds it, and nothing can pin or promote it.
+    pub has_other_recipe: bool,
     pub contributions: ContributionSet,
     /// The ids that this node knows to be retracted. Empty for `latest`.
     pub retracted: Vec<Hash>,
@@ -72,6 +75,7 @@ impl ResolvedVersion {
             set_digest: version.set_digest,
             model_hash: version.get_model_hash(),
             recipe: version.recipe.clone(),
+            has_other_recipe: false,
             contributions: version.contributions.clone(),
             retracted: Vec::new(),
         };

@@ -22,8 +22,7 @@ impl Node {
         reference_hash: Option<Hash>,
     ) -> Option<PatchChain> {
         let (pool_id, set_digest) = (version.description.pool_id, version.description.set_digest);
-        let is_latest = parameters.with.is_none()
-            && parameters.without.is_none()
+        let is_latest = !parameters.is_variant()
             && matches!(
                 VersionSelector::parse(parameters.version.as_deref()),
                 Ok(VersionSelector::Latest)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use mergemesh_api::{ApiError, ErrorCode, IdList, PoolAddress, VersionParameters, VersionSelector};
+use mergemesh_api::{ApiError, ErrorCode, PoolAddress, VersionParameters, VersionSelector};
 use mergemesh_types::Hash;
 use tokio::time::Instant;
 
@@ -22,7 +22,12 @@ pub enum Access {
 
 enum Target {
     Latest(ResolvedVersion),
-    Digest { pool_id: Hash, set_digest: Hash },
+    Digest {
+        pool_id: Hash,
+        set_digest: Hash,
+    },
+    /// A set under another recipe than the pool's.
+    OtherRecipe(VersionDescription),
 }
 
 fn describe_gone(set_digest: Hash, retracted: &[Hash]) -> ApiError {
@@ -49,19 +54,19 @@ impl Node {
         parameters: &VersionParameters,
     ) -> Result<Target, ApiError> {
         let origin = self.find_origin(address, parameters).await?;
-        let [with, without] = [&parameters.with, &parameters.without].map(IdList::get_ids);
-        if with.is_empty() && without.is_empty() {
+        if !parameters.is_variant() {
             return Ok(origin);
         }
-        let origin = self.describe_target(origin).await?;
-        let pool_id = origin.pool_id;
-        Ok(Target::Digest {
-            pool_id,
-            set_digest: self.derive_variant(origin, with, without).await?,
+        let variant = self.derive_variant(self.describe_target(origin).await?, parameters).await?;
+        let VersionDescription { pool_id, set_digest, has_other_recipe, .. } = variant;
+        Ok(if has_other_recipe {
+            Target::OtherRecipe(variant)
+        } else {
+            Target::Digest { pool_id, set_digest }
         })
     }
 
-    /// Returns the target of `parameters`, apart from `with` and `without`.
+    /// Returns the target of `parameters`, apart from `with`, `without` and the recipe.
     async fn find_origin(
         &self,
         address: &PoolAddress,
@@ -108,6 +113,7 @@ impl Node {
     async fn describe_target(&self, target: Target) -> Result<VersionDescription, ApiError> {
         match target {
             Target::Latest(version) => Ok(version.description),
+            Target::OtherRecipe(description) => Ok(description),
             Target::Digest { pool_id, set_digest } => {
                 self.describe_digest(pool_id, set_digest).await
             }
@@ -130,6 +136,9 @@ impl Node {
                     return Ok(version);
                 }
                 Target::Digest { pool_id, set_digest } => (pool_id, set_digest),
+                Target::OtherRecipe(description) => {
+                    return self.resolve_digest(description, access).await;
+                }
             };
             let resolve = async || {
                 self.resolve_digest(self.describe_digest(pool_id, set_digest).await?, access).await
@@ -162,11 +171,13 @@ impl Node {
             return Some(version.description);
         } else if let Some(description) = self.read_pinned_description(pool_id, set_digest).await {
             return Some(description);
-        } else if let Some(entry) = self.0.components.archive.cache.get_entry(pool_id, set_digest) {
-            return Some(entry.description);
+        } else if let Some(description) =
+            self.0.components.archive.cache.get_description(pool_id, set_digest)
+        {
+            return Some(description);
         }
-        let stored = self.read_history(pool_id, move |log| log.read_version(&set_digest)).await;
-        let (publication, contributions) = stored.ok()??;
+        let stored = self.search_history(pool_id, move |log| log.read_version(&set_digest)).await;
+        let (publication, contributions) = stored?;
         self.verify_description(pool_id, set_digest, publication.model_hash, contributions)
     }
 
@@ -206,7 +217,7 @@ impl Node {
     pub(super) async fn derive_unpublished(
         &self,
         description: VersionDescription,
-    ) -> Result<(), ApiError> {
+    ) -> Result<VersionDescription, ApiError> {
         if self.is_pool_withdrawn(description.pool_id) {
             return Err(describe_withdrawal());
         }
@@ -216,7 +227,8 @@ impl Node {
         };
         check_retractions().await?;
         let result = self.derive_model(&description, None).await;
-        check_retractions().await.and(result).map(drop)
+        let model_hash = check_retractions().await.and(result)?.get_blob().hash;
+        Ok(VersionDescription { model_hash, ..description })
     }
 
     async fn resolve_digest(

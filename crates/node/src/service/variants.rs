@@ -1,10 +1,11 @@
-//! Variants: a version with some contributions added or removed, which is derived on request.
+//! Variants: a version with some contributions added or removed, or under another recipe, which is
+//! derived on request.
 
 use std::collections::BTreeMap;
 
-use mergemesh_api::{ApiError, ErrorCode};
+use mergemesh_api::{ApiError, ErrorCode, IdList, VersionParameters};
 use mergemesh_crdt::{OrSet, SlotKey};
-use mergemesh_merge::hash_set;
+use mergemesh_merge::{RecipeOptions, hash_set};
 use mergemesh_protocol::{Core, WriteError};
 use mergemesh_types::{Contribution, ContributionSet, Hash};
 
@@ -103,20 +104,56 @@ impl Node {
         Ok(remaining.into_iter().chain(additions.into_values().filter(is_new)).collect())
     }
 
-    /// Returns the set digest of a variant of `origin`, which this node then serves by that digest.
+    /// Returns the variant of `origin` that `parameters` select, and derives it unless it is known.
+    /// With the pool's own recipe, this node then serves it by its digest.
     pub(super) async fn derive_variant(
         &self,
         origin: VersionDescription,
-        with: &[Hash],
-        without: &[Hash],
-    ) -> Result<Hash, ApiError> {
+        parameters: &VersionParameters,
+    ) -> Result<VersionDescription, ApiError> {
+        let [with, without] = [&parameters.with, &parameters.without].map(IdList::get_ids);
         let contributions = self.select_variant(&origin, with, without).await?;
-        let set_digest = hash_set(&origin.recipe.compute_hash(), &contributions);
-        if self.find_local_description(origin.pool_id, set_digest).await.is_none() {
-            let variant = VersionDescription { set_digest, contributions, ..origin };
-            self.derive_unpublished(variant).await?;
+        let VersionParameters { strategy, density, lambda, normalize, mask, rounding, .. } =
+            parameters.clone();
+        let options = RecipeOptions {
+            strategy,
+            density,
+            lambda,
+            normalize,
+            mask,
+            rounding,
+            spec_version: None,
+        };
+        let mut recipe = origin.recipe.clone();
+        if parameters.has_recipe() {
+            let result = recipe.derive_recipe(&options);
+            recipe = result.map_err(|error| ApiError::new(ErrorCode::InvalidParameter, error))?;
         }
-        Ok(set_digest)
+        let (pool_id, has_other_recipe) = (origin.pool_id, recipe != origin.recipe);
+        let set_digest = hash_set(&recipe.compute_hash(), &contributions);
+        let known = match has_other_recipe {
+            true => self
+                .0
+                .components
+                .archive
+                .cache
+                .get_entry(pool_id, set_digest)
+                .map(|entry| entry.description),
+            false => self.find_local_description(pool_id, set_digest).await,
+        };
+        let Some(variant) = known else {
+            let retracted = Vec::new();
+            let variant = VersionDescription {
+                set_digest,
+                recipe,
+                has_other_recipe,
+                contributions,
+                retracted,
+                ..origin
+            };
+            return self.derive_unpublished(variant).await;
+        };
+        Ok(VersionDescription { retracted: self.list_retracted(&variant).await, ..variant })
     }
 }
 

@@ -40,6 +40,7 @@ impl Node {
             set_digest,
             model_hash,
             recipe,
+            has_other_recipe: false,
             contributions,
             retracted,
         })
@@ -134,6 +135,15 @@ impl Node {
             .archive
             .derive_model(self.get_account(), description, expected_hash, wait_for_payloads)
             .await
+    }
+
+    /// Searches the published versions and the variants.
+    pub(super) async fn search_history<T: Send + 'static>(
+        &self,
+        pool_id: Hash,
+        find: impl Fn(&mut VersionLog) -> io::Result<Option<T>> + Send + 'static,
+    ) -> Option<T> {
+        self.0.components.archive.search_history(self.get_account(), pool_id, find).await
     }
 
     pub(super) async fn read_history<T: Send + 'static>(

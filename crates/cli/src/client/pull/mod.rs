@@ -22,6 +22,7 @@ use super::{
 use crate::{
     output::{Output, format_fields},
     process::run_until_terminated,
+    recipe::RecipeArguments,
 };
 
 #[derive(Args)]
@@ -49,11 +50,13 @@ pub struct PullArguments {
     #[arg(long, value_name = "ID", value_delimiter = ',')]
     without: Vec<String>,
     /// Keep the output at latest, or at the channel in --version, until interrupted
-    #[arg(long, conflicts_with_all = ["includes", "excludes", "with", "without"])]
+    #[arg(long, conflicts_with_all = ["includes", "excludes", "with", "without", "RecipeArguments"])]
     follow: bool,
     /// Run this shell command after the first pull and after each update, and wait for it
     #[arg(long, value_name = "COMMAND", requires = "follow")]
     exec: Option<String>,
+    #[command(flatten, next_help_heading = "Derive the same set under another recipe")]
+    recipe: RecipeArguments,
 }
 
 async fn resolve_ids(
@@ -85,10 +88,23 @@ async fn select_version(
     }
     let with = resolve_ids(client, pool, &arguments.with).await?;
     let without = resolve_ids(client, pool, &arguments.without).await?;
-    if with.is_some() || without.is_some() {
+    let RecipeArguments { strategy, density, lambda, normalize, mask, rounding } =
+        arguments.recipe.clone();
+    let variant = VersionParameters {
+        with,
+        without,
+        strategy,
+        density,
+        lambda,
+        normalize,
+        mask,
+        rounding,
+        ..Default::default()
+    };
+    if variant.is_variant() {
         // A retry then continues the same derivation, however often the version moves meanwhile.
         let origin = client.get_manifest(pool, &parameters).await?.set_digest;
-        parameters = VersionParameters { with, without, ..VersionParameters::for_digest(origin) };
+        parameters = VersionParameters { version: Some(origin.to_string()), ..variant };
     }
     Ok(parameters)
 }
@@ -148,7 +164,7 @@ impl<'a> Pull<'a> {
         let request = ModelRequest { pool: &self.pool, parameters, needs_manifest, known_file };
         let (model, manifest) = self.target.update(self.client, request).await?;
         if let Some((path, manifest)) = self.lockfile.as_ref().zip(manifest) {
-            write_lockfile(path, manifest, parameters)?;
+            write_lockfile(self.client, &self.pool, path, manifest, parameters).await?;
         }
         Ok(model)
     }

@@ -166,7 +166,9 @@ impl Archive {
     ) {
         let (reference_hash, target_hash) = (reference.get_blob().hash, target.get_blob().hash);
         let chain = pool.find_chain(reference_hash, target_hash);
-        let is_needed = chain.is_none_or(|files| files.len() > 1) && !reference.is_corrupt();
+        let is_needed = chain.is_none_or(|files| files.len() > 1) && !reference.is_corrupt()
+            // Another recipe may have a header of another size.
+            && reference.get_blob().size == target.get_blob().size;
         let permit = self.patches.encoding_permits.clone().try_acquire_owned().ok();
         let Some(permit) = permit.filter(|_| is_needed) else {
             // Dropping the last reference to a model deletes its file, which blocks.

@@ -19,7 +19,7 @@ impl Node {
         match find_served_or_pinned()
             .or_else(|| self.0.components.archive.cache.find_digest(pool_id, prefix))
         {
-            None => self.read_history(pool_id, move |log| log.find_digest(prefix)).await.ok()?,
+            None => self.search_history(pool_id, move |log| log.find_digest(prefix)).await,
             set_digest => set_digest,
         }
     }

@@ -24,9 +24,11 @@ pub(super) struct ManifestPage {
 
 impl Node {
     pub(super) async fn has_manifest(&self, pool_id: Hash, set_digest: Hash) -> bool {
-        self.0.components.archive.cache.get_entry(pool_id, set_digest).is_some()
-            || (self.read_history(pool_id, move |log| log.find_segment(&set_digest)).await)
-                .is_ok_and(|segment| segment.is_some())
+        self.0.components.archive.cache.get_description(pool_id, set_digest).is_some()
+            || self
+                .search_history(pool_id, move |log| log.find_segment(&set_digest))
+                .await
+                .is_some()
     }
 
     pub(super) async fn read_manifest_page(
