@@ -44,10 +44,11 @@ pub fn get_hostname() -> String {
 }
 
 impl Recorder {
-    /// Creates `directory/ROLE-TIME.history`. The time keeps a restarted role from overwriting
-    /// its earlier file.
+    /// Creates `directory/ROLE-TIME-PID.history`, so that neither a restarted role nor a concurrent
+    /// one has the same name.
     pub fn create(directory: &Path, role: &str, machine: &str) -> Result<Self> {
-        let path = directory.join(format!("{role}-{}.{FILE_EXTENSION}", get_time()));
+        let name = format!("{role}-{}-{}.{FILE_EXTENSION}", get_time(), std::process::id());
+        let path = directory.join(name);
         let create_file = || {
             fs::create_dir_all(directory)?;
             let mut file = File::create_new(&path)?;

@@ -91,6 +91,13 @@ pub fn measure_slot_writes(history: &History, faults: &FaultIndex) -> Vec<WriteT
             {
                 return Some(change.time);
             }
+            // A slot is empty before its first change, and has none if it was emptied unobserved.
+            let first_time = changes.first().map_or(FOREVER, |change| change.time);
+            let empty =
+                values.iter().filter(|&&(id, time)| id.is_none() && time.max(start) < first_time);
+            if let Some(time) = empty.map(|&(_, time)| time).min() {
+                return Some(time);
+            }
             (first_index..changes.len()).find_map(|index| {
                 let end = changes.get(index + 1).map_or(FOREVER, |next| next.time);
                 let matches = values

@@ -252,3 +252,15 @@ fn a_rejoin_ends_with_a_current_version() {
     let OperationReport { rejoin, wiped_rejoin, .. } = report.operations;
     assert_eq!([rejoin, wiped_rejoin].map(|times| (times.count, times.max)), [(1, 4.0), (1, 7.0)]);
 }
+
+#[test]
+fn a_rollback_does_not_wait_for_a_slot_that_no_observer_has_seen_filled() {
+    let report = build_changed_report(|builder| {
+        builder.add_guarded(-20.0, builder.build_push(6));
+        builder.add_guarded(20.0, builder.build_push(3));
+        builder.publish_everywhere(21.0, &[1, 3]);
+        builder.add_guarded(30.0, GuardedAction::Rollback(builder.build_version(&[1])));
+        builder.publish_everywhere(32.0, &[1]);
+    });
+    assert_eq!(report.rollbacks.time_to_fleet.max, 2.0);
+}
