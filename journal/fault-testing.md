@@ -288,7 +288,7 @@ encoded payloads, and the fourth reviewer's own. It judged them by reading, and 
 | `atomic-rollback` skips the slots that a rollback leaves unchanged; only an outage after a write's start excuses its payload | Right: such a slot is not in the batch. The second is stricter |
 | Listings are required only with mixed writes; `--skip-reference-fold`; samples count missing files | Accepted. Only mixed writes make inactive contributions, and no fault scenario skips the fold |
 | The simulation lets a push give its weight to the contribution's other slots | **Hides a product fault**: the client has not named those heads, so a delayed push can undo a later `activate --weight`, against promise 52. Fixed: such a push gets `conflict`, and the excuse is gone |
-| The simulation expects no acknowledgement in a pool without a copy of its base | The excuse is narrow, but it **hides a limit**: such a pool refuses even a retraction, and no user documentation says so. Open |
+| The simulation expects no acknowledgement in a pool without a copy of its base | The excuse is narrow, but it **hides a limit**: such a pool refuses even a retraction, and no user documentation says so. Fixed: a retraction and an unpin lease no base, and the excuse covers only writes that add to the pool |
 | The simulation counts a replica as reached when its answer arrives after a heal | Right: it is the limit of promise 6, for a node that was polled |
 | The simulation takes an unstored restriction for a retraction, allows 1 ms in a retention period after a start, and takes an unverified file for unsaved | Right. Each names one record or file, and `NoLostWrite` still covers the replicas |
 | The simulation infers a slot's values in their order of arrival | Right: a node cannot have shown a push that arrived after its successor |
