@@ -29,11 +29,13 @@ impl Transfers {
     }
 
     /// Returns whether the payload's encoded file has every chunk, and is being checked or decoded.
+    /// A file that lacks its base is scanned from time to time, but cannot be decoded.
     pub fn is_decoding(&self, payload_id: &PayloadId) -> bool {
         self.table.get(payload_id).is_some_and(|transfer| {
             transfer.phase == Phase::Verifying
                 && !transfer.blob.is_canonical()
                 && transfer.has_all_chunks()
+                && transfer.blob.get_base_id().is_none_or(|id| self.table.get(&id).is_none())
         })
     }
 
