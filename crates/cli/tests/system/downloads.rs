@@ -68,17 +68,17 @@ fn start_download(cluster: &TestCluster, version: &str) -> Response {
 
 #[test]
 fn overlapping_downloads_of_an_earlier_version_share_one_derivation() {
-    let cluster = start_with_large_pool(&[("MERGEMESH_VERSION_CACHE_MIB", "0")]);
-    let digests = [2.0, 4.0, 8.0].map(|value| {
+    let cluster = start_with_large_pool(&[]);
+    let digests = [1.0, 2.0, 3.0, 4.0, 5.0, 6.0, 7.0].map(|value| {
         push_bias(&cluster, value);
         get_text(&cluster.get_json(0, "/v1/pools/chat/version")["set_digest"]).to_owned()
     });
-    // Each request evicts the other earlier version from the cache.
+    // The cache has room for 5 of these models, so it evicts each before its second request.
     let _downloads: Vec<_> =
-        digests.iter().cycle().take(9).map(|digest| start_download(&cluster, digest)).collect();
+        digests.iter().cycle().take(14).map(|digest| start_download(&cluster, digest)).collect();
     let names = fs::read_dir(cluster.get_path("data/node-0/models")).unwrap();
     let is_derived = |name: &std::ffi::OsString| name.to_string_lossy().contains("derived");
-    assert_eq!(names.map(|entry| entry.unwrap().file_name()).filter(is_derived).count(), 2);
+    assert_eq!(names.map(|entry| entry.unwrap().file_name()).filter(is_derived).count(), 6);
 }
 
 #[test]

@@ -2,9 +2,12 @@
 
 use std::{
     fs,
-    io::{BufRead, BufReader, Lines, Write},
+    io::{self, BufRead, BufReader, Lines, Read, Write},
+    net::{TcpListener, TcpStream},
     os::unix::fs::FileExt,
     process::{ChildStdout, Command, Stdio},
+    sync::{Arc, Mutex},
+    thread,
 };
 
 use rustix::process::Signal;
@@ -109,6 +112,49 @@ fn follows_a_channel_and_continues_on_another_node() {
         let arguments = format!("pull chat --follow --version {version} --output other");
         assert_command_fails(&mut cluster.build_command(&arguments), message);
     }
+}
+
+/// Forwards connections to the node at `url`. Returns its own URL, and the bytes that clients sent.
+fn start_recording_proxy(url: &str) -> (String, Arc<Mutex<Vec<u8>>>) {
+    let (listener, requests) =
+        (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::<Mutex<Vec<u8>>>::default());
+    let result = (format!("http://{}", listener.local_addr().unwrap()), requests.clone());
+    let address = url.trim_start_matches("http://").trim_end_matches('/').to_owned();
+    thread::spawn(move || {
+        for mut client in listener.incoming().map(Result::unwrap) {
+            let (mut node, requests) = (TcpStream::connect(&address).unwrap(), requests.clone());
+            let (mut responses, mut output) =
+                (node.try_clone().unwrap(), client.try_clone().unwrap());
+            thread::spawn(move || io::copy(&mut responses, &mut output));
+            thread::spawn(move || {
+                let mut buffer = [0; 4096];
+                while let Ok(size @ 1..) = client.read(&mut buffer) {
+                    requests.lock().unwrap().extend(&buffer[..size]);
+                    node.write_all(&buffer[..size]).unwrap();
+                }
+            });
+        }
+    });
+    result
+}
+
+#[test]
+fn requires_every_later_version_to_reflect_a_retraction() {
+    let cluster = start_with_mixed_pool();
+    let (contribution_id, _) = push_sparse_delta(&cluster, 1);
+    let (url, requests) = start_recording_proxy(cluster.get_url(0));
+    let arguments = format!("pull chat --follow --output served --url {url}");
+    let mut follower = Follower::start(&mut cluster.build_command(&arguments));
+    follower.read_update().unwrap();
+    cluster.run_json(&format!("retract chat {contribution_id} --wait fleet"));
+    follower.read_update().unwrap();
+    push_sparse_delta(&cluster, 2);
+    follower.read_update().unwrap();
+    let requests = String::from_utf8(requests.lock().unwrap().clone()).unwrap();
+    let model_requests = requests.lines().filter(|line| line.contains("/model"));
+    let is_guarded =
+        model_requests.map(|line| line.contains(&format!("excludes={contribution_id}")));
+    assert_eq!(is_guarded.collect::<Vec<_>>(), [false, true, true]);
 }
 
 #[test]

@@ -1,0 +1,55 @@
+# Patches for readers
+
+## Problem
+
+A reader downloaded the whole model for each version, although 6 to 38% of the elements change, mostly by one unit in the last place.
+[docs/patches.md](../docs/patches.md) has the result's figures.
+
+## The codec
+
+Shared merges use the same format, so every node may decode a whole model for each version. The goals were 3 GB/s of model on one core for
+decoding, 1.5 GB/s for encoding, and 1.3 times the entropy of the residual given the old exponent.
+
+The checkpoint codec has a Huffman symbol for every two elements, so it needs at least half a bit for each, changed or not. A patch has a bitmap
+with a symbol for every eight, and passes only the changed elements to that codec. Sizes for 40 generated contributions to a 35 MB model, of which one is replaced:
+
+| Strategy, replaced input | Changed | Entropy, bits | Patch over entropy |
+|---|---|---|---|
+| `ties`, adapter / checkpoint | 11% / 13% | 0.97 / 1.05 | 1.05 / 1.06 |
+| `average` | 16% / 11% | 0.83 / 0.57 | 1.11 / 1.32 |
+| `task_arithmetic` | 38% / 30% | 1.80 / 1.30 | 0.99 / 1.22 |
+| `dare_linear` | 38% / 36% | 1.96 / 1.89 | 1.07 / 1.09 |
+
+One case misses the goal. When a tiny update affects every weight, the exponent predicts which elements change, and the bitmap ignores
+it: 0.51 bits instead of 0.37. Two bitmaps, divided by exponent, would recover a part. That was not built, since it needs `pext` and `pdep` for every
+64 elements, which ARM lacks, and those patches are the smallest anyway. A ratio below 1 is possible because the entropy is that of the whole model, and each
+chunk has its own tables.
+
+The first version listed the indexes of the changed elements, and gathered and scattered them one by one. Gathering was the largest item of its profile. The
+vector operations `compress` and `expand` replaced that, and take the same time at any density. They also removed the index lists. The two were
+not compared on an idle machine.
+
+The decoder works in place and takes no layout, so a reader parses no header, and applies a chain while a chunk is in its cache. A fuzz target
+ran 680,549 executions in 300 s without a finding, with allocations limited to 16 MB.
+
+## What a node encodes
+
+| Option | Outcome |
+|---|---|
+| A patch at each publication | Every node of the fleet would encode every version, also without a reader |
+| On request, from the reader's model to the requested one | The smallest patch, but the node must keep or derive every model that a reader has, and followers at different versions each cost an encoding |
+| Against the base, beyond a chain | Most readers don't have the base, and fetching it costs more than the download that it saves |
+| One patch from the last pulled version to the next pulled one | Chosen. It costs one kept model and one encoding for each pulled version. A sole reader gets one direct patch, however many versions it skipped |
+
+Its weakness is a rare reader on a node that also has followers: its chain grows with every version, and at 7% for each it is
+deleted after about 11. That reader downloads the whole model.
+
+A response streams while the patch is encoded, so its size is not known in advance. The request is an RFC 3229 delta request instead of a new
+route: it takes one round trip, and an older node or a missing reference simply gives the whole model.
+
+## Following
+
+A follower subscribes again after each update, instead of draining one stream. The first event is the served version, so superseded
+ones are skipped without a queue. It asks for `latest`, and not for the event's digest, which the node might have to derive by then.
+A lagging node could then bring back a retracted contribution after a failover, so the follower passes one that was retracted from
+its output as `excludes`. That covers the last retraction only.
