@@ -62,3 +62,30 @@ second may have been the stall that [write-latency.md](write-latency.md) describ
 
 `no-lost-pin` first had no case in the restart scenario. The scenario pauses nodes before it kills them, and the checker
 excused every pull that followed a pause. It now excuses only pauses that end without a restart.
+
+## A pin links the merged model
+
+A promotion of the served 1 GB version took 9.1 s and moved 2 GB between three nodes that all had those bytes. The entry node copied
+and fsynced the model, and only then did the replicas fetch and fsync it.
+
+| Option | Outcome |
+|---|---|
+| Each node copies its own model | No transfer, but a write of the whole model. It is the fallback where a file system has no hard links |
+| A reflink | Only some file systems have them |
+| A hard link | Chosen. A model file and a stored blob have the same format. A merge already refused to overwrite a file with two names, and eviction now does not truncate one |
+
+The link is verified before it counts as held, since a merge reuses chunks without reading them. It is synced through the merge's own
+descriptor, which has seen every writeback error, so it need not be read back from the disk. The entry node now syncs together with the
+replicas. The promotion takes 0.74 s and moves 662 bytes; the link and the concurrent sync were measured only together.
+
+A link needs no space, but is admitted like a copy: it keeps the next merge from freeing the old model, which the reserve counts on.
+A node that learns of the pin before it has merged that version begins to fetch it, and links its own model as soon as it has one.
+
+## The cache of derived models
+
+A `HEAD` of `latest` put the served model into the cache, where it evicted a larger derived one although it costs no space. Eight
+overlapping readers of one digest then caused eight derivations and eight files. The served model no longer counts, and an evicted
+entry keeps a weak reference, so a file that a download has open serves new requests.
+
+A variant from `with` or `without` was known only to that cache, so its digest was lost a minute after a large pull. Keeping
+descriptions in memory for longer would still lose them at a restart. Variants now have a version log of their own beside the published one.

@@ -31,6 +31,6 @@ would make a README an error, so the rule names what `transformers`, PEFT, sente
 
 ## Concurrent pulls
 
-The ranks of one job often pull into one directory. A lock only around the switch was not enough: a pull that found the weights
+The ranks of one job often pull into one directory. A lock only around the switch would not be enough: a pull that found the weights
 unchanged could put its config beside weights that another had replaced since. The lock covers the whole pull, so the later ranks
 also transfer nothing.
