@@ -233,7 +233,8 @@ counts only with its base, and for a publication only once it was decoded. It ga
 | 254, 1191 | An idle node sent 11 KB/s; a restarted node never became ready | A payload was damaged on every node, in two forms. Every 5 s a node returned to its own damaged copy, deleted its chunks of the other form, and then fetched them again. That counted as progress, so the payload never became unavailable | The product keeps those chunks, since a return needs no space. A test of 12 seeds failed in 2 before |
 | 100, 254 | `NoLeak`: two files of one payload | Damaged copies in different forms are kept on purpose | Allowed only for different forms of a payload without any intact copy. `BoundedIdleTraffic` then showed the bug above |
 | 1455 | `SafeEviction`: a node evicted below its size limit | A larger form had just replaced a retained file, and the oracle counted the smaller one | It counts the larger |
-| 21, 191 and 200, with lost blobs and partitions only | A write had no answer 60 s after the faults | The pool's base was lost. Each periodic scan of a payload that waited for it counted as a decoding, for which a write waits up to 10 minutes | In the product, a file that lacks its base is not decoding |
+| 21 and 191, with lost blobs and partitions only | A write had no answer 60 s after the faults | The pool's base was lost. Each periodic scan of a payload that waited for it counted as a decoding, for which a write waits up to 10 minutes | In the product, a file that lacks its base is not decoding |
+| 200, with those faults | The same | A replica changed between two damaged forms of the base, with 33 and 40 intact chunks. Each rise counted as progress | In the product, after a second fall only a new maximum is progress |
 | 713 | `PendingCount`: a file was held without a decoding | After a failed fsync, a node fetched the same stored bytes again, which it had decoded | The oracle remembers decodings by stored hash |
 
 ## Seen and left

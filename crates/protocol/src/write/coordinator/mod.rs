@@ -95,6 +95,9 @@ struct Replica {
     selected_at: Duration,
     last_poll: Duration,
     last_progress: Duration,
+    /// The highest progress that it has reported, and how often its progress has fallen.
+    max_progress: u64,
+    regression_count: u32,
     /// The last answer other than a failure.
     last_answer: Option<Duration>,
     /// When the latest poll that it has answered was sent.

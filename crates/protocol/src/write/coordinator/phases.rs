@@ -41,7 +41,8 @@ impl Write {
         let is_full = status == ReplicaStatus::DiskFull;
         self.full_node_ids.extend(is_full.then_some(replica.node_id));
         let status = if is_full { ReplicaStatus::Failed } else { status };
-        let is_progress = is_progress(replica.status, status, replica.last_answer.is_some());
+        let is_progress = !replica.record_repetition(status)
+            && is_progress(replica.status, status, replica.last_answer.is_some());
         replica.status = status;
         replica.last_answer = Some(now);
         let poll_time = Duration::from_millis(poll_ms).min(replica.last_poll);
@@ -273,6 +274,20 @@ pub(super) fn send_prepare(
     let payload_ids = uploads.map(|leased| leased.blob.get_payload_id());
     if let Some(message) = view.transfers.create_have_message(transfer_view, link, payload_ids) {
         links.send_message(context, link, message);
+    }
+}
+
+impl Replica {
+    /// Notes the progress of `status`, and returns whether it only repeats earlier progress. A replica
+    /// may have to fetch a file again once. One that changes between the damaged copies of two forms
+    /// loses and regains chunks without an end.
+    fn record_repetition(&mut self, status: ReplicaStatus) -> bool {
+        let ReplicaStatus::Preparing { progress } = status else { return false };
+        let has_fallen = matches!(self.status, ReplicaStatus::Preparing { progress: before } if progress < before);
+        self.regression_count += u32::from(has_fallen);
+        let is_repeated = self.regression_count > 1 && progress <= self.max_progress;
+        self.max_progress = self.max_progress.max(progress);
+        is_repeated
     }
 }
 

@@ -133,6 +133,8 @@ impl Write {
                 selected_at: now,
                 last_poll: now,
                 last_progress: now,
+                max_progress: 0,
+                regression_count: 0,
                 last_answer: None,
                 answered_poll: None,
             });
