@@ -71,6 +71,10 @@ pub struct PushParameters {
     /// gets `not_found` if the node needs the bytes.
     #[param(value_type = Option<String>)]
     pub duplicate_of: Option<Hash>,
+    /// The set digest of the version whose model the delta is relative to, for the listing. The push
+    /// gets `conflict` if it would replace a run that this version contains.
+    #[param(value_type = Option<String>)]
+    pub parent: Option<Hash>,
     /// The delta's L2 norm, so that a policy can refuse it before the upload. The node computes
     /// the norm itself in any case.
     #[param(value_type = Option<f32>)]
@@ -183,6 +187,9 @@ pub struct ContributionEntry {
     /// The L2 norm of the delta, without its weight. Null if an earlier release took the push.
     #[schema(value_type = Option<f32>)]
     pub norm: Option<Norm>,
+    /// The set digest of the version from which it was trained. Null for the base.
+    #[schema(value_type = Option<String>)]
+    pub parent: Option<Hash>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, strum::Display)]

@@ -7,6 +7,7 @@ mod error;
 mod fleet;
 mod fork;
 mod history;
+mod lineage;
 mod name;
 mod pin;
 mod policy;
@@ -38,6 +39,7 @@ pub use fleet::{
 };
 pub use fork::{ForkParameters, ForkPlan, ForkResponse};
 pub use history::{DiffParameters, LogParameters, VersionDiff, VersionEntry, VersionPage};
+pub use lineage::{ParentQuery, ParentResponse};
 pub use name::{
     MAX_LABEL_LENGTH, MAX_NAME_LENGTH, PoolAddress, parse_hash, quote_text, validate_channel_name,
     validate_label, validate_pin_name, validate_pool_name, validate_region_name,

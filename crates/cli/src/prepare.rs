@@ -20,7 +20,8 @@ pub struct InputArguments {
     /// The input is a fine-tuned checkpoint: subtract the base. An adapter needs no flag
     #[arg(long)]
     pub checkpoint: bool,
-    /// Accept a delta that looks like a checkpoint, a checkpoint that is far from the base, an
+    /// Accept a delta that looks like a checkpoint, a checkpoint that is far from the base or was
+    /// trained from a merge, an
     /// incomplete adapter, and an input with another architecture or with embeddings that the base ties and it does not
     #[arg(long)]
     pub force: bool,

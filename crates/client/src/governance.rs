@@ -1,8 +1,9 @@
 //! Policies, team-wide writes and forks. Each write fixes what it changes before its first attempt.
 
 use mergemesh_api::{
-    ForkParameters, ForkPlan, ForkResponse, PolicyEntry, PolicyParameters, PolicyResponse,
-    PoolAddress, TeamAction, TeamPlan, TeamResponse, validate_policy, validate_team_name,
+    ErrorCode, ForkParameters, ForkPlan, ForkResponse, ParentQuery, ParentResponse, PolicyEntry,
+    PolicyParameters, PolicyResponse, PoolAddress, TeamAction, TeamPlan, TeamResponse,
+    validate_policy, validate_team_name,
 };
 use mergemesh_types::{Hash, Policy};
 use reqwest::Method;
@@ -37,6 +38,20 @@ impl Client {
         let segments = ["pools", &pool.to_string(), "teams", team, &action.to_string()];
         let plan: TeamPlan = self.get_json(&segments).await?;
         self.send_json(Operation::IdempotentWrite, Method::POST, &segments, NO_QUERY, &plan).await
+    }
+
+    /// Returns the version with other teams' contributions from which a checkpoint was trained.
+    pub async fn find_parent(
+        &self,
+        pool: &PoolAddress,
+        query: &ParentQuery,
+    ) -> Result<Option<Hash>, ClientError> {
+        let segments = ["pools", &pool.to_string(), "parent"];
+        match self.send_json(Operation::Read, Method::POST, &segments, NO_QUERY, query).await {
+            // A node that is not upgraded yet has no such route.
+            Err(error) if error.get_code() == Some(ErrorCode::NotFound) => Ok(None),
+            result => result.map(|ParentResponse { parent }| parent),
+        }
     }
 
     pub async fn fork_pool(

@@ -93,6 +93,10 @@ impl Upload {
         Self { source, options, precondition: Arc::new(|| Ok(())), payload_hash: Arc::default() }
     }
 
+    pub fn get_source(&self) -> &Arc<dyn PayloadSource> {
+        &self.source
+    }
+
     async fn read_source<T: Send + 'static>(
         &self,
         read: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,

@@ -18,6 +18,7 @@ use serde_json::json;
 use strum::VariantNames;
 
 use super::{
+    parent::Parent,
     prefix::{resolve_contribution, resolve_generation, resolve_pool},
     slots::{format_outcome, select_condition},
     teams::format_other_pools,
@@ -40,6 +41,10 @@ pub struct PushArguments {
     /// A local copy of the pool's base, which saves downloading it. Its hash is verified
     #[arg(long, value_name = "PATH")]
     base: Option<PathBuf>,
+    /// The version that the checkpoint was trained from, which is subtracted instead of the base: a
+    /// set digest, a pin, a channel, or the output of its `pull`
+    #[arg(long, value_name = "VERSION")]
+    parent: Option<String>,
     /// How the upload is compressed. It changes no id and no model
     #[arg(long, env = "MERGEMESH_CODEC", default_value = "huffman", value_parser = create_codec_parser())]
     codec: Codec,
@@ -82,9 +87,11 @@ pub async fn push_delta(client: &Client, arguments: PushArguments, output: Outpu
         stage,
         wait,
         base,
+        parent,
         codec,
     } = arguments;
-    let pool = resolve_generation(client, &pool).await?;
+    let summary = client.get_pool(&resolve_pool(client, &pool).await?).await?;
+    let pool = summary.get_address();
     let mut parameters = PushParameters { weight, label, slot, stage, ..Default::default() };
     parameters.validate()?;
     if let Some(id) = replaces {
@@ -94,7 +101,21 @@ pub async fn push_delta(client: &Client, arguments: PushArguments, output: Outpu
     }
     let lacks_slot = !stage && parameters.slot.is_none() && parameters.replaces.is_none();
     let (path, base_path) = (&path, base.as_deref());
-    let input = PushInput { path, arguments: input, base_path, codec, is_resubmission: resubmit };
+    let parent = match parent {
+        Some(text) => Some(Parent::resolve(client, &pool, &text).await?),
+        None => None,
+    };
+    parameters.parent = parent.as_ref().map(|parent| parent.set_digest);
+    let max_norm = summary.policy.and_then(|policy| policy.max_norm);
+    let input = PushInput {
+        path,
+        arguments: input,
+        base_path,
+        parent,
+        max_norm,
+        codec,
+        is_resubmission: resubmit,
+    };
     let PushedInput { response: pushed, uploaded_size, report } =
         push_input(client, &pool, parameters, input).await?;
     if lacks_slot {
@@ -176,8 +197,8 @@ pub async fn list_contributions(
     output.print_result(&ContributionPage { contributions, next_cursor: None }, rows)
 }
 
-pub const CONTRIBUTION_HEADER: [&str; 9] =
-    ["ID", "STATE", "TEAM", "WEIGHT", "REVISION", "SLOT", "PUSHED", "NORM", "LABEL"];
+pub const CONTRIBUTION_HEADER: [&str; 10] =
+    ["ID", "STATE", "TEAM", "WEIGHT", "REVISION", "SLOT", "PUSHED", "NORM", "PARENT", "LABEL"];
 
 /// Shows 4 significant digits.
 fn format_norm(norm: Norm) -> String {
@@ -195,6 +216,7 @@ pub fn format_contribution_row(entry: &ContributionEntry) -> Vec<String> {
         entry.slot.clone().unwrap_or_else(|| "-".to_owned()),
         format_time(entry.pushed_at_ms),
         entry.norm.map_or_else(|| "-".to_owned(), format_norm),
+        entry.parent.map_or_else(|| "-".to_owned(), |parent| format!("{parent:.12}")),
         entry.label.clone(),
     ]
 }

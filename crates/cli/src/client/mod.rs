@@ -5,6 +5,8 @@ mod channels;
 mod contributions;
 mod fleet;
 pub mod lockfile;
+mod norm;
+mod parent;
 mod pool;
 mod prefix;
 mod progress;

@@ -2,14 +2,19 @@
 
 use std::{io, path::Path, sync::Arc};
 
-use anyhow::Result;
-use mergemesh_api::{PoolAddress, PushParameters, PushResponse, Revision};
+use anyhow::{Result, ensure};
+use mergemesh_api::{ApiError, ErrorCode, PoolAddress, PushParameters, PushResponse, Revision};
 use mergemesh_checkpoint::{CheckpointError, ConversionReport, ModelFiles, Source, check_delta};
 use mergemesh_client::{BaseReference, Client, Upload};
 use mergemesh_codec::{Base, Codec, EncodeOptions, PayloadSource};
 use mergemesh_tensor::{CheckpointReader, ChunkSource, Dtype};
+use mergemesh_types::Norm;
 
-use super::base_copy::BaseCopy;
+use super::{
+    base_copy::BaseCopy,
+    norm::compute_suspect_norm,
+    parent::{Parent, push_unless_inherited},
+};
 use crate::{
     output::format_fields,
     prepare::{InputArguments, create_cache_directory, find_cache_directory, format_omissions},
@@ -26,6 +31,10 @@ pub struct PushInput<'a> {
     pub arguments: InputArguments,
     /// A local copy of the pool's base.
     pub base_path: Option<&'a Path>,
+    /// The version that is subtracted instead of the base.
+    pub parent: Option<Parent>,
+    /// The limit of the pool's policy.
+    pub max_norm: Option<Norm>,
     pub codec: Codec,
     pub is_resubmission: bool,
 }
@@ -94,6 +103,13 @@ impl Pusher<'_> {
         let base_files = ModelFiles::read(
             &client.fetch_files(self.pool, &paths, &directory.join(FILE_DIRECTORY)).await?,
         )?;
+        if let Some(parent) = &self.input.parent {
+            let (delta, report) =
+                arguments.create_delta(&self.source, &parent.model, &base_files, false)?;
+            let layout = client.fetch_base_layout(&self.reference).await?;
+            let base = Base::without_elements(self.reference.hash, Arc::new(layout));
+            return Ok((self.create_upload(Arc::new(delta), base), report));
+        }
         if self.base.is_none() && self.source.is_adapter() {
             // Factors need only the base's names and shapes. Saved modules need its values.
             let layout = client.fetch_base_layout(&self.reference).await?;
@@ -123,6 +139,11 @@ impl Pusher<'_> {
 
     async fn prepare_upload(&mut self) -> Result<(Upload, Option<ConversionReport>)> {
         if !self.input.arguments.needs_conversion(&self.source) {
+            let message = "--parent needs --checkpoint or an adapter, since nothing is subtracted from a delta";
+            ensure!(
+                self.input.parent.is_none(),
+                ApiError::new(ErrorCode::InvalidParameter, message)
+            );
             return Ok((self.prepare_delta().await?, None));
         }
         self.prepare_conversion().await.map(|(upload, report)| (upload, Some(report)))
@@ -141,7 +162,17 @@ impl Pusher<'_> {
             let revision = client.find_next_revision(pool, &upload.compute_hash().await?).await?;
             parameters.revision = Some(Revision::Number(revision));
         }
-        let (response, uploaded_size) = client.push_upload(pool, parameters, &upload).await?;
+        if let Some(limit) = self.input.max_norm {
+            parameters.norm = compute_suspect_norm(&**upload.get_source(), limit)
+                .map_err(CheckpointError::from)?;
+        }
+        let InputArguments { checkpoint, force, .. } = self.input.arguments;
+        let (response, uploaded_size) = match checkpoint && !force && self.input.parent.is_none() {
+            true => {
+                push_unless_inherited(client, pool, parameters, upload, self.input.path).await?
+            }
+            false => client.push_upload(pool, parameters, &upload).await?,
+        };
         Ok(PushedInput { response, uploaded_size, report })
     }
 }

@@ -35,7 +35,7 @@ fn pushes_lists_pulls_and_retracts() {
     let cells: Vec<_> = row.split_whitespace().collect();
     assert_eq!(cells[1..6], ["live", "admin", "3", "0", "-"]);
     assert!(
-        humantime::parse_rfc3339(cells[6]).is_ok() && cells[7..] == ["2048", "lr=1e-4&数学"],
+        humantime::parse_rfc3339(cells[6]).is_ok() && cells[7..] == ["2048", "-", "lr=1e-4&数学"],
         "{row}"
     );
 

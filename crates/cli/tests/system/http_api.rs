@@ -227,6 +227,7 @@ fn describes_itself_in_metrics_and_openapi() {
             "head",
             "request_id",
             "duplicate_of",
+            "parent",
             "norm"
         ]
     );

@@ -14,6 +14,7 @@ mod http_api;
 mod limits;
 mod many_pools;
 mod node;
+mod parents;
 mod partial_deltas;
 mod patches;
 mod policies;

@@ -300,6 +300,12 @@ impl OrSet {
         self.slots.batches.iter_records(batch)
     }
 
+    /// Iterates over the contributions that the team's written slots have, live or not.
+    pub fn iter_slot_contributions(&self, team: &str) -> impl Iterator<Item = Hash> {
+        let writes = self.slots.iter_heads().map(|head| &head.write);
+        writes.filter(move |write| write.slot.team == team).map(|write| write.contribution_id)
+    }
+
     /// Returns the batches that have a slot's head.
     pub fn list_head_batches(&self) -> BTreeSet<BatchKey> {
         self.slots.iter_heads().map(|head| head.batch).collect()

@@ -6,8 +6,9 @@ use axum::{
 };
 use headers::{ContentLength, HeaderMapExt};
 use mergemesh_api::{
-    ContributionEntry, ContributionPage, DuplicateParameters, DuplicateResponse, PageParameters,
-    Principal, PushParameters, PushResponse, RetractResponse, Role,
+    ApiError, ContributionEntry, ContributionPage, DuplicateParameters, DuplicateResponse,
+    ErrorCode, PageParameters, ParentQuery, ParentResponse, Principal, PushParameters,
+    PushResponse, RetractResponse, Role,
 };
 
 use super::{get_creation_status, validate_page_limit};
@@ -17,7 +18,7 @@ use crate::{
     extract::{ContributionPath, EmptyQuery, PoolPath, QueryParameters},
     openapi::SafetensorsFile,
     state::RequestState,
-    upload::stream_upload,
+    upload::{read_json_body, stream_upload},
 };
 
 /// Push a delta (write)
@@ -107,4 +108,26 @@ pub async fn retract_contribution(
     let write =
         state.run_write(async move |node| node.retract(&pool, contribution_id, &principal).await);
     Ok(Json(write.await?))
+}
+
+/// Find the version from which a checkpoint was trained, by a sample of its delta (write)
+#[utoipa::path(
+    post, path = "/v1/pools/{pool}/parent", params(PoolPath),
+    request_body(content = ParentQuery, content_type = "application/json"),
+    responses((status = 200, description = "The version, if one is evident", body = ParentResponse)),
+)]
+pub async fn find_parent(
+    state: RequestState,
+    Extension(principal): Extension<Principal>,
+    PoolPath { pool }: PoolPath,
+    _: EmptyQuery,
+    body: Body,
+) -> HttpResult<Json<ParentResponse>> {
+    principal.require_role(Role::Write)?;
+    let _permit = state.acquire_permit(&state.listing_limit)?;
+    let query = read_json_body(body, state.limits, "a search for a parent").await?;
+    let query = query.ok_or_else(|| {
+        ApiError::new(ErrorCode::InvalidParameter, "the body must be a sample of the delta")
+    })?;
+    Ok(Json(state.node.find_parent(&pool, &principal.team, query).await?))
 }

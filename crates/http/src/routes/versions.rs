@@ -96,6 +96,7 @@ pub async fn get_model(
 ) -> HttpResult<Response> {
     let access = if request.headers.contains_key(IF_RANGE) { Access::Resumed } else { Access::New };
     let version = state.node.resolve_version(&pool, &parameters, access).await?;
+    state.node.record_download(&pool, &version);
     let headers = create_version_headers(&version.description);
     let response = match create_patch_response(&state, &request, &parameters, &version).await? {
         Some(response) => response,

@@ -70,6 +70,7 @@ pub(super) fn create_entry(
         weight: membership.as_ref().map_or(prevailing.weight, |own| own.weight),
         label: prevailing.label.unwrap_or_default(),
         norm: details.norm,
+        parent: details.parent,
         state: if is_pending { ContributionState::Pending } else { convert_status(status) },
         conflict: status == Status::Inactive { is_conflict: true }
             || membership.is_some_and(|own| own.is_plain()) && has_weight_conflict(tag),

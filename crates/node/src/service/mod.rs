@@ -8,6 +8,7 @@ mod duplicates;
 mod fleet;
 mod fork;
 mod limits;
+mod lineage;
 mod listing;
 mod log;
 mod monitoring;

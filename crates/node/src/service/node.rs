@@ -7,7 +7,7 @@ use mergemesh_protocol::Identity;
 use mergemesh_quota::Account;
 use mergemesh_store::DataDirectory;
 
-use super::{channels::RetractionCache, limits::ServiceLimits};
+use super::{channels::RetractionCache, limits::ServiceLimits, lineage::DownloadedVersions};
 use crate::{
     config::NodeConfig,
     disk::open_disk,
@@ -22,6 +22,7 @@ pub(super) struct NodeContext {
     pub driver: Arc<Driver>,
     pub components: Components,
     pub channel_retractions: RetractionCache,
+    pub downloaded_versions: DownloadedVersions,
 }
 
 /// A handle to a running node, and the account that its use of the node's limits counts for.
@@ -62,6 +63,7 @@ impl Node {
             driver,
             components,
             channel_retractions: RetractionCache::default(),
+            downloaded_versions: DownloadedVersions::default(),
         });
         let weak_context = Arc::downgrade(&context);
         context.driver.set_query_handler(Box::new(move |query_id, question| {

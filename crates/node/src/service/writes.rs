@@ -166,6 +166,7 @@ impl Node {
         if !matches!(duplicate, Some(Ok(_))) {
             self.check_push_policy(pool_id, principal, &parameters).await?;
         }
+        self.check_parent_slot(address, pool_id, &principal.team, &parameters).await?;
         let ((payload, norm), upload) = match duplicate {
             Some(result) => (result?, None),
             None => {
@@ -173,7 +174,7 @@ impl Node {
                 ((upload.file.blob.get_payload(), upload.norm), Some(upload))
             }
         };
-        let details = AddDetails { norm, parent: None };
+        let details = AddDetails { norm, parent: parameters.parent };
         let revision = match revision.unwrap_or(Revision::Number(0)) {
             Revision::Number(number) => Some(number),
             Revision::Next => None,

@@ -164,7 +164,9 @@ impl HubPath {
         set_digest: Hash,
     ) -> Result<ResolvedVersion, ApiError> {
         let parameters = select_version(Some(set_digest.to_string()));
-        node.resolve_version(&self.pool, &parameters, Access::Resumed).await
+        let version = node.resolve_version(&self.pool, &parameters, Access::Resumed).await?;
+        node.record_download(&self.pool, &version);
+        Ok(version)
     }
 
     fn describe_absence(&self, kind: &str) -> HubError {

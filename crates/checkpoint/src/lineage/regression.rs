@@ -1,0 +1,247 @@
+//! Regresses a checkpoint's delta on a version's merged delta.
+
+use super::Sample;
+
+/// The slope is at least 1 for the parent. A later version with similar contributions has less.
+const MIN_PLAUSIBLE_SLOPE: f64 = 0.5;
+/// A slope that is this many standard errors from 0 is no accident.
+const MIN_SIGNIFICANCE: f64 = 8.0;
+/// With this standard error, the slope on the merge's noise tells 0 from 1.
+const MAX_NOISE_ERROR: f64 = 0.15;
+/// Lies between the slope on a version that is not the parent, and that plus 1.
+const SLOPE_MARGIN: f64 = 0.6;
+/// Without the merge's noise, only a slope of about 1 with a strong correlation is evident.
+const MIN_EVIDENT_SLOPE: f64 = 0.97;
+const MIN_EVIDENT_CORRELATION: f64 = 0.45;
+/// Above this correlation, the checkpoint is the version with hardly any training.
+const COPY_CORRELATION: f64 = 0.98;
+
+/// A delta and a merged delta at the positions that both samples have.
+pub struct Comparison<'a> {
+    /// The name, the start, the length and the scale of each run.
+    runs: Vec<(&'a str, u64, usize, f64)>,
+    delta: Vec<f64>,
+    merged: Vec<f64>,
+}
+
+#[derive(Default)]
+struct Fit {
+    slope: f64,
+    standard_error: f64,
+    correlation: f64,
+}
+
+fn compute_dot_product(left: &[f64], right: &[f64]) -> f64 {
+    left.iter().zip(right).map(|(left, right)| left * right).sum()
+}
+
+/// Removes from `vector` its projection on the orthonormal `basis`.
+fn remove_projection(mut vector: Vec<f64>, basis: &[Vec<f64>]) -> Vec<f64> {
+    for unit in basis {
+        let coefficient = compute_dot_product(&vector, unit);
+        vector.iter_mut().zip(unit).for_each(|(value, unit)| *value -= coefficient * unit);
+    }
+    vector
+}
+
+/// Returns what `basis` does not explain of `vector`, unless that is only the error of f32.
+fn find_residual(vector: &[f64], basis: &[Vec<f64>]) -> Option<Vec<f64>> {
+    let residual = remove_projection(vector.to_vec(), basis);
+    let is_distinct =
+        compute_dot_product(&residual, &residual) > 1e-10 * compute_dot_product(vector, vector);
+    is_distinct.then_some(residual)
+}
+
+fn extend_basis(basis: &mut Vec<Vec<f64>>, vectors: &[Vec<f64>]) {
+    for vector in vectors {
+        let Some(residual) = find_residual(vector, basis) else { continue };
+        let norm = compute_dot_product(&residual, &residual).sqrt();
+        basis.push(residual.into_iter().map(|value| value / norm).collect());
+    }
+}
+
+impl<'a> Comparison<'a> {
+    pub fn new(delta: &'a Sample, merged: &Sample) -> Self {
+        let runs = delta.0.values().filter_map(|run| {
+            let other = merged.0.get(&run.name).filter(|other| other.start == run.start)?;
+            let length = run.values.len().min(other.values.len());
+            // Each tensor counts equally, whatever the size of its updates.
+            let values = run.values[..length].iter().chain(&other.values[..length]);
+            let square_sum: f64 = values.map(|&value| f64::from(value) * f64::from(value)).sum();
+            let scale = (length as f64 / square_sum).sqrt();
+            scale.is_normal().then_some((run.name.as_str(), run.start, length, scale))
+        });
+        let empty = Self { runs: runs.collect(), delta: Vec::new(), merged: Vec::new() };
+        Self { delta: empty.select_values(delta), merged: empty.select_values(merged), ..empty }
+    }
+
+    fn select_values(&self, sample: &Sample) -> Vec<f64> {
+        let mut selected = Vec::new();
+        for &(name, start, length, scale) in &self.runs {
+            let run = sample.0.get(name).filter(|run| run.start == start);
+            let values =
+                run.into_iter().flat_map(|run| &run.values).map(|&value| f64::from(value) * scale);
+            selected.extend(values.chain(std::iter::repeat(0.0)).take(length));
+        }
+        selected
+    }
+
+    /// Fits what `basis` does not explain. Returns `None` if it explains the merged delta.
+    fn fit_residuals(&self, basis: &[Vec<f64>]) -> Option<Fit> {
+        let (merged, delta) =
+            (find_residual(&self.merged, basis)?, remove_projection(self.delta.clone(), basis));
+        let (square_sum, product) =
+            (compute_dot_product(&merged, &merged), compute_dot_product(&merged, &delta));
+        let slope = product / square_sum;
+        // The sandwich estimate, since the size of an update depends on that of its element.
+        let scores: Vec<_> = merged.iter().zip(&delta).map(|(x, y)| x * (y - slope * x)).collect();
+        Some(Fit {
+            slope,
+            standard_error: compute_dot_product(&scores, &scores).sqrt() / square_sum,
+            correlation: product / (square_sum * compute_dot_product(&delta, &delta)).sqrt(),
+        })
+    }
+
+    /// Returns how closely the deltas correlate, if the version can be the parent at all. `own` are
+    /// the team's earlier deltas, one of which the checkpoint may continue.
+    pub fn find_correlation(&self, own: &[Sample]) -> Option<f64> {
+        let mut basis = Vec::new();
+        extend_basis(&mut basis, &Vec::from_iter(own.iter().map(|it| self.select_values(it))));
+        let Fit { slope, standard_error, correlation } = self.fit_residuals(&basis)?;
+        (slope >= MIN_PLAUSIBLE_SLOPE && slope >= MIN_SIGNIFICANCE * standard_error)
+            .then_some(correlation)
+    }
+
+    /// Returns the slope that another run like `others` would have, if it began at the base.
+    fn estimate_shared_slope(&self, others: &[Vec<f64>], basis: &[Vec<f64>]) -> f64 {
+        let residuals: Vec<_> =
+            others.iter().map(|it| remove_projection(it.clone(), basis)).collect();
+        let sum: Vec<f64> = (0..self.merged.len())
+            .map(|index| residuals.iter().map(|it| it[index]).sum())
+            .collect();
+        let square_sum = compute_dot_product(&sum, &sum);
+        let own_products: f64 = residuals.iter().map(|it| compute_dot_product(it, it)).sum();
+        let merged = remove_projection(self.merged.clone(), basis);
+        // The share of a run in the sum of the others, times the share of that sum in the merge.
+        let shared_fraction =
+            (square_sum - own_products) / square_sum / (residuals.len() as f64 - 1.0);
+        let slope = shared_fraction * compute_dot_product(&sum, &merged)
+            / compute_dot_product(&merged, &merged);
+        if slope.is_finite() { slope } else { 0.0 }
+    }
+
+    /// Returns whether the checkpoint was evidently trained from the version. `own` and `others` are
+    /// deltas of the team and of other teams, and `is_complete` if they include all of the version's.
+    pub fn is_parent(&self, own: &[Sample], others: &[Sample], is_complete: bool) -> bool {
+        let [own_values, others] = [own, others]
+            .map(|samples| Vec::from_iter(samples.iter().map(|it| self.select_values(it))));
+        // The same tensors are the same contribution, which a pool counts once.
+        if self.find_correlation(own).is_none()
+            || others.iter().chain(&own_values).any(|it| *it == self.delta)
+        {
+            return false;
+        }
+        let mut basis = Vec::new();
+        extend_basis(&mut basis, &own_values);
+        let (fit, shared_slope) = (
+            self.fit_residuals(&basis).unwrap_or_default(),
+            self.estimate_shared_slope(&others, &basis),
+        );
+        // What the contributions do not explain is the noise of the merge's rounding, trimming and
+        // dropping. No run from the base has any of it, however similar its data.
+        extend_basis(&mut basis, &others);
+        match self
+            .fit_residuals(&basis)
+            .filter(|noise| is_complete && noise.standard_error <= MAX_NOISE_ERROR)
+        {
+            Some(noise) => noise.slope >= SLOPE_MARGIN,
+            None if fit.correlation >= COPY_CORRELATION => true,
+            None => {
+                fit.slope >= MIN_EVIDENT_SLOPE.max(shared_slope + SLOPE_MARGIN)
+                    && fit.correlation >= MIN_EVIDENT_CORRELATION
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mergemesh_api::TensorSample;
+    use mergemesh_types::Hash;
+
+    use super::*;
+
+    const LENGTH: usize = 16_384;
+
+    /// Returns values with a standard deviation of 1.
+    fn generate_noise(seed: u32) -> Vec<f32> {
+        let draw_value = |index: usize| {
+            let hash = Hash::hash_parts(&[&seed.to_le_bytes(), &index.to_le_bytes()]);
+            hash.0[..12].iter().map(|&byte| f32::from(byte) / 255.0).sum::<f32>() - 6.0
+        };
+        (0..LENGTH).map(draw_value).collect()
+    }
+
+    fn add_scaled(left: &[f32], scale: f32, right: &[f32]) -> Vec<f32> {
+        left.iter().zip(right).map(|(left, right)| left + scale * right).collect()
+    }
+
+    /// Every run has `shared` times one common update, and an update of its own.
+    fn train_run(start: &[f32], shared: f32, seed: u32) -> Vec<f32> {
+        add_scaled(&add_scaled(start, shared, &generate_noise(0)), 1.0, &generate_noise(seed))
+    }
+
+    /// Averages `runs`, and adds the noise of rounding to a multiple of `step`.
+    fn merge_runs(runs: &[Vec<f32>], step: f32) -> Vec<f32> {
+        let mean = runs
+            .iter()
+            .fold(vec![0.0; LENGTH], |sum, run| add_scaled(&sum, 1.0 / runs.len() as f32, run));
+        add_scaled(&mean, 0.4 * step, &generate_noise(999))
+    }
+
+    fn is_parent(delta: &[f32], runs: &[Vec<f32>], own_count: usize, step: f32) -> bool {
+        let create_sample = |values: &[f32]| {
+            Sample::from_iter([TensorSample {
+                name: "w".into(),
+                start: 0,
+                values: values.to_vec(),
+            }])
+        };
+        let samples: Vec<_> = runs.iter().map(|run| create_sample(run)).collect();
+        let (own, others) = samples.split_at(own_count);
+        Comparison::new(&create_sample(delta), &create_sample(&merge_runs(runs, step)))
+            .is_parent(own, others, true)
+    }
+
+    #[test]
+    fn tells_the_parent_however_similar_the_runs_are() {
+        let zeros = vec![0.0; LENGTH];
+        for (run_count, shared, step) in
+            [(2, 0.0, 1.0), (3, 1.0, 1.0), (40, 2.0, 1.0), (3, 0.0, 0.0), (40, 1.0, 0.0)]
+        {
+            let runs: Vec<_> =
+                (1..=run_count).map(|seed| train_run(&zeros, shared, seed)).collect();
+            let (merged, case) = (
+                merge_runs(&runs, step),
+                format!("{run_count} runs, {shared} shared, step {step}"),
+            );
+            assert!(is_parent(&merged, &runs, 0, step), "unmodified; {case}");
+            assert!(
+                is_parent(&train_run(&merged, shared, 100), &runs, 0, step),
+                "continued; {case}"
+            );
+            assert!(!is_parent(&train_run(&zeros, shared, 100), &runs, 0, step), "first; {case}");
+            assert!(!is_parent(&train_run(&runs[0], shared, 100), &runs, 1, step), "next; {case}");
+            assert!(!is_parent(&runs[1], &runs, 0, step), "duplicate; {case}");
+        }
+    }
+
+    #[test]
+    fn the_noise_of_a_merge_clears_a_longer_run_on_the_same_data() {
+        let zeros = vec![0.0; LENGTH];
+        let runs: Vec<_> = (1..=3).map(|seed| train_run(&zeros, 1.0, seed)).collect();
+        assert!(!is_parent(&train_run(&zeros, 4.0, 100), &runs, 0, 1.0));
+        assert!(!is_parent(&train_run(&runs[0], 4.0, 100), &runs, 1, 1.0));
+        assert!(is_parent(&train_run(&merge_runs(&runs, 1.0), 4.0, 100), &runs, 1, 1.0));
+    }
+}

@@ -1,0 +1,317 @@
+//! Checkpoints that were trained from a merged version: finds that version, and guards the slots
+//! of the runs that it contains.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use mergemesh_api::{
+    ApiError, ErrorCode, ParentQuery, ParentResponse, PoolAddress, PushParameters,
+    VersionParameters,
+};
+use mergemesh_checkpoint::{Comparison, Sample};
+use mergemesh_crdt::OrSet;
+use mergemesh_tensor::Layout;
+use mergemesh_types::{Contribution, Hash};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use super::policy::find_target_slot;
+use crate::{Node, OpenBlob, ResolvedVersion, VersionDescription, threads::run_and_wait};
+
+/// A sample has 256 KiB.
+const MAX_DOWNLOAD_COUNT: usize = 64;
+/// A team that follows `latest` does not displace the versions from which others train.
+const MAX_TEAM_DOWNLOAD_COUNT: usize = 8;
+/// The most similar versions, which are compared with their contributions.
+const CANDIDATE_COUNT: usize = 2;
+const MAX_OWN_COUNT: usize = 8;
+const MAX_OTHER_COUNT: usize = 64;
+
+struct SampledVersion {
+    description: VersionDescription,
+    /// Of the model. It is empty if the model could not be read.
+    sample: OnceCell<Sample>,
+}
+
+/// Each team's last downloads from this node, the latest first. A checkpoint can only be trained
+/// from a version that was downloaded, which the node may no longer have by then.
+#[derive(Default)]
+pub(super) struct DownloadedVersions(Mutex<VecDeque<(String, Arc<SampledVersion>)>>);
+
+impl DownloadedVersions {
+    fn insert_version(&self, team: &str, description: &VersionDescription) -> Arc<SampledVersion> {
+        let mut entries = self.0.lock();
+        let is_same = |it: &SampledVersion| {
+            (it.description.pool_id, it.description.set_digest)
+                == (description.pool_id, description.set_digest)
+        };
+        let version = entries.iter().find(|(_, other)| is_same(other)).map_or_else(
+            || {
+                Arc::new(SampledVersion {
+                    description: description.clone(),
+                    sample: OnceCell::new(),
+                })
+            },
+            |(_, other)| other.clone(),
+        );
+        let mut earlier_counts = 1..;
+        entries.retain(|(other_team, other)| {
+            other_team != team
+                || !is_same(other) && earlier_counts.next() < Some(MAX_TEAM_DOWNLOAD_COUNT)
+        });
+        entries.truncate(MAX_DOWNLOAD_COUNT - 1);
+        entries.push_front((team.to_owned(), version.clone()));
+        version
+    }
+
+    fn list_versions(&self, pool_id: Hash) -> Vec<Arc<SampledVersion>> {
+        let entries = self.0.lock();
+        let versions = entries.iter().filter(|(_, it)| it.description.pool_id == pool_id);
+        versions.map(|(_, version)| version.clone()).collect()
+    }
+}
+
+/// Samples a base or a model. A read error gives an empty sample, which only weakens the search.
+async fn sample_model(model: OpenBlob, base_layout: Arc<Layout>) -> Sample {
+    run_and_wait(move || Sample::read(model.get_reader(), &base_layout)).await.unwrap_or_default()
+}
+
+fn is_owner(set: &OrSet, team: &str, id: &Hash) -> bool {
+    set.get_tag(id).is_some_and(|tag| tag.decode_adds().any(|(_, add)| add.team == team))
+}
+
+impl Node {
+    /// Samples the model in the background, unless it has done so before.
+    pub fn record_download(
+        &self,
+        address: &PoolAddress,
+        ResolvedVersion { description, model }: &ResolvedVersion,
+    ) {
+        let version =
+            self.0.downloaded_versions.insert_version(&self.get_account().team, description);
+        if version.sample.initialized() {
+            return;
+        }
+        let (node, address, model) = (self.clone(), address.clone(), model.clone());
+        self.0.components.tasks.spawn_task(async move {
+            if let Ok(layout) = node.load_base_layout(&address, version.description.pool_id).await {
+                version.sample.get_or_init(|| sample_model(model, layout)).await;
+            }
+        });
+    }
+
+    /// Returns the version's contributions that `team` has pushed, and the others.
+    async fn partition_contributions(
+        &self,
+        team: &str,
+        version: &VersionDescription,
+    ) -> [Vec<Contribution>; 2] {
+        let classify = |_: &_, set: &OrSet, entry: &Contribution| {
+            Some((*entry, is_owner(set, team, &entry.contribution_id)))
+        };
+        let entries =
+            self.map_in_batches(version.pool_id, &version.contributions.to_vec(), classify).await;
+        [true, false]
+            .map(|is_own| entries.iter().filter(|it| it.1 == is_own).map(|it| it.0).collect())
+    }
+
+    /// Lists the payloads of the team's latest pushes to its slots, one of which a run continues.
+    fn list_recent_payloads(&self, pool_id: &Hash, team: &str) -> Vec<Hash> {
+        let state = self.read_state();
+        let Some(set) = state.core.get_pools().get_pool(pool_id).map(|pool| &pool.contributions)
+        else {
+            return Vec::new();
+        };
+        let tags = set.iter_slot_contributions(team).filter_map(|id| set.get_tag(&id));
+        let mut pushes: Vec<_> = tags
+            .filter_map(|tag| {
+                Some((tag.decode_adds().last()?.0.get_timestamp_ms(), tag.payload_hash))
+            })
+            .collect();
+        pushes.sort_unstable_by(|left, right| right.cmp(left));
+        pushes.into_iter().map(|(_, payload_hash)| payload_hash).take(MAX_OWN_COUNT).collect()
+    }
+
+    /// Samples those of the payloads that this node holds, at the positions of `delta`.
+    async fn sample_payloads(&self, delta: &Arc<Sample>, payload_hashes: Vec<Hash>) -> Vec<Sample> {
+        let sample_payload = async |payload_hash| {
+            let (payload, delta) = (self.open_payload(payload_hash).await.ok()?, delta.clone());
+            let read_sample = move || {
+                let source = payload.get_reader();
+                delta.read_delta(source, &Layout::read(source).ok()?).ok()
+            };
+            run_and_wait(read_sample).await
+        };
+        let mut samples = Vec::new();
+        for payload_hashes in payload_hashes.chunks(MAX_OWN_COUNT) {
+            let batch =
+                futures::future::join_all(payload_hashes.iter().copied().map(&sample_payload));
+            samples.extend(batch.await.into_iter().flatten());
+        }
+        samples
+    }
+
+    /// Returns `None` if no node knows the version any longer.
+    async fn find_description(
+        &self,
+        address: &PoolAddress,
+        set_digest: Hash,
+    ) -> Result<Option<VersionDescription>, ApiError> {
+        match self.describe_version(address, &VersionParameters::for_digest(set_digest)).await {
+            Err(error)
+                if matches!(error.code, ErrorCode::VersionNotFound | ErrorCode::VersionGone) =>
+            {
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+
+    /// Lists the served and the downloaded versions that resemble `delta` most, with their deltas.
+    async fn list_candidates(
+        &self,
+        address: &PoolAddress,
+        pool_id: Hash,
+        delta: &Arc<Sample>,
+    ) -> Result<Vec<(VersionDescription, Sample)>, ApiError> {
+        let layout = self.load_base_layout(address, pool_id).await?;
+        let mut versions = self.0.downloaded_versions.list_versions(pool_id);
+        let served =
+            self.read_state().pools.get(&pool_id).and_then(|pool| pool.get_served().cloned());
+        if let Some(ResolvedVersion { description, model }) =
+            served.map(|it| ResolvedVersion::for_published(pool_id, &it))
+        {
+            let sample = OnceCell::from(sample_model(model, layout.clone()).await);
+            versions.push(Arc::new(SampledVersion { description, sample }));
+        }
+        versions.retain(|version| {
+            version.sample.initialized() && !version.description.contributions.is_empty()
+        });
+        versions.sort_by_key(|version| version.description.set_digest);
+        versions.dedup_by_key(|version| version.description.set_digest);
+        if versions.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (base, delta) =
+            (sample_model(self.open_base(address).await?, layout).await, delta.clone());
+        let select_candidates = move || {
+            let mut candidates = Vec::from_iter(versions.iter().filter_map(|version| {
+                let merged = version.sample.get()?.clone().subtract_base(&base);
+                Some((
+                    Comparison::new(&delta, &merged).find_correlation(&[])?,
+                    version.description.clone(),
+                    merged,
+                ))
+            }));
+            candidates.sort_by(|left, right| right.0.total_cmp(&left.0));
+            Vec::from_iter(
+                candidates.into_iter().map(|(_, description, merged)| (description, merged)),
+            )
+        };
+        Ok(run_and_wait(select_candidates).await)
+    }
+
+    /// Finds a version with other teams' contributions from which `team` trained the checkpoint.
+    pub async fn find_parent(
+        &self,
+        address: &PoolAddress,
+        team: &str,
+        query: ParentQuery,
+    ) -> Result<ParentResponse, ApiError> {
+        let pool_id = self.resolve_pool(address).await?;
+        if let Some(set_digest) = query.set_digest
+            && let Some(version) = self.find_description(address, set_digest).await?
+        {
+            let [_, others] = self.partition_contributions(team, &version).await;
+            return Ok(ParentResponse { parent: others.first().map(|_| set_digest) });
+        }
+        let (delta, mut compared_count) = (Arc::new(Sample::from_iter(query.tensors)), 0);
+        for (version, merged) in self.list_candidates(address, pool_id, &delta).await? {
+            let [own, others] = self.partition_contributions(team, &version).await;
+            if others.is_empty() {
+                continue;
+            } else if compared_count == CANDIDATE_COUNT {
+                break;
+            }
+            compared_count += 1;
+            let list_hashes = |entries: &[Contribution], limit| {
+                Vec::from_iter(entries.iter().take(limit).map(|it| it.payload_hash))
+            };
+            let own_samples =
+                self.sample_payloads(&delta, list_hashes(&own, MAX_OTHER_COUNT)).await;
+            let mut recent_hashes = self.list_recent_payloads(&pool_id, team);
+            recent_hashes.retain(|hash| own.iter().all(|entry| entry.payload_hash != *hash));
+            let has_all_own = own_samples.len() == own.len();
+            let own_samples =
+                [own_samples, self.sample_payloads(&delta, recent_hashes).await].concat();
+            let samples = Arc::new((delta.clone(), merged, own_samples));
+            let shared = samples.clone();
+            // For a run's next checkpoint this usually decides, and no other payload is read.
+            if run_and_wait(move || {
+                Comparison::new(&shared.0, &shared.1).find_correlation(&shared.2)
+            })
+            .await
+            .is_none()
+            {
+                continue;
+            }
+            let other_samples =
+                self.sample_payloads(&delta, list_hashes(&others, MAX_OTHER_COUNT)).await;
+            let is_complete = has_all_own && other_samples.len() == others.len();
+            if run_and_wait(move || {
+                Comparison::new(&samples.0, &samples.1).is_parent(
+                    &samples.2,
+                    &other_samples,
+                    is_complete,
+                )
+            })
+            .await
+            {
+                return Ok(ParentResponse { parent: Some(version.set_digest) });
+            }
+        }
+        Ok(ParentResponse::default())
+    }
+
+    /// Fails if the push would replace a run that its parent contains. The delta lacks that run's
+    /// training, so the model would lose it.
+    pub(super) async fn check_parent_slot(
+        &self,
+        address: &PoolAddress,
+        pool_id: Hash,
+        team: &str,
+        parameters: &PushParameters,
+    ) -> Result<(), ApiError> {
+        let Some(parent) = parameters.parent else { return Ok(()) };
+        if parameters.slot.is_some() || parameters.replaces.is_some() {
+            self.0.driver.refresh_records().await;
+        }
+        let replaced = self.read_set(address, &pool_id, |set| {
+            let slot =
+                find_target_slot(set, team, parameters).filter(|slot| set.is_slot_live(slot))?;
+            let id = set.get_selection(&slot)?.contribution_id;
+            // A run's next checkpoint has the parent of its previous one.
+            (set.get_tag(&id)?.decode_details().parent != Some(parent)).then_some((slot, id))
+        })?;
+        let Some((slot, replaced_id)) = replaced else { return Ok(()) };
+        let cause = match self.find_description(address, parent).await? {
+            Some(version) => {
+                let find_run = |_: &_, set: &OrSet, entry: &Contribution| {
+                    set.list_slots(&entry.contribution_id)
+                        .contains(&slot)
+                        .then_some(entry.contribution_id)
+                };
+                let ids =
+                    self.map_in_batches(pool_id, &version.contributions.to_vec(), find_run).await;
+                let Some(id) = ids.first() else { return Ok(()) };
+                format!("contains contribution {id} of this slot")
+            }
+            None => format!(
+                "is no longer known, and may contain contribution {replaced_id} of this slot"
+            ),
+        };
+        let message = format!(
+            "parent {parent} {cause}, so replacing it would drop its training from the model; push to a new slot"
+        );
+        Err(ApiError::new(ErrorCode::Conflict, message))
+    }
+}
