@@ -13,18 +13,22 @@ from mergemesh._results import (
     Channel,
     Contribution,
     FleetStatus,
+    Fork,
     LogEntry,
     NodeStatus,
     Pin,
     PinInfo,
+    Policy,
     Pool,
     PoolInfo,
     Promotion,
     PulledModel,
     PushResult,
     RestoredPool,
+    Retraction,
     Revocation,
     Rollback,
+    TeamResult,
     Version,
     VersionDiff,
     VersionEvent,
@@ -32,6 +36,18 @@ from mergemesh._results import (
 from mergemesh._state_dict import PeftModel, StrPath, Tensors, provide_path
 
 WaitScope: TypeAlias = Literal["node", "fleet"]
+Strategy: TypeAlias = Literal["average", "task_arithmetic", "ties", "dare_linear", "dare_ties"]
+PolicyRule: TypeAlias = Literal[
+    "writers", "promoters", "block", "max_weight", "max_live", "max_norm", "require_stage", "freeze"
+]
+
+
+def _join_teams(teams: str | Sequence[str] | None) -> str | None:
+    return teams if teams is None or isinstance(teams, str) else ",".join(teams)
+
+
+def _format_boolean(value: bool | None) -> str | None:
+    return None if value is None else str(value).lower()
 
 
 def _join_ids(ids: str | Sequence[str]) -> str | None:
@@ -84,7 +100,7 @@ class Client:
         pool: str,
         base: Tensors,
         *,
-        strategy: Literal["average", "task_arithmetic", "ties", "dare_linear", "dare_ties"],
+        strategy: Strategy,
         density: float | None = None,
         lambda_: float | None = None,
         normalize: bool | None = None,
@@ -96,12 +112,82 @@ class Client:
             "strategy": strategy,
             "density": density,
             "lambda": lambda_,
-            "normalize": None if normalize is None else str(normalize).lower(),
+            "normalize": _format_boolean(normalize),
             "mask": mask,
             "rounding": rounding,
         }
         with provide_path(base) as path:
             return Pool.from_json(self._run_command("pool create", pool, base=path, **options))
+
+    def fork_pool(
+        self,
+        pool: str,
+        new_pool: str,
+        *,
+        version: str | None = None,
+        strategy: Strategy | None = None,
+        density: float | None = None,
+        lambda_: float | None = None,
+        normalize: bool | None = None,
+        mask: Literal["auto", "redraw", "rotate"] | None = None,
+        rounding: Literal["stochastic", "nearest"] | None = None,
+        wait: WaitScope | None = None,
+        wait_timeout_seconds: float | None = None,
+    ) -> Fork:
+        """Create `new_pool` with the contributions of `version` (default latest). Needs admin.
+
+        With `strategy`, the other parameters have their defaults. Without it, they have the values
+        of `pool`.
+        """
+        result = self._run_command(
+            "pool fork",
+            pool,
+            new_pool,
+            version=version,
+            strategy=strategy,
+            density=density,
+            normalize=_format_boolean(normalize),
+            mask=mask,
+            rounding=rounding,
+            wait=wait,
+            wait_timeout=_format_seconds(wait_timeout_seconds),
+            **{"lambda": lambda_},
+        )
+        return Fork.from_json(result)
+
+    def get_policy(self, pool: str) -> Policy:
+        return Policy.from_json(self._run_command("pool policy", pool))
+
+    def set_policy(
+        self,
+        pool: str,
+        *,
+        writers: str | Sequence[str] | None = None,
+        promoters: str | Sequence[str] | None = None,
+        block: str | Sequence[str] | None = None,
+        max_weight: float | None = None,
+        max_live: int | None = None,
+        max_norm: float | None = None,
+        require_stage: bool | None = None,
+        freeze: bool | None = None,
+        unset: Sequence[PolicyRule] = (),
+    ) -> Policy:
+        """Replace the given rules, remove those in `unset`, and keep the others. Needs admin."""
+        switches = {"require_stage": require_stage, "freeze": freeze}
+        removed = [*unset, *(rule for rule, value in switches.items() if value is False)]
+        result = self._run_command(
+            "pool policy",
+            pool,
+            writers=_join_teams(writers),
+            promoters=_join_teams(promoters),
+            block=_join_teams(block),
+            max_weight=max_weight,
+            max_live=max_live,
+            max_norm=max_norm,
+            unset=",".join(removed).replace("_", "-") or None,
+            **switches,
+        )
+        return Policy.from_json(result)
 
     def get_pool(self, pool: str) -> PoolInfo:
         return PoolInfo.from_json(self._run_command("pool show", pool))
@@ -130,6 +216,7 @@ class Client:
         *,
         checkpoint: bool = False,
         base: str | os.PathLike[str] | None = None,
+        parent: StrPath | None = None,
         weight: float | None = None,
         label: str | None = None,
         slot: str | None = None,
@@ -146,6 +233,7 @@ class Client:
         the whole fleet serves it. It becomes the only live contribution of the team's `slot`, or of
         the slot of the contribution id `replaces`. With `stage`, it is inactive until `activate`.
         `base` is the path of a local copy of the pool's base, which saves downloading it.
+        `parent` is the version that the training started from, or the output of its `pull`.
         """
         with provide_path(tensors) as path:
             result = self._run_command(
@@ -154,6 +242,7 @@ class Client:
                 path,
                 checkpoint=checkpoint,
                 base=None if base is None else os.fspath(base),
+                parent=None if parent is None else os.fspath(parent),
                 weight=weight,
                 label=label,
                 slot=slot,
@@ -180,15 +269,42 @@ class Client:
         *,
         wait: WaitScope | None = None,
         wait_timeout_seconds: float | None = None,
-    ) -> None:
+    ) -> Retraction:
         """Remove a contribution. It returns once the retraction is durable on 3 nodes."""
-        self._run_command(
+        result = self._run_command(
             "retract",
             pool,
             contribution_id,
             wait=wait,
             wait_timeout=_format_seconds(wait_timeout_seconds),
         )
+        return Retraction.from_json(result)
+
+    def retract_team(
+        self,
+        pool: str,
+        team: str,
+        *,
+        wait: WaitScope | None = None,
+        wait_timeout_seconds: float | None = None,
+    ) -> TeamResult:
+        """Retract in one write every contribution that only `team` has pushed."""
+        timeout = _format_seconds(wait_timeout_seconds)
+        result = self._run_command("retract", pool, team=team, wait=wait, wait_timeout=timeout)
+        return TeamResult.from_json(result)
+
+    def deactivate_team(
+        self,
+        pool: str,
+        team: str,
+        *,
+        wait: WaitScope | None = None,
+        wait_timeout_seconds: float | None = None,
+    ) -> TeamResult:
+        """Deactivate in one write every live contribution that only `team` has pushed."""
+        timeout = _format_seconds(wait_timeout_seconds)
+        result = self._run_command("deactivate", pool, team=team, wait=wait, wait_timeout=timeout)
+        return TeamResult.from_json(result)
 
     def activate(
         self,
@@ -349,8 +465,11 @@ class Client:
     def diff(self, pool: str, from_version: str, to_version: str = "latest") -> VersionDiff:
         return VersionDiff.from_json(self._run_command("diff", pool, from_version, to_version))
 
-    def list_contributions(self, pool: str) -> list[Contribution]:
-        entries = self._run_command("list", pool)["contributions"]
+    def list_contributions(
+        self, pool: str, *, sort: Literal["id", "norm"] = "id"
+    ) -> list[Contribution]:
+        """Return the contributions in the order of their ids, or with the highest norm first."""
+        entries = self._run_command("list", pool, sort=sort)["contributions"]
         return [Contribution.from_json(entry) for entry in entries]
 
     def get_version(self, pool: str) -> Version:

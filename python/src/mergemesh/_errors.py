@@ -15,7 +15,7 @@ class ClientError(MergemeshError):
 
 
 class AuthenticationError(MergemeshError):
-    """The token is missing, invalid or lacks the required role."""
+    """The token is missing, invalid or lacks the required role, or a policy refuses the write."""
 
 
 class NotFoundError(MergemeshError):

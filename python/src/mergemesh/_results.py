@@ -72,6 +72,64 @@ class RestoredPool(_Result):
 
 
 @dataclass(frozen=True)
+class Fork(_Result):
+    pool: str
+    recipe_hash: str
+    generation: int
+    source_digest: str
+    set_digest: str
+    """The digest of the same contributions in the new pool."""
+    contribution_count: int
+    duplicate: bool
+    replicas: list[str]
+
+
+@dataclass(frozen=True)
+class Policy(_Result):
+    """A pool's rules. `None` is no limit."""
+
+    writers: list[str] | None
+    promoters: list[str] | None
+    block: list[str]
+    max_weight: float | None
+    max_live: int | None
+    max_norm: float | None
+    require_stage: bool
+    freeze: bool
+    changed_by: str | None
+    changed_at_ms: int | None
+    conflict: bool
+    """Whether this policy has overridden a concurrent change."""
+
+    @classmethod
+    def from_json(cls, values: Mapping[str, Any]) -> Self:
+        return super().from_json({**values, **values["policy"]})
+
+
+@dataclass(frozen=True)
+class Retraction(_Result):
+    contribution_id: str
+    live_in: list[str]
+    """The other pools, such as forks, in which the payload stays live."""
+    replicas: list[str]
+
+
+@dataclass(frozen=True)
+class TeamResult(_Result):
+    """The result of `retract_team` or `deactivate_team`."""
+
+    team: str
+    contribution_ids: list[str]
+    kept_ids: list[str]
+    """The contributions that another team also owns, or whose slots have later writes."""
+    omitted_count: int
+    """The contributions beyond the 5,000 of one write. Repeat the call for them."""
+    live_count: int
+    live_in: list[str]
+    replicas: list[str]
+
+
+@dataclass(frozen=True)
 class FileDifference(_Result):
     """A config or tokenizer file of a pushed model that differs from the pool's."""
 
@@ -138,6 +196,10 @@ class Contribution(_Result):
     label: str
     state: ContributionState
     conflict: bool
+    norm: float | None
+    """The delta's L2 norm, or `None` if an earlier release took the push."""
+    parent: str | None
+    """The set digest of the version from which it was trained, or `None` for the base."""
 
 
 @dataclass(frozen=True)
