@@ -12,6 +12,7 @@ use walkdir::WalkDir;
 use crate::{
     clock::{FOREVER, Micros},
     faults::{Fault, FaultIndex},
+    governance::{FinalPool, GovernedWrite},
     post_load::{FollowMeasurement, PromotionMeasurement},
     probe::{LinkMeasurement, MachineRates},
     record::{
@@ -89,6 +90,8 @@ pub struct History {
     pub promotions: Vec<PromotionMeasurement>,
     pub writes: Vec<Timed<Write>>,
     pub guarded_writes: Vec<Timed<GuardedWrite>>,
+    pub governed_writes: Vec<Timed<GovernedWrite>>,
+    pub final_pools: Vec<FinalPool>,
     pub listings: Vec<Timed<Listing>>,
     pub downloads: Vec<Timed<Download>>,
     pub pin_writes: Vec<Timed<PinWrite>>,
@@ -115,6 +118,8 @@ impl History {
             promotions: Vec::new(),
             writes: Vec::new(),
             guarded_writes: Vec::new(),
+            governed_writes: Vec::new(),
+            final_pools: Vec::new(),
             listings: Vec::new(),
             downloads: Vec::new(),
             pin_writes: Vec::new(),
@@ -191,6 +196,8 @@ impl History {
             }
             Record::Write(value) => self.writes.push(Timed { time, value }),
             Record::GuardedWrite(value) => self.guarded_writes.push(Timed { time, value }),
+            Record::GovernedWrite(value) => self.governed_writes.push(Timed { time, value }),
+            Record::FinalPool(value) => self.final_pools.push(value),
             Record::Listing(value) => self.listings.push(Timed { time, value }),
             Record::Download(value) => self.downloads.push(Timed { time, value }),
             Record::PinWrite(value) => self.pin_writes.push(Timed { time, value }),

@@ -16,6 +16,7 @@ pub mod deltas;
 pub mod faults;
 pub mod firewall;
 pub mod fleet;
+pub mod governance;
 pub mod history;
 pub mod isolation;
 pub mod llama;

@@ -10,6 +10,7 @@ use crate::{
     config::Workload,
     deltas::DeltaKey,
     faults::FaultKind,
+    governance::{FinalPool, GovernedWrite},
     post_load::{FollowMeasurement, PromotionMeasurement},
     probe,
     slots::{GuardedWrite, Listing},
@@ -70,6 +71,8 @@ pub enum Record {
     LoadEnd,
     Follow(FollowMeasurement),
     Promotion(PromotionMeasurement),
+    GovernedWrite(GovernedWrite),
+    FinalPool(FinalPool),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ mod disks;
 mod divergence;
 mod encodings;
 mod full_disks;
+mod governance;
 mod lost_payloads;
 mod mix;
 mod partitions;
@@ -219,6 +220,8 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("slots-sole-survivor", slots::restore_slots_from_one_survivor, quick_load: NORMAL, configure: slots::configure_three_nodes),
     define_scenario!("slots-across-partition", slot_conflicts::write_on_both_sides, quick_load: NORMAL, configure: slots::configure_reversible_load),
     define_scenario!("slot-weights", slot_conflicts::change_weight_on_both_sides, loads: &[Load::Normal]),
+    define_scenario!("governance", governance::govern_pools, loads: &[Load::Normal], quick_load: NORMAL),
+    define_scenario!("purge-forked-pool", governance::purge_forked_pool, loads: &[Load::Normal]),
     define_scenario!("slot-eviction", slot_conflicts::evict_replaced, quick_load: NORMAL, configure: slot_conflicts::configure_short_retention),
     define_scenario!("slot-order", slots::write_in_sequence, quick_load: NORMAL, configure: slots::configure_reversible_load),
     define_scenario!("withheld-replacement", slots::withhold_replacement, configure: slots::configure_reversible_load),

@@ -2,6 +2,7 @@
 
 mod channels;
 mod convergence;
+mod governance;
 mod guarded_writes;
 mod pins;
 mod registers;
@@ -75,6 +76,9 @@ pub enum Check {
     InactiveIsKept,
     ReplacedIsRetained,
     ChannelResolves,
+    PolicyIsEnforced,
+    TeamWriteIsExact,
+    ForkIsWhole,
 }
 
 #[derive(Debug, Serialize)]
@@ -192,6 +196,7 @@ pub fn run_checks(history: &History, should_fold: bool) -> Result<Verdict> {
     checker.check_slots(&registers);
     checker.check_listings();
     checker.check_channels();
+    checker.check_governance();
     checker.check_versions();
     checker.check_retractions();
     checker.check_pins();

@@ -1,6 +1,7 @@
 //! Each test adds one violation to a correct history, and requires exactly the expected checks to fail.
 
 mod builder;
+mod governance;
 mod pins;
 mod slots;
 
@@ -46,6 +47,7 @@ fn correct_history_passes_and_gives_every_check_a_case() {
         builder.add_download(3, 2.4, &[0, 1]);
         builder.add_correct_pins();
         builder.add_correct_slots();
+        builder.add_correct_governance();
     });
     let verdict = check_history(&history).unwrap();
     assert!(verdict.0.iter().all(|r| r.case_count > 0 && r.violation_count == 0), "\n{verdict}");
