@@ -63,7 +63,8 @@ Three local nodes, deltas of 1 KB, the dev profile, and a shared machine with a 
 
 Three other runs varied from 5 to 26 ms with the machine's load, at both sizes. A rollback reads the whole set, four times, while it holds
 the entry node's state. At 25,000 live, one of 61 slots took 1.0 s (3.1 s before its plan was one pass, under other load), and one of 25,201
-slots 3.3 s. An index of the live set would shorten that, at a cost to every write and to memory; rollbacks are rare, so there is none.
+slots 3.3 s. That was judged acceptable for a rare command, which overlooked that it also read every replaced contribution.
+[history-cost.md](history-cost.md) has the index that followed.
 
 ## Limits of the promises
 
@@ -75,3 +76,14 @@ its limit to reachable nodes. Promise 8 gains a limit for the new requests witho
 Such a push first reported a weight that the other slot overrode. Writing the weight to both slots fixed that, but the push had not named
 the other slot's head, so a delayed one could undo a later `activate --weight`. It now gets `conflict`, as a push without a slot does, and
 the simulation no longer excuses a write to an unnamed slot.
+
+## Equal pushes
+
+Eight ranks that pushed one checkpoint each drew a request id, so all but the first got `conflict`. Accepting any push whose slot already
+selects its bytes would let a stale node confirm a push although the client had seen a later write. A push now draws no request id, so those
+that read one head are one write; with request ids, a push is a duplicate if the head is an equal write that observed the same head.
+
+## Staging a replaced contribution
+
+Staging makes it inactive. That first applied to a delayed retry too, which the scenario `slot-order` caught. The records of a staging
+now carry a prefix of its request id.

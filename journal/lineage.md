@@ -1,0 +1,39 @@
+# Detecting a checkpoint that was trained from a merge
+
+## Problem
+
+Such a checkpoint's delta repeats every contribution of the merge, and keeps them after their retraction. It should be refused, but a run's
+next checkpoint never.
+
+## Experiment
+
+Two layers of distilgpt2 with 2,048 tokens and a BF16 base were trained with AdamW on four texts, for 8 steps unless stated. The truncation gives all
+runs a large common update, which is the hard case. The settings were F32 master weights at learning rates of 2e-5, 1e-4 and 5e-4, and
+pure BF16 at 1e-4, each with stochastic and nearest rounding of an average of up to three runs. The samples had about 18,000 values.
+
+| Statistic | From the base, or from the run's own checkpoint | From the merge |
+|---|---|---|
+| Elements that equal the merge, divided by those that equal the base or the own checkpoint | 0.4 to 3.2 | 0.3 to 3.1 |
+| The same, where one step of BF16 exceeds the updates' deviation | 0 to 2.6 | 1.4 to 34; no such element in pure BF16 |
+| Slope on the merged delta, given the team's own deltas | 0.11 to 1.75 | 1.05 to 1.51 |
+| Slope on the merged delta, given every contribution; master weights | -0.19 to 0.13 | 0.84 to 1.17 |
+| The same in pure BF16 | -0.73 to 0.04 | 0.39 to 1.11, at 1 to 4 standard errors |
+
+The first guess was to count elements that are exactly at their starting value. It fails: similar runs move the same elements by the same one
+step. The plain slope fails too. With many similar runs the merge is their common update, and any new run has a slope near 1; a run of
+28 steps on the same text reached 1.75.
+
+## Choice
+
+Regress on the merged delta and on all its contributions together. What remains of the merge is the noise of its rounding, trimming or
+dropping, which no other run has. Where that slope's standard error is at most 0.15, it decides.
+
+Otherwise, as for an F32 average or a single contribution, the plain slope must exceed 0.97, and by 0.6 the slope that the contributions
+have on each other, with a correlation of 0.45. That refuses a first checkpoint with 3.5 times the steps on another team's text (slope 1.17
+to 1.54, correlation 0.49 to 0.53), which these samples cannot tell from a continuation. The next checkpoints' slopes reached 1.01, and their correlations 0.39.
+
+## Which versions are compared
+
+A node cannot sample an old version without merging it again. A sample of every published version would cost 256 KiB and some reads for each
+of 3,000 a day, on the critical path. A record that `pull` keeps on the client would miss `from_pretrained` and other machines. So a node
+samples what is downloaded from it, in the background and in at most 16 MiB. The search overlaps with the upload, whose last bytes wait for it.
