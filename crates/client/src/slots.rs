@@ -29,7 +29,7 @@ impl Client {
         Ok(Some(response.head))
     }
 
-    /// Returns `parameters` with a head, if the push writes to a slot. It draws no request id, so
+    /// Returns `parameters` with a head, if the push writes to a slot. Only a staging gets a request id, so
     /// that equal pushes with the same head, as from the ranks of one run, are one write.
     pub async fn guard_push(
         &self,
@@ -37,9 +37,13 @@ impl Client {
         parameters: &PushParameters,
     ) -> Result<PushParameters, ClientError> {
         let mut parameters = parameters.clone();
-        let PushParameters { slot, replaces, stage, head, .. } = &mut parameters;
+        let PushParameters { slot, replaces, stage, head, request_id, .. } = &mut parameters;
         if (slot.is_some() || replaces.is_some()) && !*stage && head.is_none() {
             *head = self.get_head(pool, slot.clone(), *replaces).await?;
+        }
+        // A staging has no head that could tell its retry from a later staging.
+        if *stage && request_id.is_none() {
+            *request_id = generate_request_id();
         }
         Ok(parameters)
     }

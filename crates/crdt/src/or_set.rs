@@ -94,6 +94,7 @@ impl Tag {
         AddDetails {
             norm: details().find_map(|it| it.norm),
             parent: details().find_map(|it| it.parent),
+            staging_id: None,
         }
     }
 }

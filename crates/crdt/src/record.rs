@@ -134,6 +134,8 @@ pub struct AddDetails {
     pub norm: Option<Norm>,
     /// The set digest of the version from which the delta was trained, unless that was the base.
     pub parent: Option<Hash>,
+    /// The prefix of a staging's request id, by which a node recognizes its retry.
+    pub staging_id: Option<u64>,
 }
 
 /// An immutable, hash-addressed operation: a timestamp followed by an [`Operation`], in postcard.
@@ -151,7 +153,7 @@ impl Record {
         Self::from_bytes(&bytes.expect("every operation is serializable"))
     }
 
-    /// Returns the record of an `Add` or a `Stage`.
+    /// Returns the record of an `Add`, a `Stage`, or the `Keep` of a staging.
     pub fn with_details(timestamp_ms: u64, operation: &Operation, details: AddDetails) -> Self {
         let bytes = postcard::to_stdvec(&(timestamp_ms, operation, details));
         Self::from_bytes(&bytes.expect("every operation is serializable"))

@@ -71,7 +71,8 @@ impl Replica {
             let weight = Weight::ONE;
             let add = Add { pool_id: POOL_ID, payload, revision: 0, weight, team, label: None };
             let stage = Operation::Stage(Stage { add, slot: slot.name.clone() });
-            let details = AddDetails { norm: Some(Norm::from_square_sum(4.0)), parent: None };
+            let details =
+                AddDetails { norm: Some(Norm::from_square_sum(4.0)), ..AddDetails::default() };
             self.store_record(Record::with_details(time_ms, &stage, details));
             let write = self.get_set().create_major_write(slot, id, weight);
             let part = split_batch(POOL_ID, id, vec![write]).remove(0);

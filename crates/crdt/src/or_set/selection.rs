@@ -192,6 +192,14 @@ impl OrSet {
         })
     }
 
+    /// Returns whether a staging of the contribution with this id has taken effect.
+    pub fn has_staging(&self, contribution_id: &Hash, staging_id: u64) -> bool {
+        let adds = self.get_tag(contribution_id).into_iter().flat_map(|tag| &tag.add_records);
+        let keeps =
+            self.slots.get_history(contribution_id).into_iter().flat_map(|it| &it.keep_records);
+        adds.chain(keeps).any(|record| record.decode_details().staging_id == Some(staging_id))
+    }
+
     /// Returns whether `slot` has a write to the contribution, or one that has replaced it.
     pub fn has_slot_write(&self, contribution_id: &Hash, slot: &SlotKey) -> bool {
         let history = self.slots.get_history(contribution_id);

@@ -174,7 +174,7 @@ impl Node {
                 ((upload.file.blob.get_payload(), upload.norm), Some(upload))
             }
         };
-        let details = AddDetails { norm, parent: parameters.parent };
+        let details = AddDetails { norm, parent: parameters.parent, staging_id: None };
         let revision = match revision.unwrap_or(Revision::Number(0)) {
             Revision::Number(number) => Some(number),
             Revision::Next => None,

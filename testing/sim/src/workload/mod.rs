@@ -62,7 +62,10 @@ fn create_requester(team: u32) -> Requester {
 
 /// Gives each payload a norm from 0 to 3.
 fn describe_payload(payload: BlobRef) -> AddDetails {
-    AddDetails { norm: Norm::try_from(f32::from(payload.hash.0[0] % 4)).ok(), parent: None }
+    AddDetails {
+        norm: Norm::try_from(f32::from(payload.hash.0[0] % 4)).ok(),
+        ..AddDetails::default()
+    }
 }
 
 impl Push {

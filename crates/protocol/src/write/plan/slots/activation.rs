@@ -1,6 +1,6 @@
 //! `activate` and `deactivate`.
 
-use mergemesh_crdt::{Keep, Membership, Operation, SlotAction};
+use mergemesh_crdt::{AddDetails, Keep, Membership, Operation, Record, SlotAction};
 use mergemesh_types::{Hash, Weight};
 
 use super::{INACTIVE, SlotPlanner, compute_write_id};
@@ -76,7 +76,7 @@ impl SlotPlanner<'_> {
             if !self.set.is_required(&saved.contribution.payload_hash) {
                 self.recall_payloads(&[saved])?;
             }
-            return Ok(self.plan_keeping(id, &memberships));
+            return Ok(self.plan_keeping(id, &memberships, AddDetails::default()));
         }
         let remaining =
             all_memberships.iter().find(|other| other.is_live() && !memberships.contains(other));
@@ -95,12 +95,17 @@ impl SlotPlanner<'_> {
     }
 
     /// Ends the retention period of a replaced contribution, and the report of a lost conflict.
-    pub(super) fn plan_keeping(self, contribution_id: Hash, memberships: &[Membership]) -> Plan {
+    pub(super) fn plan_keeping(
+        self,
+        contribution_id: Hash,
+        memberships: &[Membership],
+        details: AddDetails,
+    ) -> Plan {
         let changed = memberships.iter().filter(|membership| membership.status != INACTIVE);
         let heads: Vec<_> = changed.map(Membership::compute_own_head).collect();
         let (is_duplicate, changed_count) = (heads.is_empty(), heads.len());
         let keep = Keep { pool_id: self.pool_id, contribution_id, heads };
-        let record = self.create_record(&Operation::Keep(keep));
+        let record = Record::with_details(self.unix_ms, &Operation::Keep(keep), details);
         let mut plan = self.confirm_contribution(contribution_id, None);
         if !is_duplicate {
             plan.records.push(record);

@@ -203,6 +203,12 @@ impl SlotPlanner<'_> {
     /// Makes the contribution inactive, unless it is live.
     fn plan_staging(self, add: Add, slot: SlotKey, push: &SlotPush) -> Result<Plan, WriteError> {
         let contribution_id = self.plan.subject_id;
+        let staging_id = push.guard.request_id.map(|id| id.get_prefix());
+        // A retry must not undo a replacement that has followed its first attempt.
+        if staging_id.is_some_and(|id| self.set.has_staging(&contribution_id, id)) {
+            return Ok(self.confirm_contribution(contribution_id, None));
+        }
+        let details = AddDetails { staging_id, ..push.details };
         let memberships = self.set.list_memberships(&contribution_id);
         let is_implicit = slot.name == SlotName::Implicit(contribution_id);
         let existing = (memberships.iter())
@@ -216,12 +222,12 @@ impl SlotPlanner<'_> {
         });
         let is_vacated = existing.is_none() && self.set.has_slot_write(&contribution_id, &slot);
         let stage = (!has_add || existing.is_none() && !is_vacated)
-            .then(|| self.create_stage(add, push.details, slot.name));
+            .then(|| self.create_stage(add, details, slot.name));
         let is_replaced = |own: &&Membership| matches!(own.status, Status::Replaced { .. });
         let replaced: Vec<_> = memberships.iter().filter(is_replaced).cloned().collect();
         let is_required = memberships.iter().any(|other| !is_replaced(&other));
         let mut plan =
-            self.plan_keeping(contribution_id, if is_required { &[] } else { &replaced });
+            self.plan_keeping(contribution_id, if is_required { &[] } else { &replaced }, details);
         if stage.is_some() {
             (plan.is_duplicate, plan.slots.write_id, plan.slots.replaced_id) = (false, None, None);
         }

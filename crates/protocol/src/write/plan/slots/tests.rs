@@ -411,3 +411,18 @@ fn staging_makes_a_replaced_contribution_inactive() {
         assert!(node.push(staging).unwrap().is_duplicate);
     }
 }
+
+#[test]
+fn the_retry_of_a_staging_leaves_a_replaced_contribution_replaced() {
+    let mut node = Node::new();
+    for request_number in [1, 2] {
+        let staging =
+            node.guard_push(SlotPush { is_staged: true, ..create_run_push(1) }, request_number);
+        assert!(!node.push(staging.clone()).unwrap().is_duplicate);
+        assert_eq!(node.list_statuses([1]), [INACTIVE]);
+        node.activate(1, "a", None).unwrap();
+        node.push(create_run_push(1 + request_number)).unwrap();
+        assert!(node.push(staging).unwrap().is_duplicate);
+        assert_eq!(node.list_statuses([1]), [REPLACED]);
+    }
+}
