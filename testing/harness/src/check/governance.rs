@@ -159,7 +159,8 @@ impl Checker<'_> {
             let is_removed = removals
                 .any(|(write, team)| write.response.is_acknowledged() && teams == [team].into());
             self.require(Check::TeamWriteIsExact, !is_removed, describe);
-        } else if let Some((_, team)) =
+        }
+        if let Some((_, team)) =
             additions.iter().find(|(write, _)| write.response.is_acknowledged())
         {
             let may_remove = |(removal, team): (&Write, &str)| {
@@ -169,7 +170,7 @@ impl Checker<'_> {
                 !additions.iter().any(is_other_owner)
             };
             let check = if team.is_some() { Check::TeamWriteIsExact } else { Check::ForkIsWhole };
-            self.require(check, removals.any(may_remove), describe);
+            self.require(check, is_served || removals.any(may_remove), describe);
         }
     }
 }
