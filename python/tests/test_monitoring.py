@@ -62,6 +62,10 @@ def test_metrics_count_writes_and_versions(monitored_cluster):
 
 
 def test_alerts_and_documentation_name_existing_metrics(monitored_cluster):
+    # A channel's series exist once the node has read its manifest, which the listing waits for.
+    http = monitored_cluster.nodes[0].http
+    http.post("/v1/pools/chat/channels/staging").raise_for_status()
+    assert http.get("/v1/pools/chat/channels/staging").json()["rollback"] == "possible"
     names = {key[0] for key in get_samples(monitored_cluster.nodes[0])}
     names |= {name.removesuffix("_bucket") for name in names}
     # These have no series on a healthy node.

@@ -34,8 +34,12 @@ impl XfsDisk {
     /// Resizes the filler so that `free_size` bytes stay free, or empties it.
     pub fn limit_free_size(&self, free_size: Option<u64>) -> Result<()> {
         let Some(free_size) = free_size else { return Ok(self.filler.set_len(0)?) };
-        // XFS frees the blocks of deleted files in the background.
+        // XFS keeps the blocks of deleted files, and preallocated ones after the end of a growing
+        // file, until an allocation fails. They would add to the free space later.
         rustix::fs::syncfs(&self.filler)?;
+        let filler_size = self.filler.metadata()?.len();
+        let _ = fallocate(&self.filler, FallocateFlags::KEEP_SIZE, filler_size, IMAGE_SIZE);
+        self.filler.set_len(filler_size)?;
         let (statistics, old_size) = (fstatvfs(&self.filler)?, self.filler.metadata()?.len());
         // The count is negative on a full disk.
         let available_size = statistics.f_bavail.cast_signed() * statistics.f_frsize.cast_signed();
