@@ -8,11 +8,12 @@ use std::{
 
 use anyhow::{Context, Result};
 use mergemesh_harness::command::run_command;
-use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
+use rustix::fs::{FallocateFlags, fallocate};
 
 /// The image is sparse, and the filler is never written.
 const IMAGE_SIZE: u64 = 2 << 30;
-const FILL_STEP: u64 = 4096;
+const MIN_FILL_STEP: u64 = 4096;
+const MAX_FILL_STEP: u64 = 64 << 20;
 
 pub struct XfsDisk {
     path: PathBuf,
@@ -35,22 +36,18 @@ impl XfsDisk {
     pub fn limit_free_size(&self, free_size: Option<u64>) -> Result<()> {
         let Some(free_size) = free_size else { return Ok(self.filler.set_len(0)?) };
         // XFS keeps the blocks of deleted files, and preallocated ones after the end of a growing
-        // file, until an allocation fails. They would add to the free space later.
+        // file, until an allocation fails. So the disk is filled completely first.
         rustix::fs::syncfs(&self.filler)?;
-        let filler_size = self.filler.metadata()?.len();
-        let _ = fallocate(&self.filler, FallocateFlags::KEEP_SIZE, filler_size, IMAGE_SIZE);
-        self.filler.set_len(filler_size)?;
-        let (statistics, old_size) = (fstatvfs(&self.filler)?, self.filler.metadata()?.len());
-        // The count is negative on a full disk.
-        let available_size = statistics.f_bavail.cast_signed() * statistics.f_frsize.cast_signed();
-        let mut size = old_size.saturating_add_signed(available_size).saturating_sub(free_size);
-        // The allocation's own metadata needs some of the last blocks.
-        while size > old_size
-            && fallocate(&self.filler, FallocateFlags::empty(), old_size, size - old_size).is_err()
-        {
-            size = size.saturating_sub(FILL_STEP).max(old_size);
+        let (mut size, mut step) = (self.filler.metadata()?.len(), MAX_FILL_STEP);
+        while step >= MIN_FILL_STEP {
+            match fallocate(&self.filler, FallocateFlags::empty(), size, step) {
+                Ok(()) => size += step,
+                Err(_) => step /= 2,
+            }
+            // A failed call may have allocated a part of its range.
+            self.filler.set_len(size)?;
         }
-        Ok(self.filler.set_len(size)?)
+        Ok(self.filler.set_len(size.saturating_sub(free_size))?)
     }
 }
 
