@@ -117,6 +117,10 @@ impl TransportHost for RecordingHost {
     fn get_chunk_target(&self, _: &BlobName, _: u32) -> Option<BlobFile> {
         *self.chunk_target.lock().unwrap()
     }
+    fn is_chunk_early(&self, _: LinkId, _: &BlobName) -> bool {
+        false
+    }
+
     fn resolve_file(&self, file: BlobFile) -> BlobFile {
         file
     }

@@ -301,6 +301,7 @@ impl Core {
             Message::CancelStripe { payload_id, stripe_index } => {
                 self.transfers.handle_cancel_stripe(link, payload_id, stripe_index)
             }
+            Message::Subscribe { stripes } => self.transfers.handle_subscription(link, stripes),
             Message::CorruptChunk { payload_id } => {
                 self.blobs.scan_blob(context, &payload_id);
                 self.transfers.scan_transfer(context, &payload_id);

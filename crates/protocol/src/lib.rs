@@ -62,7 +62,7 @@ pub use self::{
         OPEN_TIMEOUT, ShareOutcome, SharedMerge, StripeLayout, StripePatch, StripeReply,
         StripeRequest, StripeTask,
     },
-    transfer::{MAX_SPACE_WAIT, UNAVAILABLE_TIMEOUT},
+    transfer::{EARLY_CHUNK_TIMEOUT, MAX_SPACE_WAIT, UNAVAILABLE_TIMEOUT},
     wire::{
         Identity, LinkId, MAX_MESSAGE_SIZE, MIN_PROTOCOL_VERSION, Member, Message,
         PROTOCOL_VERSION, QueryId, QueryRequest, QueryResult, QueryRow, QueryScope, REPLICA_COUNT,

@@ -55,7 +55,7 @@ pub struct FleetSettings {
     /// The number of nodes that are killed just before the pushes
     #[arg(long, default_value_t = 0)]
     pub killed_nodes: usize,
-    /// Partition the regions for this long from just before the pushes, and measure the heal
+    /// Partition the regions for this long from 10 s before the pushes, and measure the heal
     #[arg(long, value_parser = humantime::parse_duration)]
     pub partition_time: Option<Duration>,
     /// Flows share a link in turns of this size; smaller is more exact and slower
@@ -186,10 +186,11 @@ impl World {
             self.observe_disturbance();
             self.stop_process(node, false);
         }
-        let partition_end = settings.partition_time.map(|duration| {
+        let partition_end = settings.partition_time.map(|duration| self.now + duration);
+        if let Some(duration) = settings.partition_time {
             self.partition_regions(self.scenario.region_count, duration);
-            self.now + duration
-        });
+            self.run_for(2 * SETTLING_TIME)?;
+        }
         self.network.region_ingress.fill(0);
         self.network
             .interfaces

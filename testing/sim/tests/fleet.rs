@@ -29,3 +29,11 @@ fn a_hundred_nodes_join_and_heal_a_regional_partition() {
     let report = run_scenario(Scenario::create_scale_test(0, 100), None).unwrap();
     assert!(report.ack_count > 50, "{report:?}");
 }
+
+#[test]
+fn a_heal_brings_each_payload_into_each_region_about_once() {
+    let report = run_fleet(
+        "--nodes 40 --uneven-regions --half-duplex --min-rate 10MB --max-rate 100MB --segment-size 256KiB --pushes 12 --gap 1s --partition-time 45s",
+    );
+    assert!(report.region_ingress.iter().all(|ratio| (1.0..1.2).contains(ratio)), "{report}");
+}

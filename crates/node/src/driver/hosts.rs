@@ -75,6 +75,10 @@ impl TransportHost for DriverHandle {
         self.read_core(|core| core.get_chunk_target(name, index))
     }
 
+    fn is_chunk_early(&self, link: LinkId, name: &BlobName) -> bool {
+        self.read_core(|core| Some(core.is_chunk_early(link, name))).unwrap_or(false)
+    }
+
     fn resolve_file(&self, file: BlobFile) -> BlobFile {
         self.read_core(|core| Some(core.resolve_file(file))).unwrap_or(file)
     }

@@ -3,9 +3,15 @@
 //! These connections run on their own threads, which read, hash and write chunks without a thread
 //! switch. A slow disk blocks only those threads, so it delays other chunks but no message.
 
-use std::{cell::RefCell, future::poll_fn, io, sync::Arc};
+use std::{
+    cell::RefCell,
+    future::poll_fn,
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use mergemesh_protocol::{Event, LinkId};
+use mergemesh_protocol::{EARLY_CHUNK_TIMEOUT, Event, LinkId};
 use mergemesh_tensor::chunk::hash_chunk;
 use mergemesh_types::{BlobFile, BlobName, CHUNK_SIZE, Hash};
 use serde::{Deserialize, Serialize};
@@ -19,6 +25,7 @@ use super::{
 const HEADER_SIZE: usize = 104;
 const MAX_FRAME_SIZE: usize = HEADER_SIZE + CHUNK_SIZE;
 const MAX_FREE_BUFFERS: usize = 4;
+const EARLY_CHUNK_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 thread_local! {
     /// The last buffer is likely to be in the CPU cache, while a new one causes page faults.
@@ -63,8 +70,16 @@ pub(super) async fn run_lane(
     outbox: Arc<Outbox<OutgoingChunk>>,
 ) -> io::Result<()> {
     stream.move_to_current_runtime()?;
-    store_chunks(&transport, link, stream.get_received())?;
+    let mut awaited_size = store_chunks(&transport, link, stream.get_received(), true)?;
     loop {
+        let mut deadline = None;
+        while awaited_size.is_none() {
+            tokio::time::sleep(EARLY_CHUNK_POLL_INTERVAL).await;
+            let now = Instant::now();
+            let may_wait = now < *deadline.get_or_insert(now + EARLY_CHUNK_TIMEOUT);
+            awaited_size = store_chunks(&transport, link, stream.get_received(), may_wait)?;
+            stream.set_awaited_size(awaited_size.unwrap_or(0))?;
+        }
         // Only a connection with an incomplete frame holds a buffer.
         let activity = poll_fn(|context| {
             let received = stream.get_received();
@@ -75,11 +90,11 @@ pub(super) async fn run_lane(
             let missing_size = MAX_FRAME_SIZE - received.len();
             let activity = outbox.poll_activity(context, &mut stream, missing_size);
             let received = stream.get_received();
-            let awaited_size = store_chunks(&transport, link, received)?;
+            awaited_size = store_chunks(&transport, link, received, true)?;
             if received.is_empty() {
                 release_buffer(std::mem::take(received));
             }
-            stream.set_awaited_size(awaited_size)?;
+            stream.set_awaited_size(awaited_size.unwrap_or(0))?;
             activity
         });
         match activity.await? {
@@ -120,13 +135,15 @@ fn read_frame(transport: &Transport, chunk: OutgoingChunk, frame: &mut Vec<u8>) 
 }
 
 /// Stores the complete frames of `received`, and removes them. Returns how many bytes of the next
-/// chunk are missing, or 0 if its header is incomplete.
+/// chunk are missing, or 0 if its header is incomplete. With `may_wait`, it stops at a chunk that is
+/// early, and returns `None`.
 fn store_chunks(
     transport: &Arc<Transport>,
     link: LinkId,
     received: &mut Vec<u8>,
-) -> io::Result<usize> {
-    let (mut unread, mut missing_size) = (&received[..], 0);
+    may_wait: bool,
+) -> io::Result<Option<usize>> {
+    let (mut unread, mut missing_size) = (&received[..], Some(0));
     while let Some((header, rest)) = unread.split_at_checked(HEADER_SIZE) {
         let header: ChunkHeader = postcard::from_bytes(header).map_err(io::Error::other)?;
         if header.size as usize > CHUNK_SIZE {
@@ -134,21 +151,34 @@ fn store_chunks(
             return Err(io::Error::other(message));
         }
         let Some((bytes, rest)) = rest.split_at_checked(header.size as usize) else {
-            missing_size = header.size as usize - rest.len();
+            missing_size = Some(header.size as usize - rest.len());
             break;
         };
-        store_chunk(transport, link, &header, bytes);
+        let find_target = || transport.host.get_chunk_target(&header.name, header.index);
+        let mut target = find_target();
+        if target.is_none() && may_wait {
+            if transport.host.is_chunk_early(link, &header.name) {
+                missing_size = None;
+                break;
+            }
+            // The file may have been created between the two calls.
+            target = find_target();
+        }
+        target.inspect(|file| store_chunk(transport, link, *file, &header, bytes));
         unread = rest;
     }
     received.drain(..received.len() - unread.len());
     Ok(missing_size)
 }
 
-fn store_chunk(transport: &Arc<Transport>, link: LinkId, header: &ChunkHeader, bytes: &[u8]) {
+fn store_chunk(
+    transport: &Arc<Transport>,
+    link: LinkId,
+    file: BlobFile,
+    header: &ChunkHeader,
+    bytes: &[u8],
+) {
     let index = header.index;
-    let Some(file) = transport.host.get_chunk_target(&header.name, index) else {
-        return;
-    };
     let is_valid = file.blob.is_chunk_size_valid(index, bytes.len())
         && hash_chunk(file.blob.size, index, bytes) == header.chunk_hash;
     let event = if !is_valid {

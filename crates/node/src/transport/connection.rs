@@ -3,7 +3,6 @@
 use std::{
     io,
     net::{IpAddr, SocketAddr, ToSocketAddrs},
-    sync::LazyLock,
     time::Duration,
 };
 
@@ -22,6 +21,7 @@ use tokio::{
 use super::{
     Transport,
     greeting::{Greeting, encode_greeting, take_greeting},
+    tcp::{enlarge_receive_buffer, enlarge_send_buffer},
     tls::{Session, TlsStream},
 };
 use crate::threads::run_and_wait;
@@ -31,8 +31,6 @@ const MAX_CONCURRENT_LOOKUPS: usize = 32;
 const ADDRESS_FALLBACK_DELAY: Duration = Duration::from_millis(250);
 /// Heartbeats cover only the control connection, so the kernel watches the bulk connection.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(20);
-
-const RECEIVE_BUFFER_SIZE: u32 = 4 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Lane {
@@ -60,7 +58,7 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 
 pub(crate) fn bind_peer_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = create_socket(address)?;
-    enlarge_receive_buffer(&socket);
+    let _ = enlarge_receive_buffer(&socket);
     start_listening(socket, address)
 }
 
@@ -82,23 +80,6 @@ async fn open_connection(
     let traffic = transport.control_traffic.clone();
     let stream = TlsStream::run_handshake(socket, session, traffic).await?;
     exchange_greetings(transport, stream, lane).await
-}
-
-/// Must precede the handshake, which sets the initial receive window. From the default of 64 KB, the
-/// window needs several round trips to reach the size of a few chunks.
-fn enlarge_receive_buffer(socket: &TcpSocket) {
-    // A fixed buffer turns off the kernel's autotuning, so it helps only if `rmem_max` permits it.
-    static IS_BUFFER_SIZE_PERMITTED: LazyLock<bool> = LazyLock::new(|| {
-        let probe = || {
-            let socket = TcpSocket::new_v4()?;
-            socket.set_recv_buffer_size(RECEIVE_BUFFER_SIZE)?;
-            socket.recv_buffer_size()
-        };
-        probe().is_ok_and(|size| size >= RECEIVE_BUFFER_SIZE)
-    });
-    if *IS_BUFFER_SIZE_PERMITTED {
-        let _ = socket.set_recv_buffer_size(RECEIVE_BUFFER_SIZE);
-    }
 }
 
 async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
@@ -128,7 +109,7 @@ async fn connect_socket(
             tokio::time::sleep(ADDRESS_FALLBACK_DELAY * index).await;
         }
         let socket = create_socket(target)?;
-        enlarge_receive_buffer(&socket);
+        let _ = enlarge_receive_buffer(&socket);
         if let Some(ip) = source_ip.filter(|ip| ip.is_ipv4() == target.is_ipv4()) {
             socket.bind(SocketAddr::new(ip, 0))?;
         }
@@ -198,8 +179,9 @@ async fn exchange_greetings(
         lane.or(answer.lane).ok_or_else(|| io::Error::other("the dialer named no lane"))?;
     if lane != Lane::Control {
         let is_remote_region = answer.identity.region != transport.identity.region;
-        // BBR paces a burst at the rate that it has measured, which for a mostly idle link is far too low.
-        let _ = SockRef::from(&stream.socket).set_tcp_congestion(b"cubic");
+        if is_remote_region {
+            let _ = enlarge_send_buffer(&stream.socket);
+        }
         let traffic =
             if is_remote_region { &transport.remote_bulk_traffic } else { &transport.bulk_traffic };
         stream.traffic = traffic.clone();

@@ -8,6 +8,7 @@ mod frames;
 mod greeting;
 mod outbox;
 mod stripes;
+mod tcp;
 mod tls;
 
 use std::{
@@ -76,6 +77,8 @@ pub(crate) trait TransportHost: EventSink {
     fn close_link(&self, link: LinkId);
     /// Returns the file that lacks chunk `index` of the blob.
     fn get_chunk_target(&self, name: &BlobName, index: u32) -> Option<BlobFile>;
+    /// Returns whether a chunk that has no target yet may soon have one.
+    fn is_chunk_early(&self, link: LinkId, name: &BlobName) -> bool;
     /// Returns `file` under its blob's hash, if it has the key of an upload that has ended.
     fn resolve_file(&self, file: BlobFile) -> BlobFile;
     /// Sends the results of received chunks, and starts the writeback that they make due.

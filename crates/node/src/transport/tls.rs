@@ -6,7 +6,7 @@ use std::{
     cell::RefCell,
     future::poll_fn,
     io,
-    os::fd::{AsFd, AsRawFd},
+    os::fd::AsFd,
     pin::Pin,
     sync::{
         Arc,
@@ -265,19 +265,7 @@ impl TlsStream {
         if value == std::mem::replace(&mut self.low_watermark, value) {
             return Ok(());
         }
-        let (socket, value_size) =
-            (self.socket.as_raw_fd(), size_of_val(&value) as libc::socklen_t);
-        // SAFETY: the descriptor is open, and the pointer refers to `value_size` initialized bytes.
-        let status = unsafe {
-            libc::setsockopt(
-                socket,
-                libc::SOL_SOCKET,
-                libc::SO_RCVLOWAT,
-                (&raw const value).cast(),
-                value_size,
-            )
-        };
-        if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+        super::tcp::set_low_watermark(&self.socket, value)
     }
 
     /// Flushes, and then waits for one read.

@@ -37,6 +37,7 @@ impl Core {
             member_root: self.peers.get_membership().get_root(),
             is_caught_up: self.catch_up.is_complete(),
             caught_up_age_ms: self.catch_up.get_caught_up_age_ms(self.context.now),
+            delegate_key: self.peers.get_delegate_key(),
             versions: self.publishers.list_version_reports(self.context.now),
         })
     }
@@ -71,7 +72,9 @@ impl Core {
                 self.close_link(link);
             }
         }
-        if self.peers.poll_heartbeat(self.context.now) {
+        let is_lagging = self.transfers.is_lagging();
+        let has_new_delegate = self.peers.update_delegate(is_lagging, self.context.now);
+        if self.peers.poll_heartbeat(self.context.now) || has_new_delegate {
             self.broadcast_summary();
         }
         self.catch_up.discount_stall(tick_delay, self.context.now);

@@ -179,6 +179,12 @@ impl Core {
         self.transfers.get_chunk_target(name, index)
     }
 
+    /// Returns whether a chunk without a target may have overtaken its offer or the creation of its
+    /// file. The driver then asks for the target again, for up to [`crate::EARLY_CHUNK_TIMEOUT`].
+    pub fn is_chunk_early(&self, link: crate::LinkId, name: &BlobName) -> bool {
+        self.transfers.is_chunk_early(&self.blobs, link, name)
+    }
+
     /// Checks that the base of an uploaded `blob`, if it has one, allows the node to hold it.
     pub fn check_base(&self, blob: &StoredBlob) -> Result<(), BaseProblem> {
         self.blobs.check_base(blob)

@@ -17,6 +17,8 @@ pub(crate) struct Link {
     /// The shortest round trip measured.
     pub(super) round_trip: Option<Duration>,
     pub(super) is_peer_caught_up: bool,
+    /// The neighbor that imports for the peer, if that is slow.
+    pub(super) peer_delegate_key: Option<u64>,
     /// The highest probe number that the peer has answered, and the last one sent.
     pub(super) answered_probe: u64,
     pub(super) sent_probe: (u64, Duration),
@@ -37,16 +39,18 @@ impl Link {
         self.round_trip
     }
 
-    pub fn is_dialer(&self) -> bool {
-        self.is_dialer
-    }
-
     pub fn is_remote_region(&self) -> bool {
         self.is_remote_region
     }
 
     pub fn is_peer_caught_up(&self) -> bool {
         self.is_peer_caught_up
+    }
+
+    /// Returns whether the peer receives payloads more slowly than its neighbors, so that others should
+    /// be preferred.
+    pub fn is_peer_slow(&self) -> bool {
+        self.peer_delegate_key.is_some()
     }
 
     /// Returns whether the peer has missed a heartbeat, so that others should be preferred.
@@ -91,7 +95,7 @@ impl Links {
         }
     }
 
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&LinkId, &Link)> {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&LinkId, &Link)> + Clone {
         self.open.iter()
     }
 
@@ -165,6 +169,7 @@ impl Links {
             retained_until: now + LINK_IDLE_TIMEOUT,
             round_trip: None,
             is_peer_caught_up: false,
+            peer_delegate_key: None,
             answered_probe: 0,
             sent_probe: (0, now),
             member_repair: (0, now),
@@ -199,6 +204,7 @@ impl Links {
     ) -> Option<Arc<str>> {
         let state = self.open.get_mut(&link)?;
         state.is_peer_caught_up |= summary.is_caught_up;
+        state.peer_delegate_key = summary.delegate_key;
         state.answered_probe = state.answered_probe.max(summary.probe_number);
         if summary.probe_number == state.sent_probe.0 {
             let sample = now - state.sent_probe.1;

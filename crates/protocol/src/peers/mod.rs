@@ -1,6 +1,7 @@
 //! The other nodes: which exist, which to connect to, and what is known of each open link.
 
 mod directory;
+mod importers;
 mod links;
 mod membership;
 mod overlay;
@@ -33,6 +34,7 @@ pub(crate) struct Peers {
     links: Links,
     reachability: Reachability,
     survey: VersionSurvey,
+    delegate_key: Option<u64>,
 }
 
 /// What other components may read.
@@ -66,11 +68,6 @@ impl Peers {
                 region.live_keys == [self.membership.own_key] && region.down_keys.is_empty();
             has_only_this_node || linked.contains(name)
         })
-    }
-
-    /// Returns how many live members of this region lie from `point` up to this node on the ring.
-    pub fn count_predecessors(&self, point: u64) -> usize {
-        self.overlay.count_predecessors(point, self.get_own_key())
     }
 
     /// Returns since when the member before this node on its region's ring has sent nothing.
@@ -116,6 +113,7 @@ impl Peers {
             links: Links::default(),
             reachability: Reachability::default(),
             survey: VersionSurvey::default(),
+            delegate_key: None,
         }
     }
 
@@ -216,6 +214,14 @@ impl Peers {
 
     pub fn merge_members(&mut self, context: &Context, source: LinkId, members: Vec<Arc<Member>>) {
         for member in members {
+            let address = &member.identity.address;
+            // Earlier failures say nothing about a member that has restarted or refuted a mark.
+            let incarnation = self.membership.get_incarnation(address);
+            if member.down_at_ms.is_none()
+                && incarnation.is_some_and(|known| known < member.incarnation)
+            {
+                self.overlay.end_backoff(address);
+            }
             self.membership.merge_member(member, source, context.get_time());
         }
     }

@@ -23,8 +23,8 @@ use super::{
     tuning::{
         DOWN_MEMBER_PROBE_INTERVAL, FIRST_MARK_DELAY, MARK_DELAY_PER_MEMBER, MAX_BACKOFF,
         MAX_FLEET_PROBES, MAX_OUTBOUND_LINKS, MAX_REMOTE_REGIONS, MAX_SEED_PROBES, MIN_BACKOFF,
-        MIN_REMOTE_LINKS, MIN_REPEATED_MARK_DELAY, OVERLAY_UPDATE_INTERVAL, RING_COUNT,
-        SEED_PROBE_INTERVAL_PER_MEMBER, SEED_PROBE_INTERVALS,
+        MIN_LINKS_BETWEEN_REGIONS, MIN_REMOTE_LINKS, MIN_REPEATED_MARK_DELAY,
+        OVERLAY_UPDATE_INTERVAL, RING_COUNT, SEED_PROBE_INTERVAL_PER_MEMBER, SEED_PROBE_INTERVALS,
     },
 };
 use crate::{Effect, Identity, LinkId, context::Context, wire::hash_address};
@@ -106,12 +106,14 @@ impl Overlay {
         self.view_number = 0;
     }
 
-    /// Returns how many live members of this node's region lie from `point` up to `own_key` on the
-    /// ring of keys.
-    pub fn count_predecessors(&self, point: u64, own_key: u64) -> usize {
-        let find_rank = |target: u64| self.local_keys.partition_point(|key| *key < target);
-        let member_count = self.local_keys.len().max(1);
-        (find_rank(own_key) + member_count - find_rank(point)) % member_count
+    pub fn end_backoff(&mut self, address: &str) {
+        if self.backoffs.remove(address).is_some() {
+            self.view_number = 0;
+        }
+    }
+
+    pub fn get_local_keys(&self) -> &[u64] {
+        &self.local_keys
     }
 
     /// Returns the key of the live member of this node's region that precedes `own_key` on the ring.
@@ -329,6 +331,9 @@ impl Overlay {
             .filter(|(name, region)| *name != own_region && !region.live_keys.is_empty())
             .partition(|(name, _)| *name < own_region);
         let links_per_region = MIN_REMOTE_LINKS.div_ceil((earlier.len() + later.len()).max(1));
+        let local_count = regions[own_region].live_keys.len().max(2);
+        let links_per_region =
+            links_per_region.max(MIN_LINKS_BETWEEN_REGIONS.div_ceil(local_count));
         for (_, region) in later.into_iter().chain(earlier).take(MAX_REMOTE_REGIONS) {
             for _ in 0..links_per_region {
                 self.add_nearest_neighbor(membership, &mut neighbors, &region.live_keys, |key| {

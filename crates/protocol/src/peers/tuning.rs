@@ -58,6 +58,9 @@ pub const BUCKET_COUNT: usize = 64;
 pub const RING_COUNT: u64 = 3;
 /// Two, so that a write still spans regions when one remote peer is slow.
 pub const MIN_REMOTE_LINKS: usize = 2;
+/// A small region dials this many links to each other one in all, and at most half of them from one
+/// node. Linux's default send buffer holds a connection near 20 MB/s over a 200 ms round trip.
+pub const MIN_LINKS_BETWEEN_REGIONS: usize = 8;
 /// Bounds the links of a fleet with many regions, which then connect through each other.
 pub const MAX_REMOTE_REGIONS: usize = 8;
 /// Dials in progress and links to former neighbors included. It is about three times the most

@@ -91,7 +91,7 @@ impl Announcer {
     pub fn announce_chunks(
         &mut self,
         context: &mut Context,
-        links: &Links,
+        view: TransferView,
         transfer: &mut Transfer,
         indexes: &[u32],
     ) {
@@ -100,9 +100,13 @@ impl Announcer {
             return;
         }
         self.unannounced.insert(transfer.get_payload_id());
-        transfer.unannounced.extend(indexes);
+        // A slow node only receives, except for chunks that may be its region's only copy.
+        let is_slow = view.peers.get_delegate_key().is_some() && transfer.seed_link.is_none();
+        transfer
+            .unannounced
+            .extend(indexes.iter().filter(|index| !is_slow || transfer.route.is_imported(**index)));
         if transfer.requested.is_empty() || transfer.unannounced.len() >= ANNOUNCEMENT_BATCH_SIZE {
-            announce_to_own_region(context, links, transfer);
+            announce_to_own_region(context, view.links, transfer);
         }
     }
 
@@ -119,10 +123,18 @@ impl Announcer {
         }
         if context.now >= self.next_remote_announcement {
             self.next_remote_announcement = context.now + REMOTE_ANNOUNCEMENT_INTERVAL;
-            for payload_id in std::mem::take(&mut self.unannounced) {
-                if !view.blobs.is_held(&payload_id) {
-                    let filter = |_, is_remote_region| is_remote_region;
-                    broadcast_availability(context, view, table, payload_id, filter);
+            let payload_ids = std::mem::take(&mut self.unannounced);
+            let transfers = || payload_ids.iter().filter_map(|payload_id| table.get(payload_id));
+            for (link, _) in view.links.iter().filter(|(_, link)| link.is_remote_region()) {
+                let useful = transfers().filter(|transfer| {
+                    !transfer.present.is_empty()
+                        && transfer.holders.get(link) != Some(&Availability::Complete)
+                });
+                let entries = Vec::from_iter(useful.map(|transfer| {
+                    (transfer.blob, Availability::Partial(transfer.present.clone()))
+                }));
+                for batch in entries.chunks(MAX_HASHES_PER_MESSAGE) {
+                    view.links.send_message(context, *link, Message::Have(batch.to_vec()));
                 }
             }
         }

@@ -8,7 +8,11 @@ use super::{
     route::get_stripe_index,
     tuning::MAX_HASHES_PER_MESSAGE,
 };
-use crate::{ChunkSet, Effect, LinkId, Message, context::Context, wire::Availability};
+use crate::{
+    ChunkSet, Effect, LinkId, Message,
+    context::Context,
+    wire::{Availability, StripeSet},
+};
 
 impl Transfers {
     /// Tells the peers other than `complete_links` what this node has of the blob. While it seeds,
@@ -46,7 +50,7 @@ impl Transfers {
             self.announcer.queue_remote_announcement(payload_id);
             self.seedings.advance_seeding(context, view, &self.table, payload_id, indexes);
         } else {
-            self.announcer.announce_chunks(context, view.links, transfer, indexes);
+            self.announcer.announce_chunks(context, view, transfer, indexes);
         }
     }
 
@@ -102,6 +106,7 @@ impl Transfers {
             let Some(transfer) = self.table.get_mut(&blob.get_payload_id()) else { continue };
             if is_selected {
                 transfer.holders.insert(link, availability);
+                self.pace.compare_progress(view.links, transfer);
                 self.queue.insert(transfer);
             } else {
                 // A peer has one form at a time.
@@ -190,6 +195,7 @@ impl Transfers {
                 let peers = transfer.waiting_peers.entry(index).or_default();
                 peers.retain(|(other, _)| *other != link);
                 peers.push((link, requested_name));
+                self.queue.record_change(transfer);
             } else {
                 // The bound of a growing upload has chunks that its blob lacks.
                 is_any_missing |= index < count_chunks(blob.size);
@@ -200,6 +206,10 @@ impl Transfers {
                 .unwrap_or((blob, Availability::Partial(ChunkSet::new())));
             view.links.send_message(context, link, Message::Have(vec![entry]));
         }
+    }
+
+    pub fn handle_subscription(&mut self, link: LinkId, stripes: StripeSet) {
+        self.subscriptions.set_subscriber(link, stripes);
     }
 
     pub fn handle_cancel_stripe(

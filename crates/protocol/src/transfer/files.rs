@@ -6,7 +6,9 @@ use super::{
     TransferView, Transfers,
     state::{FileOrigin, Naming, Phase},
 };
-use crate::{ChunkSet, Effect, LinkId, Message, context::Context, wire::Availability};
+use crate::{
+    ChunkSet, Effect, LinkId, Message, blobs::Blobs, context::Context, wire::Availability,
+};
 
 #[derive(Debug, PartialEq, Eq)]
 #[must_use]
@@ -26,7 +28,7 @@ impl Transfers {
             return context.emit_effect(Effect::DeleteFile(file));
         };
         (transfer.phase, transfer.suspension.lacks_space) = (Phase::Receiving, false);
-        self.queue.is_dirty = true;
+        self.queue.record_change(transfer);
     }
 
     /// Returns the file to write a received chunk to, or `None` if the chunk is not needed.
@@ -38,6 +40,18 @@ impl Transfers {
             && index < count_chunks(transfer.blob.size)
             && !transfer.present.contains(index);
         transfer.get_file().filter(|_| is_needed)
+    }
+
+    pub fn is_chunk_early(&self, blobs: &Blobs, link: LinkId, name: &BlobName) -> bool {
+        let payload_id = self.offers.resolve_id(name.payload_id);
+        self.subscriptions.has_upstream(link)
+            && match self.table.get(&payload_id) {
+                Some(transfer) => {
+                    matches!(transfer.phase, Phase::Unallocated | Phase::Creating)
+                        && !transfer.supply.has_failed()
+                }
+                None => !blobs.is_held(&payload_id) && !self.offers.contains(name.payload_id),
+            }
     }
 
     pub fn handle_chunk_stored(
@@ -52,9 +66,20 @@ impl Transfers {
         self.finish_chunk_request(context, view, link, (file.get_payload_id(), index));
         let Some(transfer) = self.table.find_by_file(file) else { return };
         if transfer.add_chunk(index, now) {
+            if transfer.has_all_chunks() {
+                self.pace.compare_progress(view.links, transfer);
+            }
+            // A withdrawn request has delivered, so the peer that was asked instead is not late.
+            if transfer.requested.contains(index) {
+                transfer.requested.remove(index);
+                self.requests.cancel_request((file.get_payload_id(), index));
+            }
+            if !transfer.route.is_offered && transfer.present.len() > 1 {
+                self.requests.last_backlog_delivery = now;
+            }
             let check = transfer.start_check();
             self.queue_monitor.record_delivery(transfer.selected_at);
-            self.queue.is_dirty = true;
+            self.queue.record_change(transfer);
             self.forward_chunks(context, view, file.get_payload_id(), &[index]);
             context.emit_effects(check);
         }

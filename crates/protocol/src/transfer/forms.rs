@@ -58,7 +58,7 @@ impl Transfers {
                 || is_complete && self.is_stalled(transfer, context.now, FORM_TIMEOUT));
         if is_due {
             let key = blob.get_payload_id().get_prefix();
-            let route = Route::select_importers(view.peers, key, blob.size);
+            let route = Route::select_importers(view.peers, key, blob.size, context.now);
             self.select_form(context, blob, Some(route));
         }
         is_due

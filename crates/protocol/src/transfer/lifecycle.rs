@@ -30,8 +30,12 @@ impl Transfers {
             .filter(|blob| blob.get_payload() == payload)
             .unwrap_or(StoredBlob::for_payload(payload));
         if self.is_fetch_needed(view, &blob) {
-            let route =
-                Route::select_importers(view.peers, blob.get_payload_id().get_prefix(), blob.size);
+            let route = Route::select_importers(
+                view.peers,
+                blob.get_payload_id().get_prefix(),
+                blob.size,
+                context.now,
+            );
             self.table.insert(Transfer::new(blob, route, context.now));
             self.announcer.queue_want(blob.get_payload_id());
         }
@@ -67,7 +71,7 @@ impl Transfers {
         offer: &Offer,
     ) {
         let now = context.now;
-        let select_route = || Route::select_offer_importers(view.peers, offer, blob.size, now);
+        let select_route = || Route::select_upstreams(view.peers, &offer.region, blob.size, now);
         let current = self.table.get(&blob.get_payload_id());
         if current.is_some_and(|current| {
             current.blob != blob && current.is_sealed() && current.is_unstarted()
@@ -77,6 +81,15 @@ impl Transfers {
             let mut transfer = Transfer::new(blob, select_route(), now);
             if offer.state == OfferState::Uploading {
                 transfer.naming = Naming::Provisional;
+                if offer.region == view.peers.get_identity().region {
+                    self.subscriptions.add_waiting_peers(&mut transfer);
+                } else {
+                    self.subscriptions.apply_to_route(
+                        view.peers,
+                        &offer.region,
+                        &mut transfer.route,
+                    );
+                }
             }
             self.queue.insert(&transfer);
             self.table.insert(transfer);

@@ -11,6 +11,8 @@
 //! | `seeding` | Which neighbor gets which chunk of this node's uploads |
 //! | `announcer` | What peers have yet to be told or asked |
 //! | `requests`, `selection` | The requests in flight, and the choice of the next ones |
+//! | `subscriptions` | The standing requests between regions |
+//! | `pace` | Whether this node is slower than its neighbors |
 //! | `search`, `alarm` | The searches for blobs without a holder, and the time until they are unavailable |
 //! | `copies` | Files of other stored forms than a payload's current one |
 //!
@@ -28,6 +30,7 @@ mod files;
 mod forms;
 mod lifecycle;
 mod offers;
+mod pace;
 mod requests;
 mod route;
 mod scheduling;
@@ -36,6 +39,7 @@ mod seeding;
 mod selection;
 mod space;
 mod state;
+mod subscriptions;
 mod supply;
 mod table;
 #[cfg(test)]
@@ -48,17 +52,19 @@ use std::time::Duration;
 use mergemesh_types::{BlobFile, BlobRef, PayloadId, StoredBlob, count_chunks};
 
 pub(crate) use self::files::{TransferOutput, has_every_chunk};
-pub use self::tuning::{MAX_SPACE_WAIT, UNAVAILABLE_TIMEOUT};
+pub use self::tuning::{EARLY_CHUNK_TIMEOUT, MAX_SPACE_WAIT, UNAVAILABLE_TIMEOUT};
 use self::{
     alarm::QueueMonitor,
     announcer::Announcer,
     copies::AlternateCopies,
     offers::Offers,
+    pace::Pace,
     requests::Requests,
     search::Search,
     seeding::Seedings,
     space::Shortage,
     state::{Phase, Transfer},
+    subscriptions::Subscriptions,
     table::{TransferQueue, TransferTable},
 };
 use crate::{
@@ -74,6 +80,8 @@ pub(crate) struct Transfers {
     seedings: Seedings,
     announcer: Announcer,
     requests: Requests,
+    subscriptions: Subscriptions,
+    pace: Pace,
     search: Search,
     queue_monitor: QueueMonitor,
     alternate_copies: AlternateCopies,
@@ -93,6 +101,11 @@ pub(crate) struct TransferView<'a> {
 impl Transfers {
     pub fn is_busy(&self) -> bool {
         !self.queue.is_empty() || !self.seedings.is_empty() || self.announcer.is_busy()
+    }
+
+    /// Returns whether this node receives payloads more slowly than its neighbors.
+    pub fn is_lagging(&self) -> bool {
+        self.pace.is_lagging()
     }
 
     pub fn iter_payload_ids(&self) -> impl ExactSizeIterator<Item = PayloadId> {

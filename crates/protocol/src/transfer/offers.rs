@@ -81,6 +81,10 @@ impl Offers {
 }
 
 impl Offers {
+    pub fn contains(&self, provisional_id: PayloadId) -> bool {
+        self.entries.contains_key(&UploadKey::from_provisional_id(provisional_id))
+    }
+
     pub fn is_protected(&self, payload_id: &PayloadId) -> bool {
         self.protected.contains_key(payload_id)
     }

@@ -20,6 +20,8 @@ pub(super) type ChunkKey = (PayloadId, u32);
 #[derive(Default)]
 pub(super) struct Requests {
     sources: BTreeMap<LinkId, Source>,
+    /// When a chunk last arrived for a blob that the node has learned of from its record.
+    pub last_backlog_delivery: Duration,
 }
 
 /// A peer from which this node requests chunks.
@@ -84,6 +86,12 @@ impl Requests {
         source.latency = sample.max((source.latency * 7 + sample) / 8);
         source.timeout_count = 0;
         true
+    }
+
+    pub fn cancel_request(&mut self, key: ChunkKey) {
+        for source in self.sources.values_mut() {
+            source.remove_request(&key);
+        }
     }
 
     /// Withdraws all requests of each link that has a late one, and returns their chunks.

@@ -15,8 +15,8 @@ use mergemesh_types::count_chunks;
 use super::tuning::{BACKUP_DELAY, FAR_BACKUP_DISTANCE, STRIPE_COUNT};
 use crate::{
     LinkId,
-    peers::Peers,
-    wire::{Offer, hash_address},
+    peers::{Link, Peers},
+    wire::hash_address,
 };
 
 pub(super) fn get_stripe_index(chunk_index: u32) -> usize {
@@ -26,6 +26,8 @@ pub(super) fn get_stripe_index(chunk_index: u32) -> usize {
 pub(super) struct Route {
     /// Only the stripes that have a chunk.
     pub stripes: Vec<Stripe>,
+    /// Whether an offer started the transfer, so that all nodes give it about the same deadline.
+    pub is_offered: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -75,12 +77,20 @@ impl Route {
         let indexes = (0..count_chunks(size)).take(STRIPE_COUNT);
         Self {
             stripes: indexes.map(|next_index| Stripe { next_index, ..Stripe::default() }).collect(),
+            is_offered: false,
         }
     }
 
     pub fn get_stripe(&mut self, chunk_index: u32) -> Option<&mut Stripe> {
         self.stripes.get_mut(get_stripe_index(chunk_index))
     }
+
+    /// Returns whether this node imports the chunk into its region.
+    pub fn is_imported(&self, chunk_index: u32) -> bool {
+        let stripe = self.stripes.get(get_stripe_index(chunk_index));
+        stripe.is_some_and(|stripe| stripe.distance == 0 || stripe.is_taken_over)
+    }
+
     pub fn has_upstream(&self) -> bool {
         self.stripes.iter().any(|stripe| stripe.upstream.is_some())
     }
@@ -90,34 +100,36 @@ impl Route {
             .iter_mut()
             .for_each(|stripe| stripe.distance = stripe.distance.min(max_distance));
     }
+
     /// `key` selects the importers, and must be the same on every node that fetches the blob.
-    pub fn select_importers(peers: &Peers, key: u64, size: u64) -> Self {
+    pub fn select_importers(peers: &Peers, key: u64, size: u64, now: Duration) -> Self {
         let mut route = Self::new(size);
-        for (index, stripe) in (0..).zip(&mut route.stripes) {
-            let point = key.wrapping_add(u64::MAX / STRIPE_COUNT as u64 * index);
-            stripe.distance = peers.count_predecessors(point) as u32;
-        }
+        let distances = peers.iter_import_distances(key, STRIPE_COUNT, now);
+        route
+            .stripes
+            .iter_mut()
+            .zip(distances)
+            .for_each(|(stripe, distance)| stripe.distance = distance);
         route
     }
 
-    pub fn select_offer_importers(peers: &Peers, offer: &Offer, size: u64, now: Duration) -> Self {
-        let mut route = Self::select_importers(peers, hash_address(&offer.region), size);
-        let source_links = peers.get_links().iter().filter(|(_, link)| {
-            link.is_remote_region()
-                && link.is_peer_caught_up()
-                && link.get_peer().region == offer.region
+    /// Returns the route of an upload in `source_region`, whose importers don't depend on the payload.
+    pub fn select_upstreams(peers: &Peers, source_region: &str, size: u64, now: Duration) -> Self {
+        let mut route = Self::select_importers(peers, hash_address(source_region), size, now);
+        route.is_offered = true;
+        if source_region == &*peers.get_identity().region {
+            route.stripes.iter_mut().for_each(|stripe| stripe.distance += FAR_BACKUP_DISTANCE);
+            return route;
+        }
+        let links = peers.get_links().iter().filter(|(_, link)| {
+            link.is_peer_caught_up() && &*link.get_peer().region == source_region
         });
-        // The link that this node dialed is its overlay link, which is the one that has been used.
-        let source_link = source_links
-            .max_by_key(|(_, link)| (!link.is_quiet(now), link.is_dialer()))
-            .map(|(id, _)| *id);
-        let is_own_region = offer.region == peers.get_identity().region;
-        for stripe in &mut route.stripes {
-            if is_own_region {
-                stripe.distance += FAR_BACKUP_DISTANCE;
-            } else if stripe.distance == 0 {
-                stripe.upstream = source_link;
-            }
+        let get_rank = |link: &Link| (link.is_quiet(now), link.is_peer_slow());
+        let best_rank = links.clone().map(|(_, link)| get_rank(link)).min();
+        // Each connection has its own congestion window and send buffer.
+        let mut upstreams = links.filter(|(_, link)| Some(get_rank(link)) == best_rank).cycle();
+        for stripe in route.stripes.iter_mut().filter(|stripe| stripe.distance == 0) {
+            stripe.upstream = upstreams.next().map(|(id, _)| *id);
         }
         route
     }

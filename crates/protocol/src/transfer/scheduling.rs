@@ -26,14 +26,18 @@ impl Transfers {
         if !std::mem::take(&mut self.queue.is_dirty) || self.queue.is_empty() {
             return;
         }
-        let now = context.now;
-        let mut pass = Pass::new(context, view, &mut self.requests, self.seedings.has_backlog());
+        let (now, has_ticked) = (context.now, std::mem::take(&mut self.queue.has_ticked));
+        let mut pass =
+            Pass::new(context, view, &mut self.requests, self.seedings.has_backlog(), has_ticked);
         let (mut previous, mut active_count) = (None, 0);
         while active_count < MAX_ACTIVE_TRANSFERS
-            && let Some(key @ (_, payload_id)) = self.queue.get_next_key(previous)
+            && let Some((key @ (_, payload_id), is_changed)) = self.queue.visit_next(previous)
         {
             previous = Some(key);
             let is_active = self.table.get_mut(&payload_id).is_some_and(|transfer| {
+                if !is_changed && pass.skip_transfer(transfer) {
+                    return true;
+                }
                 if self.shortage.affects_transfer(transfer, now) && !is_leased(&payload_id) {
                     transfer.record_full_disk(now);
                 }
@@ -55,15 +59,17 @@ impl Transfers {
                 transfer.supply.record_failure(context.now);
             }
         }
-        self.queue.is_dirty = true;
+        (self.queue.is_dirty, self.queue.has_ticked) = (true, true);
         self.announcer.flush_announcements(context, view, &mut self.table);
         self.seedings.handle_tick(context, view, &self.table);
+        self.subscriptions.update_upstreams(context, view.peers, view.is_caught_up);
     }
 
     pub fn remove_link(&mut self, link: LinkId, now: Duration) {
         for key in self.requests.remove_link(link) {
             self.reopen_chunk(key);
         }
+        self.subscriptions.remove_link(link);
         self.table.iter_mut().for_each(|transfer| transfer.remove_link(link, now));
     }
 

@@ -82,10 +82,9 @@ impl Seedings {
         table: &TransferTable,
         blob: StoredBlob,
     ) {
-        let local_links = view
-            .links
-            .iter()
-            .filter(|(_, link)| !link.is_remote_region() && link.is_peer_caught_up());
+        let local_links = view.links.iter().filter(|(_, link)| {
+            !link.is_remote_region() && link.is_peer_caught_up() && !link.is_peer_slow()
+        });
         let neighbors: BTreeMap<_, _> =
             local_links.map(|(id, _)| (*id, Neighbor::default())).collect();
         if neighbors.len() > 1 && count_chunks(blob.size) >= MIN_SEEDED_CHUNK_COUNT {

@@ -11,7 +11,7 @@ use rand::RngExt;
 
 use super::{
     TransferView,
-    requests::{Requests, Source},
+    requests::Requests,
     route::get_stripe_index,
     state::{FileOrigin, Naming, Phase, Transfer, get_nominal_duration},
     tuning::{
@@ -19,13 +19,15 @@ use super::{
         REMOTE_LINK_WINDOW, SEEDING_LOCAL_WINDOW, STRIPE_COUNT, UPSTREAM_WINDOW,
     },
 };
-use crate::{ChunkSet, Effect, LinkId, Message, context::Context, wire::Availability};
+use crate::{ChunkSet, Effect, LinkId, Message, context::Context};
 
 /// One pass over the queue. Each transfer gets what the more urgent ones have left of the windows.
 pub(super) struct Pass<'a> {
     context: &'a mut Context,
     view: TransferView<'a>,
     requests: &'a mut Requests,
+    /// Whether a tick has passed, so that timeouts must be checked.
+    has_ticked: bool,
     local_bytes_in_flight: u64,
     local_window: u64,
     local_link_window: u64,
@@ -37,6 +39,7 @@ pub(super) struct Pass<'a> {
 struct Candidate {
     link: LinkId,
     is_remote_region: bool,
+    is_slow: bool,
     chunks: ChunkSet,
 }
 
@@ -69,6 +72,7 @@ impl<'a> Pass<'a> {
         view: TransferView<'a>,
         requests: &'a mut Requests,
         is_seeding: bool,
+        has_ticked: bool,
     ) -> Self {
         let local_links = || view.links.iter().filter(|(_, link)| !link.is_remote_region());
         let sources = local_links().filter_map(|(link, _)| requests.find_source(*link));
@@ -80,9 +84,33 @@ impl<'a> Pass<'a> {
             local_bytes_in_flight: sources.map(|source| source.bytes_in_flight).sum(),
             local_link_window: link_window * CHUNK_SIZE as u64,
             last_progress: Duration::ZERO,
+            has_ticked,
             context,
             view,
             requests,
+        }
+    }
+
+    /// Returns whether an unchanged transfer can request nothing more. In a burst, that is most of them.
+    pub fn skip_transfer(&self, transfer: &Transfer) -> bool {
+        !self.has_ticked
+            && transfer.phase == Phase::Receiving
+            && !transfer.limited_links.iter().any(|link| self.get_free_size(transfer, *link) > 0)
+    }
+
+    /// Returns how many bytes of the transfer's ordinary chunks may be requested on `link` now.
+    fn get_free_size(&self, transfer: &Transfer, link: LinkId) -> u64 {
+        let bytes_in_flight =
+            self.requests.find_source(link).map_or(0, |source| source.bytes_in_flight);
+        if self.view.links.is_remote_region(link) {
+            return (REMOTE_LINK_WINDOW * CHUNK_SIZE as u64).saturating_sub(bytes_in_flight);
+        }
+        let free_size = self.local_link_window.saturating_sub(bytes_in_flight);
+        match transfer.seed_link {
+            // A seeded chunk is the region's only copy, so it does not wait for other transfers.
+            Some(seed_link) if seed_link == link => free_size,
+            _ if free_size < MIN_REFILL_COUNT * CHUNK_SIZE as u64 => 0,
+            _ => free_size.min(self.local_window.saturating_sub(self.local_bytes_in_flight)),
         }
     }
 
@@ -114,19 +142,14 @@ impl<'a> Pass<'a> {
 
     /// Returns whether a holder has a chunk that the transfer lacks.
     fn request_chunks(&mut self, transfer: &mut Transfer) -> bool {
-        let (view, now) = (self.view, self.context.now);
-        let busy_until = self.last_progress;
-        if !transfer.present.is_empty() {
-            self.last_progress = busy_until.max(transfer.supply.last_progress);
+        let now = self.context.now;
+        let mut busy_until = self.last_progress;
+        // After a heal, each node has its own order, so any blob may be ahead at the importer.
+        if !transfer.route.is_offered {
+            busy_until = busy_until.max(self.requests.last_backlog_delivery);
         }
-        let is_complete_nearby = transfer.holders.iter().any(|(link, availability)| {
-            *availability == Availability::Complete && !view.links.is_remote_region(*link)
-        });
-        if is_complete_nearby
-            && self.local_bytes_in_flight >= self.local_window
-            && !transfer.route.has_upstream()
-        {
-            return true;
+        if !transfer.present.is_empty() {
+            self.last_progress = self.last_progress.max(transfer.supply.last_progress);
         }
         let mut candidates = self.list_candidates(transfer);
         let is_useful = !candidates.is_empty() || !transfer.requested.is_empty();
@@ -142,19 +165,31 @@ impl<'a> Pass<'a> {
         // Holders that supply nothing must not keep the others from being asked.
         candidates.sort_by_key(|candidate| {
             let source = self.requests.get_source(candidate.link);
-            (source.has_failed(), candidate.is_remote_region, source.timeout_count, source.latency)
+            (
+                source.has_failed(),
+                candidate.is_remote_region,
+                candidate.is_slow,
+                source.timeout_count,
+                source.latency,
+            )
         });
         let mut in_region = ChunkSet::new();
         for candidate in &mut candidates {
-            if candidate.is_remote_region {
+            if candidate.is_remote_region || candidate.is_slow {
                 candidate.chunks -= &in_region;
-            } else {
+            }
+            if !candidate.is_remote_region {
                 in_region |= &candidate.chunks;
             }
         }
-        self.open_overdue_stripes(transfer, &candidates, busy_until);
-        for candidate in &candidates {
-            self.request_from_candidate(transfer, candidate, &candidates);
+        if self.has_ticked {
+            self.open_overdue_stripes(transfer, &candidates, busy_until);
+        }
+        transfer.limited_links.clear();
+        for candidate in candidates.iter().filter(|candidate| !candidate.chunks.is_empty()) {
+            if self.request_from_candidate(transfer, candidate, &candidates) {
+                transfer.limited_links.push(candidate.link);
+            }
         }
         is_useful
     }
@@ -164,6 +199,7 @@ impl<'a> Pass<'a> {
         let candidates = transfer.holders.iter().map(|(link, availability)| Candidate {
             link: *link,
             is_remote_region: self.view.links.is_remote_region(*link),
+            is_slow: self.view.links.get_link(*link).is_some_and(|link| link.is_peer_slow()),
             chunks: availability.select_chunks(&needed),
         });
         candidates.filter(|candidate| !candidate.chunks.is_empty()).collect()
@@ -221,29 +257,26 @@ impl<'a> Pass<'a> {
         }
     }
 
+    /// Returns whether a window has kept a chunk from being requested.
     fn request_from_candidate(
         &mut self,
         transfer: &mut Transfer,
         candidate: &Candidate,
         candidates: &[Candidate],
-    ) {
+    ) -> bool {
+        let &Candidate { link, is_remote_region, ref chunks, .. } = candidate;
+        let mut free_size = self.get_free_size(transfer, link);
         let (context, view) = (&mut *self.context, self.view);
-        let &Candidate { link, is_remote_region, ref chunks } = candidate;
         let source = self.requests.get_source(link);
-        let window = if is_remote_region {
-            REMOTE_LINK_WINDOW * CHUNK_SIZE as u64
-        } else {
-            self.local_link_window
-        };
-        // A seeded chunk is the region's only copy, so it does not wait for other transfers.
-        let is_exempt = is_remote_region || transfer.seed_link == Some(link);
-        let has_room = |source: &Source, local_bytes_in_flight: u64| {
-            source.bytes_in_flight < window
-                && (is_exempt || local_bytes_in_flight < self.local_window)
-        };
-        let is_nearly_full = source.bytes_in_flight + MIN_REFILL_COUNT * CHUNK_SIZE as u64 > window;
-        if !has_room(source, self.local_bytes_in_flight) || is_nearly_full && !is_exempt {
-            return;
+        // A chunk that another region waits for must not wait for this node's backlog.
+        let has_awaited_chunk = source.bytes_in_flight < 2 * self.local_link_window
+            && transfer
+                .waiting_peers
+                .keys()
+                .take(CANDIDATE_COUNT)
+                .any(|index| chunks.contains(*index));
+        if free_size == 0 && !has_awaited_chunk {
+            return true;
         }
         let is_open = |index: &u32| {
             transfer.route.stripes[get_stripe_index(*index)].is_open(is_remote_region)
@@ -260,17 +293,21 @@ impl<'a> Pass<'a> {
         let mut ranked: Vec<_> =
             unrequested.filter(is_open).take(CANDIDATE_COUNT).map(rank_chunk).collect();
         ranked.sort_unstable();
-        let mut indexes = Vec::new();
-        for (.., index) in ranked {
-            if !has_room(source, self.local_bytes_in_flight) {
-                break;
-            }
+        let (mut indexes, mut is_limited) = (Vec::new(), ranked.len() == CANDIDATE_COUNT);
+        for (is_ordinary, .., index) in ranked {
+            let is_exempt = !is_ordinary
+                && has_awaited_chunk
+                && source.bytes_in_flight < 2 * self.local_link_window;
             let is_backup =
                 is_remote_region && transfer.route.stripes[get_stripe_index(index)].is_taken_over;
-            if is_backup && source.bytes_in_flight >= BACKUP_LINK_WINDOW * CHUNK_SIZE as u64 {
+            if free_size == 0 && !is_exempt
+                || is_backup && source.bytes_in_flight >= BACKUP_LINK_WINDOW * CHUNK_SIZE as u64
+            {
+                is_limited = true;
                 continue;
             }
             let cost = source.add_request(transfer, index, context.now);
+            free_size = free_size.saturating_sub(cost);
             self.local_bytes_in_flight += if is_remote_region { 0 } else { cost };
             indexes.push(index);
         }
@@ -281,5 +318,6 @@ impl<'a> Pass<'a> {
                 Message::RequestChunks { blob: transfer.blob, indexes, may_wait: false },
             );
         }
+        is_limited
     }
 }

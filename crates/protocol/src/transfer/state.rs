@@ -28,6 +28,8 @@ pub(super) struct Transfer {
     /// The chunks that neighbors in this region have not been told of.
     pub unannounced: Vec<u32>,
     pub holders: BTreeMap<LinkId, Availability>,
+    /// The holders that would have been asked for more, if the windows had had room.
+    pub limited_links: Vec<LinkId>,
     /// The link to the node that is seeding the blob.
     pub seed_link: Option<LinkId>,
     /// By chunk, the peers that requested it before it arrived, and their names for the blob.
@@ -36,6 +38,8 @@ pub(super) struct Transfer {
     pub priority: Priority,
     /// Transfers are served in ascending order of this time.
     pub deadline: Duration,
+    /// Whether its progress has been compared with that of the neighbors.
+    pub is_compared: bool,
     pub supply: Supply,
     pub suspension: Suspension,
 }
@@ -121,11 +125,13 @@ impl Transfer {
             requested: ChunkSet::new(),
             unannounced: Vec::new(),
             holders: BTreeMap::new(),
+            limited_links: Vec::new(),
             seed_link: None,
             waiting_peers: BTreeMap::new(),
             route,
             priority: Priority::Normal,
             deadline: now + LEASE_PRIORITY + get_nominal_duration(&blob),
+            is_compared: false,
             supply: Supply::new(now),
             suspension: Suspension::default(),
         }

@@ -79,9 +79,12 @@ pub(super) type QueueKey = (Duration, PayloadId);
 /// The transfers that may have a useful holder, most urgent first.
 #[derive(Default)]
 pub(super) struct TransferQueue {
-    keys: BTreeSet<QueueKey>,
+    /// Whether each transfer has changed since the last scheduling pass visited it.
+    keys: BTreeMap<QueueKey, bool>,
     /// Whether anything has changed since the last scheduling pass.
     pub is_dirty: bool,
+    /// Whether the next pass follows a tick, and so checks the timeouts of every transfer.
+    pub has_ticked: bool,
 }
 
 fn get_key(transfer: &Transfer) -> QueueKey {
@@ -94,7 +97,7 @@ impl TransferQueue {
     }
 
     pub fn contains(&self, transfer: &Transfer) -> bool {
-        self.keys.contains(&get_key(transfer))
+        self.keys.contains_key(&get_key(transfer))
     }
 
     /// Returns whether a holder may have a missing chunk, and nothing has failed since the last one.
@@ -102,13 +105,21 @@ impl TransferQueue {
         self.contains(transfer) && !transfer.supply.has_failed()
     }
 
-    pub fn get_next_key(&self, previous: Option<QueueKey>) -> Option<QueueKey> {
+    /// Returns the key after `previous`, and whether its transfer has changed since the last visit.
+    pub fn visit_next(&mut self, previous: Option<QueueKey>) -> Option<(QueueKey, bool)> {
         let start = previous.map_or(Bound::Unbounded, Bound::Excluded);
-        self.keys.range((start, Bound::Unbounded)).next().copied()
+        let (key, is_changed) = self.keys.range_mut((start, Bound::Unbounded)).next()?;
+        Some((*key, std::mem::take(is_changed)))
     }
 
     pub fn insert(&mut self, transfer: &Transfer) {
-        self.keys.insert(get_key(transfer));
+        self.keys.insert(get_key(transfer), true);
+        self.is_dirty = true;
+    }
+
+    /// Makes the next pass visit the transfer, if it is queued.
+    pub fn record_change(&mut self, transfer: &Transfer) {
+        self.keys.entry(get_key(transfer)).and_modify(|is_changed| *is_changed = true);
         self.is_dirty = true;
     }
 

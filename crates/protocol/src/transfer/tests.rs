@@ -5,7 +5,10 @@ use mergemesh_types::{BlobFile, BlobRef, Hash, StoredBlob, UploadKey};
 use super::{
     TransferView, Transfers,
     files::TransferOutput,
-    tuning::{MAX_RETRY_DELAY, MAX_SEARCHED_BLOBS, MIN_REQUEST_TIMEOUT, UNAVAILABLE_TIMEOUT},
+    tuning::{
+        MAX_RETRY_DELAY, MAX_SEARCHED_BLOBS, MIN_REQUEST_TIMEOUT, SUBSCRIBED_CHUNK_COUNT,
+        UNAVAILABLE_TIMEOUT,
+    },
 };
 use crate::{
     ChunkSet, Effect, LinkId, Message,
@@ -372,4 +375,75 @@ fn every_holder_is_asked_if_the_first_ones_supply_nothing() {
         transfers.handle_tick(context, view);
     }
     assert_eq!(asked, holders.into());
+}
+
+fn create_upload_offer(chunk_count: u64, entry_index: u64) -> Offer {
+    Offer {
+        key: UploadKey(Hash([9; 32])),
+        size: create_file(1, chunk_count).blob.size,
+        is_growing: false,
+        fingerprint: 0,
+        team_id: 0,
+        region: create_identity(entry_index).region,
+        replica_keys: [None; 2],
+        sequence: 0,
+        state: OfferState::Uploading,
+    }
+}
+
+#[test]
+fn an_importer_subscribes_once_and_requests_only_the_chunks_beyond_its_subscription() {
+    let (context, peers, blobs) =
+        (&mut create_context(), create_peers(&[FIRST_REMOTE_INDEX]), create_blobs());
+    let (view, mut transfers, link) =
+        (create_view(&peers, &blobs), Transfers::default(), LinkId(FIRST_REMOTE_INDEX));
+    (0..2).for_each(|_| transfers.handle_tick(context, view));
+    assert_eq!(take_messages(context), [(link.0, Message::Subscribe { stripes: u32::MAX })]);
+
+    let offer = create_upload_offer(u64::from(SUBSCRIBED_CHUNK_COUNT) + 1, link.0);
+    let name = offer.get_upload().get_name();
+    assert!(transfers.is_chunk_early(&blobs, link, &name));
+    transfers.handle_offer(context, view, link, offer);
+    assert!(transfers.is_chunk_early(&blobs, link, &name));
+    create_partial_file(&mut transfers, context, view);
+    assert!(!transfers.is_chunk_early(&blobs, link, &name));
+    assert_eq!(take_requests(&mut transfers, context, view), [(link.0, SUBSCRIBED_CHUNK_COUNT)]);
+}
+
+#[test]
+fn a_subscriber_gets_the_chunks_of_its_stripes_unasked() {
+    let (context, peers, blobs) =
+        (&mut create_context(), create_peers(&[1, FIRST_REMOTE_INDEX]), create_blobs());
+    let (view, mut transfers) = (create_view(&peers, &blobs), Transfers::default());
+    transfers.handle_subscription(LinkId(FIRST_REMOTE_INDEX), 0b10);
+    transfers.handle_offer(context, view, LinkId(1), create_upload_offer(40, 1));
+    let file = create_partial_file(&mut transfers, context, view);
+    (0..40).for_each(|index| transfers.handle_chunk_stored(context, view, LinkId(1), file, index));
+    let sent = take_effects(context).into_iter().filter_map(|effect| match effect {
+        Effect::SendChunk { link, index, .. } => Some((link.0, index)),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(sent), [(FIRST_REMOTE_INDEX, 1), (FIRST_REMOTE_INDEX, 33)]);
+}
+
+#[test]
+fn a_node_is_slow_if_most_neighbors_are_complete_long_before_it() {
+    for (present_count, complete_count, expected) in [(2, 2, true), (2, 1, false), (30, 2, false)] {
+        let (context, peers, blobs) =
+            (&mut create_context(), create_peers(&[1, 2, 3]), create_blobs());
+        let (view, mut transfers) = (create_view(&peers, &blobs), Transfers::default());
+        transfers.handle_offer(context, view, LinkId(1), create_upload_offer(32, 1));
+        let file = create_partial_file(&mut transfers, context, view);
+        (0..present_count)
+            .for_each(|index| transfers.handle_chunk_stored(context, view, LinkId(1), file, index));
+        for link in 1..=complete_count {
+            transfers.handle_have(
+                context,
+                view,
+                LinkId(link),
+                vec![(file.blob, Availability::Complete)],
+            );
+        }
+        assert_eq!(transfers.is_lagging(), expected, "{present_count}, {complete_count}");
+    }
 }

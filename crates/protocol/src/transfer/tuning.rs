@@ -83,6 +83,23 @@ pub const BACKUP_DELAY: Duration = Duration::from_millis(300);
 /// still imports soon after many of its members fail.
 pub const FAR_BACKUP_DISTANCE: u32 = 4;
 
+/// A subscriber gets this many chunks of an upload unasked, four of each stripe. It has requested the
+/// next ones before those have arrived.
+pub const SUBSCRIBED_CHUNK_COUNT: u32 = 4 * STRIPE_COUNT as u32;
+/// How long a chunk that was sent unasked waits for its offer and its file. It delays the link's
+/// other chunks meanwhile.
+pub const EARLY_CHUNK_TIMEOUT: Duration = Duration::from_millis(100);
+
+// Slow nodes
+
+/// A smaller payload fits in one window, so its progress shows latency and not a rate.
+pub const MIN_COMPARED_CHUNK_COUNT: u64 = 16;
+/// A node is slow after two payloads of which it lacked a quarter when most neighbors were complete,
+/// or one of which it lacked most.
+pub const LAGGING_SCORE: u32 = 2;
+/// A slow node recovers after keeping up with at most three payloads.
+pub const MAX_LAG_SCORE: u32 = 4;
+
 // Request windows
 
 /// Bounds the work of one scheduling pass, and the files being created at once.

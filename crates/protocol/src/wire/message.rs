@@ -8,7 +8,7 @@ use mergemesh_types::{Hash, PayloadId, StoredBlob};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    blob::{Availability, LeasedBlob, Offer},
+    blob::{Availability, LeasedBlob, Offer, StripeSet},
     member::Member,
     query::{QueryId, QueryRequest, QueryResult},
 };
@@ -26,6 +26,8 @@ pub struct Summary {
     pub caught_up_age_ms: Option<u32>,
     /// The latest versions of a few pools.
     pub versions: Vec<VersionReport>,
+    /// If the sender is slow, the member key of the neighbor that imports its stripes.
+    pub delegate_key: Option<u64>,
 }
 
 /// A version that a node has merged, by the prefixes of its hashes.
@@ -170,6 +172,10 @@ pub enum Message {
     CancelStripe {
         payload_id: PayloadId,
         stripe_index: u8,
+    },
+    /// Asks for the first chunks of `stripes` of every upload in the receiver's region, from now on.
+    Subscribe {
+        stripes: StripeSet,
     },
 }
 

@@ -8,7 +8,7 @@ mod query;
 mod tests;
 
 pub use self::{
-    blob::{Availability, LeasedBlob, Offer, OfferState, ReplicaKeys, compute_team_id},
+    blob::{Availability, LeasedBlob, Offer, OfferState, ReplicaKeys, StripeSet, compute_team_id},
     member::{Identity, Member, hash_address},
     message::{Message, ReplicaStatus, Summary, VersionReport},
     query::{QueryId, QueryRequest, QueryResult, QueryRow, QueryScope},

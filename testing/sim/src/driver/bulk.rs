@@ -2,13 +2,14 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use mergemesh_protocol::{Event, LinkId};
+use mergemesh_protocol::{EARLY_CHUNK_TIMEOUT, Event, LinkId};
 use mergemesh_types::{BlobFile, BlobName, StoredBlob, get_chunk_range};
 
 use super::transport::RETRANSMISSION_TIMEOUT;
 use crate::{Defect, world::World};
 
 const CHUNK_QUEUE_SIZE: usize = 1024;
+const EARLY_CHUNK_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub(super) struct BulkLane {
@@ -25,6 +26,7 @@ struct Chunk {
     blob: StoredBlob,
     index: u32,
     is_intact: bool,
+    arrival: Duration,
 }
 
 impl Chunk {
@@ -72,7 +74,8 @@ impl World {
         match self.hosts[node].disk.files.get(&file.file_id).filter(|_| !has_failed) {
             Some(state) => {
                 let blob = state.content.unwrap_or(file.blob);
-                let chunk = Chunk { name, blob, index, is_intact: state.is_chunk_valid(index) };
+                let is_intact = state.is_chunk_valid(index);
+                let chunk = Chunk { name, blob, index, is_intact, arrival: Duration::ZERO };
                 self.send_segment(node, link, chunk, chunk.get_size());
             }
             None => {
@@ -107,20 +110,29 @@ impl World {
     }
 
     fn receive_chunk(&mut self, node: usize, link: LinkId, chunk: Chunk) {
+        let arrival = self.now;
         let Some(end) = self.get_link(node, link) else { return };
-        end.bulk.incoming.push_back(chunk);
+        end.bulk.incoming.push_back(Chunk { arrival, ..chunk });
         if end.bulk.incoming.len() == 1 {
             self.store_next_chunk(node, link);
         }
     }
 
     fn store_next_chunk(&mut self, node: usize, link: LinkId) {
+        let now = self.now;
         let (chunk, file) = loop {
             let Some(process) = self.get_process(node) else { return };
             let Some(end) = process.links.get_mut(&link) else { return };
             let Some(&chunk) = end.bulk.incoming.front() else { return };
             match process.core.get_chunk_target(&chunk.name, chunk.index) {
                 Some(file) => break (chunk, file),
+                None if process.core.is_chunk_early(link, &chunk.name)
+                    && now < chunk.arrival + EARLY_CHUNK_TIMEOUT =>
+                {
+                    return self.schedule_work(node, EARLY_CHUNK_POLL_INTERVAL, move |world| {
+                        world.store_next_chunk(node, link)
+                    });
+                }
                 None => end.bulk.incoming.pop_front(),
             };
         };
