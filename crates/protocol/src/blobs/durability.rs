@@ -59,6 +59,11 @@ impl Blobs {
         })
     }
 
+    /// Returns whether the blob is held, and has not been read back since the start.
+    pub fn is_unverified(&self, payload_id: &PayloadId) -> bool {
+        self.held.get(payload_id).is_some_and(|held| held.verified_at.is_none())
+    }
+
     pub fn is_unsynced(&self, payload_id: &PayloadId) -> bool {
         self.held.get(payload_id).is_some_and(|held| held.durability != Durability::Durable)
     }

@@ -41,7 +41,7 @@ impl Core {
         let (context, payload_id) = (&mut self.context, file.get_payload_id());
         let partial_file = self.transfers.get_partial_file(&payload_id);
         if let Some(other) = self.blobs.hold_file(context, file, is_durable, partial_file) {
-            self.transfers.add_spare_file(other);
+            self.transfers.add_alternate_copy(other);
         }
         self.transfers.finish_transfer(context, transfer_view!(self), file);
         self.publishers.update_blob(self.context.now, publish_view!(self), payload_id);
@@ -107,7 +107,7 @@ impl Core {
             ScanOutcome::DuplicateIntact if self.blobs.check_base(&file.blob).is_ok() => {
                 return self.hold_file(file, true);
             }
-            ScanOutcome::DuplicateIntact => return self.transfers.add_spare_file(file),
+            ScanOutcome::DuplicateIntact => return self.transfers.add_alternate_copy(file),
             ScanOutcome::DuplicateDeleted => return,
             ScanOutcome::Verified => self.advance_blob_leases(&file.get_payload_id()),
             ScanOutcome::Corrupt => self.demote_file(file),
@@ -211,7 +211,7 @@ impl Core {
     pub(super) fn delete_blobs(&mut self, payload_ids: impl IntoIterator<Item = PayloadId>) {
         for payload_id in payload_ids {
             let partial_file = self.transfers.cancel_transfer(&payload_id);
-            self.transfers.delete_spare_files(&mut self.context, &payload_id);
+            self.transfers.delete_alternate_copies(&mut self.context, &payload_id);
             self.blobs.delete_blob(&mut self.context, &payload_id, partial_file);
         }
     }

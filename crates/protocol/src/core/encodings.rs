@@ -30,7 +30,9 @@ impl Core {
     fn restore_file(&mut self, file: BlobFile, is_durable: bool) {
         let payload_id = file.get_payload_id();
         match self.blobs.get_file(&payload_id).or(self.transfers.get_partial_file(&payload_id)) {
-            Some(other) if other.blob != file.blob => return self.transfers.add_spare_file(file),
+            Some(other) if other.blob != file.blob => {
+                return self.transfers.add_alternate_copy(file);
+            }
             Some(_) => return self.blobs.restore_duplicate(&mut self.context, file, is_durable),
             None if is_durable => self.blobs.restore_file(file),
             None => self.transfers.restore_file(&mut self.context, file),
@@ -115,6 +117,9 @@ impl Core {
             self.advance_decoding(file);
             file.blob.get_base_id().inspect(|base_id| self.release_unreferenced_base(base_id));
         }
-        self.transfers.maintain_spare_files(&mut self.context, transfer_view!(self));
+        let view = transfer_view!(self);
+        for payload_id in self.transfers.maintain_alternate_copies(&mut self.context, view) {
+            self.blobs.scan_blob(&mut self.context, &payload_id);
+        }
     }
 }

@@ -98,25 +98,35 @@ impl Transfers {
         self.table.insert(transfer);
     }
 
-    pub fn add_spare_file(&mut self, file: BlobFile) {
+    pub fn add_alternate_copy(&mut self, file: BlobFile) {
         self.alternate_copies.add_file(file);
     }
 
-    pub fn delete_spare_files(&mut self, context: &mut Context, payload_id: &PayloadId) {
+    pub fn delete_alternate_copies(&mut self, context: &mut Context, payload_id: &PayloadId) {
         self.alternate_copies.delete_files(context, payload_id);
     }
 
     /// Deletes the alternate copies of durable payloads, and returns each stalled transfer to one.
-    pub fn maintain_spare_files(&mut self, context: &mut Context, view: TransferView) {
+    /// Returns the held blobs whose scan would let a copy be deleted.
+    pub fn maintain_alternate_copies(
+        &mut self,
+        context: &mut Context,
+        view: TransferView,
+    ) -> Vec<PayloadId> {
+        let mut unverified_ids = Vec::new();
         for file in self.alternate_copies.list_first_files() {
             let payload_id = file.get_payload_id();
             if view.blobs.is_verified_and_durable(&payload_id, Duration::ZERO) {
-                self.delete_spare_files(context, &payload_id);
+                self.delete_alternate_copies(context, &payload_id);
+            } else if let Some(held) = view.blobs.get_file(&payload_id) {
+                let payload_ids = held.blob.get_base_id().into_iter().chain([payload_id]);
+                unverified_ids.extend(payload_ids.filter(|id| view.blobs.is_unverified(id)));
             } else if (self.table.get(&payload_id))
                 .is_some_and(|transfer| self.is_stalled(transfer, context.now, STALL_TIMEOUT))
             {
                 self.select_form(context, file.blob, None);
             }
         }
+        unverified_ids
     }
 }

@@ -447,3 +447,17 @@ fn a_node_is_slow_if_most_neighbors_are_complete_long_before_it() {
         assert_eq!(transfers.is_lagging(), expected, "{present_count}, {complete_count}");
     }
 }
+
+#[test]
+fn an_alternate_copy_makes_the_node_verify_the_held_form_and_is_then_deleted() {
+    let (context, peers, mut blobs) = (&mut create_context(), create_peers(&[]), create_blobs());
+    let (mut transfers, held) = (Transfers::default(), create_file(1, 1));
+    let copy = BlobFile { file_id: 2, ..held };
+    blobs.restore_file(held);
+    transfers.add_alternate_copy(copy);
+    let unverified_ids = transfers.maintain_alternate_copies(context, create_view(&peers, &blobs));
+    assert_eq!(unverified_ids, [held.get_payload_id()]);
+    let _ = blobs.handle_file_scanned(context, held, true, true);
+    assert_eq!(transfers.maintain_alternate_copies(context, create_view(&peers, &blobs)), []);
+    assert_effects!(context, [Effect::DeleteFile(file)] if file == copy);
+}
