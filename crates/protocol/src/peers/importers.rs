@@ -46,6 +46,12 @@ impl Peers {
         (0..stripe_count as u64).map(assign_stripe).map(get_distance)
     }
 
+    /// Returns whether the member before this node on its region's ring answers and has caught up.
+    pub fn is_predecessor_present(&self, now: Duration) -> bool {
+        let key = self.overlay.get_predecessor_key(self.get_own_key());
+        self.iter_local_links(now).any(|link| link.peer_key == key)
+    }
+
     /// Returns the key of the neighbor that imports this node's stripes, because this node is slow.
     pub fn get_delegate_key(&self) -> Option<u64> {
         self.delegate_key

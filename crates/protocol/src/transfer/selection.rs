@@ -215,7 +215,14 @@ impl<'a> Pass<'a> {
         let (context, view) = (&mut *self.context, self.view);
         let payload_id = transfer.get_payload_id();
         let has_upstream = transfer.route.has_upstream();
-        let silent_since = view.peers.get_predecessor_silence_start(context.now);
+        // With a backlog, a working predecessor may have nothing to say about this blob for seconds.
+        let is_excused =
+            !transfer.route.is_offered && view.peers.is_predecessor_present(context.now);
+        let silent_since = if is_excused {
+            context.now
+        } else {
+            view.peers.get_predecessor_silence_start(context.now)
+        };
         let (last_progress, duration) =
             (transfer.supply.last_progress, get_nominal_duration(&transfer.blob));
         let mut blocking_holders: [Option<&Candidate>; STRIPE_COUNT] = [None; STRIPE_COUNT];
