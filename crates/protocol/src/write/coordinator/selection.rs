@@ -175,7 +175,7 @@ pub(crate) fn select_intended_replicas(context: &mut Context, links: &Links) -> 
 }
 
 /// Returns the best eligible peer: in this region before others, then one whose member key
-/// `is_intended`, and then the nearest.
+/// `is_intended`, then the nearest, and then one that is not slow.
 fn select_peer(
     context: &mut Context,
     links: &Links,
@@ -194,6 +194,7 @@ fn select_peer(
             link.is_remote_region(),
             !is_intended(link.get_peer_key()),
             distance,
+            link.is_peer_slow(),
             context.rng.random::<u32>(),
             *id,
         );
@@ -202,5 +203,5 @@ fn select_peer(
             best = Some(rank);
         }
     }
-    best.map(|rank| rank.5)
+    best.map(|rank| rank.6)
 }
