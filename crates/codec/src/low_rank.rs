@@ -165,16 +165,24 @@ impl RightFactor {
                 }
             }
             let used = start.max(columns.start)..columns.end.min(start + width);
-            for (row, [low, high]) in sums.into_iter().enumerate() {
-                let values = (low * self.scale).narrow(high * self.scale);
-                let elements: &[[u8; 4]] = bytemuck::cast_slice(values.as_slice());
-                let output = &mut output[row * self.column_count + used.start - columns.start..];
-                if used.len() == width {
-                    output[..width].copy_from_slice(elements);
-                } else {
-                    output[..used.len()]
-                        .copy_from_slice(&elements[used.start - start..][..used.len()]);
+            let output = &mut output[used.start - columns.start..];
+            let mut rows = [S::f32s::splat(simd, 0.0); N];
+            for (row, [low, high]) in rows.iter_mut().zip(sums) {
+                *row = (low * self.scale).narrow(high * self.scale);
+            }
+            // With a loop of its own, the usual case stores from registers.
+            if used.len() == width {
+                for (index, row) in rows.into_iter().enumerate() {
+                    let elements = &mut output[index * self.column_count..][..width];
+                    row.bitcast::<S::u8s>().store_slice(elements.as_flattened_mut());
                 }
+                continue;
+            }
+            for (index, row) in rows.into_iter().enumerate() {
+                let mut elements = [[0; 4]; PANEL_WIDTH];
+                row.bitcast::<S::u8s>().store_slice(elements[..width].as_flattened_mut());
+                output[index * self.column_count..][..used.len()]
+                    .copy_from_slice(&elements[used.start - start..][..used.len()]);
             }
         }
     }
