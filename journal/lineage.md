@@ -32,6 +32,9 @@ Otherwise, as for an F32 average or a single contribution, the plain slope must 
 have on each other, with a correlation of 0.45. That refuses a first checkpoint with 3.5 times the steps on another team's text (slope 1.17
 to 1.54, correlation 0.49 to 0.53), which these samples cannot tell from a continuation. The next checkpoints' slopes reached 1.01, and their correlations 0.39.
 
+With an F32 base and training in BF16, every delta has the base's rounding errors, which can exceed the training and make all runs look like
+copies. They are excluded like the team's own deltas, and a version is compared after rounding to the checkpoint's type.
+
 ## Which versions are compared
 
 A node cannot sample an old version without merging it again. A sample of every published version would cost 256 KiB and some reads for each

@@ -28,7 +28,7 @@ pub use conversion::{Conversion, ConversionReport};
 pub use delta::Delta;
 pub use directory::FilePaths;
 pub use error::CheckpointError;
-pub use lineage::{Comparison, Sample};
+pub use lineage::{Comparison, Sample, SampledCheckpoint};
 pub use module_file::{ModuleFile, list_module_files};
 pub use sample::{check_delta, sample_base};
 pub use source::{Source, read_json_file};

@@ -8,7 +8,7 @@ mod regression;
 use std::{collections::BTreeMap, io};
 
 use mergemesh_api::TensorSample;
-use mergemesh_tensor::{ChunkSource, Layout, Tensor};
+use mergemesh_tensor::{ChunkSource, FloatDtype, Layout, Tensor};
 
 pub use self::regression::Comparison;
 use crate::names::is_buffer;
@@ -62,24 +62,19 @@ impl Sample {
         runs.filter_map(Result::transpose).collect()
     }
 
-    /// Reads the positions of this sample from a delta. It is zero in a tensor that it lacks.
-    pub fn read_delta(&self, source: &dyn ChunkSource, layout: &Layout) -> io::Result<Self> {
-        let runs = self.0.values().map(|run| match layout.find_tensor(&run.name) {
-            Some(tensor) => read_run(source, layout, tensor, run.start, run.values.len() as u64),
-            None => Ok(None),
+    /// Applies `combine` to the values that both samples have, and drops the others.
+    fn combine_values(&self, other: &Self, combine: impl Fn(f32, f32) -> f32) -> Self {
+        let runs = self.0.values().filter_map(|run| {
+            let other = other.0.get(&run.name).filter(|other| other.start == run.start)?;
+            let values =
+                run.values.iter().zip(&other.values).map(|(&left, &right)| combine(left, right));
+            Some(TensorSample {
+                name: run.name.clone(),
+                start: run.start,
+                values: values.collect(),
+            })
         });
-        runs.filter_map(Result::transpose).collect()
-    }
-
-    /// Returns the delta from `base` to this model.
-    pub fn subtract_base(mut self, base: &Self) -> Self {
-        self.0.retain(|name, run| {
-            let Some(base_run) = base.0.get(name) else { return false };
-            run.values.truncate(base_run.values.len());
-            run.values.iter_mut().zip(&base_run.values).for_each(|(value, base)| *value -= base);
-            true
-        });
-        self
+        runs.collect()
     }
 
     pub fn into_tensors(self) -> Vec<TensorSample> {
@@ -87,8 +82,93 @@ impl Sample {
     }
 }
 
+/// A checkpoint whose parent is sought.
+pub struct SampledCheckpoint {
+    base: Sample,
+    /// At no other positions than those of `base`.
+    delta: Sample,
+    /// The narrowest type that has the checkpoint's values.
+    dtype: FloatDtype,
+}
+
+fn round_value(dtype: FloatDtype, value: f32) -> f32 {
+    let bytes = &mut [0; 4][..dtype.get_size()];
+    dtype.encode_element(value, bytes);
+    dtype.decode_element(bytes)
+}
+
+impl SampledCheckpoint {
+    pub fn new(base: Sample, delta: &Sample) -> Self {
+        let checkpoint = base.combine_values(delta, |base, delta| base + delta);
+        let values = || checkpoint.0.values().flat_map(|run| &run.values);
+        // The subtraction of the base has rounded the few values that are far from it.
+        let is_exact = |dtype: &FloatDtype| {
+            2 * values().filter(|&&value| round_value(*dtype, value) == value).count()
+                > values().count()
+        };
+        let dtype = [FloatDtype::BF16, FloatDtype::F16]
+            .into_iter()
+            .find(is_exact)
+            .unwrap_or(FloatDtype::F32);
+        Self { delta: base.combine_values(delta, |_, delta| delta), base, dtype }
+    }
+
+    /// Reads the checkpoint's positions from another delta, which is zero in a tensor that it lacks.
+    pub fn read_delta(&self, source: &dyn ChunkSource, layout: &Layout) -> io::Result<Sample> {
+        let runs = self.delta.0.values().filter_map(|run| {
+            let tensor = layout.find_tensor(&run.name)?;
+            read_run(source, layout, tensor, run.start, run.values.len() as u64).transpose()
+        });
+        runs.collect()
+    }
+
+    /// Compares the checkpoint with a version's `model`, as a training in its type would load it.
+    pub fn compare_with(&self, model: &Sample) -> Comparison {
+        let merged =
+            model.combine_values(&self.base, |value, base| round_value(self.dtype, value) - base);
+        let mut comparison = Comparison::new(&self.delta, &merged);
+        // Every run that loads an F32 base in a narrower type has the same rounding errors, which
+        // can exceed its training.
+        let rounding_errors = [FloatDtype::BF16, FloatDtype::F16].map(|dtype| {
+            self.base.combine_values(&self.base, |base, _| round_value(dtype, base) - base)
+        });
+        comparison.exclude_deltas(&rounding_errors);
+        comparison
+    }
+}
+
 impl FromIterator<TensorSample> for Sample {
     fn from_iter<I: IntoIterator<Item = TensorSample>>(runs: I) -> Self {
         Self(runs.into_iter().map(|run| (run.name.clone(), run)).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{regression::tests::*, *};
+
+    #[test]
+    fn the_rounding_of_an_f32_base_is_no_sign_of_a_merge() {
+        let base = generate_noise(1000);
+        let round_values = |values: &[f32]| {
+            Vec::from_iter(values.iter().map(|&it| round_value(FloatDtype::BF16, it)))
+        };
+        // Most updates are below the step of BF16, so they leave their elements unchanged.
+        let train_model = |start: &[f32], seed| {
+            round_values(&add_scaled(&round_values(start), 1e-4, &generate_noise(seed)))
+        };
+        let subtract_base = |model: &[f32]| create_sample(&add_scaled(model, -1.0, &base));
+        let runs = [1, 2].map(|seed| train_model(&base, seed));
+        let merged =
+            Vec::from_iter(runs[0].iter().zip(&runs[1]).map(|(left, right)| left.midpoint(*right)));
+        let is_parent = |checkpoint: &[f32]| {
+            let checkpoint =
+                SampledCheckpoint::new(create_sample(&base), &subtract_base(checkpoint));
+            checkpoint
+                .compare_with(&create_sample(&merged))
+                .is_parent(&runs.each_ref().map(|run| subtract_base(run)), true)
+        };
+        assert!(!is_parent(&train_model(&base, 3)));
+        assert!(is_parent(&train_model(&merged, 3)));
     }
 }

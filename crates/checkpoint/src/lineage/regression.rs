@@ -17,11 +17,13 @@ const MIN_EVIDENT_CORRELATION: f64 = 0.45;
 const COPY_CORRELATION: f64 = 0.98;
 
 /// A delta and a merged delta at the positions that both samples have.
-pub struct Comparison<'a> {
+pub struct Comparison {
     /// The name, the start, the length and the scale of each run.
-    runs: Vec<(&'a str, u64, usize, f64)>,
+    runs: Vec<(String, u64, usize, f64)>,
     delta: Vec<f64>,
     merged: Vec<f64>,
+    /// An orthonormal basis of the excluded deltas.
+    basis: Vec<Vec<f64>>,
 }
 
 #[derive(Default)]
@@ -52,16 +54,8 @@ fn find_residual(vector: &[f64], basis: &[Vec<f64>]) -> Option<Vec<f64>> {
     is_distinct.then_some(residual)
 }
 
-fn extend_basis(basis: &mut Vec<Vec<f64>>, vectors: &[Vec<f64>]) {
-    for vector in vectors {
-        let Some(residual) = find_residual(vector, basis) else { continue };
-        let norm = compute_dot_product(&residual, &residual).sqrt();
-        basis.push(residual.into_iter().map(|value| value / norm).collect());
-    }
-}
-
-impl<'a> Comparison<'a> {
-    pub fn new(delta: &'a Sample, merged: &Sample) -> Self {
+impl Comparison {
+    pub(super) fn new(delta: &Sample, merged: &Sample) -> Self {
         let runs = delta.0.values().filter_map(|run| {
             let other = merged.0.get(&run.name).filter(|other| other.start == run.start)?;
             let length = run.values.len().min(other.values.len());
@@ -69,15 +63,16 @@ impl<'a> Comparison<'a> {
             let values = run.values[..length].iter().chain(&other.values[..length]);
             let square_sum: f64 = values.map(|&value| f64::from(value) * f64::from(value)).sum();
             let scale = (length as f64 / square_sum).sqrt();
-            scale.is_normal().then_some((run.name.as_str(), run.start, length, scale))
+            scale.is_normal().then_some((run.name.clone(), run.start, length, scale))
         });
-        let empty = Self { runs: runs.collect(), delta: Vec::new(), merged: Vec::new() };
+        let empty =
+            Self { runs: runs.collect(), delta: Vec::new(), merged: Vec::new(), basis: Vec::new() };
         Self { delta: empty.select_values(delta), merged: empty.select_values(merged), ..empty }
     }
 
     fn select_values(&self, sample: &Sample) -> Vec<f64> {
         let mut selected = Vec::new();
-        for &(name, start, length, scale) in &self.runs {
+        for &(ref name, start, length, scale) in &self.runs {
             let run = sample.0.get(name).filter(|run| run.start == start);
             let values =
                 run.into_iter().flat_map(|run| &run.values).map(|&value| f64::from(value) * scale);
@@ -86,10 +81,21 @@ impl<'a> Comparison<'a> {
         selected
     }
 
-    /// Fits what `basis` does not explain. Returns `None` if it explains the merged delta.
-    fn fit_residuals(&self, basis: &[Vec<f64>]) -> Option<Fit> {
+    /// Ignores from now on what `deltas` explain, such as those that the checkpoint may continue.
+    pub fn exclude_deltas(&mut self, deltas: &[Sample]) {
+        for delta in deltas {
+            let Some(residual) = find_residual(&self.select_values(delta), &self.basis) else {
+                continue;
+            };
+            let norm = compute_dot_product(&residual, &residual).sqrt();
+            self.basis.push(residual.into_iter().map(|value| value / norm).collect());
+        }
+    }
+
+    /// Returns `None` if the excluded deltas explain the merged delta or the checkpoint's.
+    fn fit_residuals(&self) -> Option<Fit> {
         let (merged, delta) =
-            (find_residual(&self.merged, basis)?, remove_projection(self.delta.clone(), basis));
+            (find_residual(&self.merged, &self.basis)?, find_residual(&self.delta, &self.basis)?);
         let (square_sum, product) =
             (compute_dot_product(&merged, &merged), compute_dot_product(&merged, &delta));
         let slope = product / square_sum;
@@ -102,20 +108,18 @@ impl<'a> Comparison<'a> {
         })
     }
 
-    /// Returns how closely the deltas correlate, if the version can be the parent at all. `own` are
-    /// the team's earlier deltas, one of which the checkpoint may continue.
-    pub fn find_correlation(&self, own: &[Sample]) -> Option<f64> {
-        let mut basis = Vec::new();
-        extend_basis(&mut basis, &Vec::from_iter(own.iter().map(|it| self.select_values(it))));
-        let Fit { slope, standard_error, correlation } = self.fit_residuals(&basis)?;
+    /// Returns how closely the deltas correlate, if the version can be the parent at all.
+    pub fn find_correlation(&self) -> Option<f64> {
+        let Fit { slope, standard_error, correlation } = self.fit_residuals()?;
         (slope >= MIN_PLAUSIBLE_SLOPE && slope >= MIN_SIGNIFICANCE * standard_error)
             .then_some(correlation)
     }
 
     /// Returns the slope that another run like `others` would have, if it began at the base.
-    fn estimate_shared_slope(&self, others: &[Vec<f64>], basis: &[Vec<f64>]) -> f64 {
+    fn estimate_shared_slope(&self, others: &[Sample]) -> f64 {
+        let basis = &self.basis;
         let residuals: Vec<_> =
-            others.iter().map(|it| remove_projection(it.clone(), basis)).collect();
+            others.iter().map(|it| remove_projection(self.select_values(it), basis)).collect();
         let sum: Vec<f64> = (0..self.merged.len())
             .map(|index| residuals.iter().map(|it| it[index]).sum())
             .collect();
@@ -130,28 +134,22 @@ impl<'a> Comparison<'a> {
         if slope.is_finite() { slope } else { 0.0 }
     }
 
-    /// Returns whether the checkpoint was evidently trained from the version. `own` and `others` are
-    /// deltas of the team and of other teams, and `is_complete` if they include all of the version's.
-    pub fn is_parent(&self, own: &[Sample], others: &[Sample], is_complete: bool) -> bool {
-        let [own_values, others] = [own, others]
-            .map(|samples| Vec::from_iter(samples.iter().map(|it| self.select_values(it))));
+    /// Returns whether the checkpoint was evidently trained from the version. `others` are deltas of
+    /// other teams, and `is_complete` if they and the excluded ones include all of the version's.
+    pub fn is_parent(mut self, others: &[Sample], is_complete: bool) -> bool {
         // The same tensors are the same contribution, which a pool counts once.
-        if self.find_correlation(own).is_none()
-            || others.iter().chain(&own_values).any(|it| *it == self.delta)
+        if self.find_correlation().is_none()
+            || others.iter().any(|it| self.select_values(it) == self.delta)
         {
             return false;
         }
-        let mut basis = Vec::new();
-        extend_basis(&mut basis, &own_values);
-        let (fit, shared_slope) = (
-            self.fit_residuals(&basis).unwrap_or_default(),
-            self.estimate_shared_slope(&others, &basis),
-        );
+        let (fit, shared_slope) =
+            (self.fit_residuals().unwrap_or_default(), self.estimate_shared_slope(others));
         // What the contributions do not explain is the noise of the merge's rounding, trimming and
         // dropping. No run from the base has any of it, however similar its data.
-        extend_basis(&mut basis, &others);
+        self.exclude_deltas(others);
         match self
-            .fit_residuals(&basis)
+            .fit_residuals()
             .filter(|noise| is_complete && noise.standard_error <= MAX_NOISE_ERROR)
         {
             Some(noise) => noise.slope >= SLOPE_MARGIN,
@@ -165,7 +163,7 @@ impl<'a> Comparison<'a> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use mergemesh_api::TensorSample;
     use mergemesh_types::Hash;
 
@@ -174,7 +172,7 @@ mod tests {
     const LENGTH: usize = 16_384;
 
     /// Returns values with a standard deviation of 1.
-    fn generate_noise(seed: u32) -> Vec<f32> {
+    pub fn generate_noise(seed: u32) -> Vec<f32> {
         let draw_value = |index: usize| {
             let hash = Hash::hash_parts(&[&seed.to_le_bytes(), &index.to_le_bytes()]);
             hash.0[..12].iter().map(|&byte| f32::from(byte) / 255.0).sum::<f32>() - 6.0
@@ -182,7 +180,7 @@ mod tests {
         (0..LENGTH).map(draw_value).collect()
     }
 
-    fn add_scaled(left: &[f32], scale: f32, right: &[f32]) -> Vec<f32> {
+    pub fn add_scaled(left: &[f32], scale: f32, right: &[f32]) -> Vec<f32> {
         left.iter().zip(right).map(|(left, right)| left + scale * right).collect()
     }
 
@@ -199,18 +197,16 @@ mod tests {
         add_scaled(&mean, 0.4 * step, &generate_noise(999))
     }
 
+    pub fn create_sample(values: &[f32]) -> Sample {
+        Sample::from_iter([TensorSample { name: "w".into(), start: 0, values: values.to_vec() }])
+    }
+
     fn is_parent(delta: &[f32], runs: &[Vec<f32>], own_count: usize, step: f32) -> bool {
-        let create_sample = |values: &[f32]| {
-            Sample::from_iter([TensorSample {
-                name: "w".into(),
-                start: 0,
-                values: values.to_vec(),
-            }])
-        };
         let samples: Vec<_> = runs.iter().map(|run| create_sample(run)).collect();
-        let (own, others) = samples.split_at(own_count);
-        Comparison::new(&create_sample(delta), &create_sample(&merge_runs(runs, step)))
-            .is_parent(own, others, true)
+        let mut comparison =
+            Comparison::new(&create_sample(delta), &create_sample(&merge_runs(runs, step)));
+        comparison.exclude_deltas(&samples[..own_count]);
+        comparison.is_parent(&samples[own_count..], true)
     }
 
     #[test]

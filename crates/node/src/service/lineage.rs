@@ -7,7 +7,7 @@ use mergemesh_api::{
     ApiError, ErrorCode, ParentQuery, ParentResponse, PoolAddress, PushParameters,
     VersionParameters,
 };
-use mergemesh_checkpoint::{Comparison, Sample};
+use mergemesh_checkpoint::{Sample, SampledCheckpoint};
 use mergemesh_crdt::OrSet;
 use mergemesh_tensor::Layout;
 use mergemesh_types::{Contribution, Hash};
@@ -23,8 +23,11 @@ const MAX_DOWNLOAD_COUNT: usize = 64;
 const MAX_TEAM_DOWNLOAD_COUNT: usize = 8;
 /// The most similar versions, which are compared with their contributions.
 const CANDIDATE_COUNT: usize = 2;
-const MAX_OWN_COUNT: usize = 8;
-const MAX_OTHER_COUNT: usize = 64;
+/// The team's latest pushes, one of which a checkpoint may continue.
+const RECENT_PUSH_COUNT: usize = 8;
+/// Of the team's payloads and of the others', this many each are sampled.
+const MAX_PAYLOAD_COUNT: usize = 64;
+const CONCURRENT_READ_COUNT: usize = 8;
 
 struct SampledVersion {
     description: VersionDescription,
@@ -99,14 +102,10 @@ impl Node {
         });
     }
 
-    /// Returns the version's contributions that `team` has pushed, and the others.
-    async fn partition_contributions(
-        &self,
-        team: &str,
-        version: &VersionDescription,
-    ) -> [Vec<Contribution>; 2] {
+    /// Returns the version's payloads that `team` has pushed, and the others.
+    async fn partition_payloads(&self, team: &str, version: &VersionDescription) -> [Vec<Hash>; 2] {
         let classify = |_: &_, set: &OrSet, entry: &Contribution| {
-            Some((*entry, is_owner(set, team, &entry.contribution_id)))
+            Some((entry.payload_hash, is_owner(set, team, &entry.contribution_id)))
         };
         let entries =
             self.map_in_batches(version.pool_id, &version.contributions.to_vec(), classify).await;
@@ -128,21 +127,26 @@ impl Node {
             })
             .collect();
         pushes.sort_unstable_by(|left, right| right.cmp(left));
-        pushes.into_iter().map(|(_, payload_hash)| payload_hash).take(MAX_OWN_COUNT).collect()
+        pushes.into_iter().map(|(_, payload_hash)| payload_hash).take(RECENT_PUSH_COUNT).collect()
     }
 
-    /// Samples those of the payloads that this node holds, at the positions of `delta`.
-    async fn sample_payloads(&self, delta: &Arc<Sample>, payload_hashes: Vec<Hash>) -> Vec<Sample> {
+    /// Samples those of the payloads that this node holds, at the positions of `checkpoint`.
+    async fn sample_payloads(
+        &self,
+        checkpoint: &Arc<SampledCheckpoint>,
+        payload_hashes: &[Hash],
+    ) -> Vec<Sample> {
         let sample_payload = async |payload_hash| {
-            let (payload, delta) = (self.open_payload(payload_hash).await.ok()?, delta.clone());
+            let (payload, checkpoint) =
+                (self.open_payload(payload_hash).await.ok()?, checkpoint.clone());
             let read_sample = move || {
                 let source = payload.get_reader();
-                delta.read_delta(source, &Layout::read(source).ok()?).ok()
+                checkpoint.read_delta(source, &Layout::read(source).ok()?).ok()
             };
             run_and_wait(read_sample).await
         };
         let mut samples = Vec::new();
-        for payload_hashes in payload_hashes.chunks(MAX_OWN_COUNT) {
+        for payload_hashes in payload_hashes.chunks(CONCURRENT_READ_COUNT) {
             let batch =
                 futures::future::join_all(payload_hashes.iter().copied().map(&sample_payload));
             samples.extend(batch.await.into_iter().flatten());
@@ -166,48 +170,63 @@ impl Node {
         }
     }
 
-    /// Lists the served and the downloaded versions that resemble `delta` most, with their deltas.
+    /// Lists the served and the downloaded versions that can be the parent, the most similar first.
     async fn list_candidates(
         &self,
-        address: &PoolAddress,
         pool_id: Hash,
-        delta: &Arc<Sample>,
-    ) -> Result<Vec<(VersionDescription, Sample)>, ApiError> {
-        let layout = self.load_base_layout(address, pool_id).await?;
+        base_layout: Arc<Layout>,
+        checkpoint: Arc<SampledCheckpoint>,
+    ) -> Vec<(VersionDescription, Sample)> {
         let mut versions = self.0.downloaded_versions.list_versions(pool_id);
         let served =
             self.read_state().pools.get(&pool_id).and_then(|pool| pool.get_served().cloned());
-        if let Some(ResolvedVersion { description, model }) =
-            served.map(|it| ResolvedVersion::for_published(pool_id, &it))
-        {
-            let sample = OnceCell::from(sample_model(model, layout.clone()).await);
+        if let Some(served) = served {
+            let ResolvedVersion { description, model } =
+                ResolvedVersion::for_published(pool_id, &served);
+            let sample = OnceCell::from(sample_model(model, base_layout).await);
             versions.push(Arc::new(SampledVersion { description, sample }));
         }
-        versions.retain(|version| {
-            version.sample.initialized() && !version.description.contributions.is_empty()
-        });
+        versions.retain(|version| version.sample.initialized());
         versions.sort_by_key(|version| version.description.set_digest);
         versions.dedup_by_key(|version| version.description.set_digest);
-        if versions.is_empty() {
-            return Ok(Vec::new());
-        }
-        let (base, delta) =
-            (sample_model(self.open_base(address).await?, layout).await, delta.clone());
-        let select_candidates = move || {
+        let rank_versions = move || {
             let mut candidates = Vec::from_iter(versions.iter().filter_map(|version| {
-                let merged = version.sample.get()?.clone().subtract_base(&base);
+                let model = version.sample.get()?;
                 Some((
-                    Comparison::new(&delta, &merged).find_correlation(&[])?,
-                    version.description.clone(),
-                    merged,
+                    checkpoint.compare_with(model).find_correlation()?,
+                    &version.description,
+                    model,
                 ))
             }));
             candidates.sort_by(|left, right| right.0.total_cmp(&left.0));
-            Vec::from_iter(
-                candidates.into_iter().map(|(_, description, merged)| (description, merged)),
-            )
+            Vec::from_iter(candidates.into_iter().map(|(_, it, model)| (it.clone(), model.clone())))
         };
-        Ok(run_and_wait(select_candidates).await)
+        run_and_wait(rank_versions).await
+    }
+
+    /// `own` are the team's payloads that the checkpoint may continue, and `others` the version's
+    /// other ones. `model` is the version's sample.
+    async fn is_parent(
+        &self,
+        checkpoint: &Arc<SampledCheckpoint>,
+        model: Sample,
+        own: &[Hash],
+        others: &[Hash],
+    ) -> bool {
+        let own_samples =
+            self.sample_payloads(checkpoint, &own[..own.len().min(MAX_PAYLOAD_COUNT)]).await;
+        let shared = checkpoint.clone();
+        let compare_model = move || {
+            let mut comparison = shared.compare_with(&model);
+            comparison.exclude_deltas(&own_samples);
+            comparison.find_correlation().map(|_| comparison)
+        };
+        // For a run's next checkpoint this usually decides, and no other payload is read.
+        let Some(comparison) = run_and_wait(compare_model).await else { return false };
+        let samples =
+            self.sample_payloads(checkpoint, &others[..others.len().min(MAX_PAYLOAD_COUNT)]).await;
+        let is_complete = samples.len() == others.len();
+        run_and_wait(move || comparison.is_parent(&samples, is_complete)).await
     }
 
     /// Finds a version with other teams' contributions from which `team` trained the checkpoint.
@@ -221,52 +240,26 @@ impl Node {
         if let Some(set_digest) = query.set_digest
             && let Some(version) = self.find_description(address, set_digest).await?
         {
-            let [_, others] = self.partition_contributions(team, &version).await;
+            let [_, others] = self.partition_payloads(team, &version).await;
             return Ok(ParentResponse { parent: others.first().map(|_| set_digest) });
         }
-        let (delta, mut compared_count) = (Arc::new(Sample::from_iter(query.tensors)), 0);
-        for (version, merged) in self.list_candidates(address, pool_id, &delta).await? {
-            let [own, others] = self.partition_contributions(team, &version).await;
+        let layout = self.load_base_layout(address, pool_id).await?;
+        let base = sample_model(self.open_base(address).await?, layout.clone()).await;
+        let checkpoint = Arc::new(SampledCheckpoint::new(base, &Sample::from_iter(query.tensors)));
+        let mut compared_count = 0;
+        for (version, model) in self.list_candidates(pool_id, layout, checkpoint.clone()).await {
+            let [mut own, others] = self.partition_payloads(team, &version).await;
             if others.is_empty() {
                 continue;
+            }
+            let mut recent = self.list_recent_payloads(&pool_id, team);
+            recent.retain(|hash| !own.contains(hash));
+            own.splice(0..0, recent);
+            compared_count += 1;
+            if self.is_parent(&checkpoint, model, &own, &others).await {
+                return Ok(ParentResponse { parent: Some(version.set_digest) });
             } else if compared_count == CANDIDATE_COUNT {
                 break;
-            }
-            compared_count += 1;
-            let list_hashes = |entries: &[Contribution], limit| {
-                Vec::from_iter(entries.iter().take(limit).map(|it| it.payload_hash))
-            };
-            let own_samples =
-                self.sample_payloads(&delta, list_hashes(&own, MAX_OTHER_COUNT)).await;
-            let mut recent_hashes = self.list_recent_payloads(&pool_id, team);
-            recent_hashes.retain(|hash| own.iter().all(|entry| entry.payload_hash != *hash));
-            let has_all_own = own_samples.len() == own.len();
-            let own_samples =
-                [own_samples, self.sample_payloads(&delta, recent_hashes).await].concat();
-            let samples = Arc::new((delta.clone(), merged, own_samples));
-            let shared = samples.clone();
-            // For a run's next checkpoint this usually decides, and no other payload is read.
-            if run_and_wait(move || {
-                Comparison::new(&shared.0, &shared.1).find_correlation(&shared.2)
-            })
-            .await
-            .is_none()
-            {
-                continue;
-            }
-            let other_samples =
-                self.sample_payloads(&delta, list_hashes(&others, MAX_OTHER_COUNT)).await;
-            let is_complete = has_all_own && other_samples.len() == others.len();
-            if run_and_wait(move || {
-                Comparison::new(&samples.0, &samples.1).is_parent(
-                    &samples.2,
-                    &other_samples,
-                    is_complete,
-                )
-            })
-            .await
-            {
-                return Ok(ParentResponse { parent: Some(version.set_digest) });
             }
         }
         Ok(ParentResponse::default())
