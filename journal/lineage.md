@@ -40,3 +40,9 @@ copies. They are excluded like the team's own deltas, and a version is compared 
 A node cannot sample an old version without merging it again. A sample of every published version would cost 256 KiB and some reads for each
 of 3,000 a day, on the critical path. A record that `pull` keeps on the client would miss `from_pretrained` and other machines. So a node
 samples what is downloaded from it, in the background and in at most 16 MiB. The search overlaps with the upload, whose last bytes wait for it.
+
+## Check on nodes
+
+Three teams trained three layers of distilgpt2 for 8 steps, under `average` and `ties`: in pure BF16 from a BF16 base and from an F32 base, and in F32.
+All 18 first checkpoints, 6 of a fourth team on another team's text and 6 next checkpoints were accepted. Of 6 continuations from the merge, 5
+were refused; that of the F32 average was not detected.
