@@ -29,6 +29,16 @@ The first version listed the indexes of the changed elements, and gathered and s
 vector operations `compress` and `expand` replaced that, and take the same time at any density. They also removed the index lists. The two were
 not compared on an idle machine.
 
+On one core of an idle AMD EPYC, `crates/codec/examples/time_patches.rs` gave these medians of 3 runs for the replaced checkpoint. Both models
+are read from memory and not from a cache, and the first call's allocations are included. **Both rates miss their goals by about a third.**
+
+| Strategy | Encode, GB/s | Decode, GB/s |
+|---|---|---|
+| `ties` | 1.08 | 1.96 |
+| `average` | 1.09 | 1.91 |
+| `task_arithmetic` | 0.96 | 1.74 |
+| `dare_linear` | 0.85 | 1.64 |
+
 The decoder works in place and takes no layout, so a reader parses no header, and applies a chain while a chunk is in its cache. A fuzz target
 ran 680,549 executions in 300 s without a finding, with allocations limited to 16 MB.
 

@@ -5,7 +5,7 @@ use std::{fs, process::Output};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use reqwest::Method;
+use reqwest::{Method, header::CONNECTION};
 
 use super::Setup;
 use crate::{
@@ -136,7 +136,9 @@ pub async fn exhaust_reserve_with_models(context: &Context) -> Result<()> {
     let model_path = format!("{POOL_PATH}/model");
     let start_download = async |node| {
         let request = fleet.build_request(Method::GET, node, &model_path, None);
-        request.send().await?.error_for_status()
+        // A download grows its connection's receive buffer, up to more than the model's size. A
+        // later one on that connection would not stall.
+        request.header(CONNECTION, "close").send().await?.error_for_status()
     };
     let (download, expected) = (start_download(0).await?, start_download(1).await?.bytes().await?);
     retract_delta(0).await?;

@@ -142,35 +142,42 @@ pub async fn truncate_files_of_stopped_node(context: &Context) -> Result<()> {
     let (nodes, fleet) = (context.list_nodes(), &context.get_client().fleet);
     context.stop_load().await?;
     context.create_sum_pool(0, "sum", 0.0).await?;
-    let mut hashes = Vec::new();
+    let (mut hashes, mut pinned_hashes, mut sum) = (Vec::new(), Vec::new(), 0.0);
     for value in 1..=PUSH_COUNT {
         hashes.push(push_value(context, value.into()).await?.get_string("payload_hash")?);
+        sum += f32::from(value);
+        if value >= PUSH_COUNT - 1 {
+            context.wait_for_model(&nodes, "sum", sum).await?;
+            let path = format!("{POOL_PATH}/pins/release-{value}");
+            let pin = context.save_request(0, Method::PUT, &path, Bytes::new()).await?;
+            pinned_hashes.push(pin.get_string("model_hash")?);
+        }
     }
-    let sum = (1..=PUSH_COUNT).map(f32::from).sum();
-    context.wait_for_model(&nodes, "sum", sum).await?;
-    let path = format!("{POOL_PATH}/pins/release");
-    let pin = context.save_request(0, Method::PUT, &path, Bytes::new()).await?;
-    hashes.push(pin.get_string("model_hash")?);
     let mut paths = Vec::new();
-    for hash in &hashes {
+    for hash in hashes.iter().chain(&pinned_hashes) {
         paths.push(find_durable_file(context, 0, hash).await?);
     }
     // Longer than the interval of snapshots.
     sleep_seconds(5.0).await;
 
-    // Its peers have lost the pin's model too, so that one stays pending.
+    // Its peers have lost both pinned models too. The served one is merged again, and so restores
+    // its pin. The earlier one stays pending.
     let mut pinned_paths = Vec::new();
     for &node in &nodes[1..] {
-        pinned_paths.push(find_durable_file(context, node, &pin.get_string("model_hash")?).await?);
+        for hash in &pinned_hashes {
+            pinned_paths.push(find_durable_file(context, node, hash).await?);
+        }
     }
     context.kill_nodes(&nodes)?;
     paths.iter().chain(&pinned_paths).try_for_each(|path| File::create(path).map(drop))?;
     context.start_nodes(&nodes)?;
     context.wait_for_model(&[0], "sum", sum).await?;
-    for hash in &hashes[..usize::from(PUSH_COUNT)] {
+    for hash in &hashes {
         let reply = get_reply(fleet, 0, &format!("/v1/payloads/{hash}")).await?;
         ensure!(reply.is_success(), "node 0 published {hash} and answers {reply:?}");
     }
+    let restored_path = format!("/v1/payloads/{}", pinned_hashes[1]);
+    context.wait_for_replies(&[0], &restored_path, Reply::is_success).await?;
     let summary = get_reply(fleet, 0, POOL_PATH).await?;
     context.require(summary.body["pending_count"] == 1, || format!("a lost pin gave {summary:?}"));
     context.wait_until_recovered().await
