@@ -2,7 +2,10 @@
 //!
 //! `cargo run --release --example time_patches -- OLD.safetensors NEW.safetensors`
 
-use std::{env, fs, time::Instant};
+use std::{
+    env, fs,
+    time::{Duration, Instant},
+};
 
 use mergemesh_codec::{PatchDecoder, PatchEncoder};
 use mergemesh_tensor::Layout;
@@ -11,24 +14,28 @@ use mergemesh_types::CHUNK_SIZE;
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let paths: Vec<_> = env::args().skip(1).collect();
     let [old_path, new_path] = &paths[..] else { return Err("expected two model files".into()) };
-    let (mut bytes, target) = (fs::read(old_path)?, fs::read(new_path)?);
+    let (bytes, target) = (fs::read(old_path)?, fs::read(new_path)?);
     let layout = &Layout::read_model(&target)?;
 
-    let (mut encoder, start) = (PatchEncoder::default(), Instant::now());
-    let (mut patches, mut offsets) = (Vec::new(), vec![0]);
-    for (index, (old, new)) in bytes.chunks(CHUNK_SIZE).zip(target.chunks(CHUNK_SIZE)).enumerate() {
-        encoder.write_patch(layout, (index * CHUNK_SIZE) as u64, old, new, &mut patches);
-        offsets.push(patches.len());
-    }
-    let encoding_time = start.elapsed();
-    let (mut decoder, start) = (PatchDecoder::default(), Instant::now());
-    for (chunk, range) in bytes.chunks_mut(CHUNK_SIZE).zip(offsets.windows(2)) {
-        decoder.apply_patch(&patches[range[0]..range[1]], chunk)?;
+    let (mut encoder, mut decoder) = (PatchEncoder::default(), PatchDecoder::default());
+    let (mut old, mut new, mut patch) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut times, mut patch_size) = ([Duration::ZERO; 2], 0);
+    for (index, chunks) in bytes.chunks(CHUNK_SIZE).zip(target.chunks(CHUNK_SIZE)).enumerate() {
+        // Every caller has just read its chunks into buffers, so they are in the cache here too.
+        chunks.0.clone_into(&mut old);
+        chunks.1.clone_into(&mut new);
+        patch.clear();
+        let start = Instant::now();
+        encoder.write_patch(layout, (index * CHUNK_SIZE) as u64, &old, &new, &mut patch);
+        let encoded = Instant::now();
+        decoder.apply_patch(&patch, &mut old)?;
+        times = [times[0] + (encoded - start), times[1] + encoded.elapsed()];
+        patch_size += patch.len();
+        assert!(old == new);
     }
     let [encoding_rate, decoding_rate] =
-        [encoding_time, start.elapsed()].map(|time| target.len() as f64 / time.as_secs_f64() / 1e9);
-    assert!(bytes == target);
-    let percent = 100.0 * patches.len() as f64 / target.len() as f64;
+        times.map(|time| target.len() as f64 / time.as_secs_f64() / 1e9);
+    let percent = 100.0 * patch_size as f64 / target.len() as f64;
     println!(
         "{percent:.2}% of the model, encode {encoding_rate:.2} GB/s, decode {decoding_rate:.2} GB/s"
     );
