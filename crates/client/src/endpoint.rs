@@ -285,7 +285,17 @@ impl Endpoint {
         if response.status().is_success() || response.status() == StatusCode::NOT_MODIFIED {
             return Ok(response);
         }
-        Err(self.read_json::<ErrorResponse>(response).await?.error.into())
+        let mut error = self.read_json::<ErrorResponse>(response).await?.error;
+        // A node of this release knows every route and parameter that this client uses.
+        if error.message.starts_with("no route matches")
+            || error.message.contains("unknown field `")
+        {
+            error.message += &format!(
+                "; unless the URL is wrong, the node at {} runs an older release than this client, so upgrade the nodes",
+                self.url
+            );
+        }
+        Err(error.into())
     }
 
     /// Returns the body's chunks, with the idle timeout applied to each.

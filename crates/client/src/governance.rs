@@ -1,7 +1,7 @@
 //! Policies, team-wide writes and forks. Each write fixes what it changes before its first attempt.
 
 use mergemesh_api::{
-    ErrorCode, ForkParameters, ForkPlan, ForkResponse, ParentQuery, ParentResponse, PolicyEntry,
+    ForkParameters, ForkPlan, ForkResponse, ParentQuery, ParentResponse, PolicyEntry,
     PolicyParameters, PolicyResponse, PoolAddress, TeamAction, TeamPlan, TeamResponse,
     validate_policy, validate_team_name,
 };
@@ -47,11 +47,9 @@ impl Client {
         query: &ParentQuery,
     ) -> Result<Option<Hash>, ClientError> {
         let segments = ["pools", &pool.to_string(), "parent"];
-        match self.send_json(Operation::Read, Method::POST, &segments, NO_QUERY, query).await {
-            // A node that is not upgraded yet has no such route.
-            Err(error) if error.get_code() == Some(ErrorCode::NotFound) => Ok(None),
-            result => result.map(|ParentResponse { parent }| parent),
-        }
+        let response: ParentResponse =
+            self.send_json(Operation::Read, Method::POST, &segments, NO_QUERY, query).await?;
+        Ok(response.parent)
     }
 
     pub async fn fork_pool(

@@ -293,3 +293,14 @@ async fn says_what_to_upgrade_if_a_response_lacks_a_field() {
     );
     assert_eq!(server.requests.lock().unwrap().len(), 1);
 }
+
+#[tokio::test]
+async fn says_what_to_upgrade_if_a_node_lacks_a_route() {
+    let error = ApiError::new(ErrorCode::NotFound, "no route matches \"/v1/pools/chat/policy\"");
+    let server =
+        start_server([(StatusCode::NOT_FOUND, Json(ErrorResponse { error })).into_response()])
+            .await;
+    let client = create_client(&[&server.url], Duration::from_secs(30));
+    let message = client.get_policy(&get_pool()).await.unwrap_err().to_string();
+    assert!(message.contains("upgrade the nodes"), "{message}");
+}
