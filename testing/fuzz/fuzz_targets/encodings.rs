@@ -7,9 +7,11 @@ use std::{io, sync::Arc};
 
 use arbitrary::Arbitrary;
 use mergemesh_codec::{
-    Base, CanonicalSource, Codec, Container, Decoder, EncodeOptions, Factors, Header,
-    PayloadSource, compute_max_size, encode_payload, subtract_elements,
+    Base, CanonicalSource, Codec, Container, Decoder, DeltaLimits, EarlyVerification,
+    EncodeOptions, Factors, Header, PayloadSource, VerifiedPayload, compute_max_size,
+    encode_payload, subtract_elements,
 };
+use mergemesh_merge::Density;
 use mergemesh_tensor::{ChunkSource, Dtype, FloatDtype, IngestError, Layout, TensorSpec};
 use mergemesh_types::{Hash, Weight};
 use twox_hash::XxHash3_64;
@@ -32,6 +34,10 @@ struct Input {
     edits: Vec<(i16, Option<u8>, bool)>,
     /// Makes the trailer's checksum match the edited header and index.
     is_resealed: bool,
+    has_claimed_hash: bool,
+    trim_percent: u8,
+    /// The count of bytes that arrive first.
+    split: usize,
 }
 
 #[derive(Arbitrary, Debug)]
@@ -142,31 +148,65 @@ fn reseal_container(bytes: &mut [u8]) -> Option<()> {
     Some(())
 }
 
-/// Returns the claimed hash and the canonical bytes of an accepted encoding.
+/// Verifies `encoded` in two steps, of which the first ends at `split`.
+fn verify_early(
+    encoded: &[u8],
+    split: usize,
+    base: &Arc<Base>,
+    limits: Option<DeltaLimits>,
+) -> Option<EarlyVerification> {
+    let start = &encoded.to_vec();
+    let mut early = EarlyVerification::start(start, limits, |_| Ok(base.clone())).ok()??;
+    for size in [split % (encoded.len() + 1), encoded.len()] {
+        early.verify_ready_tensors(Arc::new(encoded[..size].to_vec()), 1).ok()?;
+    }
+    Some(early)
+}
+
+/// Returns the hash and the canonical bytes of an accepted encoding, and whether the early
+/// verification has accepted it too. That must accept nothing else, and give the same result.
 fn decode_payload(
     encoded: Vec<u8>,
+    split: usize,
     base: &Arc<Base>,
     is_delta: bool,
-) -> Result<(Hash, Vec<u8>), IngestError> {
+) -> Result<(Hash, Vec<u8>, bool), IngestError> {
+    let limits = is_delta.then(|| (base.get_layout().clone(), Weight::ONE));
+    let early = verify_early(&encoded, split, base, limits.clone());
     let container = Container::read(&encoded)?;
     assert!(encoded.len() as u64 <= compute_max_size(container.get_layout()));
-    let payload = container.get_payload();
+    container.get_header().match_base(base.get_layout())?;
     let decoder = Decoder::new(Arc::new(encoded), container, Some(base.clone()))?;
-    decoder.verify_payload(is_delta.then(|| (base.get_layout().clone(), Weight::ONE)), 1)?;
+    let (early, result) =
+        (early.and_then(|early| early.finish(&decoder, 1)), decoder.verify_payload(limits, 1));
+    // A summary may hold NaN, which only its text compares equal.
+    let format_result =
+        |verified: &VerifiedPayload| format!("{:?} {:?}", verified.payload, verified.summary);
+    if let Some(early) = &early {
+        assert_eq!(format_result(early), format_result(result.as_ref().unwrap()));
+    }
+    let payload = result?.payload;
     let mut bytes = vec![0; payload.size as usize];
     CanonicalSource(&decoder).read_unverified(0, &mut bytes).unwrap();
-    Ok((payload.hash, bytes))
+    Ok((payload.hash, bytes, early.is_some()))
 }
 
 libfuzzer_sys::fuzz_target!(|input: Input| {
     let (base, delta) = create_pair(&input);
     let base = Base::new(Hash([1; 32]), Arc::new(base.layout), Arc::new(base.bytes));
     let codec = CODECS[usize::from(input.codec_index) % CODECS.len()];
-    let options =
-        EncodeOptions { base: Some(base.clone()), codec, thread_count: 1, ..Default::default() };
+    let options = EncodeOptions {
+        base: Some(base.clone()),
+        trim_density: Density::from_percent(input.trim_percent),
+        codec,
+        thread_count: 1,
+        ..Default::default()
+    };
     let mut encoded = Vec::new();
-    encode_payload(&delta, Hash::hash_bytes(&delta.bytes), &options, &mut encoded).unwrap();
-    assert!(decode_payload(encoded.clone(), &base, false).unwrap().1 == delta.bytes);
+    let claimed_hash = input.has_claimed_hash.then(|| Hash::hash_bytes(&delta.bytes));
+    encode_payload(&delta, claimed_hash, &options, &mut encoded).unwrap();
+    let (_, bytes, is_early) = decode_payload(encoded.clone(), input.split, &base, false).unwrap();
+    assert!(bytes == delta.bytes && is_early);
 
     for &(offset, byte, is_insertion) in input.edits.iter().take(64) {
         let offset = isize::from(offset).rem_euclid(encoded.len() as isize) as usize;
@@ -175,8 +215,8 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
     if input.is_resealed {
         reseal_container(&mut encoded);
     }
-    match decode_payload(encoded, &base, true) {
-        Ok((hash, bytes)) => assert_eq!(hash, Hash::hash_bytes(&bytes)),
+    match decode_payload(encoded, input.split, &base, true) {
+        Ok((hash, bytes, _)) => assert_eq!(hash, Hash::hash_bytes(&bytes)),
         Err(error) => assert!(matches!(error, IngestError::Payload(_)), "{error}"),
     }
 });

@@ -306,6 +306,39 @@ fn a_wrong_copy_of_the_base_is_refused_or_replaced_before_a_node_accepts_its_upl
     assert_eq!(cluster.get_json(0, "/v1/pools/chat")["live_count"], 1);
 }
 
+#[test]
+fn a_stored_scan_survives_a_restart_is_replaced_if_damaged_and_goes_with_its_payload() {
+    let models = generate_models(1);
+    let mut cluster = start_cluster(&models);
+    let read_scans = |cluster: &TestCluster, node_index: usize| -> Vec<_> {
+        let entries = fs::read_dir(cluster.get_path(&format!("data/node-{node_index}/scans")));
+        let read_scan = |path: PathBuf| Some((path.metadata().ok()?.modified().ok()?, path));
+        entries.unwrap().filter_map(|entry| read_scan(entry.unwrap().path())).collect()
+    };
+    let count_scans =
+        |cluster: &TestCluster| [0, 1, 2].map(|index| read_scans(cluster, index).len());
+    // No merge reads a staged contribution, so its scan is that of the verification.
+    fs::write(cluster.get_path("tuned"), &models.checkpoint).unwrap();
+    let pushed = cluster.run_json("push chat tuned --checkpoint --stage");
+    let id = get_text(&pushed["contribution_id"]);
+    assert_eq!(count_scans(&cluster), [1; NODE_COUNT]);
+    let scans = [0, 1, 2].map(|index| read_scans(&cluster, index));
+
+    cluster.process.stop(Signal::INT);
+    let (damaged_path, intact) = (&scans[2][0].1, fs::read(&scans[2][0].1).unwrap());
+    let mut damaged = intact.clone();
+    damaged[10] ^= 1;
+    fs::write(damaged_path, damaged).unwrap();
+    let cluster = TestCluster::start_in(cluster.directory);
+    cluster.run_json(&format!("activate chat {id}"));
+    wait_for_model(&cluster, "chat", &compute_offline_hash(&cluster, &models.base, &models.delta));
+    assert_eq!([0, 1].map(|index| read_scans(&cluster, index)), scans[..2]);
+    assert_eq!(fs::read(damaged_path).unwrap(), intact);
+
+    cluster.run_json(&format!("retract chat {id}"));
+    wait_until_equal(|| count_scans(&cluster), [0; NODE_COUNT]);
+}
+
 /// In a base, the bit is in an exponent, on which a decoded difference depends.
 fn flip_bit(path: &PathBuf) {
     let (file, mut byte) = (fs::File::options().read(true).write(true).open(path).unwrap(), [0]);
