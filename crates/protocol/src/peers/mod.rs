@@ -214,14 +214,6 @@ impl Peers {
 
     pub fn merge_members(&mut self, context: &Context, source: LinkId, members: Vec<Arc<Member>>) {
         for member in members {
-            let address = &member.identity.address;
-            // Earlier failures say nothing about a member that has restarted or refuted a mark.
-            let incarnation = self.membership.get_incarnation(address);
-            if member.down_at_ms.is_none()
-                && incarnation.is_some_and(|known| known < member.incarnation)
-            {
-                self.overlay.end_backoff(address);
-            }
             self.membership.merge_member(member, source, context.get_time());
         }
     }

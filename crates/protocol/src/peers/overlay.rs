@@ -106,12 +106,6 @@ impl Overlay {
         self.view_number = 0;
     }
 
-    pub fn end_backoff(&mut self, address: &str) {
-        if self.backoffs.remove(address).is_some() {
-            self.view_number = 0;
-        }
-    }
-
     pub fn get_local_keys(&self) -> &[u64] {
         &self.local_keys
     }

@@ -69,11 +69,6 @@ impl Transfers {
             if transfer.has_all_chunks() {
                 self.pace.compare_progress(view.links, transfer);
             }
-            // A withdrawn request has delivered, so the peer that was asked instead is not late.
-            if transfer.requested.contains(index) {
-                transfer.requested.remove(index);
-                self.requests.cancel_request((file.get_payload_id(), index));
-            }
             if !transfer.route.is_offered && transfer.present.len() > 1 {
                 self.requests.last_backlog_delivery = now;
             }

@@ -88,12 +88,6 @@ impl Requests {
         true
     }
 
-    pub fn cancel_request(&mut self, key: ChunkKey) {
-        for source in self.sources.values_mut() {
-            source.remove_request(&key);
-        }
-    }
-
     /// Withdraws all requests of each link that has a late one, and returns their chunks.
     pub fn withdraw_late_requests(&mut self, links: &Links, now: Duration) -> Vec<ChunkKey> {
         let mut withdrawn = Vec::new();
