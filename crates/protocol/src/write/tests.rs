@@ -245,21 +245,3 @@ fn a_replica_declines_before_its_catch_up_and_declines_uploads_on_a_full_disk() 
         );
     }
 }
-
-#[test]
-fn a_write_at_the_start_of_a_partition_finds_its_quorum_in_its_own_region() {
-    let indexes =
-        Vec::from_iter([1, 2].into_iter().chain(FIRST_REMOTE_INDEX..FIRST_REMOTE_INDEX + 12));
-    let (context, node) = (&mut create_context(), Node::new(&indexes));
-    let coordinator = &mut node.start_push(context);
-    let mut local_links = BTreeSet::from([0]);
-    for _ in 0..20 {
-        local_links.extend(take_prepared_links(context).range(..FIRST_REMOTE_INDEX));
-        advance_time(context, 50);
-        let links = Vec::from_iter(local_links.iter().copied());
-        assert!(
-            node.advance_write(coordinator, context, &links, ReplicaStatus::Prepared).is_none()
-        );
-    }
-    assert_eq!(local_links, [0, 1, 2].into());
-}

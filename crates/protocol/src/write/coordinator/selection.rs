@@ -96,11 +96,7 @@ impl Write {
             let first_region = on_schedule().next().map(|replica| replica.region.clone());
             let lacks_region =
                 on_schedule().all(|replica| Some(&replica.region) == first_region.as_ref());
-            // After one silent remote replica, the next may be behind the same partition.
-            let has_doubtful_replica = self.replicas.len() > REPLICA_COUNT
-                && on_schedule()
-                    .any(|replica| replica.is_remote_region && replica.last_answer.is_none());
-            let lacks_nodes = node_count < REPLICA_COUNT + usize::from(has_doubtful_replica);
+            let lacks_nodes = node_count < REPLICA_COUNT;
             if !lacks_nodes && !lacks_region || self.replicas.len() >= MAX_REPLICAS {
                 return None;
             }
