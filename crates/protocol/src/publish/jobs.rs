@@ -56,6 +56,10 @@ impl Jobs {
         self.must_merge = true;
     }
 
+    pub fn end_retry_delay(&mut self) {
+        self.next_attempt = Duration::ZERO;
+    }
+
     pub fn request_rebuild(&mut self) {
         self.must_rebuild = true;
     }

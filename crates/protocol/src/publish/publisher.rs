@@ -195,6 +195,10 @@ impl Publisher {
         is_storing_released_records: bool,
     ) -> bool {
         let pool_id = self.pool_id;
+        if self.retraction_time.is_some() && self.ready.has_removal() {
+            // The retracted payload may be what failed the last job.
+            self.jobs.end_retry_delay();
+        }
         if self.jobs.poll_cancellation() {
             context.emit_effect(Effect::CancelMerge { pool_id });
         }

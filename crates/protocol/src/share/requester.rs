@@ -16,8 +16,8 @@ use super::{
     Cell, StripeLayout, StripeReply, StripeRequest,
     stripe::{Candidate, Content, Fetch, Stripe, StripeResult},
     tuning::{
-        MAX_ASKED_COUNT, MAX_FETCH_SIZE, MAX_MEMBER_FETCH_SIZE, MIN_LATE_DELAY, OPEN_TIMEOUT,
-        OWNER_COUNT, STALL_TIMEOUT,
+        FETCH_TIMEOUT, MAX_ASKED_COUNT, MAX_FETCH_SIZE, MAX_MEMBER_FETCH_SIZE, MAX_SUSPECT_COUNT,
+        MIN_LATE_DELAY, OPEN_TIMEOUT, OWNER_COUNT, STALL_TIMEOUT,
     },
 };
 
@@ -34,6 +34,8 @@ struct Member {
     session: Session,
     /// Whether it was late or wrong in the previous merge, so that its requests are late at once.
     is_suspect: bool,
+    /// When it last sent a hash.
+    answer_time: Duration,
     /// The bytes of the patches that it owes.
     fetch_size: u64,
 }
@@ -80,6 +82,7 @@ impl SharedMerge {
             address: identity.address.clone(),
             session: Session::NotOpened,
             is_suspect: suspects.contains(&identity.address),
+            answer_time: now,
             fetch_size: 0,
         });
         let rankings = cell.rank_members(layout.count_stripes());
@@ -119,6 +122,7 @@ impl SharedMerge {
         let known = &mut stripe.candidates[index].result;
         if result.is_some() {
             *known = known.or(result);
+            self.members[member].answer_time = now;
             return false;
         }
         let Some(StripeResult { fetch: fetch @ Fetch::Requested(_), .. }) = known else {
@@ -210,6 +214,10 @@ impl SharedMerge {
                 outcome.suspects.extend((is_outvoted || is_late).then(address));
             }
         }
+        // If more are late, the cause is the cell's load, which replacements would only add to.
+        if outcome.suspects.len() > MAX_SUSPECT_COUNT {
+            outcome.suspects.clone_from(&outcome.outvoted);
+        }
         Some(outcome)
     }
 
@@ -224,7 +232,8 @@ impl SharedMerge {
     fn is_late(&self, now: Duration, candidate: &Candidate) -> bool {
         let is_overdue = |median_time: Duration| {
             let delay = MIN_LATE_DELAY.max(median_time - self.start_time);
-            now > median_time.max(candidate.request_time) + delay
+            let answer_time = self.members[candidate.member].answer_time;
+            now > median_time.max(candidate.request_time).max(answer_time) + delay
         };
         self.members[candidate.member].is_suspect
             || self.is_unreachable(now, candidate.member)
@@ -238,7 +247,7 @@ impl SharedMerge {
             return false;
         };
         !self.is_unreachable(now, candidate.member)
-            && now <= time.max(self.patch_time) + MIN_LATE_DELAY
+            && now <= time.max(self.patch_time) + FETCH_TIMEOUT
     }
 
     fn update_median_time(&mut self, now: Duration) {

@@ -6,7 +6,10 @@ use std::{
 
 use mergemesh_types::Hash;
 
-use super::{tuning::STALL_TIMEOUT, *};
+use super::{
+    tuning::{MIN_LATE_DELAY, STALL_TIMEOUT},
+    *,
+};
 use crate::Identity;
 
 const MODEL_SIZE: u64 = 1 << 30;
@@ -186,7 +189,7 @@ fn other_members_replace_one_that_fails() {
         for index in 1..16 {
             let run = run_with_member(index, behavior, &BTreeSet::new());
             let outcome = run.outcome.unwrap();
-            assert!(outcome.fallback_size == 0 && run.duration < STALL_TIMEOUT / 2);
+            assert!(outcome.fallback_size == 0 && run.duration < MIN_LATE_DELAY + 10 * TICK);
             let outvoted = (behavior == WrongBytes).then(|| format!("host{index}:1").into());
             assert_eq!(outcome.outvoted, BTreeSet::from_iter(outvoted));
         }

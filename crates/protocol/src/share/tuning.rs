@@ -19,13 +19,18 @@ pub const MAX_STRIPE_CHUNK_COUNT: u32 = 64;
 /// A member that has not accepted a session by then counts as unreachable. It covers a new
 /// connection over a round trip of 200 ms.
 pub const OPEN_TIMEOUT: Duration = Duration::from_secs(2);
-/// A request is late this long after half of all requests were answered. Members verify a payload
-/// at different times, and a replacement computes the stripe without sums, so haste costs more.
-pub const MIN_LATE_DELAY: Duration = Duration::from_millis(1500);
+/// A member is late once half of all requests are answered, and it has sent nothing for this long.
+/// Its replacement computes each stripe from all deltas, which takes about 8 times as long, so a
+/// shorter delay overloads the cell and makes further members late.
+pub const MIN_LATE_DELAY: Duration = Duration::from_secs(4);
+/// A patch is late if none has arrived for this long. Its other owner has it ready.
+pub const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+/// The members that are replaced from the start of a merge. Each adds its share to the others.
+pub const MAX_SUSPECT_COUNT: usize = 2;
 /// After this many members were asked for a stripe, the node relies on its own result.
 pub const MAX_ASKED_COUNT: usize = 4;
 /// After this long without a hash or a patch from a peer, the node computes stripes itself.
-pub const STALL_TIMEOUT: Duration = Duration::from_secs(8);
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds the memory of patches that are in flight or wait for a thread.
 pub const MAX_FETCH_SIZE: u64 = 64 << 20;
 /// Beyond this, a stripe's patch is requested from its other owner, so a slow link gets fewer.

@@ -7,10 +7,7 @@ mod owner;
 mod patches;
 mod requester;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 use mergemesh_merge::Engine;
 use mergemesh_protocol::{Cell, MIN_SHARED_MODEL_SIZE, MergeCosts, MergeJob, MergeMode, MergeSize};
@@ -18,27 +15,26 @@ use mergemesh_protocol::{Cell, MIN_SHARED_MODEL_SIZE, MergeCosts, MergeJob, Merg
 pub(super) use self::{cache::StripeCache, owner::StripeQueue};
 use super::{Merger, PoolMerger};
 
-/// A stripe keeps its sums for this many jobs after its last request. Then a member that replaces
-/// a slow owner now and then has them, and a former owner frees them soon.
-const KEPT_JOB_COUNT: u64 = 4;
+/// A stripe that this node does not own keeps its sums if the last job asked for it, because its
+/// owner may stay slow. There are at most this many for each own stripe, so the own ones always fit.
+const MAX_EXTRA_STRIPE_SHARE: f64 = 0.5;
 
 /// What the shared merges of one pool keep from one job to the next.
 #[derive(Default)]
 pub(super) struct SharingState {
     pub costs: MergeCosts,
     suspects: BTreeSet<Arc<str>>,
-    job_count: u64,
-    /// The value of `job_count` at each stripe's last request.
-    last_requests: BTreeMap<u32, u64>,
+    /// The stripes that were requested since the last job started.
+    requested_stripes: BTreeSet<u32>,
 }
 
 impl SharingState {
     /// Starts a job, and returns the stripes whose sums are still needed.
-    fn list_kept_stripes(&mut self, own_stripes: &[u32]) -> Vec<u32> {
-        self.job_count += 1;
-        self.last_requests.extend(own_stripes.iter().map(|&index| (index, self.job_count)));
-        self.last_requests.retain(|_, job_count| *job_count + KEPT_JOB_COUNT > self.job_count);
-        self.last_requests.keys().copied().collect()
+    fn take_kept_stripes(&mut self, own_stripes: &[u32]) -> Vec<u32> {
+        let requested = std::mem::take(&mut self.requested_stripes).into_iter();
+        let extra_count = (own_stripes.len() as f64 * MAX_EXTRA_STRIPE_SHARE).ceil() as usize;
+        let extra_stripes = requested.filter(|index| !own_stripes.contains(index));
+        own_stripes.iter().copied().chain(extra_stripes.take(extra_count)).collect()
     }
 }
 

@@ -290,11 +290,7 @@ impl Merger {
         session: &Session,
         stripe_index: u32,
     ) -> Result<(), MergeFailure> {
-        {
-            let mut sharing = pool.sharing.lock();
-            let job_count = sharing.job_count;
-            sharing.last_requests.insert(stripe_index, job_count);
-        }
+        pool.sharing.lock().requested_stripes.insert(stripe_index);
         let stripe = match self.stripe_cache.get_stripe(&session.set_digest, stripe_index) {
             Some(stripe) => stripe,
             None => self.compute_stripe(pool, engine, session, stripe_index)?,
@@ -320,7 +316,9 @@ impl Merger {
         let merged =
             (engine.merge_chunks(&session.task.contributions, chunks, &open_payload, sink))
                 .map_err(|error| self.convert_error(engine.get_recipe(), error))?;
-        pool.sharing.lock().costs.record_work(merged.work, start.elapsed());
+        let (work, duration) = (merged.work, start.elapsed());
+        tracing::debug!(stripe_index, work, ?duration, "computed a stripe");
+        pool.sharing.lock().costs.record_work(work, duration);
         Ok(merged.chunk_hashes)
     }
 

@@ -129,11 +129,12 @@ impl Merger {
         reference: Option<&PublishedVersion>,
     ) -> Result<WrittenModel, MergeFailure> {
         let (layout, start) = (StripeLayout::new(engine.get_model_size()), self.start.elapsed());
+        tracing::debug!(pool_id = %job.pool_id, is_once, "starting a shared merge");
         let own_stripes = cell.list_own_stripes(layout.count_stripes());
         let (merge, kept_stripes) = {
             let mut sharing = pool.sharing.lock();
             let merge = SharedMerge::new(&cell, layout, &sharing.suspects, start);
-            (merge, sharing.list_kept_stripes(&own_stripes))
+            (merge, sharing.take_kept_stripes(&own_stripes))
         };
         if !is_once {
             engine.retain_sums(kept_stripes.into_iter().flat_map(|index| layout.get_chunks(index)));
