@@ -141,7 +141,7 @@ fn an_offered_upload_is_checked_under_its_hash_once_sealed_and_released_if_withd
         fingerprint: 0,
         team_id: 0,
         region: create_identity(1).region,
-        replica_keys: [None; 2],
+        replica_keys: [None; 3],
         sequence,
         state,
     };
@@ -177,7 +177,7 @@ fn the_entry_node_tells_only_one_neighbor_of_each_chunk() {
         create_view(&peers, &blobs),
         file.get_payload_id(),
         0,
-        |_| [None; 2],
+        |_| [None; 3],
     );
     let mut messages = take_messages(context);
     messages.retain(|(_, message)| !matches!(message, Message::Offer(_)));
@@ -385,7 +385,7 @@ fn create_upload_offer(chunk_count: u64, entry_index: u64) -> Offer {
         fingerprint: 0,
         team_id: 0,
         region: create_identity(entry_index).region,
-        replica_keys: [None; 2],
+        replica_keys: [None; 3],
         sequence: 0,
         state: OfferState::Uploading,
     }

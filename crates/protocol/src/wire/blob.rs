@@ -83,5 +83,5 @@ pub enum OfferState {
 /// Bit `i` stands for the chunks whose index is `i` modulo 32.
 pub type StripeSet = u32;
 
-/// The member keys of the two peers that a write would select.
-pub type ReplicaKeys = [Option<u64>; 2];
+/// The member keys of the peers that a write would select.
+pub type ReplicaKeys = [Option<u64>; 3];

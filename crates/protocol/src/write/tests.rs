@@ -159,14 +159,37 @@ fn a_write_waits_for_a_decode_queue_but_not_for_a_stuck_or_hung_replica() {
 }
 
 #[test]
-fn selects_a_replica_in_another_region_and_replaces_one_that_fails() {
+fn commits_in_its_region_and_acknowledges_once_another_region_has_committed() {
     let (context, node) = (&mut create_context(), Node::new(&[1, 2, FIRST_REMOTE_INDEX]));
     let coordinator = &mut node.start_push(context);
-    let [local_link, FIRST_REMOTE_INDEX] = Vec::from_iter(take_prepared_links(context))[..] else {
-        panic!("expected one local and one remote replica")
+    assert_eq!(take_prepared_links(context), [1, 2, FIRST_REMOTE_INDEX].into());
+    let remote = &[FIRST_REMOTE_INDEX];
+    node.advance_write(coordinator, context, remote, ReplicaStatus::Preparing { progress: 0 });
+    node.advance_write(coordinator, context, &[0, 1, 2], ReplicaStatus::Prepared);
+    assert!(matches!(
+        take_messages(context)[..],
+        [(_, Message::Commit { .. }), (_, Message::Commit { .. })]
+    ));
+    assert!(
+        node.advance_write(coordinator, context, &[0, 1, 2], ReplicaStatus::Committed).is_none()
+    );
+    assert!(node.advance_write(coordinator, context, remote, ReplicaStatus::Prepared).is_none());
+    assert!(matches!(take_messages(context)[..], [(FIRST_REMOTE_INDEX, Message::Commit { .. })]));
+    let finished = node.advance_write(coordinator, context, remote, ReplicaStatus::Committed);
+    let replicas = finished.unwrap().result.unwrap().replicas;
+    assert!(replicas.contains(&create_identity(FIRST_REMOTE_INDEX).node_id));
+}
+
+#[test]
+fn replaces_a_replica_that_fails() {
+    let (context, node) = (&mut create_context(), Node::new(&[1, 2, 3, FIRST_REMOTE_INDEX]));
+    let coordinator = &mut node.start_push(context);
+    let [first, second, FIRST_REMOTE_INDEX] = Vec::from_iter(take_prepared_links(context))[..]
+    else {
+        panic!("expected two local replicas and a remote one")
     };
-    node.advance_write(coordinator, context, &[local_link], ReplicaStatus::Failed);
-    assert_eq!(take_prepared_links(context), [3 - local_link].into());
+    node.advance_write(coordinator, context, &[first], ReplicaStatus::Failed);
+    assert_eq!(take_prepared_links(context), [6 - first - second].into());
 }
 
 #[test]
@@ -187,7 +210,9 @@ fn a_write_prepares_the_replicas_that_its_offer_names() {
         let get_key = |link| links.get_link(LinkId(link)).map(Link::get_peer_key);
         let prepared_keys: BTreeSet<_> =
             take_prepared_links(context).into_iter().map(get_key).collect();
-        assert_eq!((prepared_keys.len(), prepared_keys), (2, intended_keys.into()));
+        let expected_keys = intended_keys.into_iter().filter(Option::is_some).collect();
+        let expected_count = if remote_count == 0 { 2 } else { 3 };
+        assert_eq!((prepared_keys.len(), prepared_keys), (expected_count, expected_keys));
     }
 }
 
@@ -244,4 +269,22 @@ fn a_replica_declines_before_its_catch_up_and_declines_uploads_on_a_full_disk() 
             expected
         );
     }
+}
+
+#[test]
+fn a_write_at_the_start_of_a_partition_finds_its_quorum_in_its_own_region() {
+    let indexes =
+        Vec::from_iter([1, 2].into_iter().chain(FIRST_REMOTE_INDEX..FIRST_REMOTE_INDEX + 12));
+    let (context, node) = (&mut create_context(), Node::new(&indexes));
+    let coordinator = &mut node.start_push(context);
+    let mut local_links = BTreeSet::from([0]);
+    for _ in 0..20 {
+        local_links.extend(take_prepared_links(context).range(..FIRST_REMOTE_INDEX));
+        advance_time(context, 50);
+        let links = Vec::from_iter(local_links.iter().copied());
+        assert!(
+            node.advance_write(coordinator, context, &links, ReplicaStatus::Prepared).is_none()
+        );
+    }
+    assert_eq!(local_links, [0, 1, 2].into());
 }

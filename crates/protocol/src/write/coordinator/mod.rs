@@ -71,7 +71,7 @@ struct Write {
     /// The replicas that have failed because their disks are full.
     full_node_ids: BTreeSet<Hash>,
     deadline: Deadline,
-    /// When the current phase first had a quorum, in whichever regions.
+    /// When three nodes had committed, in whichever regions.
     quorum_time: Option<Duration>,
     next_dial: Duration,
     /// When any replica last made progress.

@@ -69,10 +69,12 @@ impl Write {
             view.peers.get_membership().iter_members().map(|(_, identity, _)| identity.node_id)
         });
         if let Some(&replicas) = node_ids.first_chunk::<REPLICA_COUNT>() {
-            let quorum_time = *self.quorum_time.get_or_insert(context.now);
-            if !spans_regions && self.is_second_region_likely(context, view, quorum_time) {
-                return None;
-            } else if self.phase == Phase::Committing {
+            if self.phase == Phase::Committing {
+                // The records spread meanwhile, so only the client waits for the other region.
+                let quorum_time = *self.quorum_time.get_or_insert(context.now);
+                if !spans_regions && self.is_second_region_likely(context, view, quorum_time) {
+                    return None;
+                }
                 let Plan { subject_id, revision, is_duplicate, .. } = self.plan;
                 let slots = Box::new(std::mem::take(&mut self.plan.slots));
                 return Some(Ok(WriteAck { replicas, subject_id, revision, is_duplicate, slots }));
@@ -97,7 +99,6 @@ impl Write {
                 return Some(Err(error.into()));
             }
             self.phase = Phase::Committing;
-            self.quorum_time = None;
             self.deadline.record_quorum(context.now, context.now);
             return None;
         }

@@ -1,6 +1,6 @@
 //! Selects a write's replicas, and replaces those that are slow or have failed.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use rand::RngExt;
 
@@ -20,7 +20,8 @@ use crate::{
 };
 
 impl Write {
-    /// Returns whether a quorum within one region should wait for a replica in another.
+    /// Returns whether a quorum within one region should delay its acknowledgement for a replica in
+    /// another.
     pub(super) fn is_second_region_likely(
         &self,
         context: &Context,
@@ -41,14 +42,11 @@ impl Write {
                     .is_some_and(|time| context.now < time + SECOND_REGION_TIMEOUT)
                 && context.now < replica.last_progress + progress_timeout
         });
-        // Phase two does not wait again for a region that timed out in phase one.
-        let has_timed_out =
-            self.phase == Phase::Committing && !others().any(|replica| replica.has_commit);
         let may_answer = context.now < quorum_time + SECOND_REGION_TIMEOUT
             && view.peers.get_membership().has_live_member_outside(region)
             && !(*region == view.peers.get_identity().region
                 && view.peers.is_region_isolated(context.now));
-        !has_timed_out && (is_working || may_answer)
+        is_working || may_answer
     }
 
     fn is_replica_on_schedule(
@@ -97,21 +95,32 @@ impl Write {
             let lacks_region =
                 on_schedule().all(|replica| Some(&replica.region) == first_region.as_ref());
             let lacks_nodes = node_count < REPLICA_COUNT;
-            if !lacks_nodes && !lacks_region || self.replicas.len() >= MAX_REPLICAS {
+            // Three replicas in this region commit without a round trip to another. They also keep
+            // the quorum while a partition makes one remote replica after another silent.
+            let is_local = |replica: &&Replica| !replica.is_remote_region;
+            let is_reliable =
+                |replica: &&Replica| is_local(replica) || replica.last_answer.is_some();
+            let lacks_local_nodes = self.replicas.iter().filter(is_local).count() < REPLICA_COUNT
+                && self.phase == Phase::Preparing
+                || on_schedule().filter(is_reliable).count() < REPLICA_COUNT;
+            if !lacks_nodes && !lacks_region && !lacks_local_nodes
+                || self.replicas.len() >= MAX_REPLICAS
+            {
                 return None;
             }
             let link = if self.replicas.is_empty() {
                 Some(LinkId::LOCAL)
             } else {
-                let elsewhere = lacks_region
-                    .then(|| self.select_replica(context, view, first_region.as_ref()))
-                    .flatten();
-                elsewhere.or_else(|| {
-                    lacks_nodes.then(|| self.select_replica(context, view, None)).flatten()
-                })
+                let is_eligible = |link: &Link| {
+                    lacks_region && first_region.as_ref() != Some(&link.get_peer().region)
+                };
+                let is_local = |link: &Link| lacks_local_nodes && !link.is_remote_region();
+                (self.select_replica(context, view, is_eligible))
+                    .or_else(|| self.select_replica(context, view, is_local))
+                    .or_else(|| self.select_replica(context, view, |_| lacks_nodes))
             };
             let Some(link) = link else {
-                if now < self.next_dial {
+                if !lacks_nodes && !lacks_region || now < self.next_dial {
                     return None;
                 }
                 self.next_dial = now + DIAL_INTERVAL;
@@ -120,7 +129,9 @@ impl Write {
                     excluded_region.map_or(MemberFilter::Live, MemberFilter::LiveOutsideRegion),
                 );
             };
-            context.counters.hedged_replicas += u64::from(self.replicas.len() >= REPLICA_COUNT);
+            let is_hedge =
+                self.replicas.get(REPLICA_COUNT - 1).is_some_and(|third| now > third.selected_at);
+            context.counters.hedged_replicas += u64::from(is_hedge);
             let state = view.links.get_link(link);
             let identity = state.map_or(view.peers.get_identity(), Link::get_peer);
             self.replicas.push(Replica {
@@ -146,7 +157,7 @@ impl Write {
         &self,
         context: &mut Context,
         view: WriteView,
-        excluded_region: Option<&Arc<str>>,
+        is_eligible: impl Fn(&Link) -> bool,
     ) -> Option<LinkId> {
         let uploads = self.request.list_uploaded_blobs();
         let is_intended = |key| {
@@ -161,7 +172,7 @@ impl Write {
                     || replica.node_id == link.get_peer().node_id
                         && replica.status != ReplicaStatus::Failed
             });
-            excluded_region != Some(&link.get_peer().region) && !is_used
+            is_eligible(link) && !is_used
         })
     }
 }
@@ -171,7 +182,15 @@ pub(crate) fn select_intended_replicas(context: &mut Context, links: &Links) -> 
     let first = select_peer(context, links, |_| false, |_, link| link.is_remote_region())
         .or_else(|| select_peer(context, links, |_| false, |_, _| true));
     let second = select_peer(context, links, |_| false, |id, _| Some(id) != first);
-    [first, second].map(|id| Some(links.get_link(id?)?.get_peer_key()))
+    let third = select_peer(
+        context,
+        links,
+        |_| false,
+        |id, link| !link.is_remote_region() && ![first, second].contains(&Some(id)),
+    );
+    // Without a second region, the first two are already in this one.
+    let third = third.filter(|_| first.is_some_and(|id| links.is_remote_region(id)));
+    [first, second, third].map(|id| Some(links.get_link(id?)?.get_peer_key()))
 }
 
 /// Returns the best eligible peer: in this region before others, then one whose member key
