@@ -38,7 +38,10 @@ INPUT_IDS = torch.arange(3, 19)[None]
 # Each size applies to the config keys that end in one of its suffixes. The first match counts.
 SIZES = [
     (24, "moe_intermediate_size expert_intermediate_size expert_ffn_hidden_size moe_hidden_size"),
-    (48, "intermediate_size intermediate_size_mlp ffn_dim ffn_hidden_size d_ff dff n_inner d_inner"),
+    (
+        48,
+        "intermediate_size intermediate_size_mlp ffn_dim ffn_hidden_size d_ff dff n_inner d_inner",
+    ),
     (16, "lora_rank hidden_size_per_layer_input"),
     (64, "hidden_size d_model n_embd embed_dim emb_dim embedding_size embedding_dim hidden_dim"),
     (2, "num_key_value_heads num_kv_heads experts_per_tok experts_per_token moe_topk moe_k top_k"),
@@ -49,7 +52,14 @@ SIZES = [
     (256, "vocab_size vocab_size_per_layer_input"),
     (128, "max_position_embeddings n_positions"),
 ]
-LAYER_COUNT_KEYS = ("num_hidden_layers", "num_layers", "n_layer", "n_layers", "depth", "coder_layers")
+LAYER_COUNT_KEYS = (
+    "num_hidden_layers",
+    "num_layers",
+    "n_layer",
+    "n_layers",
+    "depth",
+    "coder_layers",
+)
 
 MAMBA_OUTPUTS = ("mixer.out_proj", "mamba.out_proj")
 MAMBA_OPTIONS = {"mamba_n_heads": 8, "mamba_d_head": 16, "mamba_d_state": 8, "mamba_d_ssm": 128}
@@ -58,8 +68,11 @@ REQUIRED_OPTIONS: dict[str, dict[str, Any]] = {
     "bamba": MAMBA_OPTIONS,
     "dbrx": {"attn_config": {"kv_n_heads": 2, "rope_theta": 1e4, "clip_qkv": 8.0}},
     "dots1": {"n_routed_experts": 4, "n_shared_experts": 1, "num_experts_per_tok": 2},
+    "dots3_note": {"num_key_value_heads": 4, "swa_num_key_value_heads": 4},
     "falcon_h1": MAMBA_OPTIONS,
+    "gemma3n_text": {"intermediate_size": 48, "num_kv_shared_layers": 0},
     "granitemoehybrid": MAMBA_OPTIONS,
+    "kolibri1_1": {"index_num_heads": 1},
     "lfm2_moe": {"layer_types": ["conv", "full_attention"] * 2},
     "mamba2": {"num_heads": 8, "n_groups": 1},
     "reformer": {"is_decoder": True, "axial_pos_embds_dim": [32, 32]},
@@ -238,7 +251,9 @@ def check_architecture(class_name: str, options: Any) -> dict[str, tuple[str, st
         try:
             model_class = getattr(transformers, class_name)
             model = save_base(model_class, directory / "base")
-            if difference := find_difference(model_class.from_pretrained(directory / "base"), model):
+            if difference := find_difference(
+                model_class.from_pretrained(directory / "base"), model
+            ):
                 raise ValueError(f"transformers does not restore what it has saved: {difference}")
         except Exception as error:
             return dict.fromkeys(options.kinds, ("not built", repr(error)))

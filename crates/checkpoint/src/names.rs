@@ -124,7 +124,7 @@ pub(crate) fn split_layer_index(name: &str) -> Option<(&str, u64, &str)> {
     })
 }
 
-/// Returns `name` without its numbers, which is the same for every layer.
+/// Returns `name` without its numbered segments, which is the same for every layer.
 pub(crate) fn remove_numbers(name: &str) -> String {
-    name.replace(|character: char| character.is_ascii_digit(), "")
+    name.split('.').filter(|segment| segment.parse::<u64>().is_err()).collect::<Vec<_>>().join(".")
 }

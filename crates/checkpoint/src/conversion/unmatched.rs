@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use super::{Conversion, ties::UNTYING_HINT};
+use super::{Conversion, Update, ties::UNTYING_HINT};
 use crate::{
     CheckpointError,
     error::{Result, list_names},
-    mapping::{Content, Mapping},
+    mapping::{Content, Mapping, Operand},
     names::{is_buffer, is_head, is_tieable, is_training_parameter},
     tensors::FloatTensor,
 };
@@ -49,10 +49,7 @@ impl Conversion<'_> {
             [(base_index, base)]
                 if extra.is_some() && is_tieable(&tensor.name) && !self.source.is_adapter() =>
             {
-                let update = super::Update {
-                    replacement: extra,
-                    ..super::Update::create_empty(base.clone())
-                };
+                let update = Update { replacement: extra, ..Update::create_empty(base.clone()) };
                 self.updates.insert(*base_index, update);
                 Ok(true)
             }
@@ -61,13 +58,12 @@ impl Conversion<'_> {
     }
 
     pub(super) fn resolve_unmatched(&mut self, mapping: &Mapping) -> Result<()> {
-        let open_matched =
-            |(index, operand): (usize, &crate::mapping::Operand)| match operand.content {
-                Content::Values(tensor) if !mapping.unmatched.contains(&index) => {
-                    FloatTensor::new(&self.source.reader, tensor)
-                }
-                _ => None,
-            };
+        let open_matched = |(index, operand): (usize, &Operand)| match operand.content {
+            Content::Values(tensor) if !mapping.unmatched.contains(&index) => {
+                FloatTensor::new(&self.source.reader, tensor)
+            }
+            _ => None,
+        };
         let matched: Vec<_> = self.operands.iter().enumerate().filter_map(open_matched).collect();
         let mut groups = BTreeMap::<String, Vec<usize>>::new();
         for &index in &mapping.unmatched {

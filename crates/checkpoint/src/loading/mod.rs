@@ -146,6 +146,20 @@ impl<'a> LoadingRules<'a> {
         self.rules.iter().any(|rule| rule.is_matching(name))
     }
 
+    fn rename_tensor(&self, name: &str) -> String {
+        let renamings = self.rules.iter().filter(|rule| !rule.is_converter());
+        renamings.fold(name.to_owned(), |name, rule| rule.rename(name))
+    }
+
+    /// Returns the new name of the tensor `name` and its conversion, unless it has neither.
+    pub fn describe_effect(&self, name: &str) -> Option<(String, Option<&'static RuleEntry>)> {
+        let renamed = self.rename_tensor(name);
+        let converter =
+            self.rules.iter().find(|rule| rule.is_converter() && rule.is_matching(&renamed));
+        (converter.is_some() || renamed != name)
+            .then_some((renamed, converter.map(|rule| rule.entry)))
+    }
+
     /// Returns what the `stored` tensors become. Some operations depend on the shape of their
     /// result, which `find_shape` gives by name if it is known.
     pub fn load_tensors(
@@ -153,15 +167,13 @@ impl<'a> LoadingRules<'a> {
         stored: &[Parameter],
         find_shape: &dyn Fn(&str) -> Option<Vec<u64>>,
     ) -> Vec<Parameter> {
-        let (converters, renamings): (Vec<_>, Vec<_>) =
-            self.rules.iter().partition(|rule| rule.is_converter());
         let rename_tensor = |tensor: &Parameter| Parameter {
-            name: renamings.iter().fold(tensor.name.clone(), |name, rule| rule.rename(name)),
+            name: self.rename_tensor(&tensor.name),
             ..tensor.clone()
         };
         let mut pending: Vec<_> = stored.iter().map(rename_tensor).collect();
         let mut loaded = Vec::new();
-        for rule in converters {
+        for rule in self.rules.iter().filter(|rule| rule.is_converter()) {
             loaded.extend(rule.convert_tensors(&mut pending, self.config, find_shape));
         }
         // Rules that give two tensors one name were not meant for them.

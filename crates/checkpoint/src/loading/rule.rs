@@ -8,7 +8,7 @@ use serde_json::Value;
 
 use super::parameter::Parameter;
 
-#[derive(Deserialize)]
+#[derive(Deserialize, PartialEq, Eq, PartialOrd, Ord)]
 #[serde(rename_all = "snake_case")]
 enum Operation {
     /// Turns the numbered tensors of each source into one, with a new first dimension.
@@ -31,8 +31,8 @@ enum Operation {
     TransposeUnlessEqual,
 }
 
-#[derive(Deserialize)]
-pub(super) struct RuleEntry {
+#[derive(Deserialize, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct RuleEntry {
     /// Regexes, in which `*` stands for a number.
     from: Vec<String>,
     /// What replaces the match. `\1` stands for the regex's group.
@@ -44,7 +44,7 @@ pub(super) struct RuleEntry {
 }
 
 pub(super) struct Rule {
-    entry: &'static RuleEntry,
+    pub entry: &'static RuleEntry,
     sources: Vec<Regex>,
 }
 

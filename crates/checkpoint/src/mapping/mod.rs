@@ -131,7 +131,10 @@ impl Mapper<'_> {
     fn is_complete(&self, mapping: &Mapping) -> bool {
         let is_optional = |index: &usize| {
             let Operand { name, content } = &self.operands[*index];
-            let is_integer = matches!(content, Content::Values(index) if self.tensors[*index].dtype.to_float().is_none());
+            let is_integer = match *content {
+                Content::Values(index) => self.tensors[index].dtype.to_float().is_none(),
+                _ => false,
+            };
             is_buffer(name) || is_tieable(name) || is_integer
         };
         mapping.errors.is_empty() && mapping.unmatched.iter().all(is_optional)
@@ -149,7 +152,11 @@ impl Mapper<'_> {
         {
             return as_stored;
         }
-        let base = rules.load_tensors(&stored.base, &index_shapes(&self.describe_targets(stored)));
+        let get_content = |operand: &Parameter| self.operands[operand.runs[0].tensor].content;
+        let is_whole =
+            |operand: &&Parameter| !matches!(get_content(operand), Content::TokenRows(_));
+        let whole_operands: Vec<_> = stored.input.iter().filter(is_whole).cloned().collect();
+        let base = rules.load_tensors(&stored.base, &index_shapes(&whole_operands));
         let mut candidates = vec![as_stored, match_forms(&base, &stored.input)];
         if let [Ok(first), Ok(second)] = &candidates[..]
             && is_exact
@@ -162,10 +169,11 @@ impl Mapper<'_> {
             };
         }
         // A module's values and its factors are converted separately.
-        let (factors, values): (Vec<_>, Vec<_>) =
-            stored.input.iter().cloned().partition(|operand| {
-                matches!(self.operands[operand.runs[0].tensor].content, Content::Factors { .. })
-            });
+        let (factors, values): (Vec<_>, Vec<_>) = stored
+            .input
+            .iter()
+            .cloned()
+            .partition(|operand| matches!(get_content(operand), Content::Factors { .. }));
         let find_shape = index_shapes(&stored.base);
         let input =
             [factors, values].map(|operands| rules.load_tensors(&operands, &find_shape)).concat();
@@ -176,14 +184,6 @@ impl Mapper<'_> {
             Err(_) => (true, self.operands.len() / 2),
         };
         candidates.into_iter().min_by_key(get_rank).expect("there are four candidates")
-    }
-
-    /// Returns the input's operands with the names and shapes of the parameters that they update.
-    fn describe_targets(&self, stored: &StoredForms) -> Vec<Parameter> {
-        let is_whole = |operand: &&Parameter| {
-            !matches!(self.operands[operand.runs[0].tensor].content, Content::TokenRows(_))
-        };
-        stored.input.iter().filter(is_whole).cloned().collect()
     }
 
     fn describe_ambiguity(&self, operand: usize, mappings: &[&Mapping]) -> CheckpointError {
@@ -207,14 +207,22 @@ impl Mapper<'_> {
             .chain(unused.map(|t| &*t.parameter.name));
         // The layers of a model repeat their names, so one of each selects the rules to try.
         let samples: BTreeMap<_, _> = names.map(|name| (remove_numbers(name), name)).collect();
-        let try_type = |model_type: &'static str| {
+        let describe_type = |model_type: &'static str| {
             let rules = LoadingRules::assume_type(model_type, self.model_config);
-            samples.values().any(|name| rules.is_changing(name)).then_some(())?;
+            let effects: Vec<_> =
+                samples.values().map(|name| rules.describe_effect(name)).collect();
+            (effects, model_type)
+        };
+        // Many types have the same effect on these names, and a trial costs time for every tensor.
+        let types: BTreeMap<_, _> =
+            LoadingRules::list_distinct_types().into_par_iter().map(describe_type).collect();
+        let try_type = |(effects, model_type): (Vec<Option<_>>, &'static str)| {
+            effects.iter().flatten().next()?;
+            let rules = LoadingRules::assume_type(model_type, self.model_config);
             let mapping = self.select_forms(stored, &rules).ok()?;
             self.is_complete(&mapping).then_some((model_type, mapping))
         };
-        let mut found: Vec<_> =
-            LoadingRules::list_distinct_types().into_par_iter().filter_map(try_type).collect();
+        let mut found: Vec<_> = types.into_iter().filter_map(try_type).collect();
         let best_count = found.iter().map(|(_, mapping)| mapping.count_failures()).min();
         found.retain(|(_, mapping)| Some(mapping.count_failures()) == best_count);
         found.dedup_by(|(_, left), (_, right)| left.list_locations() == right.list_locations());
@@ -247,7 +255,7 @@ impl Mapper<'_> {
         let names = input.iter().map(|parameter| &parameter.name).chain(&parameter_names);
         let matches = match_names(&base_names, base.len(), names.map(String::as_str).collect())?;
         let find_target =
-            |name: &str| Some((matches.find_index(name)?, candidates[matches.find_index(name)?]));
+            |name: &str| matches.find_index(name).map(|index| (index, candidates[index]));
 
         let mut mapping = Mapping::default();
         let mut pairs = self.assign_parameters(input, &find_target, rules, &mut mapping);
