@@ -1,4 +1,4 @@
-"""Merges one input of each kind for every architecture that `transformers` can build at a small size.
+"""Merges one input of each kind for every architecture that `transformers` can build small.
 
 A merge is correct if `from_pretrained` loads it with the weights of the trained model, and with its
 logits. The exit status is 1 after a wrong result, or after more refusals than `--max-refusals`.
@@ -9,6 +9,7 @@ import collections
 import contextlib
 import copy
 import json
+import logging
 import multiprocessing
 import os
 import shutil
@@ -28,7 +29,7 @@ from safetensors.torch import save_file
 from transformers.models.auto import modeling_auto
 
 DEFAULT_BINARY = Path(__file__).parent.parent / "target/debug/mergemesh"
-TASKS = {
+TASKS: dict[str, Any] = {
     "causal": modeling_auto.MODEL_FOR_CAUSAL_LM_MAPPING_NAMES,
     "multimodal": modeling_auto.MODEL_FOR_IMAGE_TEXT_TO_TEXT_MAPPING_NAMES,
     "encoder": modeling_auto.MODEL_MAPPING_NAMES,
@@ -68,7 +69,6 @@ REQUIRED_OPTIONS: dict[str, dict[str, Any]] = {
     "bamba": MAMBA_OPTIONS,
     "dbrx": {"attn_config": {"kv_n_heads": 2, "rope_theta": 1e4, "clip_qkv": 8.0}},
     "dots1": {"n_routed_experts": 4, "n_shared_experts": 1, "num_experts_per_tok": 2},
-    "dots3_note": {"num_key_value_heads": 4, "swa_num_key_value_heads": 4},
     "falcon_h1": MAMBA_OPTIONS,
     "gemma3n_text": {"intermediate_size": 48, "num_kv_shared_layers": 0},
     "granitemoehybrid": MAMBA_OPTIONS,
@@ -190,10 +190,13 @@ KINDS: dict[str, Callable[[Any, Path], Any]] = {
 
 def run_merge(binary: Path, directory: Path) -> dict[str, Any]:
     flags = [f"--base={directory / 'base'}", f"--output={directory / 'output/model.safetensors'}"]
-    command = [binary, "merge", "--json", "--threads=1", "--checkpoint", "--strategy=average"]
+    command = [str(binary), "merge", "--json", "--threads=1", "--checkpoint", "--strategy=average"]
     environment = os.environ | {"MERGEMESH_CACHE_DIR": str(directory)}
     result = subprocess.run(
-        [*command, *flags, directory / "input"], capture_output=True, text=True, env=environment
+        [*command, *flags, str(directory / "input")],
+        capture_output=True,
+        text=True,
+        env=environment,
     )
     report: dict[str, Any] = json.loads(result.stdout)
     return report
@@ -242,7 +245,7 @@ def check_kind(model_class: Any, kind: str, root: Path, options: Any) -> tuple[s
 
 def check_architecture(class_name: str, options: Any) -> dict[str, tuple[str, str]]:
     warnings.filterwarnings("ignore")
-    transformers.logging.set_verbosity(transformers.logging.CRITICAL)
+    transformers.logging.set_verbosity(logging.CRITICAL)
     transformers.logging.disable_progress_bar()
     torch.set_num_threads(1)
     torch.manual_seed(0)

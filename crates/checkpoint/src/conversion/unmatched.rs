@@ -13,6 +13,10 @@ use crate::{
 
 /// The search for a copy ends after this many unknown tensors, since the conversion fails anyway.
 const MAX_UNKNOWN_COUNT: usize = 64;
+const TIED_HEAD_CAUSE: &str =
+    "a base with tied embeddings cannot hold a separately trained lm_head";
+const OTHER_BASE_HINT: &str = "Check that the input belongs to this base, and that it does not \
+    adapt several uses of a weight that the base stores once";
 const NEW_TENSOR_HINT: &str = "A pool holds only the tensors of its base. For a new head, load the \
     base with that head, save it before training, and create a pool from that directory; every \
     team then trains from there";
@@ -69,7 +73,7 @@ impl Conversion<'_> {
         for &index in &mapping.unmatched {
             groups.entry(self.operands[index].name.clone()).or_default().push(index);
         }
-        let (mut unknown_names, mut has_head) = (Vec::new(), false);
+        let (mut unknown_names, mut has_head, mut has_factors) = (Vec::new(), false, false);
         for (name, indexes) in groups {
             let repeated_index = self.find_repeated_update(&name, &indexes)?;
             self.repeated_indexes.extend(repeated_index);
@@ -84,20 +88,19 @@ impl Conversion<'_> {
                 } else if !self.resolve_operand(index, matched)? {
                     unknown_names.extend(names);
                     has_head |= is_head(&name);
+                    has_factors |= matches!(self.operands[index].content, Content::Factors { .. });
                 }
             }
         }
         if unknown_names.is_empty() {
             return Ok(());
         }
-        let hint = match has_head {
-            true => format!(
-                "; a base with tied embeddings cannot hold a separately trained lm_head. {UNTYING_HINT}"
-            ),
-            false if self.updates.is_empty() => {
-                ", nor for any other; check that the input belongs to this base".to_owned()
-            }
-            false => format!(". {NEW_TENSOR_HINT}"),
+        let hint = if has_head {
+            format!("; {TIED_HEAD_CAUSE}. {UNTYING_HINT}")
+        } else if has_factors || self.updates.is_empty() {
+            format!(". {OTHER_BASE_HINT}")
+        } else {
+            format!(". {NEW_TENSOR_HINT}")
         };
         let names = list_names(&unknown_names);
         Err(CheckpointError::Mismatch(format!("the base model has no tensors for {names}{hint}")))
