@@ -40,3 +40,20 @@ for a value other than zero ends at the first one. Receivers don't check, so sto
 A list of architectural keys would miss each new model's, so every key of `config.json` is architectural unless it is
 known not to be. A key that only one side has is reported and not refused: distilgpt2, saved again by `transformers` 5,
 gains several defaults, and the client cannot know a model's defaults.
+
+## Partial and mixed inputs
+
+**Shards of two saves.** Safetensors files have no step number, so only modification times tell. "A shard is newer than the index"
+is true of most downloads, and "only some shards are" of many copies. What a copy lacks is a pause: a trainer writes the index, trains,
+and then writes the config and the first shard. The check needs both, and takes the config's time as the save's start. It cannot
+recognize a copy of a half-written directory, or a saver that writes its index first.
+
+**A file that changes.** A push that reads its input once cannot notice a change by comparing two passes. Each read now compares the
+file's size and modification time with those at its opening.
+
+**Modules that an adapter lacks.** Refusing every selected module without factors would refuse ordinary adapters: a base's pooler,
+vision tower or extra prediction layer is often not loaded. Only a gap in an adapted list of layers, or a config entry without any
+module, is refused. The rest is reported.
+
+**Weights beside an adapter.** Merging them would need a pickle reader. They are refused by name, and a pickle without tensors, which
+some trainers always write, does not count.

@@ -259,12 +259,13 @@ impl ModelFiles {
 
     /// Returns whether `config.json`, if there is one, ties the embeddings and the head.
     pub(crate) fn get_tying(&self) -> Option<bool> {
+        let config = self.parse_config()?;
+        // A model that joins an encoder and a decoder leaves the tying to its decoder.
+        let is_joined =
+            config["model_type"].as_str().is_some_and(|name| name.ends_with("encoder-decoder"));
+        let config = if is_joined { &config["decoder"] } else { &config };
         // `transformers` 4 omits the key if it is true.
-        Some(
-            find_text_setting(&self.parse_config()?, "tie_word_embeddings")
-                .as_bool()
-                .unwrap_or(true),
-        )
+        Some(find_text_setting(config, "tie_word_embeddings").as_bool().unwrap_or(true))
     }
 
     /// Lists the files that differ from `base`'s. A base without files gives nothing to compare.
