@@ -195,6 +195,7 @@ def test_stages_promotes_finds_a_bad_delta_and_rolls_back(base_path, directory):
         {"use_rslora": True, "rank_pattern": {"c_fc": 2}, "alpha_pattern": {r"1\.attn.c_proj": 3}},
         {"modules_to_save": ["ln_f"], "bias": "all"},
         {"target_modules": ["wte", "wpe", "attn.c_proj"]},
+        {"use_dora": True},
     ],
 )
 def test_expands_an_adapter_as_peft_merges_it(options, base_path, directory):
@@ -208,14 +209,6 @@ def test_expands_an_adapter_as_peft_merges_it(options, base_path, directory):
     run_command("merge", *flags, *force_flags, directory / "lora")
     expected, merged = get_weights(model.merge_and_unload()), load_file(output_path)
     torch.testing.assert_close({name: merged[name] for name in expected}, expected)
-
-
-def test_refuses_a_dora_adapter(base_path, directory):
-    config = peft.LoraConfig(r=2, target_modules=["c_attn"], fan_in_fan_out=True, use_dora=True)
-    peft.get_peft_model(load_model(base_path), config).save_pretrained(directory / "dora")
-    flags = (f"--base={base_path}", "--strategy=average", f"--output={directory / 'merged'}")
-    error = run_command("merge", *flags, directory / "dora", expected_status=1)["error"]
-    assert "DoRA" in error["message"]
 
 
 def test_hub_downloads_match_their_commit_while_writes_flow(cluster, directory):
