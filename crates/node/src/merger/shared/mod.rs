@@ -7,10 +7,14 @@ mod owner;
 mod patches;
 mod requester;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use mergemesh_merge::Engine;
 use mergemesh_protocol::{Cell, MIN_SHARED_MODEL_SIZE, MergeCosts, MergeJob, MergeMode, MergeSize};
+use mergemesh_types::Hash;
 
 pub(super) use self::{cache::StripeCache, owner::StripeQueue};
 use super::{Merger, PoolMerger};
@@ -26,6 +30,8 @@ pub(super) struct SharingState {
     suspects: BTreeSet<Arc<str>>,
     /// The stripes that were requested since the last job started.
     requested_stripes: BTreeSet<u32>,
+    /// The set digest for which each stripe was last computed, which its sums describe.
+    summed_digests: BTreeMap<u32, Hash>,
 }
 
 impl SharingState {

@@ -62,6 +62,7 @@ struct Session {
     set_digest: Hash,
     layout: StripeLayout,
     open_time: Instant,
+    must_update_sums: bool,
     handler: ReplyHandler,
     /// The payloads that were not held at the last check.
     missing_payloads: Mutex<Vec<PayloadId>>,
@@ -74,6 +75,9 @@ struct Session {
 /// The owner's end of a session.
 pub(crate) struct OwnerSession {
     merger: Arc<Merger>,
+    /// Whether the sums must reach the set even if its stripes are cached. That is so for this node's
+    /// own retraction, whose payload is deleted after the job and can then not be subtracted.
+    pub(super) must_update_sums: bool,
     /// Until the session is open.
     handler: Option<ReplyHandler>,
     open: Option<(Arc<PoolMerger>, Arc<Session>)>,
@@ -103,6 +107,7 @@ impl OwnerSession {
             set_digest: engine.compute_set_digest(&task.contributions),
             layout: StripeLayout::new(engine.get_model_size()),
             open_time: Instant::now(),
+            must_update_sums: self.must_update_sums,
             handler,
             missing_payloads: Mutex::new(payload_ids.collect()),
             patches: Mutex::default(),
@@ -179,7 +184,12 @@ enum Work {
 impl Merger {
     /// Returns a session whose replies go to `handler`. Its first request must be `Open`.
     pub fn accept_stripe_session(self: &Arc<Self>, handler: ReplyHandler) -> OwnerSession {
-        OwnerSession { merger: self.clone(), handler: Some(handler), open: None }
+        OwnerSession {
+            merger: self.clone(),
+            must_update_sums: false,
+            handler: Some(handler),
+            open: None,
+        }
     }
 
     fn change_queue(
@@ -292,7 +302,13 @@ impl Merger {
     ) -> Result<(), MergeFailure> {
         pool.sharing.lock().requested_stripes.insert(stripe_index);
         let stripe = match self.stripe_cache.get_stripe(&session.set_digest, stripe_index) {
-            Some(stripe) => stripe,
+            Some(stripe) => {
+                let summed_digest = pool.sharing.lock().summed_digests.get(&stripe_index).copied();
+                if session.must_update_sums && summed_digest != Some(session.set_digest) {
+                    self.merge_stripe(pool, engine, session, stripe_index, &DiscardingSink)?;
+                }
+                stripe
+            }
             None => self.compute_stripe(pool, engine, session, stripe_index)?,
         };
         let patch = self.load_patch(engine, session, &stripe)?;
@@ -318,7 +334,9 @@ impl Merger {
                 .map_err(|error| self.convert_error(engine.get_recipe(), error))?;
         let (work, duration) = (merged.work, start.elapsed());
         tracing::debug!(stripe_index, work, ?duration, "computed a stripe");
-        pool.sharing.lock().costs.record_work(work, duration);
+        let mut sharing = pool.sharing.lock();
+        sharing.costs.record_work(work, duration);
+        sharing.summed_digests.insert(stripe_index, session.set_digest);
         Ok(merged.chunk_hashes)
     }
 

@@ -58,9 +58,11 @@ impl<'a> Sessions<'a> {
         merger: &'a Arc<Merger>,
         cell: &'a Cell,
         task: StripeTask,
+        has_removal: bool,
         inputs: mpsc::Sender<Input>,
     ) -> Self {
         let mut own = merger.accept_stripe_session(create_handler(&inputs, cell.get_own_index()));
+        own.must_update_sums = has_removal;
         own.send_request(StripeRequest::Open(task.clone()));
         Self { merger, cell, task, inputs, own, remote: HashMap::new() }
     }
@@ -149,7 +151,7 @@ impl Merger {
             reference_digest: reference.map(|version| version.set_digest),
         };
         let (sender, inputs) = mpsc::channel();
-        let mut sessions = Sessions::new(self, &cell, task, sender);
+        let mut sessions = Sessions::new(self, &cell, task, job.has_removal, sender);
         let cancellation = pool.progress.lock().cancellation.clone();
         let (outcome, chunk_hashes) =
             self.collect_stripes(merge, &mut sessions, &inputs, &target, &cancellation)?;
