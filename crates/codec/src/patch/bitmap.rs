@@ -5,16 +5,20 @@
 
 use fearless_simd::{prelude::*, u8x64};
 
+use super::shuffles::{compress_block, expand_block};
+
 /// A list of changes has this many spare bytes, since it is read and written in whole blocks.
 pub(super) const BLOCK_SIZE: usize = 64;
 
-type Block = [u8; BLOCK_SIZE];
+pub(super) type Block = [u8; BLOCK_SIZE];
 
 /// A block as a vector of elements.
 pub(super) trait ElementVector<S: Simd>: SimdBase<S, ByteVector = u8x64<S>> {
     const ELEMENT_SIZE: usize = BLOCK_SIZE / Self::LEN;
     /// The bytes of the bitmap for one block.
     const MASK_SIZE: usize = Self::LEN / 8;
+    /// Only AVX-512 has instructions that compress and expand 16-bit elements.
+    const USES_SHUFFLES: bool = Self::ELEMENT_SIZE == 2 && size_of::<S::u8s>() < BLOCK_SIZE;
 
     #[inline(always)]
     fn load_block(simd: S, bytes: &[u8]) -> Self {
@@ -79,9 +83,13 @@ pub(super) fn gather_changes<S: Simd, V: ElementVector<S>>(
 ) -> usize {
     let ((blocks, last_block), mut offset) = (split_blocks(section), 0);
     for (index, mask) in bitmap.chunks_exact(V::MASK_SIZE).enumerate() {
-        let (mask, size) = V::load_mask(simd, mask);
-        let block = V::load_block(simd, blocks.get(index).unwrap_or(&last_block));
-        block.compress(mask).store_block(&mut changes[offset..]);
+        let (block, values) = (blocks.get(index).unwrap_or(&last_block), &mut changes[offset..]);
+        let (lanes, size) = V::load_mask(simd, mask);
+        if V::USES_SHUFFLES {
+            compress_block(simd, mask, block, values);
+        } else {
+            V::load_block(simd, block).compress(lanes).store_block(values);
+        }
         offset += size;
     }
     offset
@@ -98,10 +106,16 @@ pub(super) fn scatter_changes<S: Simd, V: ElementVector<S>>(
     let (mut last_block, mut offset) = (split_blocks(section).1, 0);
     let (blocks, tail) = section.as_chunks_mut();
     for (index, mask) in bitmap.chunks_exact(V::MASK_SIZE).enumerate() {
-        let (mask, size) = V::load_mask(simd, mask);
-        let block = blocks.get_mut(index).unwrap_or(&mut last_block);
-        let values = V::load_block(simd, &changes[offset..]);
-        values.expand_merge(mask, V::load_block(simd, block)).store_block(block);
+        let (block, values) =
+            (blocks.get_mut(index).unwrap_or(&mut last_block), &changes[offset..]);
+        let (lanes, size) = V::load_mask(simd, mask);
+        if V::USES_SHUFFLES {
+            expand_block(simd, mask, values, block);
+        } else {
+            V::load_block(simd, values)
+                .expand_merge(lanes, V::load_block(simd, block))
+                .store_block(block);
+        }
         offset += size;
     }
     tail.copy_from_slice(&last_block[..tail.len()]);

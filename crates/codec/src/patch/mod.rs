@@ -8,6 +8,7 @@
 mod bitmap;
 mod model;
 mod section;
+mod shuffles;
 
 use std::{io, ops::Range};
 
