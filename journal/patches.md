@@ -29,15 +29,18 @@ The first version listed the indexes of the changed elements, and gathered and s
 vector operations `compress` and `expand` replaced that, and take the same time at any density. They also removed the index lists. The two were
 not compared on an idle machine.
 
-On one core of an idle AMD EPYC, `crates/codec/examples/time_patches.rs` gave these medians of 3 runs for the replaced checkpoint. Both models
-are read from memory and not from a cache, and the first call's allocations are included. **Both rates miss their goals by about a third.**
+Without AVX-512, the SIMD library's `compress` is a call that passes its vectors through the stack, and decoding stayed near 2 GB/s. The first guess was cache misses,
+but timing only chunks that had just been read left decoding unchanged. Byte shuffles from a table fixed it. These are medians of 3 runs of
+`crates/codec/examples/time_patches.rs` for the replaced checkpoint, on one core of an AMD EPYC without AVX-512, in GB/s of model:
 
-| Strategy | Encode, GB/s | Decode, GB/s |
-|---|---|---|
-| `ties` | 1.08 | 1.96 |
-| `average` | 1.09 | 1.91 |
-| `task_arithmetic` | 0.96 | 1.74 |
-| `dare_linear` | 0.85 | 1.64 |
+| Strategy | The library's operations: encode / decode | Shuffles: encode / decode | Slowest run with shuffles |
+|---|---|---|---|
+| `ties` | 0.91 / 1.38, and 1.35 / 2.04 in an earlier comparison | 2.21 / 3.36 | 1.47 / 2.23 |
+| `average` | 1.43 / 2.09 | 2.50 / 3.68 | 1.81 / 2.61 |
+| `task_arithmetic` | 1.26 / 1.80 | 1.94 / 2.73 | 1.31 / 1.86 |
+| `dare_linear` | 1.14 / 1.76 | 1.79 / 2.88 | 1.73 / 2.76 |
+
+Decoding misses its goal by up to a tenth where 30% of the elements change.
 
 The decoder works in place and takes no layout, so a reader parses no header, and applies a chain while a chunk is in its cache. A fuzz target
 ran 680,549 executions in 300 s without a finding, with allocations limited to 16 MB.
