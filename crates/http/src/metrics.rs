@@ -192,6 +192,12 @@ impl Metrics {
             ("checkpoints", "Snapshots written", merge_counters.snapshots),
             ("checkpoint_reads", "Merges that read a snapshot", merge_counters.snapshot_reads),
             ("patch_encodings", "Patches encoded for clients", internals.patch_encoding_count),
+            ("cancelled_merges", "Merges that were cancelled", merge_counters.cancelled_merges),
+            (
+                "late_owners",
+                "Members that were late in a shared merge",
+                merge_counters.late_members,
+            ),
             (
                 "outvoted_owners",
                 "Members of shared merges whose bytes were wrong",

@@ -69,6 +69,9 @@ pub struct MergeCounters {
     pub fallback_size: u64,
     /// Members of a shared merge whose stripe two others contradicted.
     pub outvoted_members: u64,
+    /// Members that had not answered in time when a shared merge ended.
+    pub late_members: u64,
+    pub cancelled_merges: u64,
 }
 
 pub(crate) struct MergeReport {

@@ -108,6 +108,8 @@ impl Merger {
             {
                 let mut counters = merger.counters.lock();
                 counters.merges += 1;
+                counters.cancelled_merges +=
+                    u64::from(matches!(result, Ok(Err(MergeFailure::Cancelled))));
                 counters.merge_time += start.elapsed();
             }
             let result = result.unwrap_or(Err(MergeFailure::Other));

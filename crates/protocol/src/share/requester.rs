@@ -51,7 +51,9 @@ pub struct ShareOutcome {
     pub fallback_size: u64,
     /// The addresses of the members, this node included, whose hash two others contradicted.
     pub outvoted: BTreeSet<Arc<str>>,
-    /// Those and the members that were late, for the next merge.
+    /// The addresses of the members that were late or unreachable.
+    pub late: BTreeSet<Arc<str>>,
+    /// The outvoted and the late members, for the next merge.
     pub suspects: BTreeSet<Arc<str>>,
 }
 
@@ -179,7 +181,7 @@ impl SharedMerge {
     }
 
     /// Returns whether a stripe is missing that neither a peer nor this node can still supply.
-    pub fn has_failed(&self) -> bool {
+    pub fn has_failed(&self, now: Duration) -> bool {
         let has_failed = |stripe: &Stripe| {
             let own = stripe.find_candidate(self.own_index).map(|index| &stripe.candidates[index]);
             let trusted_hash = stripe.find_trusted_hash(self.own_index);
@@ -187,7 +189,8 @@ impl SharedMerge {
                 result.fetch == Fetch::Invalid || Some(result.hash) != trusted_hash
             };
             stripe.is_fallback
-                && stripe.content == Content::Missing
+                && self.needs_patch(now, stripe)
+                && self.iter_sources(now, stripe).next().is_none()
                 && own.and_then(|own| own.result).is_some_and(is_useless)
         };
         self.members[self.own_index].session == Session::Refused
@@ -211,6 +214,7 @@ impl SharedMerge {
                 let address = || self.members[candidate.member].address.clone();
                 outcome.outvoted.extend(is_outvoted.then(address));
                 let is_late = candidate.result.is_none() && self.is_late(now, candidate);
+                outcome.late.extend(is_late.then(address));
                 outcome.suspects.extend((is_outvoted || is_late).then(address));
             }
         }

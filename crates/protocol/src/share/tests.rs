@@ -113,7 +113,7 @@ fn run_merge(behaviors: &[Behavior], suspects: &BTreeSet<Arc<str>>) -> Run {
     let mut file = vec![None; layout.count_stripes() as usize];
     let mut run =
         Run { outcome: None, duration: Duration::ZERO, computed_count: 0, fetched_count: 0 };
-    while run.outcome.is_none() && !merge.has_failed() {
+    while run.outcome.is_none() && !merge.has_failed(run.duration) {
         assert!(run.duration < 10 * STALL_TIMEOUT, "the merge does not end");
         let mut replies = VecDeque::new();
         for (member, request) in merge.poll_requests(run.duration) {
@@ -256,4 +256,15 @@ fn shares_only_while_that_is_faster() {
     (0..4).for_each(|_| costs.record_shared_merge(Duration::ZERO, Duration::from_secs(20)));
     assert_eq!(costs.choose_mode(Duration::ZERO, resident, 8), MergeMode::Local);
     assert_eq!(costs.choose_mode(Duration::from_secs(3600), resident, 8), MergeMode::Shared);
+}
+
+#[test]
+fn a_node_that_is_outvoted_in_a_fallback_takes_the_bytes_of_its_peers() {
+    let mut behaviors = [Behavior::Correct; 8];
+    behaviors[0] = Behavior::WrongBytes;
+    // Suspects are late at once, so every stripe starts with a fallback.
+    let addresses = Vec::from_iter(create_fleet(&[8]).into_iter().map(|node| node.address));
+    let outcome = run_merge(&behaviors, &addresses.iter().cloned().collect()).outcome.unwrap();
+    assert_eq!(outcome.received_size, MODEL_SIZE);
+    assert_eq!(outcome.outvoted, BTreeSet::from([addresses[0].clone()]));
 }

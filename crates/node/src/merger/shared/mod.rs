@@ -28,6 +28,9 @@ const MAX_EXTRA_STRIPE_SHARE: f64 = 0.5;
 pub(super) struct SharingState {
     pub costs: MergeCosts,
     suspects: BTreeSet<Arc<str>>,
+    /// Whether the last merge failed. If the node's model is wrong, no patch applies to it, so the
+    /// next merge takes patches against the base.
+    is_reference_suspect: bool,
     /// The stripes that were requested since the last job started.
     requested_stripes: BTreeSet<u32>,
     /// The set digest for which each stripe was last computed, which its sums describe.

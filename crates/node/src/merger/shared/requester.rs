@@ -132,6 +132,7 @@ impl Merger {
     ) -> Result<WrittenModel, MergeFailure> {
         let (layout, start) = (StripeLayout::new(engine.get_model_size()), self.start.elapsed());
         tracing::debug!(pool_id = %job.pool_id, is_once, "starting a shared merge");
+        let reference = reference.filter(|_| !pool.sharing.lock().is_reference_suspect);
         let own_stripes = cell.list_own_stripes(layout.count_stripes());
         let (merge, kept_stripes) = {
             let mut sharing = pool.sharing.lock();
@@ -153,8 +154,11 @@ impl Merger {
         let (sender, inputs) = mpsc::channel();
         let mut sessions = Sessions::new(self, &cell, task, job.has_removal, sender);
         let cancellation = pool.progress.lock().cancellation.clone();
-        let (outcome, chunk_hashes) =
-            self.collect_stripes(merge, &mut sessions, &inputs, &target, &cancellation)?;
+        let result = self.collect_stripes(merge, &mut sessions, &inputs, &target, &cancellation);
+        if let Ok(_) | Err(MergeFailure::Other) = result {
+            pool.sharing.lock().is_reference_suspect = result.is_err();
+        }
+        let (outcome, chunk_hashes) = result?;
 
         if is_once {
             sessions.own.start_warm_up((0..layout.count_stripes()).collect());
@@ -211,7 +215,7 @@ impl Merger {
                     return Err(MergeFailure::Cancelled);
                 } else if let Some(outcome) = merge.get_outcome(now) {
                     return Ok((outcome, stripe_hashes.concat()));
-                } else if merge.has_failed() {
+                } else if merge.has_failed(now) {
                     return Err(sessions.own.get_failure().unwrap_or(MergeFailure::Other));
                 }
                 for input in inputs.recv_timeout(TICK).into_iter().chain(inputs.try_iter()) {
@@ -240,7 +244,7 @@ impl Merger {
     }
 
     fn record_outcome(&self, pool: &PoolMerger, outcome: ShareOutcome) {
-        let ShareOutcome { computed_size, received_size, fallback_size, outvoted, suspects } =
+        let ShareOutcome { computed_size, received_size, fallback_size, outvoted, late, suspects } =
             outcome;
         tracing::debug!(pool_id = %pool.pool_id, computed_size, received_size, fallback_size, ?suspects, "finished a shared merge");
         pool.sharing.lock().suspects = suspects;
@@ -254,6 +258,7 @@ impl Merger {
         counters.computed_size += computed_size;
         counters.received_size += received_size;
         counters.fallback_size += fallback_size;
+        counters.late_members += late.len() as u64;
         counters.outvoted_members += outvoted.len() as u64;
     }
 }
