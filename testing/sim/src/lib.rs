@@ -11,6 +11,7 @@
 //! | `clients`, `upload`, `workload`, `faults` | What happens to the fleet |
 //! | `oracle` | The promises, checked against the simulated disks |
 //! | `run`, `fleet`, `fuzz` | Complete runs: with faults, for measurements, and with arbitrary messages |
+//! | `shared_fleet` | Shared merges of a large model under bursts |
 //! | `seed_recovery` | All seeds return with empty or old disks |
 //! | `control_plane`, `meter` | The cost of membership and anti-entropy, phase by phase |
 //!
@@ -29,6 +30,7 @@ mod oracle;
 mod run;
 mod scenario;
 mod seed_recovery;
+mod shared_fleet;
 mod upload;
 mod workload;
 mod world;
@@ -39,7 +41,8 @@ pub use fleet::{FleetReport, FleetSettings, measure_fleet};
 pub use fuzz::fuzz_messages;
 pub use meter::{AckCounts, Distribution, PhaseReport};
 pub use oracle::{Check, Violation};
-pub use run::{Report, run_scenario};
-pub use scenario::{Defect, Scenario};
+pub use run::{Report, SharingReport, run_scenario};
+pub use scenario::{Defect, Scenario, Sharing};
 pub use seed_recovery::{SeedRecoverySettings, measure_seed_recovery};
+pub use shared_fleet::{GroupReport, SharedFleetSettings, WriteGroup, measure_shared_fleet};
 pub use world::Trace;

@@ -7,8 +7,9 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
 use mergemesh_sim::{
-    ControlPlaneSettings, Defect, Fault, FleetSettings, Report, Scenario, Trace, fuzz_messages,
-    measure_control_plane, measure_fleet, run_scenario,
+    ControlPlaneSettings, Defect, Fault, FleetSettings, Report, Scenario, SharedFleetSettings,
+    Sharing, Trace, fuzz_messages, measure_control_plane, measure_fleet, measure_shared_fleet,
+    run_scenario,
 };
 use mergemesh_statistics::get_percentile;
 use rayon::prelude::*;
@@ -52,6 +53,14 @@ enum Command {
         #[arg(long)]
         trace: bool,
     },
+    /// Measure shared merges of a 1 GB model on two-core nodes, under bursts of replacements
+    SharedFleet {
+        #[command(flatten)]
+        settings: SharedFleetSettings,
+        /// Print every event, effect and request
+        #[arg(long)]
+        trace: bool,
+    },
     /// Measure membership and anti-entropy: a mass join, CPU starvation, a partition and its heal
     ControlPlane(ControlPlaneSettings),
 }
@@ -64,6 +73,9 @@ struct Overrides {
     /// Use these faults instead of the seed's own mix
     #[arg(long, value_delimiter = ',')]
     faults: Option<Vec<Fault>>,
+    /// Share the merges, whether or not the seed does
+    #[arg(long)]
+    sharing: bool,
     /// Add a deliberate bug, which the oracle must report
     #[arg(long)]
     defect: Option<Defect>,
@@ -76,7 +88,8 @@ impl Overrides {
             None => Scenario::generate_from_seed(seed),
         };
         let faults = self.faults.clone().unwrap_or(scenario.faults);
-        Scenario { faults, defect: self.defect, ..scenario }
+        let sharing = self.sharing.then(|| Sharing::generate_from_seed(seed, scenario.merge_time));
+        Scenario { faults, sharing: sharing.or(scenario.sharing), defect: self.defect, ..scenario }
     }
 }
 
@@ -99,6 +112,16 @@ fn print_summary(reports: &[Report]) {
     println!("unknown outcomes: {}", sum(|report| report.unknown_outcome_count));
     println!("published versions: {}", sum(|report| report.version_count));
     println!("withdrawals: {}", sum(|report| report.withdrawal_count));
+    println!(
+        "shared merges: {}, with a fallback: {}, cancelled: {}, failed: {}, outvoted owners: {}",
+        sum(|report| report.sharing.merge_count),
+        sum(|report| report.sharing.fallback_count),
+        sum(|report| report.sharing.cancellation_count),
+        sum(|report| report.sharing.failure_count),
+        sum(|report| report.sharing.outvoted_count),
+    );
+    let owner_fault_count = sum(|report| report.sharing.owner_fault_counts.values().sum());
+    println!("faults of an owner during a version: {owner_fault_count}");
     println!("decodings: {}", sum(|report| report.decoding_count));
     println!("evictions: {}", sum(|report| report.eviction_count));
     println!("faults: {} {fault_counts:?}", fault_counts.values().sum::<u64>());
@@ -144,6 +167,10 @@ fn main() -> Result<()> {
             let bytes = std::fs::read(&input)
                 .with_context(|| format!("cannot read {}", input.display()))?;
             println!("{} messages delivered", fuzz_messages(&bytes, create_trace(trace))?);
+        }
+        Command::SharedFleet { settings, trace } => {
+            let print_report = |group, report| println!("{group:?}: {report}");
+            measure_shared_fleet(&settings, create_trace(trace), print_report)?;
         }
         Command::ControlPlane(settings) => {
             measure_control_plane(&settings, |phase, report| println!("{phase:?}: {report}"))?;

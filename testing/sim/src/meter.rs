@@ -1,12 +1,13 @@
 //! Counts each node's control traffic and dials during one phase of a scale measurement.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     fmt,
     time::Duration,
 };
 
 use mergemesh_protocol::{Message, WriteAck};
+use mergemesh_types::Hash;
 use rand::RngExt;
 
 use crate::world::World;
@@ -25,6 +26,8 @@ pub(crate) struct Meter {
     open_paths: HashMap<(usize, usize), (Duration, Duration)>,
     /// When each starved node runs again. The kernel queues a connection until then.
     pub stall_ends: HashMap<usize, Duration>,
+    /// By node, the digests of the sets of which it has computed a stripe.
+    pub computed_sets: BTreeMap<usize, BTreeSet<Hash>>,
     nodes: Vec<NodeCounts>,
     start_time: Duration,
     min_live_count: usize,

@@ -55,6 +55,30 @@ pub struct Report {
     pub has_long_merges: bool,
     /// The mean over the nodes.
     pub idle_bytes_per_second: u64,
+    pub sharing: SharingReport,
+}
+
+/// What the shared merges of all nodes did.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SharingReport {
+    /// The merges that gave a model.
+    pub merge_count: u64,
+    /// Those of them in which the node trusted a stripe that only it had computed.
+    pub fallback_count: u64,
+    /// Those of them in which an owner was late, unreachable or wrong.
+    pub late_owner_count: u64,
+    pub cancellation_count: u64,
+    pub failure_count: u64,
+    pub outvoted_count: u64,
+    pub stripe_count: u64,
+    /// The computed stripes that needed every delta.
+    pub cold_stripe_count: u64,
+    pub patch_count: u64,
+    pub base_patch_count: u64,
+    pub invalid_patch_count: u64,
+    pub processor_time: Duration,
+    /// The faults that began at an owner in the middle of a version.
+    pub owner_fault_counts: BTreeMap<Fault, u64>,
 }
 
 pub fn run_scenario(scenario: Scenario, trace: Option<Trace>) -> Result<Report, Violation> {

@@ -3,6 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use mergemesh_protocol::RetentionConfig;
+use mergemesh_types::CHUNK_SIZE;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
 
 use crate::Fault;
@@ -34,6 +35,8 @@ pub struct Scenario {
     pub merge_time: Duration,
     /// Whether a merge reads only the payloads that its previous result lacks.
     pub is_merge_incremental: bool,
+    /// Without it, every merge is local.
+    pub sharing: Option<Sharing>,
     pub snapshot_delay: Duration,
     pub scrub_interval: Duration,
     pub retention: RetentionConfig,
@@ -57,6 +60,39 @@ pub struct Scenario {
     /// Whether the nodes start at once, regions are partitioned, and 5% of the nodes are killed.
     pub is_scale_test: bool,
     pub defect: Option<Defect>,
+}
+
+/// The sizes and the costs of shared merges. A time is that of the whole model, on all cores of a
+/// node. Computing the model without sums takes [`Scenario::merge_time`].
+#[derive(Clone, Copy, Debug)]
+pub struct Sharing {
+    pub model_size: u64,
+    /// The size of all patches from one version to the next.
+    pub patch_size: u64,
+    /// Of a replacement, with sums.
+    pub warm_time: Duration,
+    /// Of applying all patches.
+    pub apply_time: Duration,
+    /// Of verifying a received payload.
+    pub verification_time: Duration,
+    /// The probability that a node merges a job locally. It still answers its peers.
+    pub local_probability: f64,
+}
+
+impl Sharing {
+    /// It has a generator of its own, so that it shifts no other draw of the seed.
+    pub fn generate_from_seed(seed: u64, merge_time: Duration) -> Self {
+        let rng = &mut Xoshiro256PlusPlus::seed_from_u64(seed.rotate_left(32));
+        let model_size = choose_option(rng, &[1, 3, 8, 8, 20, 64]) * CHUNK_SIZE as u64;
+        Self {
+            model_size,
+            patch_size: model_size / 64,
+            warm_time: merge_time / 7,
+            apply_time: merge_time / 20,
+            verification_time: Duration::ZERO,
+            local_probability: choose_option(rng, &[0.0, 0.0, 0.3]),
+        }
+    }
 }
 
 /// A deliberate bug in the simulated driver, to show that the oracle can fail.
@@ -141,6 +177,12 @@ pub enum Defect {
     SkipChannelFiles,
     /// Hides a promoted version's contributions from the state machine.
     PromoteRetracted,
+    /// Makes all stripe hashes equal, so that any two members confirm each other.
+    ConfirmAnyStripeHash,
+    /// Lets no timeout of a shared merge expire.
+    FreezeSharedMergeClock,
+    /// Keeps the requests of closed sessions in an owner's queue.
+    KeepClosedSessions,
 }
 
 impl Scenario {
@@ -178,6 +220,7 @@ impl Scenario {
             disk_stall_probability: choose_option(rng, &[0.0, 0.002, 0.02]),
             merge_time,
             is_merge_incremental: rng.random(),
+            sharing: (seed % 5 < 2).then(|| Sharing::generate_from_seed(seed, merge_time)),
             snapshot_delay: Duration::from_secs(choose_option(rng, &[0, 0, 1, 10])),
             scrub_interval: Duration::from_secs(choose_option(rng, &[10, 40, 3600])),
             history_size: choose_option(rng, &[0, 0, 0, 0, 0, 0, 0, 100, 100, 3000]),
@@ -215,6 +258,7 @@ impl Scenario {
             disk_stall_probability: 0.002,
             merge_time: Duration::from_millis(100),
             is_merge_incremental: true,
+            sharing: None,
             snapshot_delay: Duration::from_secs(1),
             scrub_interval: Duration::from_secs(3600),
             history_size: 0,

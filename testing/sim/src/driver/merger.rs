@@ -7,6 +7,7 @@ use mergemesh_protocol::{Event, MergeFailure, MergeJob, MergeOutput};
 use mergemesh_types::{Contribution, Hash, PayloadId};
 use rand::RngExt;
 
+use super::sharing::SharingState;
 use crate::{Defect, workload::is_recipe_supported, world::World};
 
 #[derive(Default)]
@@ -14,13 +15,13 @@ pub(crate) struct PoolState {
     /// The result of the last merge, until it is published.
     candidate: Option<Version>,
     /// The set of the last successful merge, which an incremental merge starts from.
-    cached_set: Option<Arc<[Contribution]>>,
+    pub(super) cached_set: Option<Arc<[Contribution]>>,
     /// The number of the last job whose set has become the snapshot.
     pub snapshot_job: u64,
     /// Whether that job failed, so that the snapshot is given up although it is still on the disk.
     pub is_snapshot_abandoned: bool,
     /// Differs after a restore, so that no merge from before the deletion is reported.
-    instance_id: u64,
+    pub(super) instance_id: u64,
     /// The number of the job that has neither finished nor been cancelled.
     running_job: Option<u64>,
     /// The set of that job, until the state machine asks for its cancellation.
@@ -32,6 +33,15 @@ pub(crate) struct PoolState {
     pub version_count: u64,
     /// How many merges in a row have found the disk full.
     pub full_disk_count: u32,
+    pub sharing: SharingState,
+}
+
+/// Identifies a job within a process.
+#[derive(Clone, Copy)]
+pub(super) struct JobKey {
+    pub pool_id: Hash,
+    instance_id: u64,
+    number: u64,
 }
 
 #[derive(Clone)]
@@ -40,6 +50,29 @@ pub(crate) struct Version {
     pub contributions: Arc<[Contribution]>,
     /// Whether a fault made the model wrong.
     pub is_faulty: bool,
+    /// The error of each stripe, or one for the whole model. Correct bytes have the error 0.
+    pub errors: Arc<[usize]>,
+}
+
+impl Version {
+    pub(super) fn new(job: &MergeJob, mut errors: Vec<usize>, is_copy: bool) -> Self {
+        if errors.iter().all(|error| *error == errors[0]) {
+            errors.truncate(1);
+        }
+        let set_digest = hash_set(&job.definition.compute_recipe_hash(), &job.contributions);
+        let error_bytes = Vec::from_iter(errors.iter().flat_map(|error| error.to_le_bytes()));
+        let model_hash = Hash::hash_parts(&[&set_digest.0, &error_bytes]);
+        Self {
+            output: MergeOutput { set_digest, model_hash, is_copy },
+            contributions: job.contributions.to_vec().into(),
+            is_faulty: false,
+            errors: errors.into(),
+        }
+    }
+
+    pub(super) fn get_error(&self, stripe_index: u32) -> usize {
+        self.errors[stripe_index as usize % self.errors.len()]
+    }
 }
 
 impl PoolState {
@@ -49,15 +82,21 @@ impl PoolState {
 }
 
 impl World {
-    fn get_pool(&mut self, node: usize, pool_id: &Hash) -> Option<&mut PoolState> {
+    pub(super) fn get_pool(&mut self, node: usize, pool_id: &Hash) -> Option<&mut PoolState> {
         self.get_process(node)?.pools.get_mut(pool_id)
     }
 
-    fn get_instance(&mut self, node: usize, pool_id: &Hash, id: u64) -> Option<&mut PoolState> {
+    pub(super) fn get_instance(
+        &mut self,
+        node: usize,
+        pool_id: &Hash,
+        id: u64,
+    ) -> Option<&mut PoolState> {
         self.get_pool(node, pool_id).filter(|pool| pool.instance_id == id)
     }
 
     pub(super) fn remove_pool(&mut self, node: usize, pool_id: Hash) {
+        self.end_shared_merge(node, &pool_id);
         self.get_process(node).map(|process| process.pools.remove(&pool_id));
         self.hosts[node].disk.snapshots.remove(&pool_id);
         self.observe_pool_removal(node, pool_id);
@@ -76,34 +115,59 @@ impl World {
         pool.uncancelled_set = Some(job.contributions.to_vec());
         (pool.candidate, pool.running_job) = (None, Some(job.number));
         pool.cached_set.take_if(|_| job.must_rebuild);
-        let (pool_id, job_number, instance_id) = (job.pool_id, job.number, pool.instance_id);
+        let key =
+            JobKey { pool_id: job.pool_id, instance_id: pool.instance_id, number: job.number };
+        if self.plan_sharing(node, &job) {
+            return self.start_shared_merge(node, key, job);
+        }
         let typical = self.scenario.merge_time + self.faults.get_condition(node).merge_delay;
         let duration = typical.mul_f64(self.rng.random_range(0.5..1.5));
         let merge = move |world: &mut Self| world.compute_version(node, &job);
         self.run_disk_work(node, duration, merge, move |world, result| {
-            let Some(pool) = world.get_instance(node, &pool_id, instance_id) else { return };
-            if pool.running_job.take_if(|number| *number == job_number).is_none() {
-                return;
+            world.finish_merge(node, key, result);
+        });
+    }
+
+    pub(super) fn finish_merge(
+        &mut self,
+        node: usize,
+        JobKey { pool_id, instance_id, number: job_number }: JobKey,
+        result: Result<Version, MergeFailure>,
+    ) {
+        let Some(pool) = self.get_instance(node, &pool_id, instance_id) else { return };
+        if pool.running_job.take_if(|number| *number == job_number).is_none() {
+            return;
+        }
+        let is_shared = self.end_shared_merge(node, &pool_id);
+        if is_shared && result.is_ok() {
+            self.write_published_blobs(node);
+        }
+        let Some(pool) = self.get_pool(node, &pool_id) else { return };
+        pool.uncancelled_set = None;
+        let is_disk_full = matches!(result, Err(MergeFailure::DiskFull));
+        pool.full_disk_count = if is_disk_full { pool.full_disk_count + 1 } else { 0 };
+        let result = result.map(|version: Version| {
+            pool.has_computed_wrong_model |= version.is_faulty;
+            pool.cached_set = (!is_shared).then(|| version.contributions.clone());
+            if !is_shared {
+                pool.sharing.adopt_local_sums();
             }
-            pool.uncancelled_set = None;
-            let is_disk_full = matches!(result, Err(MergeFailure::DiskFull));
-            pool.full_disk_count = if is_disk_full { pool.full_disk_count + 1 } else { 0 };
-            let result = result.map(|version: Version| {
-                pool.has_computed_wrong_model |= version.is_faulty;
-                pool.cached_set = Some(version.contributions.clone());
-                pool.candidate.insert(version).output
-            });
-            let has_failed = result.is_err();
-            let snapshot = pool.cached_set.clone().map(|set| (pool_id, set));
-            world.deliver_event(node, Event::MergeFinished { pool_id, result });
-            let delay: Duration = world.scenario.snapshot_delay.mul_f64(world.rng.random());
-            world.schedule_work(node, delay, move |world| {
-                let pool = world.get_instance(node, &pool_id, instance_id);
-                let Some(pool) = pool.filter(|pool| pool.snapshot_job < job_number) else { return };
-                (pool.snapshot_job, pool.is_snapshot_abandoned) = (job_number, has_failed);
-                world.hosts[node].disk.snapshots.extend(snapshot);
-                world.deliver_event(node, Event::SnapshotUpdated { pool_id, job_number });
-            });
+            pool.candidate.insert(version).output
+        });
+        let has_failed = result.is_err();
+        let snapshot = pool.cached_set.clone();
+        self.deliver_event(node, Event::MergeFinished { pool_id, result });
+        // A node that shares has no snapshot, so it needs no payload that has left the set.
+        let max_delay = if is_shared { Duration::ZERO } else { self.scenario.snapshot_delay };
+        let delay = max_delay.mul_f64(self.rng.random());
+        self.schedule_work(node, delay, move |world| {
+            let pool = world.get_instance(node, &pool_id, instance_id);
+            let Some(pool) = pool.filter(|pool| pool.snapshot_job < job_number) else { return };
+            (pool.snapshot_job, pool.is_snapshot_abandoned) = (job_number, has_failed);
+            let snapshots = &mut world.hosts[node].disk.snapshots;
+            snapshots.retain(|other_id, _| !is_shared || *other_id != pool_id);
+            snapshots.extend(snapshot.map(|set| (pool_id, set)));
+            world.deliver_event(node, Event::SnapshotUpdated { pool_id, job_number });
         });
     }
 
@@ -117,52 +181,83 @@ impl World {
         self.schedule_work(node, delay, move |world| {
             let Some(pool) = world.get_instance(node, &pool_id, instance_id) else { return };
             if pool.running_job.take_if(|number| Some(*number) == job_number).is_some() {
+                let is_shared = world.end_shared_merge(node, &pool_id);
+                world.report.sharing.cancellation_count += u64::from(is_shared);
                 let result = Err(MergeFailure::Cancelled);
                 world.deliver_event(node, Event::MergeFinished { pool_id, result });
             }
         });
     }
 
-    fn compute_version(&mut self, node: usize, job: &MergeJob) -> Result<Version, MergeFailure> {
+    /// Checks the recipe, and creates the model's file.
+    pub(super) fn open_job(&mut self, node: usize, job: &MergeJob) -> Result<(), MergeFailure> {
         if !is_recipe_supported(&job.definition) {
-            return Err(MergeFailure::UnsupportedRecipe);
+            Err(MergeFailure::UnsupportedRecipe)
         } else if self.faults.get_condition(node).lacks_model_space {
-            return Err(MergeFailure::DiskFull);
+            Err(MergeFailure::DiskFull)
         } else if self.draw_bool(self.faults.get_condition(node).merge_error_probability) {
-            return Err(MergeFailure::Other);
+            Err(MergeFailure::Other)
+        } else {
+            Ok(())
         }
-        let is_incremental = self.scenario.is_merge_incremental;
-        let pool = self.get_pool(node, &job.pool_id).filter(|_| is_incremental);
-        let cached_set = pool.and_then(|pool| pool.cached_set.clone()).unwrap_or_default();
+    }
+
+    fn read_payload(&mut self, node: usize, hash: Hash) -> Result<(), MergeFailure> {
+        let unreadable_id = (self.find_unreadable_blob(node, PayloadId(hash)))
+            .or_else(|| self.draw_io_error(node).then_some(PayloadId(hash)));
+        unreadable_id.map(MergeFailure::UnreadableBlob).map_or(Ok(()), Err)
+    }
+
+    pub(super) fn read_base(&mut self, node: usize, job: &MergeJob) -> Result<(), MergeFailure> {
+        self.read_payload(node, job.definition.base.hash)
+    }
+
+    /// Reads what takes the sums of `summed_set` to the job's set. Returns the count of deltas.
+    pub(super) fn read_inputs(
+        &mut self,
+        node: usize,
+        job: &MergeJob,
+        summed_set: &[Contribution],
+    ) -> Result<usize, MergeFailure> {
+        let removed =
+            summed_set.iter().filter(|it| !job.contributions.contains_id(&it.contribution_id));
         // Without a payload to subtract, the sums are rebuilt.
-        let is_reusable = cached_set.iter().all(|entry| {
-            job.contributions.contains_id(&entry.contribution_id)
-                || self.find_unreadable_blob(node, PayloadId(entry.payload_hash)).is_none()
-        });
-        let new_entries =
-            job.contributions.iter().filter(|entry| !is_reusable || !cached_set.contains(entry));
-        for hash in new_entries.map(|entry| entry.payload_hash).chain([job.definition.base.hash]) {
-            if let Some(payload_id) = self.find_unreadable_blob(node, PayloadId(hash)) {
-                return Err(MergeFailure::UnreadableBlob(payload_id));
-            } else if self.draw_io_error(node) {
-                return Err(MergeFailure::UnreadableBlob(PayloadId(hash)));
-            }
+        let is_reusable = (removed.clone())
+            .all(|entry| self.find_unreadable_blob(node, entry.get_payload_id()).is_none());
+        let mut delta_count = if is_reusable { removed.count() } else { 0 };
+        for entry in job.contributions.iter().filter(|it| !is_reusable || !summed_set.contains(it))
+        {
+            self.read_payload(node, entry.payload_hash)?;
+            delta_count += 1;
         }
+        self.read_base(node, job).map(|()| delta_count)
+    }
+
+    /// A kill must not lose a payload of the version that is published next.
+    fn write_published_blobs(&mut self, node: usize) {
         if self.scenario.defect != Some(Defect::SkipPackWrite) {
             self.hosts[node].disk.write_staged_blobs();
         }
-        let recipe_hash = job.definition.compute_recipe_hash();
-        let set_digest = hash_set(&recipe_hash, &job.contributions);
+    }
+
+    /// Returns the error of the bytes that the node computes now, which is 0 unless it is faulty.
+    pub(super) fn get_merge_error(&mut self, node: usize) -> usize {
         let is_faulty = self.faults.is_wrong_forever && self.faults.wrong_node == Some(node)
             || self.get_process(node).is_some_and(|process| process.has_corrupt_cache);
+        if is_faulty { node + 1 } else { 0 }
+    }
+
+    fn compute_version(&mut self, node: usize, job: &MergeJob) -> Result<Version, MergeFailure> {
+        self.open_job(node, job)?;
+        let is_incremental = self.scenario.is_merge_incremental;
+        let pool = self.get_pool(node, &job.pool_id).filter(|_| is_incremental);
+        let cached_set = pool.and_then(|pool| pool.cached_set.clone()).unwrap_or_default();
+        self.read_inputs(node, job, &cached_set)?;
+        self.write_published_blobs(node);
+        let is_faulty = self.get_merge_error(node) != 0;
         let is_wrong = is_faulty || self.scenario.defect == Some(Defect::NondeterministicMerge);
-        let error = if is_wrong { node + 1 } else { 0 };
-        let model_hash = Hash::hash_parts(&[&set_digest.0, &error.to_le_bytes()]);
-        let (output, contributions) = (
-            MergeOutput { set_digest, model_hash, is_copy: false },
-            job.contributions.to_vec().into(),
-        );
-        Ok(Version { output, contributions, is_faulty })
+        let errors = vec![if is_wrong { node + 1 } else { 0 }];
+        Ok(Version { is_faulty, ..Version::new(job, errors, false) })
     }
 
     pub(super) fn publish_candidate(&mut self, node: usize, pool_id: Hash) {

@@ -215,6 +215,16 @@ impl World {
     }
 
     pub(super) fn check_file(&mut self, node: usize, file: BlobFile) {
+        let duration = self.scenario.sharing.map(|sharing| sharing.verification_time);
+        match duration.filter(|duration| !duration.is_zero()) {
+            Some(duration) => {
+                self.run_on_processor(node, duration, move |world| world.check_hashes(node, file))
+            }
+            None => self.check_hashes(node, file),
+        }
+    }
+
+    fn check_hashes(&mut self, node: usize, file: BlobFile) {
         self.access_file(node, 0, move |world| {
             let has_failed = world.draw_io_error(node) || !world.hosts[node].disk.seal_file(file);
             let state = world.hosts[node].disk.files.get_mut(&file.file_id).filter(|_| !has_failed);

@@ -117,6 +117,8 @@ pub(crate) struct Faults {
     pub is_wrong_forever: bool,
     conditions: BTreeMap<usize, Condition>,
     after_ack: Option<Fault>,
+    /// It begins at the next owner that reports a stripe to a peer.
+    after_stripe: Option<Fault>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -144,7 +146,12 @@ impl World {
         self.schedule_task(gap, |world| {
             let fault = world.scenario.faults.choose(&mut world.rng).copied();
             if let Some(fault) = fault.filter(|_| !world.faults.has_ended) {
-                world.inject_fault(fault);
+                if world.scenario.sharing.is_some() && world.draw_bool(0.5) {
+                    world.faults.after_stripe = Some(fault);
+                } else {
+                    let node = world.draw_node();
+                    world.inject_fault(fault, node);
+                }
                 world.schedule_fault();
             }
         });
@@ -185,8 +192,15 @@ impl World {
         }
     }
 
-    fn inject_fault(&mut self, fault: Fault) {
-        let (node, duration) = (self.draw_node(), self.draw_duration(0.05..40.0));
+    pub fn inject_fault_at_owner(&mut self, node: usize) {
+        let Some(fault) = self.faults.after_stripe.take() else { return };
+        *self.report.sharing.owner_fault_counts.entry(fault).or_default() += 1;
+        let delay = self.draw_duration(0.0001..0.1);
+        self.schedule_step(delay, move |world| world.inject_fault(fault, node));
+    }
+
+    fn inject_fault(&mut self, fault: Fault, node: usize) {
+        let duration = self.draw_duration(0.05..40.0);
         if self.is_fault_possible(fault, node) {
             self.count_fault(fault, node, duration);
             self.inject_network_fault(fault, node, duration);

@@ -16,6 +16,7 @@ mod restarts;
 mod retractions;
 mod rights;
 mod settlement;
+mod sharing;
 mod slot_versions;
 mod slot_writes;
 mod state;
@@ -62,6 +63,8 @@ pub enum Check {
     DelayedRequest,
     Availability,
     OneModelPerDigest,
+    NoWrongStripe,
+    SharedMergeEnds,
     PublishedWithPayload,
     RetractionIsFinal,
     RemovalNeedsRetraction,
@@ -124,6 +127,8 @@ pub(crate) struct Observation {
     pub ledger: Ledger,
     /// The end of the last pause or fault of this node.
     last_impairment: Duration,
+    /// When a shared merge of the process last waited for a peer, after some fault.
+    last_peer_wait: Option<Duration>,
     catch_up_time: Option<Duration>,
     /// The contributions that were live at the catch-up, or when their pool was created or restored.
     initial_tags: Vec<Tag>,
@@ -322,6 +327,7 @@ impl World {
             self.check_publisher(node);
             self.check_retraction_delay(node);
             self.check_useless_merges(node);
+            self.check_shared_merges(node);
             self.check_pending_count(node);
             self.check_channels(node);
             self.check_ready_node(node);

@@ -306,6 +306,10 @@ impl World {
         let lost_count = damaged.chain(&state.lost_blobs).collect::<BTreeSet<_>>().len();
         let counts = [
             ("writes", core.count_writes()),
+            (
+                "busy stripe queues",
+                process.pools.values().filter(|it| it.sharing.is_busy()).count(),
+            ),
             ("leases", core.count_leases()),
             ("unanswered refreshes or queries", process.observation.requests.len()),
             ("transfers", core.count_blobs().1.saturating_sub(lost_count)),
@@ -324,7 +328,7 @@ impl World {
             ),
         ];
         // The search for a lost blob opens temporary links forever.
-        let checked_count = if lost_count == 0 { counts.len() } else { 5 };
+        let checked_count = if lost_count == 0 { counts.len() } else { 6 };
         match counts[..checked_count].iter().find(|(_, count)| *count > 0) {
             Some((name, count)) => Err(format!("has {count} {name}")),
             None => Ok(()),

@@ -56,12 +56,12 @@ pub(crate) struct Push {
     pub team: u32,
 }
 
-fn create_requester(team: u32) -> Requester {
+pub(crate) fn create_requester(team: u32) -> Requester {
     Requester { team: format!("team{team}"), is_admin: team == ADMIN_TEAM }
 }
 
 /// Gives each payload a norm from 0 to 3.
-fn describe_payload(payload: BlobRef) -> AddDetails {
+pub(crate) fn describe_payload(payload: BlobRef) -> AddDetails {
     AddDetails {
         norm: Norm::try_from(f32::from(payload.hash.0[0] % 4)).ok(),
         ..AddDetails::default()

@@ -1,0 +1,277 @@
+//! An owner: one queue for each pool, with sums and a cache for the stripes that it has computed.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    rc::Rc,
+    time::Duration,
+};
+
+use mergemesh_protocol::{Event, MergeFailure, MergeJob, StripeReply, StripeRequest};
+use mergemesh_types::{ContributionSet, Hash, PayloadId};
+use rand::RngExt;
+
+use super::{
+    Patch, StripeBytes,
+    session::{Frame, Session},
+};
+use crate::{Defect, driver::merger::PoolState, world::World};
+
+// These constants have the values of `mergemesh-node`, except for the longer interval.
+const PAYLOAD_POLL_INTERVAL: Duration = Duration::from_millis(25);
+const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(30);
+const STRIPE_LIFETIME: Duration = Duration::from_secs(30);
+const MAX_EXTRA_STRIPE_SHARE: f64 = 0.5;
+
+/// A patch against the base is this many times as large as one against the previous version.
+const BASE_PATCH_FACTOR: f64 = 3.0;
+
+#[derive(Default)]
+pub(super) struct Owner {
+    /// Whether the node has a job's engine, without which it refuses sessions.
+    has_engine: bool,
+    requests: VecDeque<(Rc<Session>, VecDeque<u32>)>,
+    /// Stripes whose sums are built while there is no request.
+    warm_up: Option<(Rc<MergeJob>, Vec<u32>)>,
+    pub is_running: bool,
+    /// By stripe, the set of its sums. Other stripes have those of the last local merge, if any.
+    pub sums: BTreeMap<u32, ContributionSet>,
+    /// By set digest and stripe.
+    cache: BTreeMap<(Hash, u32), CachedStripe>,
+    /// The stripes that were requested since the last job started.
+    requested_stripes: BTreeSet<u32>,
+}
+
+struct CachedStripe {
+    time: Duration,
+    bytes: StripeBytes,
+    /// By the set digest of their reference, which is `None` for the base.
+    patches: BTreeMap<Option<Hash>, Patch>,
+}
+
+impl Owner {
+    pub fn start_job(&mut self, must_rebuild: bool) {
+        if must_rebuild {
+            self.discard_engine();
+        }
+        (self.has_engine, self.warm_up) = (true, None);
+    }
+
+    pub fn discard_engine(&mut self) {
+        (self.has_engine, self.warm_up) = (false, None);
+        self.sums.clear();
+        self.cache.clear();
+    }
+
+    /// Keeps the sums of `own_stripes`, and of a few others that the last job asked for.
+    pub fn retain_sums(&mut self, own_stripes: &[u32]) {
+        let requested = std::mem::take(&mut self.requested_stripes).into_iter();
+        let extra_count = (own_stripes.len() as f64 * MAX_EXTRA_STRIPE_SHARE).ceil() as usize;
+        let extra = requested.filter(|index| !own_stripes.contains(index)).take(extra_count);
+        let kept = BTreeSet::from_iter(extra.chain(own_stripes.iter().copied()));
+        self.sums.retain(|index, _| kept.contains(index));
+    }
+}
+
+/// Returns the set of a stripe's sums, which is empty if it has none.
+fn get_summed_set(pool: &PoolState, stripe_index: u32) -> ContributionSet {
+    let sums = pool.sharing.owner.sums.get(&stripe_index).cloned();
+    sums.or_else(|| Some(pool.cached_set.as_ref()?.iter().copied().collect())).unwrap_or_default()
+}
+
+impl World {
+    fn get_owner(&mut self, node: usize, pool_id: &Hash) -> Option<&mut Owner> {
+        Some(&mut self.get_sharing_state(node, pool_id)?.owner)
+    }
+
+    fn refuse_session(&mut self, session: &Rc<Session>) {
+        session.is_open.set(false);
+        self.send_stripe_frame(session, Frame::Reply(StripeReply::Refused));
+    }
+
+    pub(super) fn handle_stripe_request(&mut self, session: Rc<Session>, request: StripeRequest) {
+        let (node, pool_id) = (session.owner.node, session.job.pool_id);
+        let owner = self.get_owner(node, &pool_id).filter(|owner| owner.has_engine);
+        match (request, owner) {
+            (StripeRequest::Close, _) => session.is_open.set(false),
+            (StripeRequest::Open(_), Some(_)) => {
+                session.is_open.set(true);
+                self.send_stripe_frame(&session, Frame::Reply(StripeReply::Accepted));
+            }
+            (StripeRequest::Open(_), None) => self.refuse_session(&session),
+            _ if !session.is_open.get() => {}
+            (StripeRequest::Compute { stripe_indexes }, Some(owner)) => {
+                owner.requests.push_back((session, stripe_indexes.into()));
+                self.wake_owner(node, pool_id);
+            }
+            (StripeRequest::Compute { .. }, None) => self.refuse_session(&session),
+            (StripeRequest::Fetch { stripe_index }, _) => {
+                let reply = StripeReply::Patch { stripe_index, patch: Default::default() };
+                self.send_stripe_frame(&session, Frame::Reply(reply));
+            }
+        }
+    }
+
+    pub(super) fn start_warm_up(&mut self, node: usize, job: Rc<MergeJob>, stripes: Vec<u32>) {
+        let pool_id = job.pool_id;
+        self.get_owner(node, &pool_id).map(|owner| owner.warm_up.replace((job, stripes)));
+        self.wake_owner(node, pool_id);
+    }
+
+    fn wake_owner(&mut self, node: usize, pool_id: Hash) {
+        let Some(pool) = self.get_pool(node, &pool_id) else { return };
+        if !std::mem::replace(&mut pool.sharing.owner.is_running, true) {
+            let instance_id = pool.instance_id;
+            self.run_owner(node, pool_id, instance_id);
+        }
+    }
+
+    /// Removes the next request from the queue: a cached stripe, or the oldest whose payloads are held.
+    fn take_request(&mut self, node: usize, pool_id: &Hash) -> Option<(Rc<Session>, u32)> {
+        let mut requests = std::mem::take(&mut self.get_owner(node, pool_id)?.requests);
+        let keeps_closed = self.scenario.defect == Some(Defect::KeepClosedSessions);
+        requests.retain(|(session, stripes)| {
+            let is_open = session.is_open.get() && self.is_endpoint_running(&session.requester);
+            !stripes.is_empty() && (is_open || keeps_closed)
+        });
+        let process = self.hosts[node].process.as_ref()?;
+        let cache = &process.pools[pool_id].sharing.owner.cache;
+        let is_ready = |session: &Session| {
+            session.job.contributions.iter().all(|it| process.get_file(it.payload_hash).is_some())
+        };
+        let cached = requests.iter_mut().find_map(|(session, stripes)| {
+            let is_cached = |&index: &u32| cache.contains_key(&(session.set_digest, index));
+            Some((session.clone(), stripes.remove(stripes.iter().position(is_cached)?)?))
+        });
+        let mut expired_sessions = Vec::new();
+        let request = cached.or_else(|| {
+            requests.iter_mut().find_map(|(session, stripes)| {
+                if is_ready(session) {
+                    return Some((session.clone(), stripes.pop_front()?));
+                } else if self.now > session.open_time + PAYLOAD_TIMEOUT && session.is_open.get() {
+                    expired_sessions.push(session.clone());
+                }
+                None
+            })
+        });
+        self.get_owner(node, pool_id)?.requests = requests;
+        expired_sessions.iter().for_each(|session| self.refuse_session(session));
+        request
+    }
+
+    /// Does the next work of the queue, and calls itself until there is none.
+    fn run_owner(&mut self, node: usize, pool_id: Hash, instance_id: u64) {
+        if self.get_instance(node, &pool_id, instance_id).is_none() {
+            return;
+        }
+        let proceed = move |world: &mut Self| world.run_owner(node, pool_id, instance_id);
+        let (request, now) = (self.take_request(node, &pool_id), self.now);
+        let Some(owner) = self.get_owner(node, &pool_id) else { return };
+        owner.warm_up.take_if(|(_, stripes)| stripes.is_empty());
+        if let Some((session, stripe_index)) = request {
+            owner.requested_stripes.insert(stripe_index);
+            if owner.cache.contains_key(&(session.set_digest, stripe_index)) {
+                self.report_stripe(&session, stripe_index);
+                return self.schedule_work(node, Duration::ZERO, proceed);
+            }
+            self.compute_stripe(node, session.job.clone(), stripe_index, move |world, result| {
+                world.finish_request(&session, stripe_index, result);
+                proceed(world);
+            });
+        } else if let Some((job, stripes)) = &mut owner.warm_up {
+            let (job, stripe_index) = (job.clone(), stripes.pop().expect("it is not empty"));
+            self.compute_stripe(node, job, stripe_index, move |world, _| proceed(world));
+        } else if owner.requests.is_empty() {
+            owner.is_running = false;
+            owner.cache.retain(|_, stripe| now < stripe.time + STRIPE_LIFETIME);
+        } else {
+            self.schedule_work(node, PAYLOAD_POLL_INTERVAL, proceed);
+        }
+    }
+
+    /// Advances a stripe's sums to the set of `job`.
+    fn compute_stripe(
+        &mut self,
+        node: usize,
+        job: Rc<MergeJob>,
+        stripe_index: u32,
+        finish: impl FnOnce(&mut Self, Result<(), MergeFailure>) + 'static,
+    ) {
+        let (sharing, is_incremental) = (self.get_sharing(), self.scenario.is_merge_incremental);
+        let pool = self.get_pool(node, &job.pool_id).filter(|_| is_incremental);
+        let summed_set = pool.map(|pool| get_summed_set(pool, stripe_index)).unwrap_or_default();
+        let result = self.read_inputs(node, &job, &summed_set.to_vec());
+        let (delta_count, set_size) = (result.unwrap_or(0), job.contributions.len());
+        // A replacement reads two deltas, and a merge without sums reads all.
+        let cold_share = delta_count.saturating_sub(2) as f64 / (set_size.max(3) - 2) as f64;
+        let extra_time = self.scenario.merge_time.saturating_sub(sharing.warm_time);
+        let model_time = sharing.warm_time
+            + extra_time.mul_f64(cold_share.min(1.0))
+            + self.faults.get_condition(node).merge_delay;
+        let share = sharing.get_stripe_share(stripe_index) * self.rng.random_range(0.8..1.2);
+        self.report.sharing.stripe_count += 1;
+        self.report.sharing.cold_stripe_count += u64::from(cold_share >= 1.0);
+        self.run_on_processor(node, model_time.mul_f64(share), move |world| {
+            let owner = world.get_owner(node, &job.pool_id).filter(|owner| owner.has_engine);
+            let result = result.and(owner.ok_or(MergeFailure::Other)).map(|owner| {
+                owner.sums.insert(stripe_index, job.contributions.clone());
+            });
+            if let Err(MergeFailure::UnreadableBlob(PayloadId(hash))) = result
+                && let Some(file) = world.get_process(node).and_then(|it| it.get_file(hash))
+            {
+                world.schedule_work(node, Duration::ZERO, move |world| {
+                    world.deliver_event(node, Event::FileUnreadable(file));
+                });
+            }
+            finish(world, result);
+        });
+    }
+
+    fn finish_request(
+        &mut self,
+        session: &Rc<Session>,
+        stripe_index: u32,
+        result: Result<(), MergeFailure>,
+    ) {
+        let (node, set_digest) = (session.owner.node, session.set_digest);
+        if let Err(failure) = result {
+            self.record_own_failure(session, failure);
+            return self.refuse_session(session);
+        }
+        let bytes = StripeBytes { set_digest, error: self.get_merge_error(node) };
+        let stripe = CachedStripe { time: self.now, bytes, patches: BTreeMap::new() };
+        let Some(owner) = self.get_owner(node, &session.job.pool_id) else { return };
+        owner.cache.insert((set_digest, stripe_index), stripe);
+        self.meter.computed_sets.entry(node).or_default().insert(set_digest);
+        self.report_stripe(session, stripe_index);
+    }
+
+    /// Encodes the patch of a cached stripe, and sends its hash.
+    fn report_stripe(&mut self, session: &Rc<Session>, stripe_index: u32) {
+        let (node, sharing) = (session.owner.node, self.get_sharing());
+        // The owner does not verify its model's file when it encodes a patch.
+        let is_read_damaged = self.draw_io_error(node);
+        let Some(pool) = self.get_pool(node, &session.job.pool_id) else { return };
+        let reference = session.reference_digest.and_then(|set_digest| {
+            let cached = pool.sharing.owner.cache.get(&(set_digest, stripe_index));
+            let served = pool.get_served().filter(|it| it.output.set_digest == set_digest);
+            let error = served.map(|version| version.get_error(stripe_index));
+            let error = error.map(|error| if is_read_damaged { usize::MAX } else { error });
+            cached.map(|it| it.bytes).or(error.map(|error| StripeBytes { set_digest, error }))
+        });
+        let cache = &mut pool.sharing.owner.cache;
+        let Some(stripe) = cache.get_mut(&(session.set_digest, stripe_index)) else { return };
+        let factor = if reference.is_some() { 1.0 } else { BASE_PATCH_FACTOR };
+        let size = sharing.patch_size as f64 * factor * sharing.get_stripe_share(stripe_index);
+        let patch = stripe.patches.get(&session.reference_digest).copied().unwrap_or_else(|| {
+            let patch = Patch { reference, target: stripe.bytes, size: size as u64 };
+            *stripe.patches.entry(reference.map(|bytes| bytes.set_digest)).or_insert(patch)
+        });
+        session.patches.borrow_mut().insert(stripe_index, patch);
+        let hash = patch.target.compute_hash();
+        let reply = StripeReply::Computed { stripe_index, hash, patch_size: patch.size };
+        self.send_stripe_frame(session, Frame::Reply(reply));
+        if node != session.requester.node {
+            self.inject_fault_at_owner(node);
+        }
+    }
+}

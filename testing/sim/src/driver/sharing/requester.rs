@@ -1,0 +1,262 @@
+//! A shared merge job: sends the requests of its [`SharedMerge`], and applies the patches.
+
+use std::{collections::BTreeMap, rc::Rc, time::Duration};
+
+use mergemesh_merge::hash_set;
+use mergemesh_protocol::{
+    Cell, MergeFailure, MergeJob, ShareOutcome, SharedMerge, StripeReply, StripeRequest, StripeTask,
+};
+use mergemesh_types::Hash;
+
+use super::{
+    Patch, StripeBytes,
+    session::{Frame, Session},
+};
+use crate::{
+    Defect,
+    driver::{Version, merger::JobKey},
+    world::World,
+};
+
+/// The node's is 20 ms, which would make a run slow.
+const TICK: Duration = Duration::from_millis(100);
+/// Inputs within this time are one batch.
+const BATCH_TIME: Duration = Duration::from_millis(2);
+
+pub(super) struct Requester {
+    job_id: u64,
+    key: JobKey,
+    job: Rc<MergeJob>,
+    set_digest: Hash,
+    cell: Cell,
+    merge: SharedMerge,
+    reference: Option<Version>,
+    /// By member index.
+    sessions: BTreeMap<usize, Rc<Session>>,
+    /// The model file, by stripe.
+    written: Vec<Option<StripeBytes>>,
+    /// Why the node's own session was refused.
+    failure: Option<MergeFailure>,
+    is_poll_scheduled: bool,
+    pub start_time: Duration,
+}
+
+/// Identifies a job's [`Requester`].
+#[derive(Clone, Copy)]
+struct Handle {
+    node: usize,
+    pool_id: Hash,
+    job_id: u64,
+}
+
+impl Session {
+    fn get_handle(&self) -> Handle {
+        Handle { node: self.requester.node, pool_id: self.job.pool_id, job_id: self.job_id }
+    }
+}
+
+impl World {
+    fn get_requester(&mut self, handle: Handle) -> Option<&mut Requester> {
+        let state = self.get_sharing_state(handle.node, &handle.pool_id)?;
+        state.requester.as_mut().filter(|requester| requester.job_id == handle.job_id)
+    }
+
+    pub(in crate::driver) fn start_shared_merge(
+        &mut self,
+        node: usize,
+        key: JobKey,
+        job: MergeJob,
+    ) {
+        let opening = self.open_job(node, &job).and_then(|()| self.read_base(node, &job));
+        if let Err(failure) = opening {
+            let delay = self.draw_access_time(node, 0);
+            return self.schedule_work(node, delay, move |world| {
+                world.finish_merge(node, key, Err(failure));
+            });
+        }
+        let (job_id, now, layout) = (self.allocate_id(), self.now, self.get_sharing().get_layout());
+        let Some(process) = self.get_process(node) else { return };
+        let members = process.core.iter_members();
+        let live = members.filter_map(|(identity, is_live)| is_live.then_some(identity));
+        let cell = Cell::new(process.core.get_identity(), live);
+        let Some(pool) = process.pools.get_mut(&key.pool_id) else { return };
+        pool.sharing.owner.retain_sums(&cell.list_own_stripes(layout.count_stripes()));
+        pool.sharing.requester = Some(Requester {
+            job_id,
+            key,
+            set_digest: hash_set(&job.definition.compute_recipe_hash(), &job.contributions),
+            job: Rc::new(job),
+            merge: SharedMerge::new(&cell, layout, &pool.sharing.suspects, now),
+            cell,
+            reference: pool
+                .latest
+                .clone()
+                .filter(|_| !pool.is_model_corrupt && !pool.sharing.is_reference_suspect),
+            sessions: BTreeMap::new(),
+            written: vec![None; layout.count_stripes() as usize],
+            failure: None,
+            is_poll_scheduled: false,
+            start_time: now,
+        });
+        let handle = Handle { node, pool_id: key.pool_id, job_id };
+        self.schedule_work(node, Duration::ZERO, move |world| world.run_tick(handle));
+    }
+
+    /// Closes the sessions of the pool's shared merge. Returns whether it had one.
+    pub(in crate::driver) fn end_shared_merge(&mut self, node: usize, pool_id: &Hash) -> bool {
+        let state = self.get_sharing_state(node, pool_id);
+        let Some(requester) = state.and_then(|state| state.requester.take()) else { return false };
+        for session in requester.sessions.values() {
+            self.send_stripe_frame(session, Frame::Request(StripeRequest::Close));
+        }
+        true
+    }
+
+    pub(super) fn record_own_failure(&mut self, session: &Session, failure: MergeFailure) {
+        let is_own = session.owner.node == session.requester.node;
+        let requester = self.get_requester(session.get_handle()).filter(|_| is_own);
+        requester.map(|requester| requester.failure.get_or_insert(failure));
+    }
+
+    fn run_tick(&mut self, handle: Handle) {
+        let Some(requester) = self.get_requester(handle) else { return };
+        for session in Vec::from_iter(requester.sessions.values().cloned()) {
+            if self.is_session_reset(&session) {
+                self.handle_stripe_reply(&session, StripeReply::Refused);
+            }
+        }
+        self.poll_merge(handle);
+        self.schedule_work(handle.node, TICK, move |world| world.run_tick(handle));
+    }
+
+    fn schedule_poll(&mut self, handle: Handle) {
+        let Some(requester) = self.get_requester(handle) else { return };
+        if !std::mem::replace(&mut requester.is_poll_scheduled, true) {
+            self.schedule_work(handle.node, BATCH_TIME, move |world| world.poll_merge(handle));
+        }
+    }
+
+    fn poll_merge(&mut self, handle: Handle) {
+        let is_clock_frozen = self.scenario.defect == Some(Defect::FreezeSharedMergeClock);
+        let now = self.now;
+        let Some(requester) = self.get_requester(handle) else { return };
+        let now = if is_clock_frozen { requester.start_time } else { now };
+        requester.is_poll_scheduled = false;
+        let requests = requester.merge.poll_requests(now);
+        let (key, outcome) = (requester.key, requester.merge.get_outcome(now));
+        let (has_failed, failure) = (requester.merge.has_failed(now), requester.failure);
+        for (member, request) in requests {
+            if let Some(session) = self.open_session(handle, member) {
+                self.send_stripe_frame(&session, Frame::Request(request));
+            }
+        }
+        if let Some(version) = outcome.and_then(|outcome| self.record_outcome(handle, outcome)) {
+            self.finish_merge(handle.node, key, Ok(version));
+        } else if has_failed {
+            self.report.sharing.failure_count += 1;
+            if let Some(state) = self.get_sharing_state(handle.node, &handle.pool_id) {
+                state.is_reference_suspect |= failure.is_none();
+            }
+            self.finish_merge(handle.node, key, Err(failure.unwrap_or(MergeFailure::Other)));
+        }
+    }
+
+    /// Returns the session with `member`, and opens it if this is its first request.
+    fn open_session(&mut self, handle: Handle, member: usize) -> Option<Rc<Session>> {
+        let requester = self.get_requester(handle)?;
+        if let Some(session) = requester.sessions.get(&member) {
+            return Some(session.clone());
+        }
+        let address = requester.cell.get_members()[member].address.clone();
+        let (job, set_digest) = (requester.job.clone(), requester.set_digest);
+        let reference_digest = requester.reference.as_ref().map(|it| it.output.set_digest);
+        let contributions = job.contributions.clone();
+        let task = StripeTask { pool_id: job.pool_id, contributions, reference_digest };
+        let session = Rc::new(Session {
+            requester: self.create_endpoint(handle.node),
+            owner: self.create_endpoint(self.find_node(&address)?),
+            member,
+            job_id: handle.job_id,
+            job,
+            set_digest,
+            reference_digest,
+            open_time: self.now,
+            is_open: false.into(),
+            patches: Default::default(),
+        });
+        self.get_requester(handle)?.sessions.insert(member, session.clone());
+        self.send_stripe_frame(&session, Frame::Request(StripeRequest::Open(task)));
+        Some(session)
+    }
+
+    pub(super) fn handle_stripe_reply(&mut self, session: &Session, mut reply: StripeReply) {
+        let (handle, now, sharing) = (session.get_handle(), self.now, self.get_sharing());
+        if let (Some(Defect::ConfirmAnyStripeHash), StripeReply::Computed { hash, .. }) =
+            (self.scenario.defect, &mut reply)
+        {
+            *hash = Hash::default();
+        }
+        let Some(requester) = self.get_requester(handle) else { return };
+        let is_needed = requester.merge.handle_reply(now, session.member, &reply);
+        if let (StripeReply::Patch { stripe_index, .. }, true) = (reply, is_needed) {
+            let patch = session.patches.borrow()[&stripe_index];
+            self.report.sharing.patch_count += 1;
+            self.report.sharing.base_patch_count += u64::from(patch.reference.is_none());
+            let duration = sharing.apply_time.mul_f64(sharing.get_stripe_share(stripe_index));
+            self.run_on_processor(handle.node, duration, move |world| {
+                world.apply_patch(handle, stripe_index, patch);
+            });
+        }
+        self.schedule_poll(handle);
+    }
+
+    fn apply_patch(&mut self, handle: Handle, stripe_index: u32, patch: Patch) {
+        let hides_hash = self.scenario.defect == Some(Defect::ConfirmAnyStripeHash);
+        let pool = self.get_pool(handle.node, &handle.pool_id);
+        let is_model_corrupt = pool.is_some_and(|pool| pool.is_model_corrupt);
+        let Some(requester) = self.get_requester(handle) else { return };
+        let reference = requester.reference.as_ref().map(|version| StripeBytes {
+            set_digest: version.output.set_digest,
+            error: version.get_error(stripe_index),
+        });
+        if patch.reference.is_some() && is_model_corrupt {
+            let key = requester.key;
+            return self.finish_merge(handle.node, key, Err(MergeFailure::Other));
+        }
+        let does_apply = patch.reference.is_none() || patch.reference == reference;
+        let bytes = does_apply.then_some(patch.target);
+        requester.written[stripe_index as usize] = bytes;
+        let hash = bytes.map(|it| if hides_hash { Hash::default() } else { it.compute_hash() });
+        requester.merge.handle_applied_patch(stripe_index, hash);
+        self.report.sharing.invalid_patch_count += u64::from(!does_apply);
+        self.schedule_poll(handle);
+    }
+
+    fn record_outcome(&mut self, handle: Handle, outcome: ShareOutcome) -> Option<Version> {
+        let (Handle { node, pool_id, .. }, sharing) = (handle, self.get_sharing());
+        self.write_trace(Some(node), format_args!("shared merge of {pool_id:?}: {outcome:?}"));
+        let requester = self.get_requester(handle)?;
+        let (job, layout) = (requester.job.clone(), sharing.get_layout());
+        let own_stripes = requester.cell.list_own_stripes(layout.count_stripes());
+        let errors = requester.written.iter().map(|it| it.expect("it was accepted").error);
+        let version = Version::new(&job, errors.collect(), outcome.received_size > 0);
+        let version = self.check_shared_version(node, version, &outcome);
+
+        let report = &mut self.report.sharing;
+        report.merge_count += 1;
+        report.fallback_count += u64::from(outcome.fallback_size > 0);
+        report.late_owner_count += u64::from(!outcome.late.is_empty());
+        report.outvoted_count += outcome.outvoted.len() as u64;
+        if outcome.computed_size < own_stripes.iter().map(|&index| layout.get_size(index)).sum() {
+            self.start_warm_up(node, job, own_stripes);
+        }
+        let process = self.get_process(node)?;
+        let state = &mut process.pools.get_mut(&pool_id)?.sharing;
+        if outcome.outvoted.contains(&process.core.get_identity().address) {
+            state.owner.discard_engine();
+            process.has_corrupt_cache = false;
+        }
+        (state.suspects, state.is_reference_suspect) = (outcome.suspects, false);
+        Some(version)
+    }
+}

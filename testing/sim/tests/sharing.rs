@@ -1,0 +1,100 @@
+//! Shared merges under the faults that concern them, and evidence that their checks can fail.
+
+use std::time::Duration;
+
+use mergemesh_sim::{
+    Check, Defect, Fault, Scenario, SharedFleetSettings, Sharing, SharingReport, WriteGroup,
+    measure_shared_fleet, run_scenario,
+};
+use rayon::prelude::*;
+
+const MERGE_TIME: Duration = Duration::from_millis(300);
+
+/// All nodes are in one region, so every partition divides a cell.
+fn create_scenario(seed: u64, faults: &[Fault]) -> Scenario {
+    Scenario {
+        node_count: 7,
+        region_count: 1,
+        history_size: 0,
+        duration: Duration::from_secs(60),
+        mean_write_gap: Duration::from_millis(700),
+        merge_time: MERGE_TIME,
+        sharing: Some(Sharing::generate_from_seed(seed, MERGE_TIME)),
+        max_payload_size: 600_000,
+        mean_fault_gap: Duration::from_secs(4),
+        faults: faults.to_vec(),
+        ..Scenario::generate_from_seed(seed)
+    }
+}
+
+/// Returns the sum of a count over several runs, all of which keep every promise.
+fn run_seeds(faults: &[Fault]) -> impl Fn(&dyn Fn(&SharingReport) -> u64) -> u64 + use<> {
+    let run_seed = |seed| {
+        let result = run_scenario(create_scenario(seed, faults), None);
+        result.unwrap_or_else(|violation| panic!("{faults:?}, seed {seed}: {violation}")).sharing
+    };
+    let reports: Vec<_> = (0..6).into_par_iter().map(run_seed).collect();
+    move |select| reports.iter().map(select).sum()
+}
+
+#[test]
+fn retractions_cancel_shared_merges() {
+    let sum = run_seeds(&[]);
+    assert!(sum(&|report| report.merge_count) > 500);
+    assert!(sum(&|report| report.cancellation_count) > 10);
+}
+
+#[test]
+fn an_owner_that_fails_during_a_version_is_replaced() {
+    use Fault::*;
+    for fault in [Kill, PowerLoss, Pause, SlowMerges, RandomPartition, OneWayPartition] {
+        let sum = run_seeds(&[fault]);
+        assert!(sum(&|report| report.owner_fault_counts.values().sum()) > 10, "{fault:?}");
+        assert!(sum(&|report| report.late_owner_count) > 10, "{fault:?}");
+    }
+}
+
+#[test]
+fn a_node_that_computes_wrong_stripes_is_outvoted() {
+    let sum = run_seeds(&[Fault::MiscomputingNode]);
+    assert!(sum(&|report| report.outvoted_count) > 100);
+}
+
+/// Without its peers the node publishes its own wrong stripes, which no later patch applies to.
+#[test]
+fn a_node_recovers_from_a_wrong_reference_model() {
+    let sum = run_seeds(&[Fault::CorruptMergeCache, Fault::RandomPartition, Fault::LongPartition]);
+    assert!(sum(&|report| report.fallback_count) > 10);
+    assert!(sum(&|report| report.invalid_patch_count) > 0);
+}
+
+#[test]
+fn the_oracle_reports_each_deliberate_defect_of_shared_merges() {
+    let cases = [
+        (Defect::ConfirmAnyStripeHash, Check::NoWrongStripe, "errors", Fault::MiscomputingNode),
+        (Defect::FreezeSharedMergeClock, Check::SharedMergeEnds, "since", Fault::LongPartition),
+        (Defect::KeepClosedSessions, Check::NoLeak, "stripe queues", Fault::RandomPartition),
+    ];
+    let is_unreported = |&(defect, check, text, fault): &(Defect, Check, &str, Fault)| {
+        !(0..20).any(|seed| {
+            let scenario = Scenario { defect: Some(defect), ..create_scenario(seed, &[fault]) };
+            run_scenario(scenario, None).is_err_and(|violation| {
+                violation.check == check && violation.message.contains(text)
+            })
+        })
+    };
+    let unreported: Vec<_> = cases.into_par_iter().filter(is_unreported).collect();
+    assert_eq!(unreported, []);
+}
+
+#[test]
+fn a_cell_computes_a_single_write_once_and_with_sums() {
+    let settings =
+        SharedFleetSettings { nodes: 8, rounds: 1, killed_percent: 0, power_loss: false, seed: 0 };
+    let mut reports = Vec::new();
+    measure_shared_fleet(&settings, None, |group, report| reports.push((group, report))).unwrap();
+    let (group, report) = &reports[0];
+    assert_eq!((*group, &report.set_counts[..]), (WriteGroup::Adapter, &[1][..]));
+    let SharingReport { merge_count, stripe_count, cold_stripe_count, .. } = report.sharing;
+    assert_eq!((merge_count, stripe_count, cold_stripe_count), (8, 2 * 64, 0));
+}
