@@ -145,6 +145,9 @@ pub struct Scenario {
 }
 
 macro_rules! define_scenario {
+    ($name:literal, shared($function:path) $(, $field:ident: $value:expr)*) => {
+        Scenario { name: $name, run: |context| Box::pin(sharing::run_with_sharing(context, $function)), $($field: $value,)* ..DEFAULT }
+    };
     ($name:literal, $function:path $(, $field:ident: $value:expr)*) => {
         Scenario { name: $name, run: |context| Box::pin($function(context)), $($field: $value,)* ..DEFAULT }
     };
@@ -199,9 +202,19 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("encoded-random-mix", mix::apply_random_faults, loads: &[Load::Normal], configure: |setup| { mix::configure_setup(setup); setup.use_encoded_deltas() }),
     define_scenario!("adapters-power-loss", disks::cut_power_at_random_instants, loads: &[Load::Normal], configure: |setup| { setup.use_simulated_disks(); encodings::use_adapters_and_checkpoints(setup) }),
     define_scenario!("adapters-random-mix", mix::apply_random_faults, loads: &[Load::Normal], configure: |setup| { mix::configure_setup(setup); encodings::use_adapters_and_checkpoints(setup) }),
-    define_scenario!("shared-random-mix", mix::apply_random_faults, loads: &[Load::Normal], configure: |setup| { mix::configure_setup(setup); sharing::configure_setup(setup) }),
-    define_scenario!("shared-random-kills", processes::kill_at_random_instants, loads: &[Load::Normal], quick_load: NORMAL, configure: sharing::configure_setup),
+    define_scenario!("shared-random-mix", shared(mix::apply_random_faults), loads: &[Load::Normal], configure: |setup| { mix::configure_setup(setup); sharing::configure_setup(setup) }),
+    define_scenario!("shared-random-kills", shared(processes::kill_at_random_instants), loads: &[Load::Normal], quick_load: NORMAL, configure: sharing::configure_setup),
     define_scenario!("shared-wrong-owner", sharing::compute_wrong_stripes, loads: &[Load::Normal], needs_defective_build: true, configure: sharing::configure_setup),
+    define_scenario!("shared-stopped-owners", sharing::stop_owners, loads: &[Load::Normal], configure: sharing::configure_setup),
+    define_scenario!("shared-slow-owners", sharing::slow_down_owners, loads: &[Load::Normal], configure: sharing::configure_setup),
+    define_scenario!("shared-partition", sharing::partition_cell, loads: &[Load::Normal], configure: sharing::configure_one_region),
+    define_scenario!("shared-retractions", sharing::retract_during_merges, loads: &[Load::Normal], quick_load: NORMAL, configure: sharing::configure_setup),
+    define_scenario!("shared-dare-f32", sharing::stop_owners, loads: &[Load::Normal], configure: sharing::configure_dare_in_f32),
+    define_scenario!("shared-rollback", shared(slots::roll_back), loads: &[Load::Normal], configure: sharing::configure_slots),
+    define_scenario!("shared-reference-flips", sharing::flip_bits_in_reference, loads: &[Load::Normal], configure: sharing::configure_setup),
+    define_scenario!("shared-full-disk", shared(disks::fill_disks), loads: &[Load::Normal], configure: sharing::configure_simulated_disks),
+    define_scenario!("shared-mixed-cell", sharing::share_on_some_nodes, loads: &[Load::Normal], configure: sharing::configure_large_set),
+    define_scenario!("shared-wrong-model-once", shared(divergence::compute_one_wrong_model), loads: &[Load::Normal], needs_defective_build: true, configure: sharing::configure_wrong_model),
     define_scenario!("two-encodings", encodings::push_two_encodings, loads: &[Load::Normal], quick_load: NORMAL, configure: encodings::configure_two_encodings),
     define_scenario!("default-mask-kills", processes::kill_at_random_instants, configure: Setup::use_default_mask),
     define_scenario!("slots-random-kills", processes::kill_at_random_instants, configure: slots::configure_mixed_load),
