@@ -3,7 +3,7 @@
 use std::{cell::RefCell, collections::BTreeSet, io::Write, rc::Rc, time::Duration};
 
 use mergemesh_protocol::RetentionConfig;
-use mergemesh_sim::{Check, Defect, Fault, Scenario, run_scenario};
+use mergemesh_sim::{Check, Defect, Fault, Scenario, Sharing, run_scenario};
 use rayon::prelude::*;
 
 #[derive(Clone, Default)]
@@ -26,6 +26,7 @@ fn create_small_scenario(seed: u64, faults: Vec<Fault>) -> Scenario {
         duration: Duration::from_secs(60),
         mean_write_gap: Duration::from_millis(700),
         merge_time: Duration::from_millis(30),
+        sharing: None,
         slot_request_share: 0.0,
         governance_request_share: 0.0,
         max_payload_size: 1_000_000,
@@ -78,11 +79,13 @@ fn wrong_clocks_end_no_retention_period_at_a_restart() {
 /// A replica stores a deferred retraction only after its merge, which outlasts a write's timeouts.
 #[test]
 fn long_merges_fail_no_write_in_a_healthy_fleet() {
-    (0..8).into_par_iter().for_each(|seed| {
+    (0..16).into_par_iter().for_each(|seed| {
         let scenario = Scenario {
             node_count: 3,
             region_count: 2,
             merge_time: Duration::from_secs(40),
+            sharing: (seed >= 8)
+                .then(|| Sharing::generate_from_seed(seed, Duration::from_secs(40))),
             duration: Duration::from_secs(200),
             slot_request_share: if seed % 2 == 0 { 0.0 } else { 0.5 },
             ..create_small_scenario(seed, Vec::new())

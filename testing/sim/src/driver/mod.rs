@@ -40,8 +40,6 @@ pub(crate) struct Process {
     /// Whether cached merge results are corrupt, so that models are wrong until a rebuild.
     pub has_corrupt_cache: bool,
     pub observation: Observation,
-    /// When the processor has run the turns that it has been given.
-    processor_end: Duration,
     timer_deadline: Duration,
     /// The records that wait for the running append, or `None` if none runs.
     record_queue: Option<Vec<Record>>,
@@ -147,7 +145,6 @@ impl World {
             crash_point: None,
             has_corrupt_cache: false,
             observation,
-            processor_end: Duration::ZERO,
             timer_deadline: Duration::MAX,
             record_queue: None,
             has_log_failed: false,

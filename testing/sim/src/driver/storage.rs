@@ -216,11 +216,11 @@ impl World {
 
     pub(super) fn check_file(&mut self, node: usize, file: BlobFile) {
         let duration = self.scenario.sharing.map(|sharing| sharing.verification_time);
-        match duration.filter(|duration| !duration.is_zero()) {
-            Some(duration) => {
-                self.run_on_processor(node, duration, move |world| world.check_hashes(node, file))
-            }
-            None => self.check_hashes(node, file),
+        let check = move |world: &mut Self| world.check_hashes(node, file);
+        // Only the measurement of one pool gives verification a cost.
+        match duration.filter(|it| !it.is_zero()).zip(self.workload.pool_ids.first().copied()) {
+            Some((duration, pool_id)) => self.run_on_processor(node, pool_id, duration, check),
+            None => check(self),
         }
     }
 

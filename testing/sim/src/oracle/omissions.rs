@@ -256,7 +256,10 @@ impl World {
         let is_stuck = !self.is_node_healthy(node)
             || self.now < process.observation.last_impairment + recovery_time
             || base_hash.as_ref().is_some_and(is_missing)
-            || is_repairing;
+            || is_repairing
+            // The payload that failed a merge may have been retracted since.
+            || (process.pools.get(&pool_id).and_then(|pool| pool.last_read_failure))
+                .is_some_and(|time| self.now < time + REPAIR_TIME);
         let is_justified =
             process.pools.get(&pool_id).is_some_and(|pool| pool.has_computed_wrong_model)
                 || ledger.requires_upgrade(&pool_id)

@@ -21,6 +21,8 @@ const TIME_SLICE: Duration = Duration::from_millis(20);
 pub(crate) struct SharingState {
     requester: Option<Requester>,
     owner: Owner,
+    /// When the processor has run the turns that it has been given.
+    processor_end: Duration,
     suspects: BTreeSet<Arc<str>>,
     /// Whether no patch of a stripe applied in the last merge, so that the next has no reference.
     is_reference_suspect: bool,
@@ -94,21 +96,24 @@ impl World {
         !job.must_rebuild && !self.draw_bool(sharing.local_probability)
     }
 
-    /// Calls `finish` after `duration` of the node's processor, which its activities share in turns.
+    /// Calls `finish` after `duration` of a processor, which the pool's activities share in turns.
+    /// As in local merges, different pools do not slow each other down.
     pub fn run_on_processor(
         &mut self,
         node: usize,
+        pool_id: Hash,
         duration: Duration,
         finish: impl FnOnce(&mut Self) + 'static,
     ) {
         let (now, slice) = (self.now, duration.min(TIME_SLICE.max(duration / 8)));
-        let Some(process) = self.get_process(node) else { return };
-        process.processor_end = process.processor_end.max(now) + slice;
-        let delay = process.processor_end - now;
+        let delay = self.get_sharing_state(node, &pool_id).map_or(slice, |state| {
+            state.processor_end = state.processor_end.max(now) + slice;
+            state.processor_end - now
+        });
         self.report.sharing.processor_time += slice;
         self.schedule_work(node, delay, move |world| match duration - slice {
             Duration::ZERO => finish(world),
-            remaining => world.run_on_processor(node, remaining, finish),
+            remaining => world.run_on_processor(node, pool_id, remaining, finish),
         });
     }
 }

@@ -210,7 +210,7 @@ impl World {
         let share = sharing.get_stripe_share(stripe_index) * self.rng.random_range(0.8..1.2);
         self.report.sharing.stripe_count += 1;
         self.report.sharing.cold_stripe_count += u64::from(cold_share >= 1.0);
-        self.run_on_processor(node, model_time.mul_f64(share), move |world| {
+        self.run_on_processor(node, job.pool_id, model_time.mul_f64(share), move |world| {
             let owner = world.get_owner(node, &job.pool_id).filter(|owner| owner.has_engine);
             let result = result.and(owner.ok_or(MergeFailure::Other)).map(|owner| {
                 owner.sums.insert(stripe_index, job.contributions.clone());
@@ -239,8 +239,9 @@ impl World {
         }
         let bytes = StripeBytes { set_digest, error: self.get_merge_error(node) };
         let stripe = CachedStripe { time: self.now, bytes, patches: BTreeMap::new() };
-        let Some(owner) = self.get_owner(node, &session.job.pool_id) else { return };
-        owner.cache.insert((set_digest, stripe_index), stripe);
+        let Some(pool) = self.get_pool(node, &session.job.pool_id) else { return };
+        pool.has_computed_wrong_model |= bytes.error != 0;
+        pool.sharing.owner.cache.insert((set_digest, stripe_index), stripe);
         self.meter.computed_sets.entry(node).or_default().insert(set_digest);
         self.report_stripe(session, stripe_index);
     }

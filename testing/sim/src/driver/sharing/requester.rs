@@ -203,7 +203,7 @@ impl World {
             self.report.sharing.patch_count += 1;
             self.report.sharing.base_patch_count += u64::from(patch.reference.is_none());
             let duration = sharing.apply_time.mul_f64(sharing.get_stripe_share(stripe_index));
-            self.run_on_processor(handle.node, duration, move |world| {
+            self.run_on_processor(handle.node, handle.pool_id, duration, move |world| {
                 world.apply_patch(handle, stripe_index, patch);
             });
         }
