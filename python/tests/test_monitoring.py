@@ -104,7 +104,11 @@ def test_responses_match_their_openapi_schemas(monitored_cluster):
     http = monitored_cluster.nodes[0].http
     document = http.get("/openapi.json").json()
     entry = http.get(PUSH_PATH).json()["contributions"][0]
-    identifiers = {"contribution_id": entry["contribution_id"]}
+    identifiers = {
+        "contribution_id": entry["contribution_id"],
+        "team": "admin",
+        "action": "retract",
+    }
     http.post("/v1/pools/chat/channels/production").raise_for_status()
     success_count = 0
     for path, item in document["paths"].items():
