@@ -65,6 +65,12 @@ class Node:
         return run_command(*arguments, *flags, expected_status=expected_status)
 
 
+def connect_node(url, admin_token, process_id):
+    headers = {"Authorization": f"Bearer {admin_token}"}
+    http = httpx.Client(base_url=url, headers=headers, timeout=TIMEOUT_SECONDS, trust_env=False)
+    return Node(url, admin_token, http, process_id)
+
+
 @dataclass(frozen=True)
 class Cluster:
     nodes: list[Node]
@@ -94,14 +100,7 @@ def start_cluster(data_directory, node_count, region_count=1, environment=None):
             assert "error" not in description, description
             token = description["token"]
             for entry in description["nodes"]:
-                url = entry["url"]
-                http = httpx.Client(
-                    base_url=url,
-                    headers={"Authorization": f"Bearer {token}"},
-                    timeout=TIMEOUT_SECONDS,
-                    trust_env=False,
-                )
-                nodes.append(Node(url, token, http, entry["pid"]))
+                nodes.append(connect_node(entry["url"], token, entry["pid"]))
             yield Cluster(nodes, token, Path(description["cluster_key_file"]))
         finally:
             for node in nodes:

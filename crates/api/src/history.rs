@@ -14,6 +14,8 @@ pub struct LogParameters {
     pub limit: Option<usize>,
     /// Lists only set digests that start with these hex digits.
     pub prefix: Option<String>,
+    /// Adds each version's `details`. A page then has at most 100 versions.
+    pub details: Option<bool>,
 }
 
 /// The versions that one node has published, latest first.
@@ -24,7 +26,7 @@ pub struct VersionPage {
     pub next_cursor: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VersionEntry {
     pub sequence: u64,
     /// Unix time, by the node's clock.
@@ -36,6 +38,33 @@ pub struct VersionEntry {
     pub contribution_count: u64,
     pub added_count: u64,
     pub removed_count: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub details: Option<VersionDetails>,
+}
+
+/// Both lists are empty if the node's history has lost the preceding version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VersionDetails {
+    pub availability: VersionAvailability,
+    /// A contribution whose weight has changed is in both lists.
+    #[schema(value_type = Vec<String>)]
+    pub added: Vec<Hash>,
+    #[schema(value_type = Vec<String>)]
+    pub removed: Vec<Hash>,
+}
+
+/// Whether the answering node can serve a version's model.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum VersionAvailability {
+    /// A pin or a channel keeps the model.
+    Pinned,
+    /// The node serves it, or holds every payload.
+    Available,
+    /// The node lacks a payload. The version is gone unless another node has it.
+    PayloadsMissing,
+    /// A contribution is retracted.
+    Gone,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]

@@ -38,7 +38,10 @@ pub use fleet::{
     TeamContributions,
 };
 pub use fork::{ForkParameters, ForkPlan, ForkResponse};
-pub use history::{DiffParameters, LogParameters, VersionDiff, VersionEntry, VersionPage};
+pub use history::{
+    DiffParameters, LogParameters, VersionAvailability, VersionDetails, VersionDiff, VersionEntry,
+    VersionPage,
+};
 pub use lineage::{ParentQuery, ParentResponse};
 pub use name::{
     MAX_LABEL_LENGTH, MAX_NAME_LENGTH, PoolAddress, parse_hash, quote_text, validate_channel_name,

@@ -19,7 +19,9 @@ use crate::{
     state::{ServerState, SharedState},
 };
 
-const PUBLIC_PATHS: [&str; 3] = ["/", "/healthz", "/readyz"];
+fn is_public(path: &str) -> bool {
+    matches!(path, "/" | "/healthz" | "/readyz") || path.starts_with("/page/")
+}
 
 /// Returns whether `request` changes nothing and reveals no tensors, labels or teams. An operator
 /// needs these answers most while a node cannot catch up.
@@ -35,7 +37,7 @@ pub(crate) async fn authenticate_request(
     mut request: Request,
     next: Next,
 ) -> HttpResult<Response> {
-    if PUBLIC_PATHS.contains(&request.uri().path()) {
+    if is_public(request.uri().path()) {
         return Ok(next.run(request).await);
     }
     let header = request.headers().typed_get::<Authorization<Bearer>>().ok_or_else(|| {

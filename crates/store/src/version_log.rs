@@ -2,7 +2,7 @@
 //! oldest can be deleted, and damage loses only the rest of one segment. Nothing is fsynced.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io,
     os::unix::fs::FileExt,
@@ -216,6 +216,31 @@ impl VersionLog {
         Ok(index.map(|index| (frames[index].entry.publication, replay_frames(&frames[..=index]))))
     }
 
+    /// Returns the sets of those `sequences` that the log has. Neighbouring sets share their memory.
+    pub fn read_sets(
+        &mut self,
+        sequences: &BTreeSet<u64>,
+    ) -> io::Result<BTreeMap<u64, ContributionSet>> {
+        let find_segment = |sequence: &u64| Some(*self.segments.range(..=sequence).next_back()?.0);
+        let segments: BTreeSet<_> = sequences.iter().filter_map(find_segment).collect();
+        let mut sets = BTreeMap::new();
+        for segment in segments {
+            let mut frames = self.read_segment(segment)?.0;
+            let is_requested =
+                |frame: &Frame| sequences.contains(&frame.entry.publication.sequence);
+            frames.truncate(frames.iter().rposition(is_requested).map_or(0, |index| index + 1));
+            let Some(first_index) = frames.iter().position(is_requested) else { continue };
+            let mut set = replay_frames(&frames[..first_index]);
+            for frame in &frames[first_index..] {
+                set.apply_changes(frame.removed.iter().copied(), frame.added.iter().copied());
+                if is_requested(frame) {
+                    sets.insert(frame.entry.publication.sequence, set.clone());
+                }
+            }
+        }
+        Ok(sets)
+    }
+
     /// Returns up to `limit` entries below `end_sequence` that satisfy `filter`, latest first.
     pub fn list_entries(
         &mut self,
@@ -287,6 +312,10 @@ mod tests {
         let describe_entry = |entry: &LogEntry| (entry.publication.sequence, entry.added_count);
         let described: Vec<_> = entries.iter().map(describe_entry).collect();
         assert_eq!(described, [(8194, 1), (8193, 1), (8192, 1), (8191, 1)]);
+
+        let sets = log.read_sets(&[4096, 4097, 8190, 8192, 8193, total + 1].into()).unwrap();
+        let expected = [4097, 8190, 8192, 8193].map(|sequence| (sequence, create_set(sequence)));
+        assert_eq!(sets, expected.into());
     }
 
     #[test]

@@ -99,7 +99,8 @@ pub async fn run_command(client: &Client, command: VersionCommand, output: Outpu
             )
         }
         VersionCommand::Log { pool, limit, before } => {
-            let parameters = LogParameters { cursor: before, limit: Some(limit), prefix: None };
+            let parameters =
+                LogParameters { cursor: before, limit: Some(limit), ..Default::default() };
             let page =
                 client.get_version_page(&resolve_pool(client, &pool).await?, &parameters).await?;
             let rows = page.versions.iter().map(|version| {

@@ -1,17 +1,15 @@
-//! The fleet's status, and the page that shows it.
+//! The fleet's status.
 
 use std::{
-    sync::{Arc, LazyLock},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
-use aws_lc_rs::digest::{SHA256, digest};
 use axum::{
     extract::State,
-    http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, REFERRER_POLICY},
-    response::{Html, IntoResponse},
+    http::header::{CACHE_CONTROL, CONTENT_TYPE},
+    response::IntoResponse,
 };
-use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use mergemesh_api::{ApiError, FleetStatus};
 use mergemesh_node::Node;
@@ -22,9 +20,6 @@ use crate::{error::HttpResult, extract::EmptyQuery, state::SharedState};
 /// A query involves every node, so a larger fleet is queried less often.
 const CACHE_TIME_PER_NODE: Duration = Duration::from_millis(10);
 const MIN_CACHE_TIME: Duration = Duration::from_secs(2);
-
-const SCRIPT: &str = include_str!("../page/script.js");
-const STYLE: &str = include_str!("../page/style.css");
 
 /// The last query's JSON or error, with its expiry. Concurrent requests share one query.
 #[derive(Default)]
@@ -61,31 +56,4 @@ pub async fn get_fleet_status(
 ) -> HttpResult<impl IntoResponse> {
     let json = state.fleet_cache.get_json(state.node.clone()).await?;
     Ok(([(CONTENT_TYPE, "application/json"), (CACHE_CONTROL, "no-store")], json))
-}
-
-/// Get the fleet page, which holds no data and asks for a token
-#[utoipa::path(
-    get, path = "/", security(()),
-    responses((status = 200, description = "The page", body = String, content_type = "text/html")),
-)]
-pub async fn get_fleet_page() -> impl IntoResponse {
-    static PAGE: LazyLock<String> = LazyLock::new(|| {
-        format!(include_str!("../page/index.html"), style = STYLE, script = SCRIPT)
-    });
-    // Hashes, because 'self' would also allow the files that users upload with a pool.
-    static POLICY: LazyLock<String> = LazyLock::new(|| {
-        let [script, style] =
-            [SCRIPT, STYLE].map(|text| BASE64_STANDARD.encode(digest(&SHA256, text.as_bytes())));
-        format!(
-            "default-src 'none'; script-src 'sha256-{script}'; style-src 'sha256-{style}'; \
-             connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; \
-             frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
-        )
-    });
-    let headers = [
-        (CONTENT_SECURITY_POLICY, POLICY.as_str()),
-        (REFERRER_POLICY, "no-referrer"),
-        (CACHE_CONTROL, "no-cache"),
-    ];
-    (headers, Html(PAGE.as_str()))
 }

@@ -8,6 +8,7 @@ mod events;
 mod fleet;
 mod history;
 mod hub;
+mod page;
 mod pins;
 mod policy;
 mod pools;
@@ -85,7 +86,8 @@ fn define_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(events::stream_events))
         .routes(routes!(revocations::revoke_tokens, revocations::list_revocations))
         .routes(routes!(fleet::get_fleet_status))
-        .routes(routes!(fleet::get_fleet_page))
+        .routes(routes!(page::get_fleet_page))
+        .routes(routes!(page::get_page_file))
         .routes(routes!(status::get_status))
         .routes(routes!(status::get_health))
         .routes(routes!(status::get_readiness))

@@ -1,14 +1,20 @@
 //! The history of this node's versions, and the difference between two versions.
 
+use std::collections::HashMap;
+
 use mergemesh_api::{
     ApiError, ContributionEntry, DEFAULT_PAGE_LIMIT, DiffParameters, LogParameters, PoolAddress,
-    VersionDiff, VersionEntry, VersionPage, VersionParameters,
+    VersionAvailability, VersionDetails, VersionDiff, VersionEntry, VersionPage, VersionParameters,
 };
+use mergemesh_crdt::OrSet;
+use mergemesh_protocol::Core;
 use mergemesh_store::{LogEntry, Publication};
-use mergemesh_types::{Contribution, SetDifference};
+use mergemesh_types::{Contribution, ContributionSet, Hash, SetDifference};
 
 use super::listing::create_entry;
 use crate::Node;
+
+const MAX_DETAILED_PAGE_LIMIT: usize = 100;
 
 fn convert_entry(entry: LogEntry) -> VersionEntry {
     let LogEntry { publication, contribution_count, added_count, removed_count } = entry;
@@ -21,7 +27,35 @@ fn convert_entry(entry: LogEntry) -> VersionEntry {
         contribution_count,
         added_count,
         removed_count,
+        details: None,
     }
+}
+
+/// Returns the id of a contribution that keeps this node from deriving a version, with the effect.
+fn find_obstacle(
+    core: &Core,
+    set: &OrSet,
+    contribution: &Contribution,
+) -> Option<(Hash, VersionAvailability)> {
+    let id = contribution.contribution_id;
+    if set.get_tag(&id).is_some_and(|tag| set.is_removed(&tag.payload_hash, tag.revision)) {
+        return Some((id, VersionAvailability::Gone));
+    }
+    let is_missing = core.get_file(&contribution.get_payload_id()).is_none();
+    is_missing.then_some((id, VersionAvailability::PayloadsMissing))
+}
+
+/// Returns the added and the removed ids, or none if `previous` is not the set before `version`.
+fn list_changed_ids(
+    version: &VersionEntry,
+    previous: &ContributionSet,
+    current: &ContributionSet,
+) -> [Vec<Hash>; 2] {
+    let SetDifference { added, removed } = previous.compute_difference(current);
+    if [added.len() as u64, removed.len() as u64] != [version.added_count, version.removed_count] {
+        return Default::default();
+    }
+    [added, removed].map(|list| list.iter().map(|entry| entry.contribution_id).collect())
 }
 
 impl Node {
@@ -30,7 +64,9 @@ impl Node {
         address: &PoolAddress,
         parameters: LogParameters,
     ) -> Result<VersionPage, ApiError> {
-        let limit = parameters.limit.unwrap_or(DEFAULT_PAGE_LIMIT);
+        let has_details = parameters.details == Some(true);
+        let max_limit = if has_details { MAX_DETAILED_PAGE_LIMIT } else { usize::MAX };
+        let limit = parameters.limit.unwrap_or(DEFAULT_PAGE_LIMIT).min(max_limit);
         let end_sequence = parameters.cursor.unwrap_or(u64::MAX);
         let prefix = parameters.prefix.unwrap_or_default().to_ascii_lowercase();
         let filter = move |publication: &Publication| {
@@ -43,7 +79,42 @@ impl Node {
         let has_more = entries.len() > limit;
         entries.truncate(limit);
         let next_cursor = entries.last().filter(|_| has_more).map(|last| last.publication.sequence);
-        Ok(VersionPage { versions: entries.into_iter().map(convert_entry).collect(), next_cursor })
+        let mut versions: Vec<_> = entries.into_iter().map(convert_entry).collect();
+        if has_details {
+            self.add_details(pool_id, &mut versions).await?;
+        }
+        Ok(VersionPage { versions, next_cursor })
+    }
+
+    /// Looks up one whole set, and then only the difference from each version to the next.
+    async fn add_details(
+        &self,
+        pool_id: Hash,
+        versions: &mut [VersionEntry],
+    ) -> Result<(), ApiError> {
+        let sequences =
+            versions.iter().flat_map(|version| [version.sequence - 1, version.sequence]).collect();
+        let sets = self.read_history(pool_id, move |log| log.read_sets(&sequences)).await?;
+        let empty_set = ContributionSet::default();
+        let (mut checked_set, mut obstacles) = (&empty_set, HashMap::new());
+        for version in versions {
+            let Some(set) = sets.get(&version.sequence) else { continue };
+            let SetDifference { added, removed } = checked_set.compute_difference(set);
+            removed.iter().for_each(|entry| _ = obstacles.remove(&entry.contribution_id));
+            obstacles.extend(self.map_in_batches(pool_id, &added, find_obstacle).await);
+            checked_set = set;
+            let availability = if self.find_pin(pool_id, version.set_digest).is_some() {
+                VersionAvailability::Pinned
+            } else if self.find_served(pool_id, version.set_digest).is_some() {
+                VersionAvailability::Available
+            } else {
+                obstacles.values().copied().max().unwrap_or(VersionAvailability::Available)
+            };
+            let previous_set = sets.get(&(version.sequence - 1)).unwrap_or(&empty_set);
+            let [added, removed] = list_changed_ids(version, previous_set, set);
+            version.details = Some(VersionDetails { availability, added, removed });
+        }
+        Ok(())
     }
 
     pub async fn diff_versions(

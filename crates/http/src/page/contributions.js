@@ -1,0 +1,75 @@
+// The view of a pool's contributions, and its search.
+
+import { fetchContributions } from "./api.js";
+import {
+  createBadge, createHash, createLabel, createNote, createPager, createSearchField, createSection, createTable,
+  defineColumn, defineNumericColumn,
+} from "./components.js";
+import { createElement } from "./dom.js";
+import { formatCount, formatTime } from "./format.js";
+
+const PAGE_SIZE = 100;
+// The listing is reloaded whole, so a longer one is reloaded less often.
+const MIN_INTERVAL_MS = 5000;
+const INTERVAL_PER_ENTRY_MS = 2;
+
+const COLUMNS = [
+  defineColumn("Contribution", (entry) => createHash(entry.contribution_id)),
+  defineColumn("State", (entry) =>
+    createElement("span", {}, createBadge(entry.state), entry.conflict && [" ", createBadge("conflict")]),
+  ),
+  defineColumn("Label", (entry) => createLabel(entry.label)),
+  defineColumn("Team", (entry) => createElement("span", { class: "name" }, entry.owners.join(", "))),
+  defineColumn("Slot", (entry) => entry.slot && createElement("span", { class: "name" }, entry.slot)),
+  defineNumericColumn("Weight", (entry) => entry.weight),
+  defineColumn("Pushed", (entry) => formatTime(entry.pushed_at_ms)),
+];
+
+// The values that `FIELD:VALUE` must equal.
+const EXACT_FIELDS = new Map([
+  ["team", (entry) => entry.owners],
+  ["slot", (entry) => [entry.slot]],
+  ["state", (entry) => [entry.state]],
+]);
+
+// An id matches by its start, and only from 6 digits, because a short number starts many ids.
+function createPredicate(term) {
+  const [, field, value] = term.match(/^(\w+):(.+)$/) ?? [];
+  if (EXACT_FIELDS.has(field)) return (entry) => EXACT_FIELDS.get(field)(entry).includes(value);
+  const text = term.toLowerCase();
+  return (entry) =>
+    (text.length >= 6 && entry.contribution_id.startsWith(text)) ||
+    [entry.label, entry.slot, ...entry.owners].some((value) => value?.toLowerCase().includes(text));
+}
+
+export function watchContributions(poller, pool) {
+  const getInterval = (entries) => Math.max(MIN_INTERVAL_MS, entries.size * INTERVAL_PER_ENTRY_MS);
+  return poller.watchResource(`contributions ${pool}`, () => fetchContributions(pool), getInterval);
+}
+
+function createResults({ value: entries, loadTime }, route) {
+  const predicates = route.query.split(/\s+/).filter(Boolean).map(createPredicate);
+  const matches = [...entries.values()].filter((entry) => predicates.every((isMatch) => isMatch(entry)));
+  const pageCount = Math.max(1, Math.ceil(matches.length / PAGE_SIZE));
+  const page = Math.min(pageCount, Math.max(1, parseInt(route.page) || 1));
+  const rows = matches.slice((page - 1) * PAGE_SIZE, page * PAGE_SIZE);
+  const counts = `${matches.length} of ${formatCount(entries.size, "contribution")}`;
+  return [
+    createNote(`${counts}, page ${page} of ${pageCount}. `, `Listed at ${formatTime(loadTime)}.`),
+    createTable(COLUMNS, rows, (entry) => entry.contribution_id),
+    createPager(
+      ["Newer", page > 1 && { ...route, page: page - 1 }],
+      ["Older", page < pageCount && { ...route, page: page + 1 }],
+    ),
+  ];
+}
+
+export function createContributionView({ poller, route }) {
+  const listing = watchContributions(poller, route.pool);
+  return createSection(
+    "contributions",
+    "Contributions",
+    createSearchField("Search by label, team, slot or id", route.query),
+    listing.value ? createResults(listing, route) : createNote("Loading…"),
+  );
+}
