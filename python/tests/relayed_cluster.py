@@ -1,4 +1,4 @@
-"""Real nodes whose links pass through TCP relays, so that a test needs no privileges to cut them."""
+"""Real nodes whose links pass through TCP relays, which a test can cut without privileges."""
 
 import random
 import select
