@@ -20,15 +20,20 @@ impl fmt::Display for Report {
 impl Report {
     fn write_conditions(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         let workload = &self.workload;
+        let load = match workload.serial_write_count {
+            0 => format!(
+                "{} writes a minute for {:?}",
+                workload.writes_per_minute, workload.duration
+            ),
+            count => format!("{count} writes, one at a time"),
+        };
         writeln!(
             formatter,
-            "seed {}: {} nodes, {}, {} byte model, {} writes a minute for {:?}, {} history records",
+            "seed {}: {} nodes, {}, {} byte model, {load}, {} history records",
             workload.seed,
             self.node_count,
             workload.recipe.strategy,
             workload.compute_model_size(),
-            workload.writes_per_minute,
-            workload.duration,
             workload.history_records
         )?;
         if let Some((min, max)) = self.live_count_range {
