@@ -321,7 +321,13 @@ def test_shows_two_model_hashes_and_the_lag_of_every_pool(fleet, open_page):
     page.get_by_role("link", name="chat").click()
     expect(page.locator("#regions button")).to_have_text(list("AB!AAA"))
     expect(page.locator("#regions p").first).to_contain_text("7.5 s, 3 pending")
-    expect(page.locator("#lagging-nodes tbody .marker")).to_have_text(["!", "B"])
+    markers = page.locator("#lagging-nodes tbody .marker")
+    expect(markers).to_have_text(["!", "B"])
+
+    page.locator("#lagging-nodes code").nth(1).click()
+    node_statuses[2] |= {"version_index": 0, "withdrawn": False}
+    expect(markers).to_have_text(["B", "A"])
+    assert page.evaluate("`${getSelection()}`") == status["nodes"][1]["node_id"]
 
 
 def test_counts_payload_traffic_between_regions(fleet):

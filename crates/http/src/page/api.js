@@ -1,5 +1,7 @@
 // The token, and the requests to the node that serves the page.
 
+import { formatUrl } from "./format.js";
+
 const TOKEN_KEY = "mergemesh-token";
 const REQUEST_TIMEOUT_MS = 20000;
 const READINESS_TIMEOUT_MS = 2000;
@@ -12,7 +14,9 @@ export const deleteToken = () => sessionStorage.removeItem(TOKEN_KEY);
 export function storeToken(token) {
   const [character] = token.match(/[^!-~]/u) ?? [];
   if (character) {
-    throw new Error(`The token is malformed: it has "${character}", but must be ASCII without spaces.`);
+    throw new Error(
+      `The token is malformed: it has "${character}", but must be ASCII without spaces.`,
+    );
   }
   sessionStorage.setItem(TOKEN_KEY, token);
 }
@@ -22,23 +26,28 @@ async function sendRequest(path, timeoutMs) {
   const headers = { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` };
   let response, text;
   try {
-    response = await fetch(path, { headers, cache: "no-store", signal: AbortSignal.timeout(timeoutMs) });
+    response = await fetch(path, {
+      headers,
+      cache: "no-store",
+      signal: AbortSignal.timeout(timeoutMs),
+    });
     text = await response.text();
   } catch (error) {
     const isTimeout = error.name === "TimeoutError";
-    throw new Error(`this node ${isTimeout ? `did not answer within ${timeoutMs / 1000} s` : "is unreachable"}`);
+    throw new Error(
+      `this node ${isTimeout ? `did not answer within ${timeoutMs / 1000} s` : "is unreachable"}`,
+    );
   }
   if (response.ok) return text;
   // A proxy's error has another format.
   const isJson = response.headers.get("Content-Type") === "application/json";
-  const { code, message = `the response has status ${response.status}` } = (isJson && JSON.parse(text).error) || {};
+  const { code, message = `the response has status ${response.status}` } =
+    (isJson && JSON.parse(text).error) || {};
   throw Object.assign(new Error(message), { code });
 }
 
-// Parameters without a value are omitted.
 export async function fetchJson(path, parameters = {}) {
-  const search = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value));
-  return JSON.parse(await sendRequest(search.size ? `${path}?${search}` : path, REQUEST_TIMEOUT_MS));
+  return JSON.parse(await sendRequest(formatUrl(path, parameters), REQUEST_TIMEOUT_MS));
 }
 
 export const getPoolPath = (pool, resource) => `v1/pools/${encodeURIComponent(pool)}/${resource}`;
@@ -58,7 +67,10 @@ export async function fetchNotReadyReason() {
 export async function fetchContributions(pool) {
   let [entries, cursor] = [[], null];
   do {
-    const page = await fetchJson(getPoolPath(pool, "contributions"), { limit: MAX_PAGE_LIMIT, cursor });
+    const page = await fetchJson(getPoolPath(pool, "contributions"), {
+      limit: MAX_PAGE_LIMIT,
+      cursor,
+    });
     [entries, cursor] = [entries.concat(page.contributions), page.next_cursor];
   } while (cursor);
   entries.sort((left, right) => right.pushed_at_ms - left.pushed_at_ms);

@@ -9,8 +9,18 @@ const COPY_FEEDBACK_MS = 1500;
 export const createNote = (...text) => createElement("p", { class: "secondary" }, text);
 export const createLabel = (text) => text && createElement("span", { class: "label" }, text);
 
-export const createBadge = (state) =>
-  createElement("span", { class: "badge", "data-state": state }, formatConstant(state));
+export const createName = (name) => name && createElement("span", { class: "name" }, name);
+
+export function createState(state, hasConflict = false) {
+  const createBadge = (name) =>
+    createElement("span", { class: "badge", "data-state": name }, formatConstant(name));
+  return createElement(
+    "span",
+    {},
+    createBadge(state),
+    hasConflict && [" ", createBadge("conflict")],
+  );
+}
 
 export const createLink = (route, text, attributes = {}) =>
   createElement("a", { href: formatRoute(route), ...attributes }, text);
@@ -30,7 +40,11 @@ export const createSearchField = (description, query) =>
 
 // `links` are pairs of a text and a route, which is null if there is no such page.
 export const createPager = (...links) =>
-  createElement("nav", { class: "pager" }, links.map(([text, route]) => route && createLink(route, text)));
+  createElement(
+    "nav",
+    { class: "pager" },
+    links.map(([text, route]) => route && createLink(route, text)),
+  );
 
 // The style sheet clips the value, so a selection or the browser's search has all 64 characters.
 export const createHash = (hash) =>
@@ -38,7 +52,11 @@ export const createHash = (hash) =>
     "span",
     { class: "hash" },
     createElement("code", { title: hash }, hash),
-    createElement("button", { class: "copy", title: "Copy", "aria-label": `Copy ${hash.slice(0, 12)}` }),
+    createElement("button", {
+      class: "copy",
+      title: "Copy",
+      "aria-label": `Copy ${hash.slice(0, 12)}`,
+    }),
   );
 
 // It copies a selection, because `navigator.clipboard` is absent on plain HTTP outside loopback.
@@ -52,10 +70,15 @@ export function copyHash(button) {
 export function createTable(columns, items, getKey, emptyText = "None.") {
   if (items.length === 0) return createNote(emptyText);
   const getClass = (column) => column.isNumeric && "numeric";
-  const createHeading = (column) => createElement("th", { class: getClass(column) }, column.heading);
+  const createHeading = (column) =>
+    createElement("th", { class: getClass(column) }, column.heading);
   const createRow = (item) => {
     const createCell = (column) =>
-      createElement("td", { class: getClass(column), "data-heading": column.heading }, column.getCell(item));
+      createElement(
+        "td",
+        { class: getClass(column), "data-heading": column.heading },
+        column.getCell(item),
+      );
     return createElement("tr", { "data-key": getKey(item) }, columns.map(createCell));
   };
   const head = createElement("thead", {}, createElement("tr", {}, columns.map(createHeading)));

@@ -2,10 +2,18 @@
 
 import { fetchContributions } from "./api.js";
 import {
-  createBadge, createHash, createLabel, createNote, createPager, createSearchField, createSection, createTable,
-  defineColumn, defineNumericColumn,
+  createHash,
+  createLabel,
+  createName,
+  createNote,
+  createPager,
+  createSearchField,
+  createSection,
+  createState,
+  createTable,
+  defineColumn,
+  defineNumericColumn,
 } from "./components.js";
-import { createElement } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
 
 const PAGE_SIZE = 100;
@@ -15,12 +23,10 @@ const INTERVAL_PER_ENTRY_MS = 2;
 
 const COLUMNS = [
   defineColumn("Contribution", (entry) => createHash(entry.contribution_id)),
-  defineColumn("State", (entry) =>
-    createElement("span", {}, createBadge(entry.state), entry.conflict && [" ", createBadge("conflict")]),
-  ),
+  defineColumn("State", (entry) => createState(entry.state, entry.conflict)),
   defineColumn("Label", (entry) => createLabel(entry.label)),
-  defineColumn("Team", (entry) => createElement("span", { class: "name" }, entry.owners.join(", "))),
-  defineColumn("Slot", (entry) => entry.slot && createElement("span", { class: "name" }, entry.slot)),
+  defineColumn("Team", (entry) => createName(entry.owners.join(", "))),
+  defineColumn("Slot", (entry) => createName(entry.slot)),
   defineNumericColumn("Weight", (entry) => entry.weight),
   defineColumn("Pushed", (entry) => formatTime(entry.pushed_at_ms)),
 ];
@@ -49,7 +55,9 @@ export function watchContributions(poller, pool) {
 
 function createResults({ value: entries, loadTime }, route) {
   const predicates = route.query.split(/\s+/).filter(Boolean).map(createPredicate);
-  const matches = [...entries.values()].filter((entry) => predicates.every((isMatch) => isMatch(entry)));
+  const matches = [...entries.values()].filter((entry) =>
+    predicates.every((isMatch) => isMatch(entry)),
+  );
   const pageCount = Math.max(1, Math.ceil(matches.length / PAGE_SIZE));
   const page = Math.min(pageCount, Math.max(1, parseInt(route.page) || 1));
   const rows = matches.slice((page - 1) * PAGE_SIZE, page * PAGE_SIZE);

@@ -55,7 +55,9 @@ export function patchChildren(parent, target) {
   for (const [key, newChild] of newChildren) {
     const child = oldChildren.get(key) ?? newChild;
     if (child !== newChild && !child.isEqualNode(newChild)) patchNode(child, newChild);
-    if (child === nextSibling) nextSibling = child.nextSibling;
+    // A move would clear the selection, so the siblings of a selected child move instead.
+    if (child === nextSibling || child.contains(getSelection().anchorNode))
+      nextSibling = child.nextSibling;
     else parent.insertBefore(child, nextSibling);
   }
 }

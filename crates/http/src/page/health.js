@@ -51,7 +51,8 @@ export function describeNodes(fleet, pool) {
       ...delays,
       hasAnswered: node.record_count !== null,
       hasProblem: stateName !== "current" || node.divergence_alarm_count > 0,
-      marker: pool && !fault ? getVersionMarker(pool.versions, versionIndex) : getStateMarker(stateName),
+      marker:
+        pool && !fault ? getVersionMarker(pool.versions, versionIndex) : getStateMarker(stateName),
       stateText: fault ? MARKERS[fault].description : formatConstant(node.state),
       severityRank: Object.keys(MARKERS).indexOf(stateName),
       setDigest: pool?.versions[versionIndex]?.set_digest,
@@ -80,7 +81,8 @@ function* listPoolAlarms(nodes, { pool, versions }, poolIndex) {
 export function listAlarms({ nodes, pools, channel_warnings }) {
   const alarms = pools.flatMap((pool, index) => [...listPoolAlarms(nodes, pool, index)]);
   const alarmedNodes = nodes.filter((node) => node.divergence_alarm_count > 0);
-  if (alarmedNodes.length) alarms.push(`${formatNodes(alarmedNodes)} raised a divergence alarm since starting.`);
+  if (alarmedNodes.length)
+    alarms.push(`${formatNodes(alarmedNodes)} raised a divergence alarm since starting.`);
   for (const { pool, channel, retracted_count } of channel_warnings) {
     const contributions = formatCount(retracted_count, "retracted contribution");
     alarms.push(`Channel ${channel} of ${pool} has ${contributions}. Promote another version.`);

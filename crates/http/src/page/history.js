@@ -2,8 +2,18 @@
 
 import { fetchJson, getPoolPath } from "./api.js";
 import {
-  createBadge, createHash, createLabel, createLink, createNote, createPager, createSearchField, createSection,
-  createTable, defineColumn, defineNumericColumn,
+  createHash,
+  createLabel,
+  createLink,
+  createName,
+  createNote,
+  createPager,
+  createSearchField,
+  createSection,
+  createState,
+  createTable,
+  defineColumn,
+  defineNumericColumn,
 } from "./components.js";
 import { watchContributions } from "./contributions.js";
 import { createElement } from "./dom.js";
@@ -20,7 +30,7 @@ function createChange(pool, { action, id, entry }) {
     { class: "change", "data-key": id },
     createLink({ pool, view: "contributions", query: id }, action),
     createHash(id),
-    owner && createElement("span", { class: "name" }, owner),
+    createName(owner),
     createLabel(entry?.label),
   );
 }
@@ -42,7 +52,7 @@ function createResults({ versions, next_cursor }, entries, route) {
     defineNumericColumn("Sequence", (version) => version.sequence),
     defineColumn("Published", (version) => formatTime(version.published_at_ms)),
     defineColumn("Set digest", (version) => createHash(version.set_digest)),
-    defineColumn("Model", ({ details }) => details && createBadge(details.availability)),
+    defineColumn("Model", ({ details }) => details && createState(details.availability)),
     defineNumericColumn("Contributions", (version) => version.contribution_count),
     defineColumn("Changes", (version) => createChanges(route.pool, version, entries)),
   ];
@@ -65,7 +75,9 @@ export function createHistoryView({ poller, route }) {
     "history",
     "Version history of this node",
     createSearchField("Search by the start of a set digest", query),
-    createNote("A version is gone once one of its contributions is retracted, unless it is pinned."),
+    createNote(
+      "A version is gone once one of its contributions is retracted, unless it is pinned.",
+    ),
     log ? createResults(log, entries, route) : createNote("Loading…"),
   );
 }

@@ -1,7 +1,15 @@
 // Selects the route's view, and adds the navigation, the alarms and this node's own state.
 
 import { fetchJson } from "./api.js";
-import { createHash, createLink, createNote, createSection, createTable, defineColumn, defineNumericColumn } from "./components.js";
+import {
+  createHash,
+  createLink,
+  createNote,
+  createSection,
+  createTable,
+  defineColumn,
+  defineNumericColumn,
+} from "./components.js";
 import { createContributionView } from "./contributions.js";
 import { createElement } from "./dom.js";
 import { formatSize } from "./format.js";
@@ -34,7 +42,9 @@ function createOwnNodeSection(poller, reason) {
     "This node is not ready",
     createElement("p", {}, `Cause: ${reason}.`),
     status && createTable(OWN_NODE_COLUMNS, [status], (entry) => entry.node_id),
-    createNote("Until it is ready, its data may be incomplete. Every other node serves this page too."),
+    createNote(
+      "Until it is ready, its data may be incomplete. Every other node serves this page too.",
+    ),
   );
 }
 
@@ -43,7 +53,8 @@ function createNavigation(fleet, { pool }, poolView) {
     createElement("option", { "data-key": name, value: name, selected: name === pool }, text);
   const names = [...new Set([...fleet.pools.map((entry) => entry.pool), pool])].filter(Boolean);
   const options = [createPoolOption("", "All pools"), names.map((name) => createPoolOption(name))];
-  const createTab = (tab) => createLink({ pool, view: tab.view }, tab.title, { "aria-current": tab === poolView && "page" });
+  const createTab = (tab) =>
+    createLink({ pool, view: tab.view }, tab.title, { "aria-current": tab === poolView && "page" });
   return createElement(
     "nav",
     { id: "navigation" },
@@ -63,7 +74,11 @@ function createFleetContent(poller, route, fleet) {
     createNavigation(fleet, route, poolView),
     createElement("div", { id: "alarms", role: "alert" }, listAlarms(fleet).map(createAlarm)),
     isMissing
-      ? createSection("missing-pool", `This node has no pool named ${route.pool}`, createLink({}, "Show all pools"))
+      ? createSection(
+          "missing-pool",
+          `This node has no pool named ${route.pool}`,
+          createLink({}, "Show all pools"),
+        )
       : createView({ poller, route, fleet, pool }),
   ];
 }

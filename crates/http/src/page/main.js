@@ -20,13 +20,22 @@ function setText(id, text) {
 }
 
 function renderFleet() {
-  const readiness = poller.watchResource("readiness", fetchNotReadyReason, () => READINESS_INTERVAL_MS);
+  const readiness = poller.watchResource(
+    "readiness",
+    fetchNotReadyReason,
+    () => READINESS_INTERVAL_MS,
+  );
   const fleet = poller.watchResource("fleet", () => fetchJson("v1/fleet")).value;
   const route = getRoute();
   patchChildren(getElement("fleet"), createContent(poller, route, fleet, readiness.value));
   if (fleet && getElement("pool").value !== route.pool) getElement("pool").value = route.pool;
   const source = fleet?.nodes.find((node) => node.node_id === fleet.queried_by);
-  setText("query-time", source ? `Seen from ${source.address} in ${source.region} at ${formatTime(fleet.queried_at)}` : "");
+  setText(
+    "query-time",
+    source
+      ? `Seen from ${source.address} in ${source.region} at ${formatTime(fleet.queried_at)}`
+      : "",
+  );
 }
 
 function clearFleet() {
@@ -37,7 +46,9 @@ function clearFleet() {
 function renderStaleness() {
   // The section about this node explains `catching_up`, unless older data is on the page.
   const isExplained = ({ error, value }) => error?.code === "catching_up" && value === undefined;
-  const staleResources = poller.listResources().filter((resource) => resource.isStale() && !isExplained(resource));
+  const staleResources = poller
+    .listResources()
+    .filter((resource) => resource.isStale() && !isExplained(resource));
   const [error] = staleResources.flatMap((resource) => resource.error ?? []);
   const cause = error?.message ?? "this node has not answered yet";
   const message = staleResources.length ? `This page is not current: ${cause}.` : tokenError;
@@ -86,11 +97,13 @@ getElement("sign-out").onclick = () => {
 };
 getElement("fleet").onclick = ({ target }) => {
   if (target.matches(".copy")) copyHash(target);
-  if (target.matches("button.marker")) updateRoute({ node: target.ariaPressed === "true" ? null : target.dataset.key });
+  if (target.matches("button.marker"))
+    updateRoute({ node: target.ariaPressed === "true" ? null : target.dataset.key });
 };
 getElement("fleet").oninput = ({ target }) => {
   if (target.id === "search") updateRoute({ query: target.value, page: null, cursor: null });
-  if (target.id === "pool") location.hash = formatRoute({ pool: target.value, view: target.value && getRoute().view });
+  if (target.id === "pool")
+    location.hash = formatRoute({ pool: target.value, view: target.value && getRoute().view });
 };
 window.onhashchange = renderPage;
 document.onvisibilitychange = reloadVisiblePage;

@@ -1,6 +1,13 @@
 // The sections about nodes, which the overview and a pool's health share.
 
-import { createHash, createNote, createSection, createTable, defineColumn, defineNumericColumn } from "./components.js";
+import {
+  createHash,
+  createNote,
+  createSection,
+  createTable,
+  defineColumn,
+  defineNumericColumn,
+} from "./components.js";
 import { createElement } from "./dom.js";
 import { formatCount, formatSeconds } from "./format.js";
 import { getStateMarker, MARKERS, sumValues } from "./health.js";
@@ -9,12 +16,17 @@ export const createMarker = ({ className, symbol }, tag = "span", attributes = {
   createElement(tag, { class: `marker ${className}`, ...attributes }, symbol);
 
 const IDENTITY_COLUMNS = [
-  defineColumn("Address", (node) => createElement("span", {}, createMarker(node.marker), " ", node.address)),
+  defineColumn("Address", (node) =>
+    createElement("span", {}, createMarker(node.marker), " ", node.address),
+  ),
   defineColumn("Region", (node) => node.region),
   defineColumn("Node id", (node) => createHash(node.node_id)),
   defineColumn("State", (node) => node.stateText),
 ];
-const DIGEST_COLUMN = defineColumn("Set digest", (node) => node.setDigest && createHash(node.setDigest));
+const DIGEST_COLUMN = defineColumn(
+  "Set digest",
+  (node) => node.setDigest && createHash(node.setDigest),
+);
 const REPORT_COLUMNS = [
   defineNumericColumn("Lag", (node) => formatSeconds(node.lagSeconds)),
   defineNumericColumn("Pending payloads", (node) => node.pendingCount),
@@ -44,7 +56,10 @@ function createRegion(region, nodes, selectedId) {
     "div",
     { "data-key": region },
     createElement("h3", {}, region),
-    createNote(`${answerCount} of ${nodes.length} answer`, answerCount > 0 && `, lag ≤ ${lag}, ${pendingCount} pending`),
+    createNote(
+      `${answerCount} of ${nodes.length} answer`,
+      answerCount > 0 && `, lag ≤ ${lag}, ${pendingCount} pending`,
+    ),
     createElement("div", { class: "grid" }, nodes.map(createButton)),
   );
 }
@@ -54,8 +69,14 @@ function createLegend(hasVersions) {
   const names = Object.keys(MARKERS).filter((name) => !omittedNames.includes(name));
   const createEntry = (name) =>
     createElement("span", {}, createMarker(getStateMarker(name)), ` ${MARKERS[name].description}`);
-  const versionEntry = hasVersions && createElement("span", {}, "A letter is the node's served version.");
-  return createElement("p", { id: "legend", class: "secondary" }, versionEntry, names.map(createEntry));
+  const versionEntry =
+    hasVersions && createElement("span", {}, "A letter is the node's served version.");
+  return createElement(
+    "p",
+    { id: "legend", class: "secondary" },
+    versionEntry,
+    names.map(createEntry),
+  );
 }
 
 export function createSummary(nodes, ...text) {
@@ -68,18 +89,31 @@ export function createNodeSections(nodes, route) {
   const regions = [...Map.groupBy(nodes, (node) => node.region)];
   const selectedNodes = nodes.filter((node) => node.node_id === route.node);
   const problemNodes = nodes.filter((node) => node.hasProblem);
-  problemNodes.sort((left, right) => left.severityRank - right.severityRank || right.lagSeconds - left.lagSeconds);
+  problemNodes.sort(
+    (left, right) => left.severityRank - right.severityRank || right.lagSeconds - left.lagSeconds,
+  );
   const createList = (id, heading, hasAnswered) => {
     const listedNodes = problemNodes.filter((node) => node.hasAnswered === hasAnswered);
-    return listedNodes.length > 0 && createSection(id, `${heading} (${listedNodes.length})`, createNodeTable(listedNodes));
+    return (
+      listedNodes.length > 0 &&
+      createSection(id, `${heading} (${listedNodes.length})`, createNodeTable(listedNodes))
+    );
   };
   return [
     createSection(
       "nodes",
       "Nodes by region",
       createLegend(Boolean(route.pool)),
-      createElement("div", { id: "regions" }, regions.map((entry) => createRegion(...entry, route.node))),
-      createElement("div", { id: "selected-node" }, createNodeTable(selectedNodes, "Select a node for its details.")),
+      createElement(
+        "div",
+        { id: "regions" },
+        regions.map((entry) => createRegion(...entry, route.node)),
+      ),
+      createElement(
+        "div",
+        { id: "selected-node" },
+        createNodeTable(selectedNodes, "Select a node for its details."),
+      ),
     ),
     createList("lagging-nodes", "Nodes that are behind", true),
     createList("silent-nodes", "Nodes that did not answer", false),

@@ -1,7 +1,15 @@
 // The view of a pool's channels and pins.
 
 import { fetchJson, getPoolPath } from "./api.js";
-import { createBadge, createHash, createNote, createSection, createTable, defineColumn } from "./components.js";
+import {
+  createHash,
+  createName,
+  createNote,
+  createSection,
+  createState,
+  createTable,
+  defineColumn,
+} from "./components.js";
 import { createElement } from "./dom.js";
 import { formatTime } from "./format.js";
 
@@ -13,13 +21,18 @@ const ROLLBACK_TEXTS = {
 };
 
 const createHashList = (hashes) =>
-  hashes.length > 0 && createElement("div", {}, hashes.map((hash) => createElement("div", {}, createHash(hash))));
+  hashes.length > 0 &&
+  createElement(
+    "div",
+    {},
+    hashes.map((hash) => createElement("div", {}, createHash(hash))),
+  );
 
 const SHARED_COLUMNS = [
-  defineColumn("Name", (entry) => createElement("span", { class: "name" }, entry.name)),
+  defineColumn("Name", (entry) => createName(entry.name)),
   defineColumn("Set digest", (entry) => createHash(entry.set_digest)),
   defineColumn("State", ({ state, conflict, conflicts }) =>
-    createElement("span", {}, createBadge(state), (conflict || conflicts?.length > 0) && [" ", createBadge("conflict")]),
+    createState(state, conflict || conflicts?.length > 0),
   ),
   defineColumn("Rollback", (entry) => ROLLBACK_TEXTS[entry.rollback]),
   defineColumn("Team", (entry) => entry.team),
@@ -40,7 +53,11 @@ export function createPinView({ poller, route }) {
     const path = getPoolPath(route.pool, kind);
     const entries = poller.watchResource(path, () => fetchJson(path)).value?.[kind];
     const getKey = (entry) => `${entry.name} ${entry.set_digest}`;
-    return createSection(kind, heading, entries ? createTable(COLUMNS[kind], entries, getKey) : createNote("Loading…"));
+    return createSection(
+      kind,
+      heading,
+      entries ? createTable(COLUMNS[kind], entries, getKey) : createNote("Loading…"),
+    );
   };
   return [createList("channels", "Channels"), createList("pins", "Pins")];
 }

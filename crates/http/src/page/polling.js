@@ -16,10 +16,15 @@ class Resource {
 
   // An overdue value is stale too, such as after the tab was hidden.
   isStale() {
-    return Boolean(this.error) || (this.value !== undefined && Date.now() > this.dueTime + MAX_LOAD_TIME_MS);
+    return (
+      Boolean(this.error) ||
+      (this.value !== undefined && Date.now() > this.dueTime + MAX_LOAD_TIME_MS)
+    );
   }
 
-  async reload() {
+  // Calls `onChange` unless the value and the error are identical to the previous ones.
+  async reload(onChange) {
+    const { value: previousValue, error: previousError } = this;
     this.isLoading = true;
     try {
       Object.assign(this, { value: await this.load(), error: null, loadTime: Date.now() });
@@ -28,6 +33,7 @@ class Resource {
     }
     this.dueTime = Date.now() + (this.error ? RETRY_INTERVAL_MS : this.getInterval(this.value));
     this.isLoading = false;
+    if (this.value !== previousValue || this.error !== previousError) onChange();
   }
 }
 
@@ -51,7 +57,7 @@ export class Poller {
     let resource = this.#resources.get(key) ?? this.#previousResources.get(key);
     if (!resource) {
       resource = new Resource(load, getInterval);
-      resource.reload().then(this.onChange);
+      resource.reload(this.onChange);
     }
     this.#resources.set(key, resource);
     return resource;
@@ -64,7 +70,7 @@ export class Poller {
   reloadDueResources() {
     for (const resource of this.listResources()) {
       const isDue = !resource.isLoading && Date.now() >= resource.dueTime;
-      if (isDue) resource.reload().then(this.onChange);
+      if (isDue) resource.reload(this.onChange);
     }
   }
 }

@@ -1,6 +1,13 @@
 // The view of a pool's health: its served versions, its nodes and its teams.
 
-import { createHash, createLink, createSection, createTable, defineColumn, defineNumericColumn } from "./components.js";
+import {
+  createHash,
+  createLink,
+  createSection,
+  createTable,
+  defineColumn,
+  defineNumericColumn,
+} from "./components.js";
 import { formatSize } from "./format.js";
 import { describeNodes, getVersionMarker } from "./health.js";
 import { createMarker, createNodeSections, createSummary } from "./nodes.js";
@@ -14,18 +21,27 @@ const VERSION_COLUMNS = [
 ];
 
 function createVersionTable({ versions }) {
-  const rows = versions.map((version, index) => ({ ...version, marker: getVersionMarker(versions, index) }));
+  const rows = versions.map((version, index) => ({
+    ...version,
+    marker: getVersionMarker(versions, index),
+  }));
   return createTable(VERSION_COLUMNS, rows, (version) => version.set_digest + version.model_hash);
 }
 
 function createTeamTable({ pool, teams }) {
   const columns = [
-    defineColumn("Team", ({ team }) => createLink({ pool, view: "contributions", query: `team:${team}` }, team)),
+    defineColumn("Team", ({ team }) =>
+      createLink({ pool, view: "contributions", query: `team:${team}` }, team),
+    ),
     defineNumericColumn("Live", (entry) => entry.live_count),
     defineNumericColumn("Live size", (entry) => formatSize(entry.live_size)),
     defineNumericColumn("Retracted", (entry) => entry.retracted_count),
   ];
-  return createTable(columns, teams.toSorted((left, right) => right.live_count - left.live_count), ({ team }) => team);
+  return createTable(
+    columns,
+    teams.toSorted((left, right) => right.live_count - left.live_count),
+    ({ team }) => team,
+  );
 }
 
 export function createHealthView({ fleet, pool, route }) {

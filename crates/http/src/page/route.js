@@ -1,16 +1,16 @@
 // The URL's fragment holds all that selects a view, so links, reloads and Back work. Its form is
 // `#POOL/VIEW?query=TEXT&page=N&cursor=N&node=ID`, and every part is optional.
 
+import { formatUrl } from "./format.js";
+
 export function getRoute() {
   const [path, parameters] = location.hash.slice(1).split("?");
   const [pool, view = ""] = path.split("/");
   return { query: "", ...Object.fromEntries(new URLSearchParams(parameters)), pool, view };
 }
 
-export function formatRoute({ pool = "", view, ...parameters }) {
-  const search = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value));
-  return `#${pool}${view ? `/${view}` : ""}${search.size ? `?${search}` : ""}`;
-}
+export const formatRoute = ({ pool = "", view, ...parameters }) =>
+  formatUrl(view ? `#${pool}/${view}` : `#${pool}`, parameters);
 
 // Changes the route without a new entry in the browser's history.
 export const replaceRoute = (route) => history.replaceState(null, "", formatRoute(route));
