@@ -20,7 +20,7 @@ impl Lifecycle {
 
     /// Returns how often the pool was restored.
     pub fn get_revision(&self) -> u32 {
-        let after_restore = self.restored_revision.map(|revision| revision + 1);
+        let after_restore = self.restored_revision.map(|revision| revision.saturating_add(1));
         after_restore.max(self.deleted_revision).unwrap_or(0)
     }
 }
