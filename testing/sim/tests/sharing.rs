@@ -44,6 +44,22 @@ fn retractions_cancel_shared_merges() {
     assert!(sum(&|report| report.cancellation_count) > 10);
 }
 
+/// A job that retractions keep cancelling is finished first, while its peers delete their payloads.
+#[test]
+fn a_job_does_not_wait_for_owners_that_have_deleted_its_payloads() {
+    (0..40).into_par_iter().for_each(|seed| {
+        let merge_time = Duration::from_millis(2);
+        let scenario = Scenario {
+            region_count: 4,
+            merge_time,
+            sharing: Some(Sharing::generate_from_seed(seed, merge_time)),
+            mean_write_gap: Duration::from_millis(300),
+            ..create_scenario(seed, &[])
+        };
+        run_scenario(scenario, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    });
+}
+
 #[test]
 fn an_owner_that_fails_during_a_version_is_replaced() {
     use Fault::*;

@@ -248,6 +248,10 @@ impl MergerHost for DriverHandle {
         self.call_driver(|driver| driver.lock_state().pools.get(pool_id)?.get_served().cloned())
     }
 
+    fn is_contribution_obsolete(&self, pool_id: &Hash, contribution_id: &Hash) -> bool {
+        self.read_core(|core| core.is_contribution_obsolete(pool_id, contribution_id))
+    }
+
     fn find_cell(&self, own: &Identity) -> Option<Cell> {
         let live: Vec<Identity> = self.read_core(|core| {
             let members = core.iter_members().filter(|(_, is_live)| *is_live);

@@ -88,6 +88,7 @@ pub(crate) trait MergerHost: EventSink {
     /// Returns the last sequence number in the pool's history, or 0. It blocks.
     fn read_last_sequence(&self, pool_id: Hash) -> u64;
     fn get_served_version(&self, pool_id: &Hash) -> Option<Arc<PublishedVersion>>;
+    fn is_contribution_obsolete(&self, pool_id: &Hash, contribution_id: &Hash) -> bool;
     /// Returns the cell of this node, which is `own`.
     fn find_cell(&self, own: &Identity) -> Option<Cell>;
     /// Only an injected defect calls it.

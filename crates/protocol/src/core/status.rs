@@ -137,6 +137,13 @@ impl Core {
         self.publishers.list_outvoted_pools()
     }
 
+    /// Returns whether the contribution is retracted or replaced, so that its payload is not fetched.
+    pub fn is_contribution_obsolete(&self, pool_id: &Hash, contribution_id: &Hash) -> bool {
+        let pool = self.get_pools().get_pool(pool_id);
+        let status = pool.and_then(|pool| pool.contributions.get_status(contribution_id));
+        status.is_some_and(|status| !status.is_required())
+    }
+
     /// Returns the number of the pool's live contributions whose payloads are being fetched.
     pub fn count_missing_payloads(&self, pool_id: &Hash) -> usize {
         self.get_pools()

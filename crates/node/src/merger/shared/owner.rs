@@ -16,7 +16,7 @@ use mergemesh_protocol::{
     MergeFailure, StripeLayout, StripePatch, StripeReply, StripeRequest, StripeTask,
 };
 use mergemesh_tensor::{ChunkSink, chunk::hash_chunk};
-use mergemesh_types::{Hash, PayloadId, defects::Defect};
+use mergemesh_types::{Contribution, Hash, defects::Defect};
 use parking_lot::{Condvar, Mutex};
 
 use super::{
@@ -31,7 +31,7 @@ use crate::{
 
 /// How often a waiting thread checks whether a payload has arrived.
 const PAYLOAD_POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// By then the requester has asked others. A payload may never arrive, if it was retracted.
+/// By then the requester has asked others. A payload may never arrive, if every copy is lost.
 const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The requests of one pool.
@@ -64,8 +64,8 @@ struct Session {
     open_time: Instant,
     must_update_sums: bool,
     handler: ReplyHandler,
-    /// The payloads that were not held at the last check.
-    missing_payloads: Mutex<Vec<PayloadId>>,
+    /// The contributions whose payloads were not held at the last check.
+    missing_payloads: Mutex<Vec<Contribution>>,
     /// Those of the reported stripes, so that a fetch does not depend on the cache.
     patches: Mutex<HashMap<u32, Arc<StripePatch>>>,
     /// Why the session was refused, if computing failed.
@@ -102,14 +102,13 @@ impl OwnerSession {
             return handler(StripeReply::Refused);
         };
         handler(StripeReply::Accepted);
-        let payload_ids = task.contributions.iter().map(|entry| entry.get_payload_id());
         let session = Session {
             set_digest: engine.compute_set_digest(&task.contributions),
             layout: StripeLayout::new(engine.get_model_size()),
             open_time: Instant::now(),
             must_update_sums: self.must_update_sums,
             handler,
-            missing_payloads: Mutex::new(payload_ids.collect()),
+            missing_payloads: Mutex::new(task.contributions.to_vec()),
             patches: Mutex::default(),
             failure: OnceLock::new(),
             task,
@@ -243,10 +242,12 @@ impl Merger {
                 .lock()
                 .requests
                 .iter()
-                .filter_map(|(session, _)| session.upgrade())
+                .filter_map(|(session, stripes)| Some((session.upgrade()?, *stripes.front()?)))
                 .collect();
             // This takes the driver's lock, so the queue must not be locked.
-            sessions.iter().for_each(|session| self.update_missing_payloads(session));
+            sessions
+                .iter()
+                .for_each(|(session, index)| self.update_missing_payloads(session, *index));
 
             let mut state = queue.state.lock();
             let is_open = |session: Arc<Session>| session.failure.get().is_none();
@@ -267,10 +268,16 @@ impl Merger {
         }
     }
 
-    fn update_missing_payloads(&self, session: &Session) {
+    /// Refuses the session if `next_stripe` needs a payload that will not arrive. Its requester may
+    /// be finishing a job before it stores a retraction that this node has already applied.
+    fn update_missing_payloads(&self, session: &Session, next_stripe: u32) {
         let mut missing = session.missing_payloads.lock();
-        while missing.pop_if(|payload_id| self.storage.is_blob_held(payload_id)).is_some() {}
-        if !missing.is_empty() && session.open_time.elapsed() > PAYLOAD_TIMEOUT {
+        while missing.pop_if(|entry| self.storage.is_blob_held(&entry.get_payload_id())).is_some() {
+        }
+        let Some(entry) = missing.last() else { return };
+        let is_obsolete = self.stripe_cache.get_stripe(&session.set_digest, next_stripe).is_none()
+            && self.host.is_contribution_obsolete(&session.task.pool_id, &entry.contribution_id);
+        if is_obsolete || session.open_time.elapsed() > PAYLOAD_TIMEOUT {
             session.refuse_requests(MergeFailure::Other);
         }
     }

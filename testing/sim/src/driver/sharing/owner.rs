@@ -135,26 +135,31 @@ impl World {
         });
         let process = self.hosts[node].process.as_ref()?;
         let cache = &process.pools[pool_id].sharing.owner.cache;
-        let is_ready = |session: &Session| {
-            session.job.contributions.iter().all(|it| process.get_file(it.payload_hash).is_some())
+        let find_missing = |session: &Session| {
+            let mut entries = session.job.contributions.iter().copied();
+            entries.find(|entry| process.get_file(entry.payload_hash).is_none())
         };
+        let is_futile = |(session, stripes): &&(Rc<Session>, VecDeque<u32>)| {
+            let is_cached = cache.contains_key(&(session.set_digest, stripes[0]));
+            let is_obsolete = |id| process.core.is_contribution_obsolete(pool_id, &id);
+            let is_expired = self.now > session.open_time + PAYLOAD_TIMEOUT;
+            session.is_open.get()
+                && find_missing(session)
+                    .is_some_and(|it| is_expired || !is_cached && is_obsolete(it.contribution_id))
+        };
+        let futile_sessions =
+            Vec::from_iter(requests.iter().filter(is_futile).map(|it| it.0.clone()));
         let cached = requests.iter_mut().find_map(|(session, stripes)| {
             let is_cached = |&index: &u32| cache.contains_key(&(session.set_digest, index));
             Some((session.clone(), stripes.remove(stripes.iter().position(is_cached)?)?))
         });
-        let mut expired_sessions = Vec::new();
         let request = cached.or_else(|| {
-            requests.iter_mut().find_map(|(session, stripes)| {
-                if is_ready(session) {
-                    return Some((session.clone(), stripes.pop_front()?));
-                } else if self.now > session.open_time + PAYLOAD_TIMEOUT && session.is_open.get() {
-                    expired_sessions.push(session.clone());
-                }
-                None
-            })
+            let (session, stripes) =
+                requests.iter_mut().find(|it| find_missing(&it.0).is_none())?;
+            Some((session.clone(), stripes.pop_front()?))
         });
         self.get_owner(node, pool_id)?.requests = requests;
-        expired_sessions.iter().for_each(|session| self.refuse_session(session));
+        futile_sessions.iter().for_each(|session| self.refuse_session(session));
         request
     }
 
