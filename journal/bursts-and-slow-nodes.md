@@ -89,7 +89,7 @@ Seconds for one response between two machines 200 ms apart, with default sysctls
 columns list the three pairs. All runs passed the history checks. The new build also had the other changes of its time, but not yet the commit
 after any three prepared nodes. The loads are shorter and smaller than the harness's presets, so p99 is the maximum.
 
-| `fleet`: 96 one-core machines, 40 s with one sweep, 12 live at the start, no history | `e6447fa` | `2e42bc3` |
+| `fleet`: 96 one-core machines, 40 s with one sweep, 12 live at the start, no history | `e6447fa` | `2e42bc3`, before its last rebase |
 |---|---|---|
 | Push outside the sweep, p50 (12 to 16 pushes) | 0.91, 0.80, 0.91 s | 0.78, 0.63, 0.81 s |
 | The same, maximum | 1.58, 1.22, 1.16 s | 1.56, 0.84, 1.00 s |
@@ -113,6 +113,16 @@ anti-entropy take about a second, and the rest is the transfer. Its copies betwe
 
 An isolated push of 193 MB now arrives at 56 MB/s, half of the probed receive rate, as forwarding allows. Its merge took 2 s more. Neither row
 meets its target.
+
+| `mixed-local`: 24 nodes on one idle 32-core machine, 30 s | `e6447fa` | `c1dc77f`, with the new commit rule |
+|---|---|---|
+| Push, p50 (9 to 11 pushes) | 1.81, 1.60, 0.62 s | 1.48, 1.19, 0.69 s |
+| Push, maximum | 2.79, 2.47, 1.48 s | 2.32, 1.87, 4.50 s |
+| Retraction, maximum | 0.68, 0.51, 0.50 s | 0.48, 0.46, 2.88 s |
+| CPU of the median node for each write | 0.47, 0.45, 0.39 s | 0.39, 0.42, 0.38 s |
+
+The medians of the maxima are within the noise, and the target is missed. In the third run of the new build, retractions waited up to 2.1 s for
+their acknowledgement. Stalled fsyncs are a guess; the cause was not found.
 
 ## Not built
 
