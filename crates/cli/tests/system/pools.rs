@@ -56,9 +56,10 @@ fn capture_abandoned_write(cluster: &TestCluster, arguments: &str) -> String {
             };
             let request = create_http_client().get(format!("{node_url}{path}")).bearer_auth(&token);
             let response = request.send().unwrap();
-            let (status, body) = (response.status(), response.text().unwrap());
+            let (status, body) = (response.status(), response.bytes().unwrap());
             let headers = format!("Content-Length: {}\r\nConnection: close", body.len());
-            write!(stream, "HTTP/1.1 {status}\r\n{headers}\r\n\r\n{body}").unwrap();
+            write!(stream, "HTTP/1.1 {status}\r\n{headers}\r\n\r\n").unwrap();
+            stream.write_all(&body).unwrap();
         }
     });
     run_command(cluster.build_command(arguments).env("MERGEMESH_URL", urls));
