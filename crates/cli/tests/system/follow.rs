@@ -6,12 +6,12 @@ use std::{
     net::{TcpListener, TcpStream},
     os::unix::fs::FileExt,
     process::{ChildStdout, Command, Stdio},
-    sync::{Arc, Mutex},
+    sync::mpsc,
     thread,
 };
 
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::{
     patches::{assert_patched, count_encodings, push_sparse_delta, start_with_mixed_pool},
@@ -114,35 +114,71 @@ fn follows_a_channel_and_continues_on_another_node() {
     }
 }
 
-/// Forwards connections to the node at `url`. Returns its own URL, and the bytes that clients sent.
-fn start_recording_proxy(url: &str) -> (String, Arc<Mutex<Vec<u8>>>) {
-    let (listener, requests) =
-        (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::<Mutex<Vec<u8>>>::default());
-    let result = (format!("http://{}", listener.local_addr().unwrap()), requests.clone());
+/// Forwards requests to the node at `url`, except those for which `intercept_request` returns a
+/// response. Returns the proxy's URL.
+fn start_proxy(
+    url: &str,
+    intercept_request: impl Fn(&str) -> Option<String> + Clone + Send + 'static,
+) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let proxy_url = format!("http://{}", listener.local_addr().unwrap());
     let address = url.trim_start_matches("http://").trim_end_matches('/').to_owned();
     thread::spawn(move || {
         for mut client in listener.incoming().map(Result::unwrap) {
-            let (mut node, requests) = (TcpStream::connect(&address).unwrap(), requests.clone());
+            let mut node = TcpStream::connect(&address).unwrap();
+            let intercept_request = intercept_request.clone();
             let (mut responses, mut output) =
                 (node.try_clone().unwrap(), client.try_clone().unwrap());
             thread::spawn(move || io::copy(&mut responses, &mut output));
             thread::spawn(move || {
                 let mut buffer = [0; 4096];
                 while let Ok(size @ 1..) = client.read(&mut buffer) {
-                    requests.lock().unwrap().extend(&buffer[..size]);
-                    node.write_all(&buffer[..size]).unwrap();
+                    match intercept_request(str::from_utf8(&buffer[..size]).unwrap()) {
+                        Some(response) => client.write_all(response.as_bytes()).unwrap(),
+                        None => node.write_all(&buffer[..size]).unwrap(),
+                    }
                 }
             });
         }
     });
-    result
+    proxy_url
+}
+
+#[test]
+fn ignores_a_lagging_move_that_the_channel_has_undone() {
+    let cluster = start_with_mixed_pool();
+    let [first, undone, last] = [1, 2, 3].map(|seed| push_sparse_delta(&cluster, seed).1);
+    let events = [(1, &first), (3, &first), (2, &undone), (4, &last)].map(|(sequence, digest)| {
+        let event = json!({
+            "set_digest": digest,
+            "model_hash": digest,
+            "sequence": sequence,
+            "added": [],
+            "removed": [],
+        });
+        format!("data: {event}\n\n")
+    });
+    let body = events.concat();
+    let response = format!("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+    let url = start_proxy(cluster.get_url(0), move |request| {
+        request.contains("/events").then(|| response.clone())
+    });
+    let arguments = format!("pull chat --follow --version production --output served --url {url}");
+    let mut follower = Follower::start(&mut cluster.build_command(&arguments));
+    for expected in [first, last] {
+        assert_eq!(follower.read_update().unwrap()["set_digest"], expected);
+    }
 }
 
 #[test]
 fn requires_every_later_version_to_reflect_a_retraction() {
     let cluster = start_with_mixed_pool();
     let (contribution_id, _) = push_sparse_delta(&cluster, 1);
-    let (url, requests) = start_recording_proxy(cluster.get_url(0));
+    let (sender, requests) = mpsc::channel();
+    let url = start_proxy(cluster.get_url(0), move |request| {
+        let _ = sender.send(request.to_owned());
+        None
+    });
     let arguments = format!("pull chat --follow --output served --url {url}");
     let mut follower = Follower::start(&mut cluster.build_command(&arguments));
     follower.read_update().unwrap();
@@ -150,7 +186,7 @@ fn requires_every_later_version_to_reflect_a_retraction() {
     follower.read_update().unwrap();
     push_sparse_delta(&cluster, 2);
     follower.read_update().unwrap();
-    let requests = String::from_utf8(requests.lock().unwrap().clone()).unwrap();
+    let requests = String::from_iter(requests.try_iter());
     let model_requests = requests.lines().filter(|line| line.contains("/model"));
     let is_guarded =
         model_requests.map(|line| line.contains(&format!("excludes={contribution_id}")));

@@ -24,8 +24,10 @@ struct Follower<'a> {
     pull: Pull<'a>,
     /// `None` for `latest`.
     channel: Option<String>,
-    /// The model in the output, and the sequence number of the event that announced it.
-    current: Option<(DownloadedModel, u64)>,
+    /// The model in the output.
+    current: Option<DownloadedModel>,
+    /// The channel's latest move that is known to have selected the output's model.
+    sequence: u64,
     /// A contribution that was retracted from the output. No later `latest` may have it, also from a
     /// node that lags.
     retracted_id: Option<Hash>,
@@ -57,7 +59,7 @@ async fn run_updates(client: &Client, arguments: PullArguments, output: Output) 
     let channel = arguments.version.clone().filter(|_| selector != VersionSelector::Latest);
     let pool = resolve_generation(client, &arguments.pool).await?;
     let pull = Pull::new(client, pool, arguments.output, arguments.lockfile).await?;
-    let mut follower = Follower { pull, channel, current: None, retracted_id: None };
+    let mut follower = Follower { pull, channel, current: None, sequence: 0, retracted_id: None };
     let mut model = follower.update_output().await?;
     let mut old_file = None;
     loop {
@@ -122,22 +124,21 @@ async fn run_shell_command(
 impl Follower<'_> {
     /// Returns the next version that differs from the output's. A new stream starts with the served
     /// version, so the versions that were superseded during the last update are skipped.
-    async fn wait_for_version(&self) -> Result<VersionEvent> {
+    async fn wait_for_version(&mut self) -> Result<VersionEvent> {
         let parameters = EventParameters { channel: self.channel.clone() };
-        let is_new = |event: &VersionEvent| {
-            self.current.as_ref().is_none_or(|(model, sequence)| {
-                // A channel's sequence is the same on every node, so a lagging one is recognized.
-                event.set_digest != model.set_digest
-                    && (self.channel.is_none() || event.sequence >= *sequence)
-            })
-        };
+        let current_digest = self.current.as_ref().map(|model| model.set_digest);
         loop {
             let mut events =
                 self.pull.client.subscribe_events(&self.pull.pool, &parameters).await?;
             while let Some(event) = events.try_next().await? {
-                if is_new(&event) {
+                // A channel's sequence is the same on every node, so a lagging one is recognized.
+                if self.channel.is_some() && event.sequence < self.sequence {
+                    continue;
+                } else if Some(event.set_digest) != current_digest {
                     return Ok(event);
                 }
+                // The channel may have moved away and back, and a lagging node still has that move.
+                self.sequence = event.sequence;
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }
@@ -146,7 +147,7 @@ impl Follower<'_> {
     async fn select_version(&mut self, event: &VersionEvent) -> Result<VersionParameters> {
         if self.channel.is_some() {
             return Ok(VersionParameters::for_digest(event.set_digest));
-        } else if let Some((model, _)) = &self.current {
+        } else if let Some(model) = &self.current {
             let retracted_ids = match self.pull.list_retracted(model.set_digest).await {
                 // Only the node that published the version may have had its manifest.
                 Err(error) if error.get_code() == Some(ErrorCode::VersionNotFound) => Vec::new(),
@@ -165,10 +166,10 @@ impl Follower<'_> {
             let known_file = self
                 .current
                 .as_ref()
-                .map(|(model, _)| BlobRef { hash: model.model_hash, size: model.size });
+                .map(|model| BlobRef { hash: model.model_hash, size: model.size });
             let model = self.pull.update_output(&parameters, known_file).await?;
             if known_file.is_none_or(|file| file.hash != model.model_hash) {
-                self.current = Some((model.clone(), event.sequence));
+                (self.current, self.sequence) = (Some(model.clone()), event.sequence);
                 return Ok(model);
             }
             // The event came from another node than the model, or its change was undone.
