@@ -319,6 +319,17 @@ impl OrSet {
         self.slots.iter_heads().map(|head| head.batch).collect()
     }
 
+    /// Iterates over the slots whose head is a rollback to a contribution without any record yet.
+    pub fn iter_incomplete_rollback_slots(&self) -> impl Iterator<Item = &SlotKey> {
+        let heads = self.slots.iter_heads().filter(|head| {
+            head.batch.is_rollback()
+                && head
+                    .get_selection()
+                    .is_some_and(|it| self.get_tag(&it.contribution_id).is_none())
+        });
+        heads.map(|head| &head.write.slot)
+    }
+
     /// Lists the slot records from which another node derives the contribution's status.
     pub fn list_deciding_records(&self, contribution_id: &Hash) -> Vec<&Record> {
         let Some(history) = self.slots.get_history(contribution_id) else { return Vec::new() };

@@ -388,6 +388,29 @@ fn a_rollback_counts_as_published_only_with_the_earlier_writes_that_its_target_h
     assert_eq!((node.publish_version(), is_published(&node)), (Some(vec![3]), true));
 }
 
+/// A fork's records arrive in any order, so its pool can start before one of its adds.
+#[test]
+fn a_pool_that_starts_with_an_incomplete_rollback_waits_for_its_missing_add() {
+    let mut node = Node::new(&[]);
+    node.publishers = Publishers::default();
+    let selections = [("a", create_payload(1)), ("b", create_payload(2))];
+    let records = create_slot_records(node.records.get_pools(), node.pool_id, &selections);
+    let Some(Operation::WriteSlots(batch)) = records[2].decode_operation() else {
+        panic!("the last record is not the batch")
+    };
+    for part in split_batch(node.pool_id, derive_rollback_id(Hash::default()), batch.writes) {
+        node.apply_record(&Record::new(6, &Operation::WriteSlots(part)));
+    }
+    node.apply_record(&records[0]);
+    node.hold_payload(1);
+    node.publishers.start_publisher(&mut node.context, get_view!(node), node.pool_id, false);
+    assert_eq!(node.start_merge(), None);
+    node.apply_record(&records[1]);
+    assert_eq!(node.start_merge(), None);
+    node.hold_payload(2);
+    assert_eq!(node.publish_version(), Some(vec![1, 2]));
+}
+
 #[test]
 fn a_restored_pool_is_not_published_until_its_live_payloads_are_held() {
     let mut node = Node::with_slots();

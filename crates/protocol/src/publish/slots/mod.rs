@@ -86,6 +86,11 @@ impl Slots {
                 slots.restore_slot(view, key, entry, is_previous);
             }
         }
+        // A rollback or a fork is not whole until the add of each of its contributions has arrived.
+        for key in view.set.iter_incomplete_rollback_slots() {
+            let slot = UnsettledSlot { start_time: view.now, ..UnsettledSlot::default() };
+            slots.unsettled.entry(key.clone()).or_insert(slot);
+        }
         // The last version does not say when a slot was last empty. That may have been just now if it
         // lacks the slot, and otherwise at any earlier write whose payload the node does not hold.
         let restored = slots.unsettled.iter().filter(|_| slots.last_version.is_some());
