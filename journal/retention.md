@@ -22,7 +22,8 @@ and a missed registration loses one, and a restart would have to rebuild them al
 
 One rule became weaker. A slot whose winner was missing kept all its predecessors, so a node whose disk was full of one slot's
 history could never fetch the winner. Offers used to hide that, since they evicted before the record arrived; an upload of
-unknown size no longer does. Now only the newest held predecessor is safe from a write. The others still don't expire.
+unknown size no longer does. Now only the newest held predecessor is safe from a write. The others still don't expire, and a write
+takes them only after every other unpinned payload.
 
 ## The payloads of pinned versions
 

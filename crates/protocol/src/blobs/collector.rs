@@ -29,6 +29,8 @@ pub(crate) struct Collector {
     pub(super) is_caught_up: bool,
     is_review_due: bool,
     pub(super) retention: Retention,
+    /// Blobs whose size in `retention` may be outdated.
+    pub(super) resized_ids: BTreeSet<PayloadId>,
     last_age_save: Duration,
     /// Retained blobs that are fetched for a read, with the time until which they are protected.
     pub(super) requests: BTreeMap<PayloadId, Duration>,
@@ -45,6 +47,7 @@ impl Collector {
             is_caught_up: false,
             is_review_due: false,
             retention: Retention::new(restored_ages),
+            resized_ids: BTreeSet::new(),
             last_age_save: Duration::ZERO,
             requests: BTreeMap::new(),
             pins: PinIndex::default(),
@@ -190,6 +193,11 @@ impl Collector {
         self.candidates.entry(payload_id).or_insert(now + COLLECTION_DELAY);
     }
 
+    /// Notes that the blob has a new file, whose form may have another size.
+    pub fn observe_new_file(&mut self, payload_id: PayloadId) {
+        self.resized_ids.insert(payload_id);
+    }
+
     /// Notes that a record needs the blob again.
     pub fn end_retention(&mut self, payload_id: &PayloadId) {
         self.retention.remove_blob(payload_id);
@@ -256,7 +264,9 @@ impl Collector {
         else {
             return None;
         };
-        let size = view.get_saved_blob(payload_id)?.size;
+        let copies = view.users.list_alternate_copies().into_iter();
+        let copies = copies.filter(|copy| copy.get_payload_id() == *payload_id);
+        let size = view.get_saved_blob(payload_id)?.size + copies.map(|it| it.size).sum::<u64>();
         let rank =
             self.pins.find_rank(view.pools, payload_id).unwrap_or(match (is_pinned, is_base) {
                 (true, _) => Rank::DeletedPin,

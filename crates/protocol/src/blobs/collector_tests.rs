@@ -41,6 +41,12 @@ impl BlobUsers for &Users {
     fn has_partial_file(&self, _: &PayloadId) -> bool {
         false
     }
+
+    /// Each blob with the hold `Dependent` also has an alternate copy.
+    fn list_alternate_copies(&self) -> Vec<StoredBlob> {
+        let numbers = self.iter().filter(|(_, hold)| **hold == Hold::Dependent);
+        numbers.map(|(number, _)| StoredBlob::for_payload(create_payload(*number))).collect()
+    }
 }
 
 fn get_number(payload_id: &PayloadId) -> u8 {
@@ -109,7 +115,11 @@ impl Fixture {
     }
 
     fn select_payload(&mut self, number: u8) {
-        let selection = [("run", create_payload(number))];
+        self.select_in_slot("run", number);
+    }
+
+    fn select_in_slot(&mut self, slot: &str, number: u8) {
+        let selection = [(slot, create_payload(number))];
         self.store_records(&create_slot_records(
             self.records.get_pools(),
             self.pool_id,
@@ -264,11 +274,33 @@ fn a_missing_winner_may_take_the_space_of_all_its_predecessors_but_the_newest() 
 }
 
 #[test]
+fn a_write_evicts_the_predecessors_of_a_missing_winner_after_other_unpinned_payloads() {
+    let mut fixture = Fixture::new(u64::MAX);
+    fixture.push_pinned(9, None);
+    fixture.push_payloads(&[1, 2]);
+    fixture.select_payload(3);
+    for number in [4, 5] {
+        fixture.blobs.restore_file(create_file(number, 1));
+        fixture.select_in_slot("other", number);
+        assert_eq!(fixture.collect_after(RECHECK_INTERVAL), NOTHING);
+    }
+    assert_eq!(fixture.evict_blobs(3, true), [4, 1, 9]);
+}
+
+#[test]
 fn the_size_limit_evicts_the_oldest_payloads_and_does_not_count_pinned_ones() {
     let mut fixture = Fixture::new(2 * BLOB_SIZE);
     fixture.push_pinned(9, None);
     assert_eq!(fixture.push_payloads(&[3, 1, 2]), NOTHING);
     assert_eq!(fixture.push_payloads(&[4, 5]), [3, 1]);
+}
+
+#[test]
+fn the_size_limit_counts_alternate_copies() {
+    let mut fixture = Fixture::new(2 * BLOB_SIZE);
+    assert_eq!(fixture.push_payloads(&[1, 2, 3]), NOTHING);
+    fixture.users.insert(2, Hold::Dependent);
+    assert_eq!(fixture.collect_after(RECHECK_INTERVAL), [1]);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use mergemesh_types::PayloadId;
+use mergemesh_types::{PayloadId, StoredBlob};
 
 use super::{
     Collector,
@@ -19,6 +19,15 @@ struct Selection {
     size: u64,
 }
 
+/// The held, retained payloads of the slots whose winner this node lacks.
+struct Predecessors {
+    /// A retraction may return a slot to any of them, so they go after all other unpinned blobs.
+    /// They must go at all, or a disk that is full of one slot's history could never take its winner.
+    all_ids: BTreeSet<PayloadId>,
+    /// The newest of each slot. The slot shows it, or will once the pool is served, so it stays.
+    newest_ids: BTreeSet<PayloadId>,
+}
+
 impl Collector {
     /// Returns the blobs that have expired or exceed the size limit.
     pub(super) fn evict_excess(
@@ -31,6 +40,7 @@ impl Collector {
         evicted.retain(|id| self.update_retention(view, *id) && self.get_hold(view, id).is_none());
         self.record_evictions(context, &evicted);
 
+        self.update_sizes(view);
         let excess_size = self.retention.get_unpinned_size().saturating_sub(self.config.max_size);
         let (mut excess, mut outdated_ids) = (Selection::default(), Vec::new());
         for (payload_id, blob) in self.retention.iter_in_eviction_order() {
@@ -47,6 +57,18 @@ impl Collector {
         self.record_evictions(context, &excess.payload_ids);
         evicted.extend(excess.payload_ids);
         evicted
+    }
+
+    /// An upload or a repair in another form changes a blob's size, and so does each alternate copy.
+    fn update_sizes(&mut self, view: &CollectorView<impl BlobUsers>) {
+        let copies = view.users.list_alternate_copies();
+        let copied_ids = copies.iter().map(StoredBlob::get_payload_id).collect();
+        let previous_ids = std::mem::replace(&mut self.resized_ids, copied_ids);
+        for payload_id in &previous_ids | &self.resized_ids {
+            if self.retention.get_blob(&payload_id).is_some() {
+                self.update_retention(view, payload_id);
+            }
+        }
     }
 
     /// Returns retained blobs whose deletion frees `size` bytes, or none if even all would not.
@@ -94,22 +116,18 @@ impl Collector {
         self.select_for_space(view, size, may_evict_pinned, includes_merge_holds).size.min(size)
     }
 
-    /// Returns the newest retained payload of each slot whose winner this node lacks. The slot shows
-    /// it, or will once the pool is served, so no write evicts it.
-    fn list_newest_predecessors(
-        &self,
-        view: &CollectorView<impl BlobUsers>,
-    ) -> BTreeSet<PayloadId> {
-        let mut newest = BTreeMap::new();
+    fn list_predecessors(&self, view: &CollectorView<impl BlobUsers>) -> Predecessors {
+        let (mut all_ids, mut newest) = (BTreeSet::new(), BTreeMap::new());
         for (payload_id, _) in self.retention.iter_in_eviction_order() {
             let slots = view.list_waiting_slots(&payload_id).into_iter();
             for (pool_id, membership) in slots.filter(|_| view.blobs.is_held(&payload_id)) {
+                all_ids.insert(payload_id);
                 let candidate = (membership.order, payload_id);
                 let entry = newest.entry((pool_id, membership.slot)).or_insert(candidate);
                 *entry = candidate.max(*entry);
             }
         }
-        newest.into_values().map(|(_, payload_id)| payload_id).collect()
+        Predecessors { all_ids, newest_ids: newest.into_values().map(|(_, id)| id).collect() }
     }
 
     fn select_for_space(
@@ -134,9 +152,12 @@ impl Collector {
             blobs.extend(blob.map(|blob| (rank, false, *id, blob.size)));
         }
         blobs.retain(|(rank, ..)| may_evict_pinned || *rank < Rank::Pin);
-        blobs.sort_by_key(|(rank, is_indexed, ..)| (*rank, *is_indexed));
+        let predecessors = self.list_predecessors(view);
+        blobs.sort_by_key(|&(rank, is_indexed, id, _)| {
+            let pinned_rank = (rank >= Rank::Pin).then_some(rank);
+            (pinned_rank, predecessors.all_ids.contains(&id), rank, is_indexed)
+        });
 
-        let newest_predecessors = self.list_newest_predecessors(view);
         let (mut selection, mut selected_ids) = (Selection::default(), BTreeSet::new());
         // A base becomes evictable with its last dependent, which may come after it.
         for (.., payload_id, blob_size) in blobs.iter().chain(&blobs) {
@@ -146,7 +167,7 @@ impl Collector {
             let is_evictable =
                 |hold: Hold| hold.yields_to_write() || includes_merge_holds && hold == Hold::Merge;
             if !selected_ids.contains(payload_id)
-                && !newest_predecessors.contains(payload_id)
+                && !predecessors.newest_ids.contains(payload_id)
                 && (self.find_hold(view, payload_id, |id| selected_ids.contains(id)))
                     .is_none_or(is_evictable)
             {

@@ -58,6 +58,8 @@ pub(crate) trait BlobUsers {
     fn get_last_progress(&self, payload_id: &PayloadId) -> Option<Duration>;
     /// Returns whether the blob's transfer takes disk space.
     fn has_partial_file(&self, payload_id: &PayloadId) -> bool;
+    /// Lists the files in other forms that transfers keep beside their own.
+    fn list_alternate_copies(&self) -> Vec<StoredBlob>;
 }
 
 /// What the collector reads.

@@ -43,6 +43,7 @@ impl Core {
         if let Some(other) = self.blobs.hold_file(context, file, is_durable, partial_file) {
             self.transfers.add_alternate_copy(other);
         }
+        self.collector.observe_new_file(payload_id);
         self.transfers.finish_transfer(context, transfer_view!(self), file);
         self.publishers.update_blob(self.context.now, publish_view!(self), payload_id);
         let (pools, is_held) =
@@ -190,6 +191,7 @@ impl Core {
 
     fn collect_garbage(&mut self) {
         if self.collector.poll_review() {
+            self.end_stale_retentions();
             self.release_all_blobs();
             self.transfers.fetch_kept_blobs(
                 &self.context,

@@ -49,10 +49,12 @@ impl Core {
                 self.publishers.remove_publisher(context, self.records.get_pools(), pool_id);
                 self.channels.remove_pool(&pool_id);
                 self.collector.schedule_review();
-                self.end_stale_retentions();
             }
             Change::BlobUse(_) => self.collector.schedule_review(),
-            Change::UpgradeRequired(pool_id) => self.publishers.stop_for_upgrade(context, &pool_id),
+            Change::UpgradeRequired(pool_id) => {
+                self.publishers.stop_for_upgrade(context, &pool_id);
+                self.collector.schedule_review();
+            }
             Change::Files(pool_id) => {
                 if let Some(pool) = self.records.get_pools().get_pool(&pool_id) {
                     self.transfers.fetch_pool_files(context, view, pool);
@@ -72,7 +74,7 @@ impl Core {
     }
 
     /// The size of a blob that is no longer retained must not cause the eviction of another.
-    fn end_stale_retentions(&mut self) {
+    pub(super) fn end_stale_retentions(&mut self) {
         let pools = self.records.get_pools();
         for payload_id in self.blobs.iter_payload_ids().chain(self.transfers.iter_payload_ids()) {
             if !matches!(pools.get_blob_use(&payload_id), BlobUse::Retained { .. }) {

@@ -109,6 +109,10 @@ impl BlobUsers for Users<'_> {
         self.transfers.get_partial_file(payload_id).is_some()
     }
 
+    fn list_alternate_copies(&self) -> Vec<StoredBlob> {
+        self.transfers.list_alternate_copies()
+    }
+
     fn get_transferred_blob(&self, payload_id: &PayloadId) -> Option<StoredBlob> {
         self.transfers.get_blob(payload_id)
     }

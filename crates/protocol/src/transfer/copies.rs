@@ -14,9 +14,12 @@ pub(super) struct AlternateCopies {
 }
 
 impl AlternateCopies {
+    pub fn iter_files(&self) -> impl Iterator<Item = &BlobFile> {
+        self.files.values().flatten()
+    }
+
     pub fn iter_dependents(&self, base_id: PayloadId) -> impl Iterator<Item = PayloadId> {
-        let files = self.files.values().flatten();
-        files
+        self.iter_files()
             .filter(move |file| file.blob.get_base_id() == Some(base_id))
             .map(BlobFile::get_payload_id)
     }
@@ -33,7 +36,8 @@ impl AlternateCopies {
     /// Deletes the file of a transfer that another form replaces, unless it may be a replica's copy.
     pub fn retire_file(&mut self, context: &mut Context, transfer: &Transfer) {
         let Some(file) = transfer.get_file() else { return };
-        if transfer.has_origin(FileOrigin::Held) || transfer.has_origin(FileOrigin::Restored) {
+        let origins = [FileOrigin::Held, FileOrigin::Restored, FileOrigin::Alternate];
+        if origins.into_iter().any(|origin| transfer.has_origin(origin)) {
             self.add_file(file);
         } else {
             context.emit_effect(Effect::DeleteFile(file));

@@ -189,6 +189,10 @@ impl Transfers {
         valid_chunks: Option<ChunkSet>,
     ) -> Option<TransferOutput> {
         let transfer = self.table.find_by_file(file)?;
+        // This scan may have had a transient read error too, so the search must repeat it.
+        if transfer.has_origin(FileOrigin::Alternate) {
+            transfer.attach_file(file.file_id, FileOrigin::Held, transfer.phase);
+        }
         // The scan may have seen a repaired chunk whose `ChunkStored` is still to come.
         if has_every_chunk(&file.blob, valid_chunks.as_ref()) {
             return Some(transfer.accept_intact_file(file));

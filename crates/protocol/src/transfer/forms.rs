@@ -85,7 +85,7 @@ impl Transfers {
         transfer.supply.reset_retries(context.now);
         let copy = self.alternate_copies.take_file(blob);
         if let Some(file) = copy {
-            transfer.attach_file(file.file_id, FileOrigin::Restored, Phase::Verifying);
+            transfer.attach_file(file.file_id, FileOrigin::Alternate, Phase::Verifying);
             context.emit_effect(Effect::ScanFile(file));
         }
         // The return to an alternate copy needs no space, so the received chunks stay. If both forms
@@ -96,6 +96,10 @@ impl Transfers {
         }
         self.queue.insert(&transfer);
         self.table.insert(transfer);
+    }
+
+    pub fn list_alternate_copies(&self) -> Vec<StoredBlob> {
+        self.alternate_copies.iter_files().map(|file| file.blob).collect()
     }
 
     pub fn add_alternate_copy(&mut self, file: BlobFile) {

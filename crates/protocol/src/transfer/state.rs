@@ -77,6 +77,8 @@ pub(super) enum FileOrigin {
     Restored,
     /// The file was complete until a read failed, so it may still be intact.
     Held,
+    /// An alternate copy to which the transfer has returned. After its first scan it counts as `Held`.
+    Alternate,
 }
 
 /// How the file is verified after its last chunk.

@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use mergemesh_types::{BlobFile, BlobRef, Hash, StoredBlob, UploadKey};
+use mergemesh_types::{BlobFile, BlobRef, Hash, StoredBlob, StoredForm, UploadKey};
 
 use super::{
     TransferView, Transfers,
@@ -460,4 +460,22 @@ fn an_alternate_copy_makes_the_node_verify_the_held_form_and_is_then_deleted() {
     let _ = blobs.handle_file_scanned(context, held, true, true);
     assert_eq!(transfers.maintain_alternate_copies(context, create_view(&peers, &blobs)), []);
     assert_effects!(context, [Effect::DeleteFile(file)] if file == copy);
+}
+
+#[test]
+fn an_alternate_copy_is_scanned_again_after_a_read_error() {
+    let (context, file) = (&mut create_context(), create_file(1, 2));
+    let mut transfers = Transfers::default();
+    transfers.start_repair(context.now, file);
+    let form = StoredForm::Encoded { payload: file.blob.get_payload(), base: None };
+    transfers.select_form(context, StoredBlob { hash: Hash([9; 32]), size: 9, form }, None);
+    transfers.select_form(context, file.blob, None);
+    assert_effects!(context, [Effect::ScanFile(_)]);
+    assert_eq!(transfers.handle_file_scanned(context, file, Some(ChunkSet::new())), None);
+    let (peers, blobs) = (create_peers(&[1]), create_blobs());
+    transfers.schedule_transfers(context, create_view(&peers, &blobs), |_| false);
+    take_effects(context);
+    context.now += MAX_RETRY_DELAY;
+    transfers.retry_idle_transfers(context);
+    assert_effects!(context, [Effect::ScanFile(_)]);
 }
