@@ -15,6 +15,16 @@ impl File {
         StoredBlob { hash, size: self.size, form: self.form.unwrap_or(StoredForm::Canonical) }
     }
 
+    /// Returns the payload that the file holds or is to hold, unless it is an unfinished upload.
+    pub fn get_payload_hash(&self) -> Option<Hash> {
+        self.content_hash.or(match self.name {
+            Name::Partial(hash) | Name::Final(hash) => {
+                Some(self.describe_blob(hash).get_payload().hash)
+            }
+            _ => None,
+        })
+    }
+
     pub fn is_growing(&self) -> bool {
         self.form == Some(StoredForm::Growing)
     }

@@ -33,8 +33,6 @@ pub(crate) struct PoolState {
     pub version_count: u64,
     /// How many merges in a row have found the disk full.
     pub full_disk_count: u32,
-    /// When a merge last failed because the disk had damaged one of its payloads.
-    pub last_read_failure: Option<Duration>,
     pub sharing: SharingState,
 }
 
@@ -144,12 +142,8 @@ impl World {
         if is_shared && result.is_ok() {
             self.write_published_blobs(node);
         }
-        let now = self.now;
         let Some(pool) = self.get_pool(node, &pool_id) else { return };
         pool.uncancelled_set = None;
-        if let Err(MergeFailure::UnreadableBlob(_)) = result {
-            pool.last_read_failure = Some(now);
-        }
         let is_disk_full = matches!(result, Err(MergeFailure::DiskFull));
         pool.full_disk_count = if is_disk_full { pool.full_disk_count + 1 } else { 0 };
         let result = result.map(|version: Version| {

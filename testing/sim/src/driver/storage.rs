@@ -178,6 +178,10 @@ impl World {
         self.access_file(node, 0, move |world| {
             let is_read = !world.draw_io_error(node)
                 && world.get_process(node).is_some_and(|it| it.get_file(manifest_id.0).is_some());
+            if let Some(Process { observation, .. }) = world.get_process(node) {
+                observation.read_manifests.remove(&manifest_id.0);
+                observation.read_manifests.extend(is_read.then_some(manifest_id.0));
+            }
             let contribution_ids = is_read
                 .then(|| world.workload.manifests.get(&manifest_id).cloned().unwrap_or_default());
             Event::ManifestRead { manifest_id, contribution_ids }
@@ -200,7 +204,13 @@ impl World {
     }
 
     pub(super) fn create_file(&mut self, node: usize, file: BlobFile) {
+        if let Some(Process { observation, .. }) = self.get_process(node) {
+            observation.requested_files.insert(file.file_id, file.blob);
+        }
         self.access_file(node, 0, move |world| {
+            if let Some(Process { observation, .. }) = world.get_process(node) {
+                observation.requested_files.remove(&file.file_id);
+            }
             let name = Name::Partial(file.blob.hash);
             let must_yield =
                 world.get_process(node).is_some_and(|process| process.core.must_yield_space(file));

@@ -9,7 +9,7 @@ use mergemesh_protocol::{WriteAck, WriteRequest};
 use mergemesh_types::{BlobFile, Hash, PayloadId};
 
 use super::{Ledger, durability::Subject, ledger::Tag, pinned_payloads::iter_manifests};
-use crate::{Check, driver::Process, world::World};
+use crate::{Check, disk::File, driver::Process, world::World};
 
 /// Retention periods up to this one end before the cleanup's timeout.
 const MAX_AWAITED_PERIOD: Duration = Duration::from_secs(60);
@@ -24,6 +24,8 @@ pub(super) struct Deletion {
     content_record_count: usize,
     /// How many records of each live or inactive contribution the first entry node had.
     record_counts: BTreeMap<Tag, usize>,
+    /// By contribution id, how many repeated records of its writes that node had.
+    repeat_counts: BTreeMap<Hash, usize>,
 }
 
 /// What an entry node had stored when a write started.
@@ -61,6 +63,8 @@ impl World {
             observed: BTreeSet::new(),
             content_record_count: 0,
             record_counts,
+            repeat_counts: (ledger.get_slots(&pool_id))
+                .map_or_else(BTreeMap::new, |slots| slots.get_repeat_counts().clone()),
         };
         let deletion = self.oracle.deletions.entry((pool_id, revision)).or_insert(new);
         deletion.observed.extend(Subject::list_content(ledger, pool_id));
@@ -75,18 +79,27 @@ impl World {
         self.oracle.deletions.get(&(pool_id, revision))
     }
 
-    /// Returns the bytes of the node's files of deleted pools and replaced contributions.
+    /// Returns the bytes that count against the size limit: the node's files of deleted pools, and of
+    /// replaced contributions that it does not know a pin or a channel to have.
     fn compute_retained_size(&self, node: usize, ledger: &Ledger) -> u64 {
         let mut hashes = BTreeSet::new();
         for pool_id in ledger.iter_unpurged_pools() {
-            hashes.extend(ledger.iter_replaced(pool_id).map(|tag| tag.payload_hash));
+            let is_deleted = ledger.is_pool_deleted(&pool_id);
+            let unpinned = (ledger.iter_replaced(pool_id))
+                .filter(|tag| is_deleted || !self.is_known_as_pinned(node, ledger, *tag));
+            hashes.extend(unpinned.map(|tag| tag.payload_hash));
             if self.get_deletion(ledger, pool_id).is_some() {
                 hashes.extend(ledger.iter_blobs(pool_id));
             }
         }
-        let disk = &self.hosts[node].disk;
-        // An upload in another form may just have replaced a file, and forms differ in size.
-        hashes.iter().filter_map(|hash| disk.iter_copies(*hash).map(|file| file.size).max()).sum()
+        let files = self.hosts[node].disk.files.values();
+        let is_retained =
+            |file: &&File| file.get_payload_hash().is_some_and(|it| hashes.contains(&it));
+        // A repair in another form counts from the moment when it asks for its file.
+        let processes = self.hosts[node].process.iter();
+        let requested = (processes.flat_map(|it| it.observation.requested_files.values()))
+            .filter(|blob| hashes.contains(&blob.get_payload().hash));
+        files.filter(is_retained).map(|file| file.size).chain(requested.map(|it| it.size)).sum()
     }
 
     /// Fails unless a deletion or a replacement has observed every write that needs the blob, and
@@ -185,10 +198,12 @@ impl World {
                 == Some(ledger.count_content_records(&pool_id));
             for subject in Subject::list_content(ledger, pool_id) {
                 let is_observed = match subject {
-                    Subject::Push(tag) => {
-                        deletion.and_then(|it| it.record_counts.get(&tag))
-                            == Some(&count_records(ledger, tag))
-                    }
+                    Subject::Push(tag) => deletion.is_some_and(|deletion| {
+                        let (id, slots) = (tag.get_contribution_id(), ledger.get_slots(&pool_id));
+                        deletion.record_counts.get(&tag) == Some(&count_records(ledger, tag))
+                            && deletion.repeat_counts.get(&id)
+                                == slots.and_then(|slots| slots.get_repeat_counts().get(&id))
+                    }),
                     _ => false,
                 };
                 let Ok([base_hash, uploads @ ..]) = subject.list_blobs(ledger) else { continue };

@@ -30,7 +30,7 @@ use std::{
 
 use mergemesh_crdt::{ChannelVersion, Operation, Record};
 use mergemesh_protocol::{Event, MAX_QUERY_TIMEOUT, Message, QueryResult, RequestId};
-use mergemesh_types::{Hash, count_chunks, derive_contribution_id};
+use mergemesh_types::{Hash, StoredBlob, count_chunks, derive_contribution_id};
 
 pub(crate) use self::ledger::{Ledger, Status};
 use self::{
@@ -140,8 +140,17 @@ pub(crate) struct Observation {
     served_retractions: BTreeMap<(Hash, Hash), Duration>,
     /// The latest loss of each blob that the process has lacked at its catch-up or lost since.
     losses: BTreeMap<Hash, Loss>,
+    /// By blob hash and pool id, the loss that a pool waits on if another pool's start has replaced it
+    /// in `losses`.
+    earlier_losses: BTreeMap<Hash, BTreeMap<Hash, Loss>>,
     /// The blobs of which a read or an fsync has failed while the process held them.
     unreadable_blobs: BTreeSet<Hash>,
+    /// The blob hash and the index of each chunk that a scan has not found valid in those blobs.
+    damaged_chunks: BTreeSet<(Hash, u32)>,
+    /// The hashes of the manifests whose last read has succeeded.
+    pub read_manifests: BTreeSet<Hash>,
+    /// By file id, the files that the disk has yet to create.
+    pub requested_files: BTreeMap<u64, StoredBlob>,
     /// By pool id, the payloads that its last merge was allowed to omit.
     omitted_payloads: BTreeMap<Hash, Vec<Hash>>,
     /// By write id, when each write to a slot of an existing pool was stored, after the catch-up.

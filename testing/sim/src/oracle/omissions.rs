@@ -8,7 +8,7 @@ use mergemesh_types::{Hash, PayloadId, count_chunks};
 
 use super::{
     Observation,
-    ledger::{Status, Tag},
+    ledger::{Status, Tag, Write},
     versions::{RECOVERY_TIME, contains_id},
 };
 use crate::{Check, driver::Process, world::World};
@@ -19,6 +19,7 @@ const PAYLOAD_WAIT: Duration = Duration::from_secs(20);
 const REPAIR_TIME: Duration = Duration::from_secs(3);
 
 /// A blob that a process needs, and has found missing or unreadable.
+#[derive(Clone)]
 pub(super) struct Loss {
     time: Duration,
     /// The nodes that could supply it at that time.
@@ -32,6 +33,12 @@ impl Loss {
 }
 
 impl Observation {
+    /// Returns the loss from which the tag's pool has waited for its payload.
+    fn get_loss(&self, tag: &Tag) -> Option<&Loss> {
+        let earlier = self.earlier_losses.get(&tag.payload_hash);
+        earlier.and_then(|losses| losses.get(&tag.pool_id)).or(self.losses.get(&tag.payload_hash))
+    }
+
     /// Returns whether the tag is live, other than by a new head that may wait for a payload.
     fn is_selected_without_wait(&self, tag: &Tag, is_held: bool) -> bool {
         let (id, slots) = (tag.get_contribution_id(), self.ledger.get_slots(&tag.pool_id));
@@ -71,9 +78,24 @@ impl World {
         Loss { time: self.now, suppliers }
     }
 
-    pub(super) fn record_loss(&mut self, node: usize, hash: Hash) {
+    fn record_loss(&mut self, node: usize, hash: Hash) {
         let loss = self.create_loss(node, hash);
-        self.get_process(node).map(|process| process.observation.losses.insert(hash, loss));
+        let Some(Process { observation, .. }) = self.get_process(node) else { return };
+        observation.earlier_losses.remove(&hash);
+        observation.losses.insert(hash, loss);
+    }
+
+    /// Starts a pool's wait for a payload that it lacks at its start. Other pools with that payload,
+    /// such as its forks, keep the time that they have waited.
+    pub(super) fn record_initial_loss(&mut self, node: usize, tag: Tag) {
+        let loss = self.create_loss(node, tag.payload_hash);
+        let Some(Process { observation, .. }) = self.get_process(node) else { return };
+        let Some(previous) = observation.losses.insert(tag.payload_hash, loss) else { return };
+        let earlier = observation.earlier_losses.entry(tag.payload_hash).or_default();
+        for (pool_id, _) in observation.ledger.iter_pools() {
+            earlier.entry(pool_id).or_insert_with(|| previous.clone());
+        }
+        earlier.remove(&tag.pool_id);
     }
 
     /// The wait for a slot's new payload starts with the first record of its write.
@@ -115,12 +137,22 @@ impl World {
             self.record_loss(node, hash);
             self.get_process(node).map(|process| process.observation.unreadable_blobs.insert(hash));
         }
+        if let Event::FileScanned { file, valid_chunks: Some(chunks) } = event
+            && let Some(Process { observation, .. }) = self.get_process(node)
+            && observation.unreadable_blobs.contains(&hash)
+        {
+            let indexes = (0..count_chunks(file.blob.size)).filter(|it| !chunks.contains(*it));
+            observation.damaged_chunks.extend(indexes.map(|index| (hash, index)));
+        }
     }
 
-    /// Counts, for each running process, the blobs without an intact copy in which it has found damage.
+    /// Counts, for each running process, the blobs without an intact copy in which it has found damage,
+    /// and their damaged chunks. A second fault may damage another chunk of a lost blob.
     pub fn count_discovered_losses(&self) -> usize {
-        let hashes =
-            self.iter_processes().flat_map(|(_, process)| &process.observation.unreadable_blobs);
+        let hashes = self.iter_processes().flat_map(|(_, Process { observation, .. })| {
+            let chunk_hashes = observation.damaged_chunks.iter().map(|(hash, _)| hash);
+            observation.unreadable_blobs.iter().chain(chunk_hashes)
+        });
         hashes
             .filter(|hash| !self.hosts.iter().any(|host| host.disk.has_intact_copy(**hash)))
             .count()
@@ -141,8 +173,14 @@ impl World {
         let Some(process) = &host.process else { return false };
         let observation = &process.observation;
         let Some(slots) = observation.ledger.get_slots(&job.pool_id) else { return false };
-        let is_refused = observation.initial_tags.iter().any(|tag| {
-            let loss = observation.losses.get(&tag.payload_hash);
+        // A rollback also waits for the payloads of its other slots, and of other rollbacks.
+        let is_in_rollback = slots.iter_selecting_heads(id).any(Write::is_rollback);
+        let mut awaited_tags = observation.initial_tags.iter().filter(|tag| {
+            tag.pool_id == job.pool_id && (is_in_rollback || tag.get_contribution_id() == id)
+        });
+        let is_refused = awaited_tags.any(|tag| {
+            let loss =
+                observation.get_loss(tag).filter(|_| process.get_file(tag.payload_hash).is_none());
             loss.is_some_and(|loss| {
                 loss.has_timed_out(self.now) && !self.is_healthy_since(node, loss.time)
             })
@@ -189,14 +227,14 @@ impl World {
                 && !self.is_omitted_for_own_disk(node, job, tag.get_contribution_id())
         });
         for tag in &tags {
-            self.check_omission(process, tag.payload_hash)
+            self.check_omission(process, tag)
                 .map_err(|reason| (check, format!("without {tag:?}, although {reason}")))?;
         }
         Ok(tags.iter().map(|tag| tag.payload_hash).collect())
     }
 
-    pub(super) fn check_omission(&self, process: &Process, hash: Hash) -> Result<(), String> {
-        let loss = process.observation.losses.get(&hash);
+    pub(super) fn check_omission(&self, process: &Process, tag: &Tag) -> Result<(), String> {
+        let (hash, loss) = (tag.payload_hash, process.observation.get_loss(tag));
         let loss = loss
             .filter(|_| process.core.get_file(&PayloadId(hash)).is_none())
             .ok_or("it holds it")?;
@@ -257,9 +295,8 @@ impl World {
             || self.now < process.observation.last_impairment + recovery_time
             || base_hash.as_ref().is_some_and(is_missing)
             || is_repairing
-            // The payload that failed a merge may have been retracted since.
-            || (process.pools.get(&pool_id).and_then(|pool| pool.last_read_failure))
-                .is_some_and(|time| self.now < time + REPAIR_TIME);
+            // A shared merge fails if the served model, which it patches, is corrupt.
+            || process.pools.get(&pool_id).is_some_and(|pool| pool.is_model_corrupt);
         let is_justified =
             process.pools.get(&pool_id).is_some_and(|pool| pool.has_computed_wrong_model)
                 || ledger.requires_upgrade(&pool_id)

@@ -24,6 +24,16 @@ impl World {
         iter_manifests(ledger, tag.pool_id).any(|hash| self.has_contribution(&hash, tag))
     }
 
+    /// Returns whether a manifest that the node has read, and still holds, has the contribution.
+    pub(super) fn is_known_as_pinned(&self, node: usize, ledger: &Ledger, tag: Tag) -> bool {
+        let Some(process) = &self.hosts[node].process else { return false };
+        iter_manifests(ledger, tag.pool_id).any(|hash| {
+            process.observation.read_manifests.contains(&hash)
+                && process.get_file(hash).is_some()
+                && self.has_contribution(&hash, tag)
+        })
+    }
+
     /// Returns the replaced payloads of channels' current versions, which every node must fetch if
     /// some node has them and their manifest.
     pub(super) fn list_channel_payloads(&self, ledger: &Ledger) -> BTreeSet<Hash> {

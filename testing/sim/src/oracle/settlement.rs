@@ -228,7 +228,7 @@ impl World {
         let mut total_link_count = 0;
         for (node, process) in self.iter_processes() {
             self.check_files(node, process, &state)
-                .and_then(|()| self.check_resources(process, &state))
+                .and_then(|()| self.check_resources(node, process, &state))
                 .and_then(|()| check_alarms(process, &state))
                 .map_err(|reason| format!("node{node} {reason}"))?;
             total_link_count += process.links.len();
@@ -250,10 +250,11 @@ impl World {
         let is_scrubbed = self.scenario.scrub_interval.as_secs() <= 60;
         let mut evictable_size = 0;
         for (file_id, file) in &disk.files {
-            let (Name::Partial(hash) | Name::Final(hash)) = file.name else {
+            let (Name::Partial(_) | Name::Final(_), Some(hash)) =
+                (file.name, file.get_payload_hash())
+            else {
                 return Err(format!("keeps the upload {file_id}"));
             };
-            let hash = file.content_hash.unwrap_or(file.describe_blob(hash).get_payload().hash);
             let is_needed = state.blobs.contains(&hash);
             let is_kept = is_needed
                 || served_blobs.contains(&hash)
@@ -289,7 +290,12 @@ impl World {
         }
     }
 
-    fn check_resources(&self, process: &Process, state: &FinalState) -> Result<(), String> {
+    fn check_resources(
+        &self,
+        node: usize,
+        process: &Process,
+        state: &FinalState,
+    ) -> Result<(), String> {
         let (core, peers) = (&process.core, process.links.values().map(|end| end.peer));
         let is_open_at_peer = |link, peer: usize| {
             self.hosts[peer]
@@ -299,7 +305,10 @@ impl World {
         };
         let served_blobs = list_served_blobs(process);
         let retained = state.retained.kept.union(&state.retained.evictable).chain(&served_blobs);
-        let damaged = retained.filter(|hash| {
+        // A node also seeks the base of each encoded file that it keeps.
+        let files = self.hosts[node].disk.files.values();
+        let base_hashes: Vec<_> = files.filter_map(|file| file.get_base_hash()).collect();
+        let damaged = retained.chain(&base_hashes).filter(|hash| {
             core.get_transfer_idle_time(&PayloadId(**hash)).is_some()
                 && !self.hosts.iter().any(|host| host.disk.has_intact_copy(**hash))
         });

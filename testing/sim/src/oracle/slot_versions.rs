@@ -165,7 +165,7 @@ impl<'a> JobCheck<'a> {
         }
         let arrival = value.write.and_then(|write| observation.slot_arrivals.get(&write.id));
         let has_waited = |arrival: &Loss| world.check_wait(hash, arrival).is_ok();
-        world.check_omission(process, hash).is_ok()
+        world.check_omission(process, &tag).is_ok()
             || !self.previous_ids.contains(&id) && (is_first || arrival.is_none_or(has_waited))
             || !is_first && arrival.is_some_and(has_waited)
     }

@@ -95,10 +95,10 @@ impl World {
         }
         let live: Vec<_> = ledger.iter_live(pool_id).map(|(tag, _)| tag).collect();
         let missing: Vec<_> =
-            live.iter().map(|tag| tag.payload_hash).filter(|hash| !is_held(*hash)).collect();
+            live.iter().copied().filter(|tag| !is_held(tag.payload_hash)).collect();
         observation.initial_tags.retain(|tag| tag.pool_id != pool_id);
         observation.initial_tags.extend(live);
-        missing.into_iter().for_each(|hash| self.record_loss(node, hash));
+        missing.into_iter().for_each(|tag| self.record_initial_loss(node, tag));
     }
 
     /// A node that has caught up may lack a write from before its start only if the nodes that

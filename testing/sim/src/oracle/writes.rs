@@ -395,7 +395,9 @@ impl World {
             }
             (
                 WriteError::BaseUnavailable,
-                WriteRequest::Retract { .. } | WriteRequest::Unpin { .. },
+                WriteRequest::Retract { .. }
+                | WriteRequest::RetractTeam(_)
+                | WriteRequest::Unpin { .. },
             ) => {
                 self.report_violation(Check::CorrectResponse, message);
             }

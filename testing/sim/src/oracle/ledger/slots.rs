@@ -31,6 +31,8 @@ pub(crate) struct SlotLedger {
     pushes: BTreeMap<Hash, Vec<Arc<Push>>>,
     /// The contribution id and the former head of each deactivation after a replacement.
     kept_heads: BTreeSet<(Hash, Hash)>,
+    /// By contribution id, the records that repeat a complete batch, as a retry on another node does.
+    repeat_counts: BTreeMap<Hash, usize>,
 }
 
 #[derive(Debug)]
@@ -96,10 +98,16 @@ impl SlotLedger {
 
     pub fn apply_part(&mut self, part: SlotBatchPart) {
         let batch_id = (part.write_id, part.batch_id);
+        if self.complete_batches.contains_key(&batch_id) {
+            let ids = part
+                .writes
+                .iter()
+                .flat_map(|it| it.previous_id.into_iter().chain([it.contribution_id]));
+            return ids.for_each(|id| *self.repeat_counts.entry(id).or_default() += 1);
+        }
         let parts = self.parts.entry(batch_id).or_default();
         parts.insert(part.part_index, part.writes);
-        if parts.len() != part.part_count as usize || self.complete_batches.contains_key(&batch_id)
-        {
+        if parts.len() != part.part_count as usize {
             return;
         }
         let create_write = |content: SlotWrite| {
@@ -128,7 +136,9 @@ impl SlotLedger {
         }
         for write in &writes {
             let values = self.values.entry(write.content.slot.clone()).or_default();
-            values.insert(write.get_order(), (write.get_selected_id(), Some(write.clone())));
+            // Two attempts of a request can share a write. It belongs to the batch that came first.
+            (values.entry(write.get_order()))
+                .or_insert_with(|| (write.get_selected_id(), Some(write.clone())));
             let SlotWrite { contribution_id, previous_id, .. } = &write.content;
             for id in previous_id.iter().chain([contribution_id]) {
                 self.writes.entry(*id).or_default().push(write.clone());
@@ -190,6 +200,10 @@ impl SlotLedger {
         self.pushes.get(&id).map_or(0, Vec::len)
             + self.iter_writes(&id).count()
             + kept_heads.count()
+    }
+
+    pub fn get_repeat_counts(&self) -> &BTreeMap<Hash, usize> {
+        &self.repeat_counts
     }
 
     /// Lists the slots with a write that names the contribution.
