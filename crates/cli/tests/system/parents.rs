@@ -72,12 +72,13 @@ fn refuses_a_checkpoint_of_a_merge_that_is_no_longer_served() {
         write_weights(&cluster, "step.safetensors", &weights);
         push_checkpoint(&cluster, team, "--slot run");
     }
-    // An F32 average has no rounding noise, so only a short training leaves its parent evident.
+    // An F32 average has no rounding noise, so the training must be less than twice the other team's
+    // half of the merge. This one is 1.9 times that.
     let trained = train_weights(&merged, 5).into_iter().zip(merged);
     write_weights(
         &cluster,
         "step.safetensors",
-        &Vec::from_iter(trained.map(|(end, start)| end.midpoint(start))),
+        &Vec::from_iter(trained.map(|(end, start)| start + 0.95 * (end - start))),
     );
     assert_push_fails(
         &cluster,
