@@ -172,7 +172,8 @@ impl NodeSpawner<'_> {
         let thread_count = (get_core_count() / layout.get_addresses().len()).max(1).to_string();
 
         let mut command = Command::new(std::env::current_exe()?);
-        command.args(layout.list_node_arguments(index)).arg("--exit-with-stdin");
+        command.args(layout.list_node_arguments(index));
+        command.args(["--exit-with-stdin", "--whole-fleet-start"]);
         command.args(["--merge-threads", &thread_count, "--io-threads", &thread_count]);
         // These variables may configure another cluster's node.
         for (variable, _) in std::env::vars_os() {

@@ -55,6 +55,17 @@ fn stops_its_nodes_on_sigkill_and_restarts_with_the_same_data() {
 }
 
 #[test]
+fn its_nodes_do_not_wait_for_a_running_fleet() {
+    let cluster = TestCluster::start();
+    for index in 0..NODE_COUNT {
+        let pid = cluster.description["nodes"][index]["pid"].as_u64().unwrap();
+        let command_line = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap();
+        let mut arguments = command_line.split('\0');
+        assert!(arguments.any(|argument| argument == "--whole-fleet-start"), "{command_line}");
+    }
+}
+
+#[test]
 fn rejects_a_cluster_that_could_not_acknowledge_a_write() {
     let directory = tempfile::tempdir().unwrap();
     let mut command = build_command(directory.path(), "cluster up --nodes 2 --data-dir data");
