@@ -62,9 +62,14 @@ async fn run_size(arguments: &LargeArguments, delta_size: u64) -> Result<()> {
     let files: Vec<_> = (0..3).into_par_iter().map(generate_file).collect();
     let floor =
         measure_durable_copies(&arguments.product.scratch_directory, &files[1], NODE_COUNT)?;
-    // glibc reserves 64 MiB of address space for each arena, without using it.
-    let environment =
-        [("MERGEMESH_MERGE_THREADS", &*arguments.merge_threads), ("MALLOC_ARENA_MAX", "4")];
+    // A node's default under `memory_limit`. The harness would pass a share of the whole machine.
+    let merge_memory_mib = ((arguments.memory_limit / 3) >> 20).to_string();
+    let environment = [
+        ("MERGEMESH_MERGE_THREADS", &*arguments.merge_threads),
+        ("MERGEMESH_MERGE_MEMORY", &merge_memory_mib),
+        // glibc reserves 64 MiB of address space for each arena, without using it.
+        ("MALLOC_ARENA_MAX", "4"),
+    ];
     let nodes =
         Nodes::start(&arguments.product, &environment, Some(arguments.memory_limit)).await?;
     nodes.create_pool(POOL, &arguments.recipe, files[0].clone()).await?;
