@@ -237,6 +237,7 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("purge-forked-pool", governance::purge_forked_pool, loads: &[Load::Normal]),
     define_scenario!("slot-eviction", slot_conflicts::evict_replaced, quick_load: NORMAL, configure: slot_conflicts::configure_short_retention),
     define_scenario!("slot-order", slots::write_in_sequence, quick_load: NORMAL, configure: slots::configure_reversible_load),
+    define_scenario!("lost-replacement", slots::repair_lost_replacement, loads: &[Load::Normal], configure: slots::configure_reversible_load),
     define_scenario!("withheld-replacement", slots::withhold_replacement, configure: slots::configure_reversible_load),
     define_scenario!("rollback", slots::roll_back, quick_load: NORMAL, configure: slots::configure_reversible_load),
     define_scenario!("channel-moves", channels::move_channel, quick_load: NORMAL, configure: slots::configure_reversible_load),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use mergemesh_harness::{
-    slots::{GuardedAction, PushTarget},
+    slots::{GuardedAction, GuardedRequest, PushTarget},
     versions::Selector,
 };
 
@@ -143,6 +143,29 @@ pub async fn withhold_replacement(context: &Context) -> Result<()> {
         });
     }
     sleep_seconds(context.select_by_suite(0.0, 5.0)).await;
+    firewall.heal_network()?;
+    context.wait_for_state(&new, "live", &nodes).await?;
+    context.wait_until_recovered().await
+}
+
+/// The payload of a replacement stays unreachable, as after the loss of its entry node's region.
+/// The slot becomes empty, and each of the two documented repairs fills it.
+pub async fn repair_lost_replacement(context: &Context) -> Result<()> {
+    let nodes = context.shuffle_nodes();
+    let intact = &nodes[3..];
+    let old = context.create_slot(PushTarget::Named).await?;
+    let (new, push) = context.prepare_slot_push(&old).await?;
+    let (_, body) = context.get_client().prepare_slot_delta(new.slot, new.index).await?;
+    let repeated_push = GuardedRequest::new(push.action.clone(), body);
+    let save = async || context.save_guarded(push, nodes[0]).await.map(drop);
+    let firewall = separate_payload_from_record(context, &nodes, save).await?;
+    context.wait_for_state(&old, "replaced", intact).await?;
+    context.wait_for_state(&new, "pending", intact).await?;
+
+    context.save_action(GuardedAction::Activate(old), intact[0]).await?;
+    context.wait_for_state(&old, "live", intact).await?;
+    context.save_guarded(repeated_push, intact[1]).await?;
+    context.wait_for_state(&new, "live", intact).await?;
     firewall.heal_network()?;
     context.wait_for_state(&new, "live", &nodes).await?;
     context.wait_until_recovered().await
