@@ -38,8 +38,10 @@ impl Merger {
         }
         let engine =
             self.open_engine(pool, &recipe).map_err(|error| self.convert_error(&recipe, error))?;
-        let sharing = self.plan_sharing(job, pool, &engine, previous.is_none());
+        let served_digest = previous.as_ref().map(|previous| &previous.set_digest);
+        let sharing = self.plan_sharing(job, pool, &engine, served_digest);
         if sharing.is_none() {
+            pool.sharing.lock().start_local_merge();
             self.replace_unusable_snapshot(pool);
         }
         let (writer, model_file) = self

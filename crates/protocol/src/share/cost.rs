@@ -29,7 +29,7 @@ pub struct MergeSize {
 pub enum MergeMode {
     Local,
     Shared,
-    /// Later merges are local, but the node has no sums yet. It builds them after this merge.
+    /// A local merge would be faster, but the node lacks sums. It builds them after this merge.
     SharedOnce,
 }
 

@@ -13,7 +13,9 @@ use std::{
 };
 
 use mergemesh_merge::Engine;
-use mergemesh_protocol::{Cell, MIN_SHARED_MODEL_SIZE, MergeCosts, MergeJob, MergeMode, MergeSize};
+use mergemesh_protocol::{
+    Cell, MIN_SHARED_MODEL_SIZE, MergeCosts, MergeJob, MergeMode, MergeSize, StripeLayout,
+};
 use mergemesh_types::Hash;
 
 pub(super) use self::{cache::StripeCache, owner::StripeQueue};
@@ -35,15 +37,36 @@ pub(super) struct SharingState {
     requested_stripes: BTreeSet<u32>,
     /// The set digest for which each stripe was last computed, which its sums describe.
     summed_digests: BTreeMap<u32, Hash>,
+    /// Whether the last merge was shared, so that only the stripes in `summed_digests` have sums.
+    was_shared: bool,
 }
 
 impl SharingState {
-    /// Starts a job, and returns the stripes whose sums are still needed.
-    fn take_kept_stripes(&mut self, own_stripes: &[u32]) -> Vec<u32> {
+    /// Returns whether a local merge would first have to build sums, which holds back every write.
+    fn lacks_sums(&self, stripe_count: u32, served: Option<&Hash>, has_snapshot: bool) -> bool {
+        let Some(served) = served else { return !has_snapshot };
+        self.was_shared
+            && (0..stripe_count).any(|index| self.summed_digests.get(&index) != Some(served))
+    }
+
+    pub fn start_local_merge(&mut self) {
+        self.was_shared = false;
+        self.summed_digests.clear();
+    }
+
+    /// Returns the stripes whose sums are still needed, or `None` for all of them.
+    fn start_shared_merge(&mut self, own_stripes: &[u32], is_once: bool) -> Option<Vec<u32>> {
+        self.was_shared = true;
         let requested = std::mem::take(&mut self.requested_stripes).into_iter();
+        if is_once {
+            return None;
+        }
         let extra_count = (own_stripes.len() as f64 * MAX_EXTRA_STRIPE_SHARE).ceil() as usize;
         let extra_stripes = requested.filter(|index| !own_stripes.contains(index));
-        own_stripes.iter().copied().chain(extra_stripes.take(extra_count)).collect()
+        let kept: Vec<_> =
+            own_stripes.iter().copied().chain(extra_stripes.take(extra_count)).collect();
+        self.summed_digests.retain(|index, _| kept.contains(index));
+        Some(kept)
     }
 }
 
@@ -61,7 +84,7 @@ impl Merger {
         job: &MergeJob,
         pool: &PoolMerger,
         engine: &Engine,
-        is_first_merge: bool,
+        served_digest: Option<&Hash>,
     ) -> Option<SharingPlan> {
         let model_size = engine.get_model_size();
         // A rebuild answers a divergence, which a copy cannot settle.
@@ -71,19 +94,47 @@ impl Merger {
         let cell = self.host.find_cell(self.transport.get_identity())?;
         let work = engine.estimate_work(job.contributions.len());
         let tensors = engine.get_model_layout().get_tensors();
+        let has_snapshot = engine.has_snapshot();
+        let mut sharing = pool.sharing.lock();
+        let stripe_count = StripeLayout::new(model_size).count_stripes();
+        let lacks_sums = sharing.lacks_sums(stripe_count, served_digest, has_snapshot);
         let size = MergeSize {
             model_size,
             element_count: tensors.iter().map(|tensor| tensor.count_elements()).sum(),
             update_work: work.update,
             resident_work: work.resident_update,
-            rebuild_work: (is_first_merge && !engine.has_snapshot()).then_some(work.rebuild),
+            rebuild_work: lacks_sums.then_some(work.rebuild),
             cell_size: cell.get_members().len(),
         };
-        let mode =
-            pool.sharing.lock().costs.choose_mode(self.start.elapsed(), size, self.thread_count);
+        let mode = sharing.costs.choose_mode(self.start.elapsed(), size, self.thread_count);
         match self.forced_sharing.map_or(mode, |_| MergeMode::Shared) {
             MergeMode::Local => None,
             mode => Some(SharingPlan { cell, is_once: mode == MergeMode::SharedOnce }),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_shared_lacks_sums_until_every_stripe_describes_the_served_set() {
+        let [old, new] = [b"old", b"new"].map(|name| Hash::hash_bytes(name));
+        let mut state = SharingState::default();
+        assert!(state.lacks_sums(3, None, false));
+        assert!(!state.lacks_sums(3, None, true));
+        assert!(!state.lacks_sums(3, Some(&old), false));
+
+        assert_eq!(state.start_shared_merge(&[0], true), None);
+        state.summed_digests.extend([(0, new), (1, new), (2, old)]);
+        assert!(state.lacks_sums(3, Some(&new), false));
+        state.summed_digests.insert(2, new);
+        assert!(!state.lacks_sums(3, Some(&new), false));
+
+        assert_eq!(state.start_shared_merge(&[0], false), Some(vec![0]));
+        assert!(state.lacks_sums(3, Some(&new), false));
+        state.start_local_merge();
+        assert!(!state.lacks_sums(3, Some(&new), false));
     }
 }

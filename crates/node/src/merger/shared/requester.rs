@@ -137,9 +137,9 @@ impl Merger {
         let (merge, kept_stripes) = {
             let mut sharing = pool.sharing.lock();
             let merge = SharedMerge::new(&cell, layout, &sharing.suspects, start);
-            (merge, sharing.take_kept_stripes(&own_stripes))
+            (merge, sharing.start_shared_merge(&own_stripes, is_once))
         };
-        if !is_once {
+        if let Some(kept_stripes) = kept_stripes {
             engine.retain_sums(kept_stripes.into_iter().flat_map(|index| layout.get_chunks(index)));
         }
         let base = (engine.open_base_model(&|hash| self.open_payload(hash)))
