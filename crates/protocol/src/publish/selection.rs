@@ -61,6 +61,8 @@ pub(super) enum Blocker {
     RefusedPayload(usize),
     /// The slot has only a value of the blocked rollback.
     Rollback,
+    /// A first version may omit this held value only if the disk refuses a payload of its rollback.
+    InitialRollback,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,6 +104,9 @@ pub(super) fn select_value(input: SlotInput) -> SlotDecision {
             if values[required_index].state == Some(Unavailable) { 0 } else { required_index };
         match values[index].state {
             Some(Pending) => Some(Blocker::PendingPayload(index)),
+            Some(Held) if may_omit_required && index == required_index => {
+                Some(Blocker::InitialRollback)
+            }
             _ if may_omit_required => None,
             Some(RefusedByDisk) => Some(Blocker::RefusedPayload(index)),
             // Another slot has served this held contribution, so this one loses nothing.

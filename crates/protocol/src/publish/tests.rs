@@ -412,6 +412,23 @@ fn a_pool_that_starts_with_an_incomplete_rollback_waits_for_its_missing_add() {
 }
 
 #[test]
+fn a_first_version_does_not_undo_a_rollback_while_a_later_one_waits() {
+    let mut node = Node::with_slots();
+    node.write_slots(&[("b", 4)]);
+    node.write_slots(&[("b", 2)]);
+    node.hold_payload(3);
+    node.write_slots(&[("a", 3)]);
+    node.roll_back(&[1, 2]);
+    // The node has lost its last version, so it cannot know that it had published the rollback.
+    node.publishers = Publishers::default();
+    node.publishers.start_publisher(&mut node.context, get_view!(node), node.pool_id, true);
+    node.roll_back(&[1, 4]);
+    assert_eq!(node.start_merge(), None);
+    node.hold_payload(4);
+    assert_eq!(node.publish_version(), Some(vec![1, 4]));
+}
+
+#[test]
 fn a_restored_pool_is_not_published_until_its_live_payloads_are_held() {
     let mut node = Node::with_slots();
     node.apply_record(&create_add_record(node.pool_id, create_payload(3)));

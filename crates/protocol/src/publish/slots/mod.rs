@@ -208,7 +208,9 @@ impl Slots {
             self.unsettled.entry(key.clone()).and_modify(|slot| slot.published = *value);
             self.record_empty_value(key, *value);
         }
-        self.update_slots(view, job_values.into_keys().collect());
+        // A blocker that only a first version has ends here.
+        let keys = job_values.into_keys().chain(self.blockers.keys().cloned());
+        self.update_slots(view, keys.collect());
     }
 }
 
@@ -389,20 +391,24 @@ impl Slots {
 
     /// Returns whether a slot permits no version now.
     pub fn is_blocked(&self) -> bool {
-        !self.blockers.is_empty()
+        self.blockers.values().any(|(blocker, _)| {
+            *blocker != Blocker::InitialRollback || self.find_refused_rollback_payload().is_none()
+        })
+    }
+
+    fn find_refused_rollback_payload(&self) -> Option<PayloadId> {
+        (self.rollback_blockers.iter())
+            .flat_map(|key| &self.unsettled[key].missing)
+            .find(|missing| missing.state == ContributionState::RefusedByDisk)?
+            .payload_id
     }
 
     /// Returns a payload without which no version is permitted, and that the node's disk refuses.
     pub fn find_refused_payload(&self) -> Option<PayloadId> {
         self.blockers.values().find_map(|(blocker, payload_id)| match blocker {
-            Blocker::PendingPayload(_) => None,
+            Blocker::PendingPayload(_) | Blocker::InitialRollback => None,
             Blocker::RefusedPayload(_) => *payload_id,
-            Blocker::Rollback => {
-                (self.rollback_blockers.iter())
-                    .flat_map(|key| &self.unsettled[key].missing)
-                    .find(|missing| missing.state == ContributionState::RefusedByDisk)?
-                    .payload_id
-            }
+            Blocker::Rollback => self.find_refused_rollback_payload(),
         })
     }
 

@@ -99,6 +99,18 @@ impl Model {
         })
     }
 
+    fn blocks_rollback(&self, slot: &ModelSlot) -> bool {
+        let index = (slot.published_count..slot.writes.len()).rfind(|&index| slot.writes[index].1);
+        self.find_write(slot, true) < index
+    }
+
+    fn is_rollback_refused(&self) -> bool {
+        self.slots.iter().any(|slot| {
+            self.blocks_rollback(slot)
+                && self.get_state(slot, slot.writes.len() - 1) == Some(RefusedByDisk)
+        })
+    }
+
     /// Returns whether the slot may show the write `index` although it requires a contribution.
     fn is_permitted(&self, slot: &ModelSlot, index: Option<usize>, shown: Option<u8>) -> bool {
         let Some(required) = slot.required else { return true };
@@ -107,6 +119,7 @@ impl Model {
             Retracted => return true,
             _ if index >= required_index => return true,
             Held if !self.is_starting => return true,
+            Held if !self.is_rollback_refused() => return false,
             Unavailable => self.get_state(slot, slot.writes.len() - 1),
             state => Some(state),
         };
@@ -115,11 +128,7 @@ impl Model {
 
     /// Returns the next version, or `None` if no set is permitted.
     fn publish_version(&mut self) -> Option<Numbers> {
-        let has_rollbacks = self.slots.iter().all(|slot| {
-            let index =
-                (slot.published_count..slot.writes.len()).rfind(|&index| slot.writes[index].1);
-            self.find_write(slot, true) >= index
-        });
+        let has_rollbacks = !self.slots.iter().any(|slot| self.blocks_rollback(slot));
         let mut slots = self.slots.clone();
         for slot in &mut slots {
             let index = self.find_write(slot, has_rollbacks);
