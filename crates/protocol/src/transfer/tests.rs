@@ -235,7 +235,7 @@ fn long_missing_blobs_take_turns_and_a_new_peer_is_asked_about_all() {
     transfers.schedule_transfers(context, view, |_| false);
     assert_eq!(list_requested_ids(context).len(), 160);
     let mut searched = BTreeSet::new();
-    for round in 1..=160 / MAX_SEARCHED_BLOBS {
+    for round in 1..=160_usize.div_ceil(MAX_SEARCHED_BLOBS) {
         context.now = UNAVAILABLE_TIMEOUT + MAX_RETRY_DELAY * round as u32;
         for expected_count in [MAX_SEARCHED_BLOBS, 0] {
             transfers.retry_idle_transfers(context);

@@ -8,9 +8,9 @@ use std::time::Duration;
 pub const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Bounds how long a blob that a neighbor has regained stays missing.
 pub const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
-/// How many long-missing blobs a node asks about in each [`MAX_RETRY_DELAY`]. That costs at most
-/// about 80 B/s on each link.
-pub const MAX_SEARCHED_BLOBS: usize = 16;
+/// How many long-missing blobs a node asks about in each [`MAX_RETRY_DELAY`]. With the answers,
+/// which describe each encoded form, that costs at most about 60 B/s on each link.
+pub const MAX_SEARCHED_BLOBS: usize = 6;
 /// How long a transfer pauses after the disk refused it. Without it, a failing disk would be
 /// retried at every event.
 pub const SUSPENSION: Duration = Duration::from_secs(1);
