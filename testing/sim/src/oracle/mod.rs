@@ -100,6 +100,8 @@ pub struct Violation {
 
 #[derive(Default)]
 pub(crate) struct Oracle {
+    /// The payload hash of each upload key. A file without chunks keeps the key as its name.
+    sealed_uploads: BTreeMap<Hash, Hash>,
     /// Every record that any node has sent or tried to store.
     ledger: Ledger,
     /// The payload hash and revision behind each contribution id.
@@ -134,8 +136,9 @@ pub(crate) struct Observation {
     initial_tags: Vec<Tag>,
     /// The nodes that the process had a link to before its catch-up.
     contacts: Vec<Contact>,
-    /// Since when each pool's served set differs from the ready set in a contribution id.
-    differences: BTreeMap<(Hash, Hash), Duration>,
+    /// Since when each pool's served set differs from the ready set in a contribution id, given the
+    /// weight that it serves. A publication that changes this weight has ended the earlier difference.
+    differences: BTreeMap<(Hash, Hash, Option<u32>), Duration>,
     /// Since when each pool has been served with a contribution id whose retraction is stored.
     served_retractions: BTreeMap<(Hash, Hash), Duration>,
     /// The latest loss of each blob that the process has lacked at its catch-up or lost since.

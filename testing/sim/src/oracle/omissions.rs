@@ -112,6 +112,9 @@ impl World {
 
     /// Notes an event that tells a process that a blob which it holds is unusable.
     pub(super) fn observe_loss(&mut self, node: usize, event: &Event) {
+        if let Event::FileUploaded { file, upload_key: Some(key), .. } = event {
+            self.oracle.sealed_uploads.insert(key.get_provisional_id().0, file.get_payload_id().0);
+        }
         let Some(Process { core, .. }) = self.hosts[node].process.as_deref() else { return };
         let hash = match event {
             Event::FileScanned { file, valid_chunks }

@@ -255,6 +255,8 @@ impl World {
             else {
                 return Err(format!("keeps the upload {file_id}"));
             };
+            let sealed_hash = self.oracle.sealed_uploads.get(&hash);
+            let hash = *sealed_hash.filter(|it| state.lost_blobs.contains(it)).unwrap_or(&hash);
             let is_needed = state.blobs.contains(&hash);
             let is_kept = is_needed
                 || served_blobs.contains(&hash)

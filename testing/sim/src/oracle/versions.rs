@@ -268,10 +268,10 @@ impl World {
         }
     }
 
-    /// Lists (pool id, contribution id) wherever the served set differs from the set that the node's
+    /// Lists (pool id, contribution id, bits of the served weight) wherever the served set differs from the set that the node's
     /// records and files allow. A pool that lacks a blob of its served version cannot advance, and
     /// a slot waits only for the payloads of its head's batch.
-    fn list_differences(&self, node: usize) -> Vec<(Hash, Hash)> {
+    fn list_differences(&self, node: usize) -> Vec<(Hash, Hash, Option<u32>)> {
         let (host, mut differences) = (&self.hosts[node], Vec::new());
         let Some(process) = &host.process else { return differences };
         let ledger = &process.observation.ledger;
@@ -305,7 +305,11 @@ impl World {
             let changes = ready.iter().filter(is_unserved).chain(subtract_sets(served, &ready));
             let ids = changes.map(|entry| entry.contribution_id);
             let due_ids = ids.filter(|id| !is_blocked && !waiting_ids.contains(id));
-            differences.extend(due_ids.map(|id| (pool_id, id)));
+            let find_weight = |id| {
+                let index = served.binary_search_by_key(&id, |it| it.contribution_id).ok()?;
+                Some(served[index].weight.to_f32().to_bits())
+            };
+            differences.extend(due_ids.map(|id| (pool_id, id, find_weight(id))));
         }
         differences
     }
@@ -329,7 +333,7 @@ impl World {
             .differences
             .iter()
             .find(|(_, start)| now > recovery_end.max(**start) + timeout);
-        if let Some(((pool_id, contribution_id), start)) = starved {
+        if let Some(((pool_id, contribution_id, _), start)) = starved {
             let message = format!(
                 "node{node} has not published the change of {contribution_id:?} in pool {pool_id:?} since {start:?}"
             );

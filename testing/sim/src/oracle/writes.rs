@@ -369,6 +369,7 @@ impl World {
             | WriteRequest::Rollback { pool_id, .. } => pool_id,
             WriteRequest::Pin { pin, .. } => &pin.pool_id,
             WriteRequest::Promote(request) => &request.pool_id,
+            WriteRequest::DeactivateTeam(request) => &request.pool_id,
             WriteRequest::SetFiles(files) => &files.pool_id,
             _ => return false,
         };

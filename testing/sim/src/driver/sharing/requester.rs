@@ -61,6 +61,10 @@ impl World {
         state.requester.as_mut().filter(|requester| requester.job_id == handle.job_id)
     }
 
+    pub(super) fn is_job_running(&mut self, session: &Session) -> bool {
+        self.get_requester(session.get_handle()).is_some()
+    }
+
     pub(in crate::driver) fn start_shared_merge(
         &mut self,
         node: usize,

@@ -17,6 +17,8 @@ use crate::{driver::transport::RETRANSMISSION_TIMEOUT, world::World};
 const FRAME_SIZE: u64 = 100;
 /// The share of the lost packets that end their connection.
 const RESET_SHARE: f64 = 0.02;
+/// The kernel abandons the unsent data of a closed socket after a few retransmissions.
+const ORPHAN_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Both ends of a session.
 pub(super) struct Session {
@@ -117,6 +119,8 @@ impl World {
                 Frame::Reply(StripeReply::Refused),
                 timeout,
             );
+        } else if timeout > ORPHAN_TIMEOUT && !self.is_job_running(&session) {
+            return session.is_open.set(false);
         } else if is_lost || self.network.is_blocked_either_way(from, to) {
             return self.schedule_work(from, timeout, move |world| {
                 world.transmit_stripe_frame(session, is_request, sent_size, timeout * 2);

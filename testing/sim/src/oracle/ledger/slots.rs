@@ -155,12 +155,15 @@ impl SlotLedger {
             SlotName::Implicit(id) if head.is_none() => Some(id),
             _ => None,
         };
+        // The write has observed that push, even if another slot has absorbed it concurrently.
+        let is_pushed = |id: &Hash| {
+            let mut pushes = self.pushes.get(id).into_iter().flatten();
+            pushes.any(|push| !push.is_staged && push.slot == write.slot)
+        };
         let is_empty = head.is_none_or(|head| head.get_selected_id().is_none());
-        own_id
-            .into_iter()
-            .chain(write.previous_id)
-            .filter(|_| is_empty)
-            .find(|id| self.iter_plain_pushes(*id).any(|push| push.slot.team == write.slot.team))
+        own_id.filter(is_pushed).or(write.previous_id.filter(|id| {
+            is_empty && self.iter_plain_pushes(*id).any(|push| push.slot.team == write.slot.team)
+        }))
     }
 
     pub fn get_head(&self, slot: &SlotKey) -> Option<&Write> {
