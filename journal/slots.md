@@ -1,7 +1,7 @@
 # Slots on top of the observed-remove set
 
 **Problem.** `push --replaces` was a push, a wait for the fleet and a retraction. Nodes served both deltas in between, the weight returned
-to 1, two replacements of one id both stayed live, and the retraction destroyed every earlier version. The design asks for registers
+to 1, two replacements of one id both stayed live, and the retraction destroyed every earlier version. Slots must be registers
 with one winner, no clock, safe retries and a rollback that is one write.
 
 ## The order of writes

@@ -30,7 +30,7 @@ silent host). 60 s leaves nothing of the convergence promise. Kept: 20 s without
 enough: the check of a finished transfer now writes the hash into the trailer, and a merge ends by writing the staged
 packed blobs. Writing each packed blob on arrival was rejected, since that runs on threads that must not block.
 
-**Verifying at a start.** Reading every payload takes minutes at the customer's load. The start checks each file's size and that its
+**Verifying at a start.** Reading every payload takes minutes with hundreds of GB of payloads. The start checks each file's size and that its
 chunk hashes combine into its hash (32 bytes for each 256 KiB), and the scrub's first pass now begins at once.
 
 ## The limits of the promises
