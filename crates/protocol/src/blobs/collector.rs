@@ -213,16 +213,20 @@ impl Collector {
         let (now, mut garbage) = (view.now, Vec::new());
         let due: Vec<_> = self.candidates.extract_if(.., |_, due| *due <= now).collect();
         for (payload_id, _) in due {
+            // This is independent of its strongest hold, which another pool may give without a fetch.
+            if !view.blobs.is_held(&payload_id)
+                && !view.pools.is_referenced(&payload_id)
+                && self.pins.find_rank(view.pools, &payload_id) == Some(Rank::Channel)
+            {
+                self.prefetch.add_payload(payload_id);
+            }
             if self.update_retention(view, payload_id) {
                 continue;
             }
-            let Some(hold) = self.get_hold(view, &payload_id) else {
+            if self.get_hold(view, &payload_id).is_some() {
+                self.candidates.insert(payload_id, now + RECHECK_INTERVAL);
+            } else {
                 garbage.push(payload_id);
-                continue;
-            };
-            self.candidates.insert(payload_id, now + RECHECK_INTERVAL);
-            if hold == Hold::PinnedVersion {
-                self.prefetch.add_payload(payload_id);
             }
         }
         self.requests.retain(|_, end_time| *end_time > now);

@@ -399,3 +399,13 @@ fn only_a_channels_current_payloads_are_fetched_again_and_the_gaps_are_reported(
     assert_eq!(fixture.poll_prefetches(PREFETCH_PAUSE), [create_payload(2)]);
     assert!(fixture.collector.is_prefetched(create_view!(fixture), &get_id(2)));
 }
+
+#[test]
+fn a_channels_payload_is_fetched_also_if_it_has_a_stronger_hold() {
+    let mut fixture = Fixture::new(u64::MAX);
+    fixture.push_pinned(1, Some("production"));
+    fixture.push_payloads(&[2]);
+    assert_eq!(fixture.evict_blobs(1, true), [1]);
+    fixture.users.insert(1, Hold::Dependent);
+    assert_eq!(fixture.poll_prefetches(PREFETCH_PAUSE), [create_payload(1)]);
+}
