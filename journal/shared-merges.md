@@ -54,6 +54,33 @@ below played the same 12 writes, on different machines, and the second had only 
 Both runs also rebuilt every owner's sums after one retraction, which took 6 s. Retracting the latest push returns to a set
 whose stripes are cached, so no sums were updated before the payload was deleted. A node's own retraction now updates them also on a hit.
 
+## Leaving the shared mode
+
+The choice compared a shared merge with a local update, which assumes sums that a node drops while it shares. In `lab`, three nodes
+changed to local merges, and each built 12 GB of sums in one job of 39 to 44 s. Adapters took 13.4 s in the median, and up to 50 s.
+
+A node now shares until its background pass has brought every stripe to the served set. The same writes then took at most 11.6 s.
+But isolated merges went from 2.2 to 2.6 s to 4.2 s, probably because a cold stripe cannot be interrupted for a request. Staying shared
+unless a rebuild is cheaper would avoid that, but would keep a node in the slower mode after one bad period. It was not measured.
+
+## Is the disk the limit at 4 GB?
+
+Every version writes a file of 4 GB, and these disks write 175 to 400 MB/s, which matched the merge times of `lab-4gb`. So on 16
+other machines, every second node got dirty limits that hold two models. Those wrote 1.2 GB and the others 30 GB, but they were no
+faster, and no node reached the default limit. That run took 8.6 s for an adapter, so it did not reproduce the 19.9 s, and does not explain it.
+
+## Simulated at 600 nodes
+
+The simulation was written after the implementation. `mergemesh-sim shared-fleet` plays the same writes at 40 and 600 nodes, for three seeds.
+
+| Time to fleet | 40 nodes | 600 nodes |
+|---|---|---|
+| Adapter | 3.3 to 4.0 s | 4.1 to 5.8 s |
+| Retraction | 1.5 to 1.7 s | 1.5 to 2.0 s |
+
+It found three bugs: a node with a wrong model to which no patch applied, a job that failed while its peers' patches were in flight,
+and owners that waited for a payload that they had deleted.
+
 ## Copies in a divergence
 
 If copies had no vote, nothing would contradict a node that merges locally, and wrongly, among neighbors that all share. It would
