@@ -101,7 +101,7 @@ every named replica is gone, but nothing told the operator when it was safe to g
 The dropped scenario is back as `rotating-survivor`, and waits for `/readyz` where it used to wait for a served version.
 It failed 4 of 4 cases before the fix, and passed the same 4 after it. The added time to readiness was not measured.
 
-### Open failures
+### Three failed scenarios
 
 After these fixes, 66 of 70 cases, 9 of 9 defects and 2,999 of seeds 0 to 2,999 passed. The 32-core machine was shared,
 and its load average was over 700 shortly after the run. No case lost a write or served a wrong model, and no check was
@@ -303,3 +303,67 @@ encoded payloads, and the fourth reviewer's own. It judged them by reading, and 
 | The Python test of a lagging node expects `refused` for a rollback's plan | Right for an isolated node, but it was the only test that a write resolves a pending channel to its new version. Fixed: that test now also sends a rollback with the plan of the old version, and expects a conflict that names the new one |
 | The engine's tests of layouts, direct limits and 128-bit sums; the codec's and the transfers' new signatures | They follow the design. Every merge is still compared with the reference fold, and the layouts are asserted exactly |
 | The report times a push that beats a concurrent rollback until it is served | Stricter: the rollback's value no longer ends its time early |
+
+## Sixth independent review
+
+A model that wrote none of these changes read those made to checks, scenarios, promises and existing assertions since `e6447fa`. It judged
+them by reading, against the five guarantees and the design's rules. It ran the simulation, and what it changed. Its own corrections of
+the oracle, in the last table, have had no independent review.
+
+### Promises
+
+| Change | Verdict |
+|---|---|
+| 54: on a full disk, any later contribution of the slot counts as the successor | **Weaker than needed.** The exception must exist: a disk that is full of one slot's history could never take the winner, and the payloads of pins must go last. But a write took such predecessors by age, before payloads whose successor the node held. They now go after every other unpinned payload, and the limit says so |
+| 54: snapshots go before retained payloads | Required by the order of eviction |
+| 3: the replicas of a retraction or an unpin need no base | Required: a retraction needs no base. The oracle rejected `BaseUnavailable` for `retract`, but not for `retract --team`. It does now |
+| 25: after 1 s a node stops serving, where it used to omit a lost payload | Required: no version may have a gap before the 20 s. Stricter about versions, at the cost of availability |
+| 25: a shared merge waits for silent owners | **Weaker**, and inherent in sharing. The oracle allows a retraction 36 s more, only after a fault and on a node that has just waited |
+| 20, 26, 29, 53, 56 | Stricter, or they state a rule of the design |
+
+### Checks
+
+| Change | Verdict |
+|---|---|
+| A slot may go back after its contribution's retraction; its values are all its writes; a rollback may wait for another | The design's rules. Nothing returns past an empty version, and the oracle now also requires the latest held value |
+| A first version may omit a payload that the disk refuses | **Looser** than the rule: one refused payload of any pool excused every omission. Now it must be that contribution's own, or for a rollback one of its pool, and still missing |
+| Only rollbacks and forks must be atomic, not every batch | As strict: any other batch's deactivations and held contributions must show at once |
+| A withdrawal is justified during the 20 s of a lost payload | Follows from promise 25 |
+| A withdrawal is justified for 3 s after a merge failed on a payload that was then retracted | **Looser**: any read failure counted, and the node already merges again at once in that case. Removed. A corrupt served model, which fails a shared merge, now justifies one |
+| The size limit's excuse counts the payloads of pins | **Hid a product fault.** Without them, seed 20005064 showed that blobs which a record needed again still counted, and evicted others early. Fixed |
+| That excuse counts a payload's largest form; a lost payload may stay in several forms | **Hid a product fault**: the node counted only one form, and exceeded its limit. It counts every copy now, and so does the oracle |
+| `SafeEviction` without excuses for clocks; `NoLeak` requires the payloads of channels; a copy counts only with its base | Stricter |
+| Channels are checked after an event's last effect (seed 8810958) | Right: the check reads the state after the whole event. It skips only an event in which the process crashes |
+| A rebuild skipped the check of batches (seed 8811520) | Was looser, and is gone with its cause, the retraction's excuse |
+| `wrong-key` accepts 401 | Stricter: only from that node in that interval, and the scenario requires it |
+| The history checker: no reset after a power loss, no excuse for a replica, 20 s instead of 5, a promoted digest is released | Stricter |
+| `truncated-payloads` expects the served version's pin to be restored | Stricter: it also loses an earlier pin, which must stay pending |
+| `full-disk-models`: a stalled download outlasts one retraction instead of two, on a connection of its own | The design ends such downloads first. Stricter otherwise: it runs twice, and compares the newer download's bytes |
+| `unavailable-payload` expects a withdrawal, and an omission only with the alarm | Stricter. The retraction still must not wait for the alarm |
+| The full-disk scenarios wait 1 s before they limit a disk | Stricter: the disk has less space |
+| The test of a checkpoint from an F32 average halved its training | **Hid a wrong claim**: the manual said "at most twice" the other teams' part, and exactly twice is missed. The threshold stays, since it protects a run's next checkpoint. The test now trains 1.9 times that part, and the manual states the limit and that such a continuation is often not detected |
+| A new test of the patch codec allows 1.4 times the entropy instead of 1.3 | A miss, which [patches.md](patches.md) reports. No promise depends on it |
+| Governance requests have their own oracle; a promoter may move any channel; a staged push may write `Keep` | As strict, with three new defects. No check of histories requires that a team's retraction is one version |
+| Unit tests of the old collector, transitions and replica selection; columns, formats and hidden files; DoRA is converted | They follow the design, and each removed assertion has a counterpart |
+
+### Failures of new seeds
+
+| Seed | Cause in the product | Fix |
+|---|---|---|
+| 20001249 | An alternate copy was scanned once, so one read error left an intact payload unheld | It is scanned again like a held file |
+| 20008406 | A fork's pool started before one of its adds, and published the other slots | Such a slot blocks the rollback |
+| 387, 1750, 20012161 | Without a last version, a held rollback counted as pending, and a later one made its slots go back | A first version waits, unless the disk refuses the payload |
+| 20012125 | Answers about long-missing encoded blobs exceeded the idle limit | A round asks about 6 blobs instead of 16 |
+| 20100679 | A channel's payload was not fetched if another pool gave it a stronger hold | The fetch depends only on the channel |
+
+| Seed | Error in the simulation | Correction |
+|---|---|---|
+| 56, 20000216, 20002295 | A fork's start restarted the 20 s of a payload that its source had been waiting for | Each pool keeps its own start |
+| 5258 | A second flip in a lost blob made nodes try each other's copies once more, in the idle period | Each newly damaged chunk repeats the measurement once |
+| 20004505, 20005100 | Two attempts of one request shared a write, or repeated a batch that a deletion had not seen | A write belongs to its first batch, and repeated records count |
+| 20008260 | A push and its retraction counted as one unpublished change | A publication ends the first |
+| 20010127 | A rollback's previous value depended on the order of two records | Both orders give it |
+| 20011862 | `deactivate --team` was not known to need the base, as `deactivate` does | Added |
+| 607 | An empty file of a lost payload still had its upload key as its name | The oracle resolves the key |
+| 20009246 | Inferred: closed sessions of shared merges retransmitted after a long partition | They end after 10 s, as in a kernel |
+| `NoLeak` with a lost base | The search for the base of a kept file counted as a leaked transfer | It counts as a lost blob |

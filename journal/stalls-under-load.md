@@ -1,6 +1,6 @@
 # Writes that stall for 20 s on an overloaded machine
 
-In [one run of the fault scenarios](fault-testing.md#open-failures), pushes took up to 20 s in three clusters at once, and
+In [one run of the fault scenarios](fault-testing.md#three-failed-scenarios), pushes took up to 20 s in three clusters at once, and
 some were refused after 7.5 to 19 s. The load average was over 700 shortly afterwards. Nothing else was recorded.
 
 ## Reproduction
