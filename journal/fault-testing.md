@@ -296,7 +296,7 @@ encoded payloads, and the fourth reviewer's own. It judged them by reading, and 
 | The simulation's own-disk omissions, evictions, withdrawals, long merges and idle traffic; `SafeEviction`; 20 seeds for a defect; a unit test for the pinned seeds | Stricter |
 | The fourth review's upper median, busy connection, finished upload and defect test; `replace-without-gap` | Stricter, as recorded |
 | Every fault scenario names `mask=auto` | A **gap**: none ran the default mask, and the default seed selects a strategy without one. `default-mask-kills` does |
-| Scenarios use random deltas, since a node encodes constant ones; the simulation has only canonical payloads | Right for the full disks, but a **gap**: no load under faults had encoded payloads. `encoded-power-loss` and `encoded-random-mix` do, for plain uploads that the node encodes. The simulation has [every form](simulation.md#encoded-payloads). Factors and differences from a base on real processes remain open |
+| Scenarios use random deltas, since a node encodes constant ones; the simulation has only canonical payloads | Right for the full disks, but a **gap**: no load under faults had encoded payloads. `encoded-power-loss` and `encoded-random-mix` do, for plain uploads that the node encodes. The simulation has [every form](simulation.md#encoded-payloads). Closed on real processes too: `adapters-power-loss`, `adapters-random-mix` and `two-encodings` |
 | `full-disk-pushes` gives each client a team | Right: exactly 4 pushes must still be saved, and any other error than `disk_full` fails. |
 | Two metrics are found in the source instead of a response | **Looser** for `mergemesh_unavailable_payload`, which no test read. `unavailable-payload` now requires its series |
 | The bad uploads' baseline waits for the history, and encoded files count as remains; the cache's entries are named; no zero delta fills a disk | As strict, or stricter |
@@ -366,4 +366,8 @@ the oracle, in the last table, have had no independent review.
 | 20011862 | `deactivate --team` was not known to need the base, as `deactivate` does | Added |
 | 607 | An empty file of a lost payload still had its upload key as its name | The oracle resolves the key |
 | 20009246 | Inferred: closed sessions of shared merges retransmitted after a long partition | They end after 10 s, as in a kernel |
+| 20108553 | A stopped pool kept the payloads of its last merge, which a node with wrong models had not published | They may stay, like those of its last version |
 | `NoLeak` with a lost base | The search for the base of a kept file counted as a leaked transfer | It counts as a lost blob |
+
+Of seeds 20,100,000 to 20,109,999, 9,998 passed before the fixes for 20100679 and 20108553. Both pass with them. The run had 1,056,891
+acknowledged writes, 229,941 faults and 1,082,070 shared merges.

@@ -15,7 +15,7 @@ pub(crate) struct PoolState {
     /// The result of the last merge, until it is published.
     candidate: Option<Version>,
     /// The set of the last successful merge, which an incremental merge starts from.
-    pub(super) cached_set: Option<Arc<[Contribution]>>,
+    pub cached_set: Option<Arc<[Contribution]>>,
     /// The number of the last job whose set has become the snapshot.
     pub snapshot_job: u64,
     /// Whether that job failed, so that the snapshot is given up although it is still on the disk.

@@ -63,7 +63,15 @@ fn list_served_blobs(process: &Process) -> BTreeSet<Hash> {
     let files = served_channels.values().flat_map(|served| served.version.get_blobs());
     let payloads = ledger.iter_pools().flat_map(|(pool_id, _)| {
         let latest = process.get_latest(&pool_id).map_or(&[][..], |latest| &latest.contributions);
-        ledger.iter_replaced(pool_id).filter(|tag| contains_id(latest, &tag.get_contribution_id()))
+        // A node with wrong models has merged sets that it has not published.
+        let merged = (process.pools.get(&pool_id).and_then(|pool| pool.cached_set.as_deref()))
+            .filter(|_| process.core.get_stop_cause(&pool_id).is_some());
+        ledger.iter_replaced(pool_id).filter(move |tag| {
+            merged
+                .into_iter()
+                .chain([latest])
+                .any(|set| contains_id(set, &tag.get_contribution_id()))
+        })
     });
     files.map(|blob| blob.hash).chain(payloads.map(|tag| tag.payload_hash)).collect()
 }
