@@ -60,7 +60,7 @@ The choice compared a shared merge with a local update, which assumes sums that 
 changed to local merges, and each built 12 GB of sums in one job of 39 to 44 s. Adapters took 13.4 s in the median, and up to 50 s.
 
 A node now shares until its background pass has brought every stripe to the served set. The same writes then took at most 11.6 s.
-But isolated merges went from 2.2 to 2.6 s to 4.2 s, probably because a cold stripe cannot be interrupted for a request. Staying shared
+But the median isolated merge went from 2.2 s to 4.2 s, probably because a cold stripe cannot be interrupted for a request. Staying shared
 unless a rebuild is cheaper would avoid that, but would keep a node in the slower mode after one bad period. It was not measured.
 
 ## Is the disk the limit at 4 GB?
