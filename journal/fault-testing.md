@@ -372,10 +372,10 @@ the oracle, in the last table, have had no independent review.
 Of seeds 20,100,000 to 20,109,999, 9,998 passed before the fixes for 20100679 and 20108553. Both pass with them. The run had 1,056,891
 acknowledged writes, 229,941 faults and 1,082,070 shared merges.
 
-With both fixes, 4,496 of seeds 20,200,000 to 20,204,499 passed. These four are **open**, and have no diagnosis yet:
+With both fixes, 4,496 of seeds 20,200,000 to 20,204,499 passed. In 20202620 and 20204266, a node that miscomputed was never outvoted,
+because one peer's own model and another's copy counted as one vote. They now count as two. These two seeds are **open**:
 
 | Seed | Violation |
 |---|---|
-| 20202620, 20204266 | `Convergence`: after 60 s, a node serves a wrong model |
-| 20203251 | `KillLosesNothing`: a kill takes a published payload from a node |
+| 20203251 | `KillLosesNothing`: a kill takes a published payload from a node. Its encoded file was being fsynced, right after its base |
 | 20204389 | `NoLeak`: a node keeps an unneeded file |

@@ -62,7 +62,8 @@ impl Version {
             let count_kind = |is_copy| {
                 self.votes.values().filter(|vote| **vote == Vote { agrees, is_copy }).count()
             };
-            count_kind(false).max(count_kind(true).min(OWNER_COUNT))
+            let original_count = count_kind(false);
+            original_count.max((original_count + count_kind(true)).min(OWNER_COUNT))
         };
         (count_side(true), count_side(false))
     }
@@ -204,6 +205,7 @@ mod tests {
     fn any_count_of_copies_stands_for_two_computations() {
         let (other_copies, other_originals) = ([(false, true); 9], [(false, false); 3]);
         assert!(is_outvoted(&other_copies));
+        assert!(is_outvoted(&[(false, true), (false, false)]));
         assert!(!is_outvoted(&[&other_copies[..], &[(true, false); 2]].concat()));
         assert!(is_outvoted(&[&other_originals[..], &[(true, true); 9]].concat()));
     }
