@@ -373,9 +373,11 @@ Of seeds 20,100,000 to 20,109,999, 9,998 passed before the fixes for 20100679 an
 acknowledged writes, 229,941 faults and 1,082,070 shared merges.
 
 With both fixes, 4,496 of seeds 20,200,000 to 20,204,499 passed. In 20202620 and 20204266, a node that miscomputed was never outvoted,
-because one peer's own model and another's copy counted as one vote. They now count as two. These two seeds are **open**:
+because one peer's own model and another's copy counted as one vote. They now count as two. After that, 1,499 of seeds 20,300,000 to
+20,301,499 passed. These three are **open**:
 
 | Seed | Violation |
 |---|---|
 | 20203251 | `KillLosesNothing`: a kill takes a published payload from a node. Its encoded file was being fsynced, right after its base |
 | 20204389 | `NoLeak`: a node keeps an unneeded file |
+| 20300946 | `NoLeak`: a node keeps an upload |
