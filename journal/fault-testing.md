@@ -374,10 +374,10 @@ acknowledged writes, 229,941 faults and 1,082,070 shared merges.
 
 With both fixes, 4,496 of seeds 20,200,000 to 20,204,499 passed. In 20202620 and 20204266, a node that miscomputed was never outvoted,
 because one peer's own model and another's copy counted as one vote. They now count as two. After that, 1,499 of seeds 20,300,000 to
-20,301,499 passed. These three are **open**:
+20,301,499 passed. Seed 20203251 was an error of the oracle: a kill came between a failed fsync and its report, and the lost pages
+did not count as damage yet. These two are **open**:
 
 | Seed | Violation |
 |---|---|
-| 20203251 | `KillLosesNothing`: a kill takes a published payload from a node. Its encoded file was being fsynced, right after its base |
 | 20204389 | `NoLeak`: a node keeps an unneeded file |
 | 20300946 | `NoLeak`: a node keeps an upload |

@@ -132,6 +132,10 @@ impl File {
         }
     }
 
+    pub fn has_dirty_chunks(&self) -> bool {
+        !self.dirty.is_empty()
+    }
+
     pub fn truncate_content(&mut self) {
         let Self { size, form, content, content_hash, name, synced_name, .. } = *self;
         let (was_damaged, is_truncated) = (true, true);

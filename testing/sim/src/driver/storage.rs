@@ -305,6 +305,8 @@ impl World {
             let Some(state) = world.hosts[node].disk.files.get_mut(&file.file_id) else {
                 return false;
             };
+            // A kill before the failure is reported also finds the dirty pages lost.
+            state.was_damaged |= !is_synced && state.has_dirty_chunks();
             state.sync_chunks(is_written);
             if is_synced {
                 state.name = Name::Final(file.blob.hash);
