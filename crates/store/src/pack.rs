@@ -10,10 +10,11 @@ use std::{
     io,
     os::unix::fs::FileExt,
     path::PathBuf,
-    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
+    sync::{Arc, OnceLock},
 };
 
 use mergemesh_types::{BlobFile, BlobRef, Hash, StoredBlob};
+use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::{directory::sync_directory, evict_stale_pages};
@@ -109,31 +110,27 @@ impl Pack {
         Ok((Self { path, file: cell, state: Mutex::new(state), write_lock, slot_lock }, blobs))
     }
 
-    fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     fn get_file(&self) -> io::Result<&File> {
         Ok(self.file.get().ok_or(io::ErrorKind::NotFound)?)
     }
 
     pub fn contains(&self, file_id: u64) -> bool {
-        self.lock_state().slots.contains_key(&file_id)
+        self.state.lock().slots.contains_key(&file_id)
     }
 
     pub fn is_staged(&self, file: BlobFile) -> bool {
-        let state = self.lock_state();
+        let state = self.state.lock();
         state.staged.get(&file.file_id).is_some_and(|slot| slot.starts_with(&file.blob.hash.0))
     }
 
     pub fn has_free_slot(&self) -> bool {
-        let state = self.lock_state();
+        let state = self.state.lock();
         !state.free_slots.is_empty() && state.staged.len() < MAX_STAGED_COUNT
     }
 
     /// Takes a free slot without I/O, and returns whether there was one.
     pub fn take_slot(&self, file_id: u64) -> bool {
-        let mut state = self.lock_state();
+        let mut state = self.state.lock();
         if state.staged.len() >= MAX_STAGED_COUNT {
             return false;
         }
@@ -145,9 +142,9 @@ impl Pack {
 
     /// Adds a segment, unless a slot is free.
     pub fn add_segment(&self) -> io::Result<()> {
-        let _guard = self.write_lock.lock().unwrap_or_else(PoisonError::into_inner);
+        let _guard = self.write_lock.lock();
         let segment = {
-            let state = self.lock_state();
+            let state = self.state.lock();
             if !state.free_slots.is_empty() {
                 return Ok(());
             }
@@ -161,7 +158,7 @@ impl Pack {
         }
         let slots = list_slots(segment);
         self.get_file()?.write_all_at(&vec![0; SEGMENT_SIZE], get_offset(slots.start))?;
-        let mut state = self.lock_state();
+        let mut state = self.state.lock();
         state.segments.insert(segment);
         state.free_slots.extend(slots);
         Ok(())
@@ -173,7 +170,7 @@ impl Pack {
         if content.len() > SLOT_SIZE {
             return Err(io::ErrorKind::InvalidInput.into());
         }
-        let mut state = self.lock_state();
+        let mut state = self.state.lock();
         state.slots.get(&file_id).ok_or(io::ErrorKind::NotFound)?;
         state.staged.insert(file_id, content.into());
         state.unwritten_ids.insert(file_id);
@@ -182,9 +179,9 @@ impl Pack {
 
     /// Writes the staged blobs to the page cache. A commit writes them again, with an fsync.
     pub fn write_staged_blobs(&self) -> io::Result<()> {
-        let _guard = self.slot_lock.lock().unwrap_or_else(PoisonError::into_inner);
+        let _guard = self.slot_lock.lock();
         let blobs = {
-            let mut state = self.lock_state();
+            let mut state = self.state.lock();
             let file_ids: Vec<_> = state.unwritten_ids.iter().copied().collect();
             state.take_contents(&file_ids)
         };
@@ -196,7 +193,7 @@ impl Pack {
         let erasures = deleted_slots.iter().map(|slot| (*slot, &[][..]));
         let contents = blobs.iter().map(|(_, slot, content)| (*slot, &content[..]));
         self.write_slots(erasures.chain(contents).collect()).inspect_err(|_| {
-            let mut state = self.lock_state();
+            let mut state = self.state.lock();
             state.deleted_slots.extend(deleted_slots);
             state.unwritten_ids.extend(blobs.iter().map(|(file_id, ..)| *file_id));
         })
@@ -205,7 +202,7 @@ impl Pack {
     /// Returns the verified bytes of a blob.
     pub fn read_blob(&self, file: BlobFile) -> io::Result<Vec<u8>> {
         let (slot, staged) = {
-            let state = self.lock_state();
+            let state = self.state.lock();
             let slot = *state.slots.get(&file.file_id).ok_or(io::ErrorKind::NotFound)?;
             (slot, state.staged.get(&file.file_id).cloned())
         };
@@ -226,7 +223,7 @@ impl Pack {
 
     /// Makes [`Self::read_blob`] see any damage of the blob's slot on the disk.
     pub fn evict_stale_slot(&self, file_id: u64) {
-        let slot = self.lock_state().slots.get(&file_id).copied();
+        let slot = self.state.lock().slots.get(&file_id).copied();
         if let Some((slot, file)) = slot.zip(self.file.get()) {
             evict_stale_pages(file, get_offset(slot)..get_offset(slot + 1));
         }
@@ -234,7 +231,7 @@ impl Pack {
 
     /// Returns whether the blob was in the pack. Its bytes stay on the disk until the next commit.
     pub fn delete_blob(&self, file_id: u64) -> bool {
-        let mut state = self.lock_state();
+        let mut state = self.state.lock();
         let Some(slot) = state.slots.remove(&file_id) else { return false };
         state.staged.remove(&file_id);
         state.unwritten_ids.remove(&file_id);
@@ -245,21 +242,21 @@ impl Pack {
     /// Erases the deleted blobs, and makes those of `file_ids` durable that still exist. After an
     /// error their slots have unknown content: delete them.
     pub fn commit_blobs(&self, file_ids: &[u64]) -> io::Result<()> {
-        let _guard = self.write_lock.lock().unwrap_or_else(PoisonError::into_inner);
-        let slot_guard = self.slot_lock.lock().unwrap_or_else(PoisonError::into_inner);
+        let _guard = self.write_lock.lock();
+        let slot_guard = self.slot_lock.lock();
         let (blobs, deleted_slots) = {
-            let mut state = self.lock_state();
+            let mut state = self.state.lock();
             (state.take_contents(file_ids), std::mem::take(&mut state.deleted_slots))
         };
         self.write_blobs(&blobs, &deleted_slots)?;
         drop(slot_guard);
         let file = self.get_file()?;
-        let empty_segments = self.lock_state().free_erased_slots(&deleted_slots);
+        let empty_segments = self.state.lock().free_erased_slots(&deleted_slots);
         empty_segments.into_iter().for_each(|segment| release_segment(file, segment));
         if !blobs.is_empty() {
             file.sync_data()?;
         }
-        let mut state = self.lock_state();
+        let mut state = self.state.lock();
         for (file_id, _, content) in blobs {
             // Other content that was staged meanwhile needs another commit.
             if state.staged.get(&file_id).is_some_and(|staged| *staged == content) {

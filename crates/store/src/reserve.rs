@@ -10,12 +10,10 @@ use std::{
     ops::Range,
     os::unix::fs::MetadataExt,
     path::Path,
-    sync::{
-        Mutex, MutexGuard, PoisonError,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
+use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, StatVfs, fallocate, fstatvfs};
 
 use crate::{BlobWriter, TemporaryPath};
@@ -56,7 +54,7 @@ struct Claim<'a>(&'a Reserve, u64);
 
 impl Drop for Claim<'_> {
     fn drop(&mut self) {
-        *self.0.lock_claims() -= self.1;
+        *self.0.claimed_size.lock() -= self.1;
     }
 }
 
@@ -107,10 +105,6 @@ impl Reserve {
         })
     }
 
-    fn lock_claims(&self) -> MutexGuard<'_, u64> {
-        self.claimed_size.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     /// Takes each pool's model size, and whether its first model has a file. It does no I/O.
     pub fn set_models(&self, models: impl Iterator<Item = (u64, bool)>) {
         let (mut next_size, mut first_size) = (0, 0);
@@ -147,7 +141,7 @@ impl Reserve {
 
     /// Takes free space that the shares lack, or returns their excess.
     pub fn refill(&self) -> io::Result<()> {
-        self.refill_shares(*self.lock_claims())
+        self.refill_shares(*self.claimed_size.lock())
     }
 
     /// The caller holds the lock.
@@ -216,7 +210,7 @@ impl Reserve {
     }
 
     fn claim_space(&self, purpose: Purpose, size: u64) -> io::Result<Claim<'_>> {
-        let mut claimed_size = self.lock_claims();
+        let mut claimed_size = self.claimed_size.lock();
         self.refill_shares(*claimed_size)?;
         let free_size = self.read_free_size()?.saturating_sub(*claimed_size);
         let is_admitted = match purpose {
@@ -255,7 +249,7 @@ impl Reserve {
         })?;
         allocate().or_else(|error| {
             // The free size does not show a quota, nor what another process is about to take.
-            let _lock = self.lock_claims();
+            let _lock = self.claimed_size.lock();
             let is_released = is_disk_full(&error) && self.release_shares(purpose, size)?;
             if is_released { allocate() } else { Err(error) }
         })

@@ -1,13 +1,9 @@
 //! Tasks and threads that wait for a condition. All waiters of one condition share its evaluation,
 //! and none is woken before it holds.
 
-use std::{
-    collections::HashMap,
-    hash::Hash,
-    sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError},
-    time::Duration,
-};
+use std::{collections::HashMap, hash::Hash, sync::Arc, time::Duration};
 
+use parking_lot::{Condvar, Mutex};
 use tokio::sync::Notify;
 
 #[derive(Default)]
@@ -19,29 +15,26 @@ pub(super) struct Signal {
 }
 
 impl Signal {
-    fn lock_outcome(&self) -> MutexGuard<'_, Option<bool>> {
-        self.outcome.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     pub fn notify_waiters(&self, is_met: bool) {
-        *self.lock_outcome() = Some(is_met);
+        *self.outcome.lock() = Some(is_met);
         self.threads.notify_all();
         self.tasks.notify_waiters();
     }
 
     pub async fn wait_for_outcome(&self) -> bool {
         let notified = self.tasks.notified();
-        if self.lock_outcome().is_none() {
+        if self.outcome.lock().is_none() {
             notified.await;
         }
-        *self.lock_outcome() == Some(true)
+        *self.outcome.lock() == Some(true)
     }
 
     /// Returns false after `timeout`.
     pub fn block_for_outcome(&self, timeout: Duration) -> bool {
         let is_pending = |outcome: &mut Option<bool>| outcome.is_none();
-        let result = self.threads.wait_timeout_while(self.lock_outcome(), timeout, is_pending);
-        *result.unwrap_or_else(PoisonError::into_inner).0 == Some(true)
+        let mut outcome = self.outcome.lock();
+        self.threads.wait_while_for(&mut outcome, is_pending, timeout);
+        *outcome == Some(true)
     }
 }
 

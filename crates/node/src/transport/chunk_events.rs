@@ -3,11 +3,12 @@
 //! not wait.
 
 use std::{
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use mergemesh_protocol::Event;
+use parking_lot::Mutex;
 
 use super::Transport;
 
@@ -22,10 +23,6 @@ struct Batch {
     events: Vec<Event>,
 }
 
-fn lock_batch(transport: &Transport) -> MutexGuard<'_, Option<Batch>> {
-    transport.chunk_events.0.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
 /// Must be called on the bulk runtime.
 pub(super) fn queue_event(transport: &Arc<Transport>, event: Event) {
     let start_batch = || {
@@ -37,7 +34,7 @@ pub(super) fn queue_event(transport: &Arc<Transport>, event: Event) {
         });
         Batch { start: Instant::now(), events: Vec::new() }
     };
-    lock_batch(transport).get_or_insert_with(start_batch).events.push(event);
+    transport.chunk_events.0.lock().get_or_insert_with(start_batch).events.push(event);
 }
 
 pub(super) fn deliver_overdue_events(transport: &Arc<Transport>) {
@@ -45,7 +42,7 @@ pub(super) fn deliver_overdue_events(transport: &Arc<Transport>) {
 }
 
 fn deliver_events(transport: &Arc<Transport>, min_age: Duration) {
-    let batch = lock_batch(transport).take_if(|batch| batch.start.elapsed() >= min_age);
+    let batch = transport.chunk_events.0.lock().take_if(|batch| batch.start.elapsed() >= min_age);
     let Some(Batch { events, .. }) = batch else { return };
     transport.host.send_chunk_events(events);
 }

@@ -16,7 +16,7 @@ use std::{
     collections::HashMap,
     io,
     net::{IpAddr, SocketAddr},
-    sync::{Arc, Mutex, PoisonError},
+    sync::Arc,
     task::Waker,
     time::{Duration, Instant},
 };
@@ -27,6 +27,7 @@ pub(crate) use connection::bind_peer_listener;
 use mergemesh_auth::{PeerTls, create_peer_tls};
 use mergemesh_protocol::{Event, Identity, LinkId, MAX_MESSAGE_SIZE, Message};
 use mergemesh_types::{BlobFile, BlobName};
+use parking_lot::Mutex;
 pub(crate) use stripes::{ReplyHandler, StripeSession};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -190,7 +191,7 @@ impl Transport {
 
     /// A misconfigured peer is worth a warning, but it retries forever.
     fn log_handshake_error(&self, peer: &dyn std::fmt::Display, error: &io::Error) {
-        let mut last_log = self.last_rejection_log.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut last_log = self.last_rejection_log.lock();
         if error.kind() == io::ErrorKind::PermissionDenied
             && last_log.is_none_or(|time| time.elapsed() > REJECTION_LOG_INTERVAL)
         {
@@ -264,7 +265,7 @@ async fn accept_lane(
         transport.serve_requester(first);
         return None;
     }
-    let lock_half_links = || transport.half_links.lock().unwrap_or_else(PoisonError::into_inner);
+    let lock_half_links = || transport.half_links.lock();
     let (nonce, (sender, receiver)) = (first.nonce, oneshot::channel());
     {
         let mut half_links = lock_half_links();

@@ -4,9 +4,10 @@
 use std::{
     collections::VecDeque,
     io,
-    sync::{Mutex, MutexGuard, PoisonError},
     task::{Context, Poll, Waker, ready},
 };
+
+use parking_lot::Mutex;
 
 use super::tls::TlsStream;
 
@@ -38,13 +39,9 @@ impl<T> Outbox<T> {
         Self { capacity, queue: Mutex::new(queue) }
     }
 
-    fn lock_queue(&self) -> MutexGuard<'_, Queue<T>> {
-        self.queue.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     /// Returns false if the outbox is full. The caller must wake the tasks in `wakers`.
     pub fn push_item(&self, item: T, wakers: &mut Vec<Waker>) -> bool {
-        let mut queue = self.lock_queue();
+        let mut queue = self.queue.lock();
         let has_room = queue.items.len() < self.capacity;
         if has_room {
             queue.items.push_back(item);
@@ -54,17 +51,17 @@ impl<T> Outbox<T> {
     }
 
     pub fn pop_item(&self) -> Option<T> {
-        self.lock_queue().items.pop_front()
+        self.queue.lock().items.pop_front()
     }
 
     pub fn close(&self) {
-        let mut queue = self.lock_queue();
+        let mut queue = self.queue.lock();
         queue.is_closed = true;
         queue.waker.take().into_iter().for_each(Waker::wake);
     }
 
     fn poll_item(&self, context: &Context<'_>) -> Poll<Activity<T>> {
-        let mut queue = self.lock_queue();
+        let mut queue = self.queue.lock();
         match queue.items.pop_front() {
             Some(item) => Poll::Ready(Activity::Item(item)),
             None if queue.is_closed => Poll::Ready(Activity::Closed),

@@ -9,11 +9,12 @@ use std::{
     fs::File,
     io,
     os::unix::fs::FileExt,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::Arc,
 };
 
 use mergemesh_tensor::ChunkSink;
 use mergemesh_types::{BlobFile, CHUNK_SIZE, Hash, StoredBlob, count_chunks, get_chunk_range};
+use parking_lot::Mutex;
 
 use super::{BlobStore, scan::encode_table};
 use crate::{BlobWriter, Purpose, TemporaryPath, blob_file::append_chunk, reserve::allocate_file};
@@ -37,24 +38,16 @@ enum State {
 }
 
 impl GrowingFiles {
-    fn lock_files(&self) -> MutexGuard<'_, HashMap<u64, Arc<GrowingFile>>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     fn get_file(&self, file_id: u64) -> io::Result<Arc<GrowingFile>> {
-        self.lock_files().get(&file_id).cloned().ok_or(io::ErrorKind::NotFound.into())
+        self.0.lock().get(&file_id).cloned().ok_or(io::ErrorKind::NotFound.into())
     }
 
     pub fn remove_file(&self, file_id: u64) {
-        self.lock_files().remove(&file_id);
+        self.0.lock().remove(&file_id);
     }
 }
 
 impl GrowingFile {
-    fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     fn create_writer(&self, blob_size: u64) -> io::Result<BlobWriter> {
         Ok(BlobWriter { file: self.file.try_clone()?, blob_size })
     }
@@ -72,7 +65,7 @@ impl BlobStore {
             self.reserve.allocate_space(Purpose::Payload, 1, create_file)?;
         self.unsynced.keep_descriptor(file_id, &file);
         let state = Mutex::new(State::Growing(BTreeMap::new()));
-        self.unsynced.growing.lock_files().insert(file_id, Arc::new(GrowingFile { file, state }));
+        self.unsynced.growing.0.lock().insert(file_id, Arc::new(GrowingFile { file, state }));
         Ok(path.with_descriptor(self.unsynced.clone(), file_id))
     }
 
@@ -86,7 +79,7 @@ impl BlobStore {
         let growing = self.unsynced.growing.get_file(file_id)?;
         let write_bytes = || growing.file.write_all_at(bytes, get_chunk_offset(index));
         self.reserve.allocate_space(Purpose::Payload, bytes.len() as u64, write_bytes)?;
-        match &mut *growing.lock_state() {
+        match &mut *growing.state.lock() {
             State::Growing(chunks) => _ = chunks.insert(index, (*chunk_hash, bytes.len())),
             State::Sealed(blob) => {
                 growing.create_writer(blob.size)?.write_chunk(index, bytes, chunk_hash)?
@@ -102,7 +95,7 @@ impl BlobStore {
         buffer: &mut Vec<u8>,
     ) -> io::Result<Hash> {
         let growing = self.unsynced.growing.get_file(file_id)?;
-        let state = growing.lock_state();
+        let state = growing.state.lock();
         match *state {
             State::Growing(ref chunks) => {
                 let &(hash, size) = chunks.get(&index).ok_or(io::ErrorKind::UnexpectedEof)?;
@@ -124,7 +117,7 @@ impl BlobStore {
             return Ok(());
         }
         let Ok(growing) = self.unsynced.growing.get_file(file_id) else { return Ok(()) };
-        let mut state = growing.lock_state();
+        let mut state = growing.state.lock();
         let State::Growing(chunks) = &*state else { return Ok(()) };
         let get_hash = |index| chunks.get(&index).map_or(Hash::default(), |chunk| chunk.0);
         let table = encode_table(&(0..count_chunks(blob.size)).map(get_hash).collect::<Vec<_>>());

@@ -1,11 +1,9 @@
 //! Keeps a descriptor of each new file open until its fsync. Linux may evict an inode that nothing
 //! holds open, together with its writeback error, and a later fsync then succeeds for lost pages.
 
-use std::{
-    collections::HashMap,
-    fs::File,
-    sync::{Mutex, MutexGuard, PoisonError},
-};
+use std::{collections::HashMap, fs::File};
+
+use parking_lot::Mutex;
 
 use super::growing::GrowingFiles;
 
@@ -20,13 +18,9 @@ pub(crate) struct UnsyncedFiles {
 }
 
 impl UnsyncedFiles {
-    fn lock_descriptors(&self) -> MutexGuard<'_, HashMap<u64, File>> {
-        self.descriptors.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     /// `file` must have been open since before the first write.
     pub fn keep_descriptor(&self, file_id: u64, file: &File) {
-        let mut descriptors = self.lock_descriptors();
+        let mut descriptors = self.descriptors.lock();
         if descriptors.len() < MAX_DESCRIPTOR_COUNT {
             descriptors.extend(file.try_clone().map(|file| (file_id, file)));
         }
@@ -35,6 +29,6 @@ impl UnsyncedFiles {
     /// Forgets a file that is being synced or deleted, and returns its descriptor.
     pub fn remove_file(&self, file_id: u64) -> Option<File> {
         self.growing.remove_file(file_id);
-        self.lock_descriptors().remove(&file_id)
+        self.descriptors.lock().remove(&file_id)
     }
 }

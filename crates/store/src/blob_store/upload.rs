@@ -1,13 +1,10 @@
 //! The file of a client's upload.
 
-use std::{
-    fs, io,
-    path::Path,
-    sync::{Arc, Mutex, PoisonError},
-};
+use std::{fs, io, path::Path, sync::Arc};
 
 use mergemesh_tensor::ChunkSink;
 use mergemesh_types::{BlobFile, Hash, StoredBlob, UploadKey};
+use parking_lot::Mutex;
 
 use super::BlobStore;
 use crate::{BlobReader, BlobWriter, TemporaryPath, pack::Pack};
@@ -36,7 +33,7 @@ impl Upload {
 
     /// Returns the index and hash of each chunk written since the last call.
     pub fn take_written_chunks(&self) -> Vec<(u32, Hash)> {
-        std::mem::take(&mut self.written_chunks.lock().unwrap_or_else(PoisonError::into_inner))
+        std::mem::take(&mut self.written_chunks.lock())
     }
 
     /// Returns the file, and the guard that still removes it.
@@ -55,10 +52,7 @@ impl ChunkSink for Upload {
             // The hash of a blob's only chunk is the blob's hash.
             Destination::Pack(pack) => return pack.stage_blob(self.file_id, chunk_hash, bytes),
         }
-        self.written_chunks
-            .lock()
-            .unwrap_or_else(PoisonError::into_inner)
-            .push((index, *chunk_hash));
+        self.written_chunks.lock().push((index, *chunk_hash));
         Ok(())
     }
 }
