@@ -17,12 +17,12 @@ const MIN_SAVED_SIZE: usize = 32;
 /// Decoding a byte costs a sixteenth of receiving it at 100 MB/s, so a smaller gain is a loss.
 const MIN_SAVED_FRACTION: usize = 16;
 
-/// Enough bytes to tell noise, at an eighth of the cost of zstd's histogram of a whole plane.
+/// Enough bytes to detect incompressible data, at an eighth of the cost of zstd's histogram of a whole plane.
 const SAMPLE_SIZE: usize = 1024;
 
-/// Returns whether a sample of `bytes` is so uniform that Huffman coding cannot pay. If under 1 in
+/// Returns whether a sample of `bytes` is so uniform that Huffman coding saves too little. If under 1 in
 /// 210 pairs are equal, the entropy is over 7.7 bits.
-fn is_noise(bytes: &[u8]) -> bool {
+fn has_high_entropy(bytes: &[u8]) -> bool {
     if bytes.len() < 4 * SAMPLE_SIZE {
         return false;
     }
@@ -64,9 +64,9 @@ impl EntropyEncoder {
     pub fn write_stream(&mut self, bytes: &[u8], output: &mut Vec<u8>) {
         let min_saved_size = MIN_SAVED_SIZE.max(bytes.len() / MIN_SAVED_FRACTION);
         let mut stored = bytes;
-        let may_pay =
-            bytes.len() > 2 * MIN_SAVED_SIZE && !(self.codec == Codec::Huffman && is_noise(bytes));
-        if let Some(context) = self.context.as_mut().filter(|_| may_pay) {
+        let is_compressible = bytes.len() > 2 * MIN_SAVED_SIZE
+            && !(self.codec == Codec::Huffman && has_high_entropy(bytes));
+        if let Some(context) = self.context.as_mut().filter(|_| is_compressible) {
             let buffer =
                 self.compressed.ensure_length::<u8>(zstd_safe::compress_bound(bytes.len()));
             let size = context.compress2(buffer, bytes).unwrap_or(bytes.len());

@@ -1,12 +1,10 @@
 //! A limit with dynamic thresholds: an account may hold a multiple of what is still free. One account
 //! alone gets most of the capacity, and busy accounts converge to equal shares as their requests end.
 
-use std::{
-    collections::HashMap,
-    sync::{Arc, Mutex, PoisonError},
-};
+use std::{collections::HashMap, sync::Arc};
 
 use mergemesh_api::{ApiError, ErrorCode};
+use parking_lot::Mutex;
 
 use crate::Account;
 
@@ -105,7 +103,7 @@ impl Permit {
         amount: usize,
         describe_excess: impl FnOnce(usize, usize) -> Option<String>,
     ) -> Result<Self, ApiError> {
-        let mut usage = shared_usage.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut usage = shared_usage.lock();
         let held = usage.by_account.get(account).copied().unwrap_or(0);
         if let Some(share) = describe_excess(held, usage.total) {
             let team = &account.team;
@@ -121,7 +119,7 @@ impl Permit {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        let mut usage = self.usage.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut usage = self.usage.lock();
         usage.total -= self.amount;
         let Some(held) = usage.by_account.get_mut(&self.account) else { return };
         *held -= self.amount;
@@ -161,7 +159,7 @@ mod tests {
         assert_eq!(priority_permits.len(), 8);
 
         drop((permits, priority_permits));
-        let usage = limit.usage.lock().unwrap();
+        let usage = limit.usage.lock();
         assert_eq!((usage.total, usage.by_account.len()), (0, 0));
     }
 

@@ -3,9 +3,10 @@
 use std::{
     collections::HashMap,
     hash::Hash,
-    sync::{Arc, Mutex, PoisonError, Weak},
+    sync::{Arc, Weak},
 };
 
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::Account;
@@ -25,7 +26,7 @@ impl<A: Clone + Eq + Hash> FairQueue<A> {
     /// Waits until a request of `account` may run, which it may until it drops the result.
     pub async fn wait_for_permit(&self, account: &A) -> impl Send + use<A> {
         let entry = {
-            let mut entries = self.entries.lock().unwrap_or_else(PoisonError::into_inner);
+            let mut entries = self.entries.lock();
             entries.retain(|_, entry| entry.strong_count() > 0);
             let entry = entries.get(account).and_then(Weak::upgrade);
             let entry = entry.unwrap_or_else(|| Arc::new(Semaphore::new(1)));
@@ -48,9 +49,9 @@ mod tests {
         let run_request = async |team| {
             let _permit = queue.wait_for_permit(&create_account(team)).await;
             tokio::task::yield_now().await;
-            order.lock().unwrap().push(team);
+            order.lock().push(team);
         };
         tokio::join!(run_request('a'), run_request('a'), run_request('a'), run_request('b'));
-        assert_eq!(*order.lock().unwrap(), "abaa");
+        assert_eq!(*order.lock(), "abaa");
     }
 }

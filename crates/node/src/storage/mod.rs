@@ -11,7 +11,7 @@ mod summaries;
 use std::{
     io,
     sync::{
-        Arc, Mutex, PoisonError,
+        Arc,
         atomic::{AtomicBool, Ordering},
         mpsc,
     },
@@ -22,6 +22,7 @@ use mergemesh_crdt::Record;
 use mergemesh_protocol::{ChunkSet, Event, MAX_SPACE_WAIT, Member, RetentionAge};
 use mergemesh_store::{MAX_PACKED_SIZE, Purpose, TemporaryPath, Upload};
 use mergemesh_types::{BlobFile, BlobRef, PayloadId};
+use parking_lot::Mutex;
 
 use self::{arrivals::ReceivedFiles, decode_queue::DecodeQueue, payloads::MetadataCache};
 pub(crate) use self::{
@@ -264,7 +265,7 @@ impl Storage {
 
     /// Schedules a commit of the pack, which erases deleted blobs and makes any `file` durable.
     fn queue_pack_commit(self: &Arc<Self>, file: Option<BlobFile>) {
-        let mut queue = self.pack_queue.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut queue = self.pack_queue.lock();
         if queue.is_none() {
             self.tasks.run_blocking(self, |storage| storage.commit_pack());
         }
@@ -275,7 +276,7 @@ impl Storage {
 
     fn commit_pack(&self) {
         let take_batch = || {
-            let mut queue = self.pack_queue.lock().unwrap_or_else(PoisonError::into_inner);
+            let mut queue = self.pack_queue.lock();
             queue.take_if(|batch| !batch.is_due);
             queue.as_mut().map(|batch| std::mem::take(batch).files)
         };

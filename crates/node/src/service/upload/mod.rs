@@ -167,8 +167,8 @@ async fn read_first_batch(
     body: &mut (impl Stream<Item = Result<Bytes, ApiError>> + Unpin),
 ) -> Result<FirstBatch, ApiError> {
     let mut bytes = Vec::new();
-    let is_whole_body = read_batch(body, &mut bytes).await?;
-    Ok(FirstBatch { bytes, is_whole_body })
+    let is_complete_body = read_batch(body, &mut bytes).await?;
+    Ok(FirstBatch { bytes, is_complete_body })
 }
 
 /// A header stays in memory until it is complete, so those larger than a batch share a budget.
@@ -236,24 +236,24 @@ async fn write_batches<W: BatchWriter>(
 /// The start of a request's body.
 struct FirstBatch {
     bytes: Vec<u8>,
-    is_whole_body: bool,
+    is_complete_body: bool,
 }
 
 async fn write_body(
     node: &Node,
     mut output: impl BatchWriter,
-    FirstBatch { bytes, is_whole_body }: FirstBatch,
+    FirstBatch { bytes, is_complete_body }: FirstBatch,
     body: impl Stream<Item = Result<Bytes, ApiError>> + Unpin,
 ) -> Result<UploadedFile, ApiError> {
     // A packed upload stays in memory, and takes less time than a thread switch.
-    let is_packed = is_whole_body
+    let is_packed = is_complete_body
         && !is_encoded(&bytes)
         && node.0.components.disk.blobs.can_pack(bytes.len() as u64);
     // An upload of one batch reports no chunks, and is offered under its hash.
     let output = if is_packed {
         output.write_batch(&bytes, false).map_err(convert_ingest_error)?;
         output
-    } else if is_whole_body {
+    } else if is_complete_body {
         let write_batch = move || output.write_batch(&bytes, false).map(|()| output);
         run_and_wait(write_batch).await.map_err(convert_ingest_error)?
     } else {
@@ -305,7 +305,7 @@ impl Node {
                 )
                 .await;
             }
-            if first.is_whole_body {
+            if first.is_complete_body {
                 let writer = CanonicalWriter::new(progress, rules.create_ingest());
                 return write_body(self, writer, first, body).await;
             }
