@@ -53,6 +53,18 @@ impl Target {
         Self::new(context, node, relative_path, &file[file.len() - 64..][..32])
     }
 
+    /// An encoded file lacks the bytes of `push`, so its needle comes from a frame in its middle. The
+    /// file is the one whose trailer has the payload hash.
+    fn for_payload(context: &Context, node: usize, push: &PreparedWrite) -> Self {
+        let target = Self::for_tensor_data(context, node, "payloads", &push.body);
+        let files = find_bytes(&target.path, &push.payload_hash.0);
+        let mut contents = files.iter().filter_map(|(path, _)| fs::read(path).ok());
+        match contents.find(|bytes| bytes.starts_with(b"\x89MMESH")) {
+            Some(bytes) => Self { needle: bytes[bytes.len() / 2..][..32].to_vec(), ..target },
+            None => target,
+        }
+    }
+
     fn flip_bit_in_each_copy(&self, context: &Context) -> Result<()> {
         let locations = find_bytes(&self.path, &self.needle);
         ensure!(!locations.is_empty(), "precondition: {:?} lacks the bytes to damage", self.path);
@@ -76,7 +88,7 @@ impl Target {
 
 fn list_stored_targets(context: &Context, node: usize, push: &PreparedWrite) -> [Target; 2] {
     [
-        Target::for_tensor_data(context, node, "payloads", &push.body),
+        Target::for_payload(context, node, push),
         Target::new(context, node, "records.log", &push.payload_hash.0),
     ]
 }

@@ -222,6 +222,8 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("power-loss", disks::cut_power_after_acknowledgement, quick_load: HEAVY, configure: Setup::use_simulated_disks),
     define_scenario!("bit-flips-running", corruption::flip_bits_while_running, quick_load: NORMAL, configure: corruption::configure_setup),
     define_scenario!("bit-flips-stopped", corruption::flip_bits_while_stopped, configure: corruption::configure_setup),
+    define_scenario!("encoded-bit-flips-running", corruption::flip_bits_while_running, loads: &[Load::Normal], configure: |setup| { corruption::configure_setup(setup); setup.use_encoded_deltas() }),
+    define_scenario!("encoded-bit-flips-stopped", corruption::flip_bits_while_stopped, loads: &[Load::Normal], configure: |setup| { corruption::configure_setup(setup); setup.use_encoded_deltas() }),
     define_scenario!("bit-flips-behind-cache", scrub::flip_bits_behind_cache, loads: &[Load::Normal], configure: scrub::configure_setup),
     define_scenario!("bit-flips-packed", scrub::flip_packed_bits, quick_load: HEAVY, configure: scrub::configure_packed_payloads),
     define_scenario!("checkpoint-payloads", snapshot_payloads::retract_snapshotted_pushes, loads: &[Load::Normal], configure: snapshot_payloads::configure_setup),
