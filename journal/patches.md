@@ -3,7 +3,7 @@
 ## Problem
 
 A reader downloaded the whole model for each version, although 6 to 38% of the elements change, mostly by one unit in the last place.
-[docs/patches.md](../docs/patches.md) has the result's figures.
+[The last section](#the-result) has the result's figures.
 
 ## The codec
 
@@ -66,3 +66,34 @@ A follower subscribes again after each update, instead of draining one stream. T
 ones are skipped without a queue. It asks for `latest`, and not for the event's digest, which the node might have to derive by then.
 A lagging node could then bring back a retracted contribution after a failover, so the follower passes one that was retracted from
 its output as `excludes`. That covers the last retraction only.
+
+## The result
+
+A 1,007 MB BF16 model in which about a tenth of the elements change. Three nodes and the reader share one 32-core AMD EPYC, and the pulls and
+the promotion share a link of 2 Gbit/s. Each figure is the median and the range of 3 runs. Writing and fsyncing the file takes 0.41 s.
+
+| | With patches | Whole models (release e6447fa) |
+|---|---|---|
+| Bytes of the next version, over HTTP | 50.2 MB | 1,006.6 MB |
+| `mergemesh pull` | 0.78 s (0.69 to 0.80) | 4.23 s (4.21 to 4.23) |
+| Python's `pull` | 0.79 s (0.71 to 0.92) | 4.28 s (4.27 to 4.30) |
+| `promote` of the served version | 0.74 s (0.72 to 0.75), 662 bytes between nodes | 9.10 s (9.07 to 9.11), 2,017 MB |
+| A push until the fleet serves it, without readers | 1.37 s (1.33 to 1.37) | 1.53 s (1.42 to 5.72) |
+| The same while 100 HTTP readers update, without the link's limit | 1.53 s (1.49 to 1.60) | 2.31 s (2.30 to 4.58) |
+| Until those readers have finished too | 2.10 s (2.08 to 2.18) | 10.4 s (10.3 to 10.7) |
+
+```sh
+unshare -n sh -c 'ip link set lo up; scripts/benchmark_readers.py --link-mbit 2000'
+```
+
+A patch's size depends on the strategy. This is the share of the model when one of 40 generated contributions is replaced:
+
+| Strategy | An adapter | A checkpoint |
+|---|---|---|
+| `ties` at density 0.2 | 6.4% | 6.9% |
+| `average` | 5.8% | 4.7% |
+| `task_arithmetic` at lambda 0.1 | 11.1% | 9.9% |
+| `dare_linear` at density 0.5 | 13.0% | 12.8% |
+
+One core with AVX2 encodes 1.8 to 2.5 GB of model a second, and decodes 2.7 to 3.7, as measured by
+`cargo run --release --example time_patches -- OLD.safetensors NEW.safetensors`.

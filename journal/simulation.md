@@ -249,3 +249,20 @@ counts only with its base, and for a publication only once it was decoded. It ga
   and was not measured again.
 - 4,112 of 1,167,191 refusals took longer than 5 s. The oracle allows that only when the quorum was lost during the
   write, or when 3 nodes were reachable.
+
+## Results of long runs
+
+On a 32-core AMD EPYC. No run had a violation. Convergence is in simulated time, in steps of 0.5 s, without the seeds whose
+merges take 40 s. The longest times include the wait for a lost payload.
+
+| `mergemesh-sim run` | Commit | Acknowledged writes | Evictions | Convergence p50 / p99 / max | Time |
+|---|---|---|---|---|---|
+| `--seeds 2000 --threads 8` | `4c70dbc` | 250,712 | 176,663 | 1 / 28 / 49 s | 131 s, dev profile |
+| `--scale 1000 --seeds 2` | `46900f8` | 222 | | 2 / 2 / 2 s | 152 s of CPU |
+
+Of 98,756 refusals, 242 came more than 5 s after the request, within [the limits of promise 6](../docs/promises.md). 1,000
+nodes joined through one seed in at most 3 s.
+
+On `46900f8`, each fuzz target ran for 300 s on one core without a finding: 22,921,526 executions of `decode`, 1,939,419 of `ingest`
+and 106,038 of `messages`, each of which is a run of up to 200 messages. On `541d413`, `encodings` ran 776,467 executions in 300 s on
+3 cores without a finding, with allocations limited to 64 MB.
