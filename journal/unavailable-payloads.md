@@ -61,3 +61,24 @@ Holders were also sorted by latency alone, so two that supplied nothing were ask
 
 **A lost base.** Every write leased the base, so that one survivor can merge. A retraction then failed exactly when the node could not
 replace its version. Removals now lease nothing.
+
+## Queued at other nodes
+
+During a saturating preload of 600 machines, without a fault, one node raised the alarm. Its log does not show the cause. A new check of the
+simulation, no alarm without a fault, then failed in five of five saturated fleets. Those runs and the code gave five ways to the alarm:
+
+| Way | Found by | Rule |
+|---|---|---|
+| No neighbor has a missing chunk, because the blob is queued there too | The simulation | A node reports that the blob advances in its queue, if its neighbors have every missing chunk. Others pass the report on with its age |
+| A request is behind the answers to withdrawn requests, which the driver dropped unreported | The simulation | A duplicate counts as a delivery of its transfer, and ends its request |
+| After one late request, the transfer waits for a window or an importer while later writes arrive | Reading | That time does not count |
+| The process is paused or starved | Reading | That time does not count |
+| An upload lasts longer than the timeout | Reading | The timeout starts when the offer is sealed |
+
+| Option for the first | Why not |
+|---|---|
+| A fleet-wide query before each alarm | Each of 600 nodes would flood the fleet for each blob, when it is busiest |
+| A neighbor answers "I am fetching it too" | Two nodes that lack a lost blob would keep each other waiting forever. An age cannot grow younger in a cycle |
+| Report whenever a holder is known | Each node's first contact with a holder that supplies nothing would postpone every node's alarm |
+
+Ending the request of a duplicate also shortened the slowest push of 60 nodes with 500 KB/s from 210 s to 140 s (one seed).

@@ -327,6 +327,8 @@ fn transport_stores_a_valid_chunk_and_reports_a_corrupt_one() {
     assert!(matches!(send_chunk(Hash([9; 32])), Event::ChunkCorrupt { .. }));
     assert!(matches!(send_chunk(hash_chunk(file.blob.size, 0, &bytes)), Event::ChunkStored { .. }));
     assert!(receiver.disk.blobs.check_file(file).is_ok());
+    *receiver.host.chunk_target.lock().unwrap() = None;
+    assert!(matches!(send_chunk(Hash([9; 32])), Event::ChunkDiscarded { index: 0, .. }));
 
     sender.host.link_handle.lock().unwrap().take();
     assert!(matches!(receiver.receive_event(), Event::LinkClosed { .. }));

@@ -156,6 +156,9 @@ impl Core {
             Event::ChunkStored { link, file, index } => {
                 self.transfers.handle_chunk_stored(context, view, link, file, index)
             }
+            Event::ChunkDiscarded { link, name, index } => {
+                self.transfers.handle_chunk_discarded(context, view, link, name, index)
+            }
             Event::ChunkCorrupt { link, file, index } => {
                 self.transfers.handle_chunk_corrupt(context, view, link, file, index)
             }
@@ -302,6 +305,7 @@ impl Core {
                 self.transfers.handle_cancel_stripe(link, payload_id, stripe_index)
             }
             Message::Subscribe { stripes } => self.transfers.handle_subscription(link, stripes),
+            Message::Queued(entries) => self.transfers.handle_queue_report(context.now, &entries),
             Message::CorruptChunk { payload_id } => {
                 self.blobs.scan_blob(context, &payload_id);
                 self.transfers.scan_transfer(context, &payload_id);
@@ -332,9 +336,10 @@ impl Core {
     }
 
     fn handle_tick(&mut self) {
-        let tick_gap = self.context.now - self.last_tick;
+        let tick_delay = (self.context.now - self.last_tick).saturating_sub(IDLE_TICK);
         self.last_tick = self.context.now;
-        self.tick_peers(tick_gap.saturating_sub(IDLE_TICK));
+        self.transfers.discount_stall(tick_delay, self.context.now);
+        self.tick_peers(tick_delay);
         self.tick_anti_entropy();
         self.queries.handle_tick(&mut self.context, self.peers.get_links());
         self.tick_writes();

@@ -1,7 +1,7 @@
 use std::{sync::Arc, time::Duration};
 
 use mergemesh_crdt::Record;
-use mergemesh_types::{BlobFile, BlobRef, Hash, PayloadId, UploadKey};
+use mergemesh_types::{BlobFile, BlobName, BlobRef, Hash, PayloadId, UploadKey};
 
 use crate::{ChunkSet, Identity, LinkId, Message, QueryId, QueryRequest, RequestId, WriteRequest};
 
@@ -38,6 +38,12 @@ pub enum Event {
     ChunkStored {
         link: LinkId,
         file: BlobFile,
+        index: u32,
+    },
+    /// A chunk has arrived that no file lacks, such as the answer to a withdrawn request.
+    ChunkDiscarded {
+        link: LinkId,
+        name: BlobName,
         index: u32,
     },
     /// A chunk did not match its hash, and was dropped.

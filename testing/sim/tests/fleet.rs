@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use clap::Parser;
+use mergemesh_protocol::UNAVAILABLE_TIMEOUT;
 use mergemesh_sim::{FleetReport, FleetSettings, Scenario, measure_fleet, run_scenario};
 
 #[derive(Parser)]
@@ -36,4 +37,15 @@ fn a_heal_brings_each_payload_into_each_region_about_once() {
         "--nodes 40 --uneven-regions --half-duplex --min-rate 10MB --max-rate 100MB --segment-size 256KiB --pushes 12 --gap 1s --partition-time 45s",
     );
     assert!(report.region_ingress.iter().all(|ratio| (1.0..1.2).contains(ratio)), "{report}");
+}
+
+#[test]
+fn a_saturated_fleet_reports_no_payload_as_unavailable() {
+    for arguments in [
+        "--regions 1 --slow-nodes 54 --slow-rate 500KB --delta-size 5MB --pushes 8 --gap 100ms",
+        "--slow-nodes 48 --slow-rate 1MB --half-duplex --delta-size 5MB --pushes 10 --gap 500ms",
+    ] {
+        let report = run_fleet(&format!("--nodes 60 --segment-size 256KiB {arguments}"));
+        assert!(report.push_fleet_times.last() > Some(&(2 * UNAVAILABLE_TIMEOUT)), "{report}");
+    }
 }

@@ -164,7 +164,13 @@ fn store_chunks(
             // The file may have been created between the two calls.
             target = find_target();
         }
-        target.inspect(|file| store_chunk(transport, link, *file, &header, bytes));
+        match target {
+            Some(file) => store_chunk(transport, link, file, &header, bytes),
+            None => {
+                let ChunkHeader { name, index, .. } = header;
+                chunk_events::queue_event(transport, Event::ChunkDiscarded { link, name, index });
+            }
+        }
         unread = rest;
     }
     received.drain(..received.len() - unread.len());

@@ -80,6 +80,23 @@ impl Transfers {
         }
     }
 
+    /// A duplicate shows as well as a new chunk that the link works, and what is ahead in its queue.
+    pub fn handle_chunk_discarded(
+        &mut self,
+        context: &Context,
+        view: TransferView,
+        link: LinkId,
+        name: BlobName,
+        index: u32,
+    ) {
+        let payload_id = self.offers.resolve_id(name.payload_id);
+        self.finish_chunk_request(context, view, link, (payload_id, index));
+        match self.table.get(&payload_id) {
+            Some(transfer) => self.queue_monitor.record_delivery(transfer.selected_at),
+            None => self.queue_monitor.record_late_delivery(&payload_id),
+        }
+    }
+
     pub fn handle_chunk_corrupt(
         &mut self,
         context: &mut Context,

@@ -130,7 +130,10 @@ impl Transfers {
         }
         let Some(mut transfer) = self.table.remove(&provisional_id) else { return };
         self.queue.remove(&transfer);
+        self.queue_monitor.record_end(&transfer);
         transfer.seal_upload(blob);
+        // No node had every chunk before the end of the upload, so none could report it as queued.
+        transfer.supply.last_queued = context.now;
         self.queue.insert(&transfer);
         self.requests.rename_transfer(provisional_id, payload_id);
         context.emit_effects(transfer.start_check());
@@ -207,6 +210,7 @@ impl Transfers {
         self.queue.remove(&transfer);
         self.queue.is_dirty = true;
         self.requests.remove_transfer(&transfer);
+        self.queue_monitor.record_end(&transfer);
         Some(transfer)
     }
 }

@@ -148,7 +148,7 @@ impl Transfers {
         self.table.get_blocking_transfer(payload_id).is_some_and(Transfer::has_holder)
     }
 
-    /// Returns whether, for `timeout`, no peer has had a missing chunk or supplied it when asked.
+    /// Returns whether, for `timeout`, no node has had a missing chunk or supplied it when asked.
     /// The time before the catch-up does not count: a resumed transfer may have had no peer to ask.
     pub fn is_idle(
         &self,

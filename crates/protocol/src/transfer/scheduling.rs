@@ -99,6 +99,29 @@ impl Transfers {
         search.retry_idle_transfers(context, table, queue, announcer).then_some(MemberFilter::Live)
     }
 
+    /// Must be called before the timeouts are checked, after the process was paused or starved.
+    pub fn discount_stall(&mut self, tick_delay: Duration, now: Duration) {
+        if !tick_delay.is_zero() {
+            self.table
+                .iter_mut()
+                .for_each(|transfer| transfer.supply.postpone_timeout(tick_delay, now));
+        }
+    }
+
+    pub fn send_queue_reports(&mut self, context: &mut Context, view: TransferView) {
+        self.queue_monitor.send_reports(context, view.links, &mut self.table);
+    }
+
+    pub fn handle_queue_report(&mut self, now: Duration, entries: &[(PayloadId, u32)]) {
+        for &(payload_id, age_ms) in entries {
+            if let Some(transfer) = self.table.get_mut(&self.offers.resolve_id(payload_id)) {
+                transfer
+                    .supply
+                    .record_advance(now.saturating_sub(Duration::from_millis(age_ms.into())));
+            }
+        }
+    }
+
     /// Must be called only after the catch-up.
     pub fn report_unavailable_blobs(&mut self, now: Duration, blobs: &Blobs, pools: &Pools) {
         self.queue_monitor.update_transfers(now, &mut self.table, &self.queue);

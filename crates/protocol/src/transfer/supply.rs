@@ -2,13 +2,20 @@
 
 use std::time::Duration;
 
-use super::tuning::{MAX_RETRY_DELAY, MIN_RETRY_DELAY, UNAVAILABLE_TIMEOUT};
+use super::tuning::{
+    MAX_RETRY_DELAY, MIN_REPORTED_ADVANCE, MIN_RETRY_DELAY, STALL_TIMEOUT, UNAVAILABLE_TIMEOUT,
+};
 
 #[derive(Clone, Copy)]
 pub(super) struct Supply {
     pub last_progress: Duration,
     /// When the transfer last waited only for this node: behind other transfers, or to be decoded.
     pub last_queued: Duration,
+    /// When the blob last advanced in the queue of a node whose neighbors have all its missing chunks.
+    /// That is this node, or one whose report has arrived.
+    last_advance: Duration,
+    /// The neighbors are told of `last_advance` once it is later than this time.
+    report_threshold: Duration,
     /// When a request or the disk first failed since the last progress.
     pub failed_since: Option<Duration>,
     /// Whether the alarm was raised since the last progress.
@@ -22,6 +29,8 @@ impl Supply {
         Self {
             last_progress: now,
             last_queued: now,
+            last_advance: Duration::ZERO,
+            report_threshold: now + STALL_TIMEOUT,
             failed_since: None,
             is_unavailable: false,
             retry_delay: MIN_RETRY_DELAY,
@@ -29,9 +38,27 @@ impl Supply {
         }
     }
 
-    /// Returns the time since which no peer has had a missing chunk, or supplied it when asked.
+    /// Returns the time since which no node has had a missing chunk, or supplied it when asked.
     pub fn get_idle_start(&self) -> Duration {
-        self.last_progress.max(self.last_queued)
+        self.last_progress.max(self.last_queued).max(self.last_advance)
+    }
+
+    /// Takes `duration`, in which this node could not ask for the blob, out of the time until the alarm.
+    pub fn postpone_timeout(&mut self, duration: Duration, now: Duration) {
+        self.last_queued = now.min(self.get_idle_start() + duration);
+    }
+
+    pub fn record_advance(&mut self, time: Duration) {
+        self.last_advance = self.last_advance.max(time);
+    }
+
+    /// Returns the age of the last advance, if the neighbors have not been told of it.
+    pub fn poll_report(&mut self, now: Duration) -> Option<Duration> {
+        let age = now - self.last_advance;
+        (self.last_advance > self.report_threshold && age < UNAVAILABLE_TIMEOUT).then(|| {
+            self.report_threshold = self.last_advance + MIN_REPORTED_ADVANCE;
+            age
+        })
     }
 
     /// Returns whether the blob has been missing for so long that searches for it are rationed.
@@ -44,7 +71,8 @@ impl Supply {
     }
 
     pub fn record_progress(&mut self, now: Duration) {
-        *self = Self { last_queued: self.last_queued, ..Self::new(now) };
+        (self.last_progress, self.failed_since, self.is_unavailable) = (now, None, false);
+        self.reset_retries(now);
     }
 
     pub fn record_failure(&mut self, now: Duration) {

@@ -1,4 +1,4 @@
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use mergemesh_types::{BlobFile, BlobRef, Hash, StoredBlob, StoredForm, UploadKey};
 
@@ -278,7 +278,7 @@ fn a_full_disk_pauses_a_transfer_unless_a_write_waits_for_it() {
     assert_effects!(context, [Effect::CreateFile(_)]);
 }
 
-/// A node that fetches its pool's base and other blobs from one neighbor.
+/// A node that fetches its pool's base and other blobs from neighbor 1. Neighbor 2 has no blob.
 struct Backlog {
     context: Context,
     peers: Peers,
@@ -293,7 +293,7 @@ impl Backlog {
         let base = create_file(1, base_chunk_count).blob.get_payload();
         Self {
             context: create_context(),
-            peers: create_peers(&[1]),
+            peers: create_peers(&[1, 2]),
             blobs: create_blobs(),
             records: create_records(&[create_pool_record(base).1]),
             transfers: Transfers::default(),
@@ -314,6 +314,16 @@ impl Backlog {
         file
     }
 
+    /// Drains the effects, and returns the ages in the reports about the base to neighbor 2.
+    fn take_reported_ages(&mut self) -> Vec<u32> {
+        let messages = take_messages(&mut self.context).into_iter();
+        let entries = messages.flat_map(|message| match message {
+            (2, Message::Queued(entries)) => entries,
+            _ => Vec::new(),
+        });
+        entries.filter(|(id, _)| *id == self.base.get_payload_id()).map(|(_, age)| age).collect()
+    }
+
     /// Advances by a second, in which `chunk` arrives. Returns whether the base is then unavailable.
     fn advance_second(&mut self, chunk: Option<(BlobFile, u32)>) -> bool {
         let (context, view) = (&mut self.context, create_view(&self.peers, &self.blobs));
@@ -323,6 +333,7 @@ impl Backlog {
             self.transfers.handle_chunk_stored(context, view, LinkId(1), file, index);
         }
         self.transfers.report_unavailable_blobs(context.now, &self.blobs, self.records.get_pools());
+        self.transfers.send_queue_reports(context, view);
         self.transfers.retry_idle_transfers(context);
         self.transfers.schedule_transfers(context, view, |_| false);
         self.transfers.is_unavailable(&self.blobs, &self.base.get_payload_id())
@@ -360,6 +371,102 @@ fn later_writes_do_not_postpone_the_alarm_for_a_blob_that_its_holder_never_suppl
         node.advance_second(Some((file, 0)))
     });
     assert!(matches!(seconds, Some(21..=25)), "{seconds:?}");
+}
+
+#[test]
+fn a_blob_whose_late_request_is_behind_duplicates_is_not_unavailable() {
+    let mut node = Backlog::new(1);
+    let other = node.start_transfer(create_payload(2));
+    node.start_transfer(node.base);
+    node.transfers.cancel_transfer(&other.get_payload_id());
+    for _ in 0..60 {
+        let (view, name) = (create_view(&node.peers, &node.blobs), other.blob.get_name());
+        node.transfers.handle_chunk_discarded(&node.context, view, LinkId(1), name, 0);
+        assert!(!node.advance_second(None));
+    }
+    assert_eq!((1..60).find(|_| node.advance_second(None)), Some(21));
+}
+
+#[test]
+fn a_blob_that_is_queued_at_a_neighbor_is_not_unavailable() {
+    let (mut neighbor, mut node) = (Backlog::new(200), Backlog::new(200));
+    let other = neighbor.start_transfer(create_file(2, 100).blob.get_payload());
+    neighbor.start_transfer(neighbor.base);
+    node.transfers.fetch_blob(&node.context, create_view(&node.peers, &node.blobs), node.base);
+    let payload_id = node.base.get_payload_id();
+    for index in 0..60 {
+        neighbor.advance_second(Some((other, index)));
+        assert!(!node.advance_second(None), "{index}");
+        for age_ms in neighbor.take_reported_ages() {
+            node.transfers.handle_queue_report(node.context.now, &[(payload_id, age_ms)]);
+        }
+    }
+    let relayed_ages = node.take_reported_ages();
+    assert!(relayed_ages.len() > 20 && relayed_ages.iter().all(|age_ms| *age_ms > 0));
+
+    // A report that returns from a neighbor postpones nothing.
+    let seconds = (1..60).find(|_| {
+        for age_ms in node.take_reported_ages() {
+            node.transfers.handle_queue_report(node.context.now, &[(payload_id, age_ms)]);
+        }
+        node.advance_second(None)
+    });
+    assert!(matches!(seconds, Some(20..=21)), "{seconds:?}");
+}
+
+#[test]
+fn a_blob_with_a_chunk_that_no_neighbor_has_is_not_reported_as_queued() {
+    let mut node = Backlog::new(100);
+    let file = node.start_transfer(node.base);
+    let entries = vec![(file.blob, Availability::Partial((0..99).collect()))];
+    let view = create_view(&node.peers, &node.blobs);
+    node.transfers.handle_have(&mut node.context, view, LinkId(1), entries);
+    assert!((0..60).all(|index| !node.advance_second(Some((file, index)))));
+    assert_eq!(node.take_reported_ages(), [0; 0]);
+}
+
+#[test]
+fn the_time_in_which_the_process_is_stalled_does_not_make_a_blob_unavailable() {
+    let mut node = Backlog::new(1);
+    node.start_transfer(node.base);
+    assert!((0..5).all(|_| !node.advance_second(None)));
+    let stall = Duration::from_secs(60);
+    node.context.now += stall;
+    node.transfers.discount_stall(stall, node.context.now);
+    assert_eq!((1..60).find(|_| node.advance_second(None)), Some(16));
+}
+
+#[test]
+fn a_blob_that_waits_for_its_upstream_peer_behind_later_writes_is_not_unavailable() {
+    let mut node = Backlog::new(1);
+    node.start_transfer(node.base);
+    let transfer = node.transfers.table.get_mut(&node.base.get_payload_id()).unwrap();
+    transfer.route.stripes[0].upstream = Some(LinkId(1));
+    for number in 2..60 {
+        let file = node.start_transfer(create_payload(number));
+        assert!(!node.advance_second(Some((file, 0))), "{number}");
+    }
+    assert_eq!(node.context.counters.backup_imports, 0);
+    assert!((1..=25).any(|_| node.advance_second(None)));
+}
+
+#[test]
+fn the_duration_of_an_upload_does_not_make_its_blob_unavailable() {
+    let mut node = Backlog::new(4);
+    let offer = create_upload_offer(4, 1);
+    let view = create_view(&node.peers, &node.blobs);
+    node.transfers.handle_offer(&mut node.context, view, LinkId(1), offer.clone());
+    create_partial_file(&mut node.transfers, &mut node.context, view);
+    (0..60).for_each(|_| _ = node.advance_second(None));
+    let state = OfferState::Sealed(StoredBlob::for_payload(node.base));
+    let view = create_view(&node.peers, &node.blobs);
+    node.transfers.handle_offer(
+        &mut node.context,
+        view,
+        LinkId(1),
+        Offer { sequence: 1, state, ..offer },
+    );
+    assert_eq!((1..60).find(|_| node.advance_second(None)), Some(21));
 }
 
 #[test]

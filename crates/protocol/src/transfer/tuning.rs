@@ -23,6 +23,14 @@ pub const FORM_TIMEOUT: Duration = Duration::from_millis(800);
 /// A blob that no node has supplied for this long is unavailable, and versions omit it. It outlasts
 /// the restart of a holder and the repair of the overlay, and leaves 40 s of the 60 s to converge.
 pub const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// How often a node reports the blobs that are queued. A report takes at most this long for each hop,
+/// so it crosses the overlay well within [`UNAVAILABLE_TIMEOUT`].
+pub const QUEUE_REPORT_INTERVAL: Duration = Duration::from_secs(2);
+/// A report that returns over a cycle of links seems newer by their latency. It is passed on only if
+/// it is newer by more than this.
+pub const MIN_REPORTED_ADVANCE: Duration = Duration::from_secs(1);
+/// How many ended transfers are remembered for their late chunks. It is four times the active ones.
+pub const ENDED_TRANSFER_COUNT: usize = 4 * MAX_ACTIVE_TRANSFERS;
 /// Converts a blob's size into a delay of its deadline, so that small blobs overtake large ones.
 pub const NOMINAL_BYTES_PER_SECOND: f64 = 100e6;
 /// A blob that a write waits for is this much more urgent than others. It overtakes 200 MB of

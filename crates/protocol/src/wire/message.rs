@@ -177,6 +177,9 @@ pub enum Message {
     Subscribe {
         stripes: StripeSet,
     },
+    /// Payloads that the sender lacks and expects, each with the milliseconds since it last advanced in
+    /// the queue of a node whose neighbors have it.
+    Queued(Vec<(PayloadId, u32)>),
 }
 
 impl Message {

@@ -133,7 +133,13 @@ impl World {
                         world.store_next_chunk(node, link)
                     });
                 }
-                None => end.bulk.incoming.pop_front(),
+                None => {
+                    end.bulk.incoming.pop_front();
+                    let Chunk { name, index, .. } = chunk;
+                    self.schedule_work(node, Duration::ZERO, move |world| {
+                        world.deliver_event(node, Event::ChunkDiscarded { link, name, index })
+                    });
+                }
             };
         };
         let index = chunk.index;

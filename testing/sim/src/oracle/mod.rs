@@ -343,6 +343,7 @@ impl World {
             self.check_pending_count(node);
             self.check_channels(node);
             self.check_ready_node(node);
+            self.check_false_alarm(node);
             self.check_link_count(node);
         }
     }

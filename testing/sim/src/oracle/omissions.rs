@@ -259,6 +259,22 @@ impl World {
         }
     }
 
+    /// Without a fault, every saved blob has holders, however long their queues are.
+    pub(super) fn check_false_alarm(&mut self, node: usize) {
+        let process = self.hosts[node].process.as_ref();
+        let Some(process) = process.filter(|_| self.oracle.last_disturbance.is_none()) else {
+            return;
+        };
+        let pools = process.observation.ledger.iter_pools();
+        let payload_id = (pools.flat_map(|(pool_id, _)| process.core.list_pool_problems(&pool_id)))
+            .find_map(|problem| problem.get_unavailable_id());
+        if let Some(payload_id) = payload_id {
+            let message =
+                format!("node{node} reports {payload_id:?} as unavailable without a fault");
+            self.report_violation(Check::Availability, message);
+        }
+    }
+
     /// A node stops serving a wrong model, which a single wrong peer does not prove, or a version
     /// with a retracted contribution that a fault keeps it from replacing. A payload that no node
     /// can supply is such a fault only until its timeout, or while a node offers it.
