@@ -138,7 +138,7 @@ impl Publisher {
         let saved = set.get_saved(payload_id).filter(|_| !self.requires_upgrade);
         saved.map(|saved| saved.contribution.contribution_id).is_some_and(|id| {
             self.is_published(&id)
-                || self.ready.get_merged().contains_id(&id)
+                || self.jobs.is_running() && self.ready.get_merged().contains_id(&id)
                 || self.ready.contains_id(&id)
         })
     }

@@ -331,6 +331,21 @@ fn a_slot_keeps_its_contribution_until_the_next_is_held_and_cancels_no_job() {
 }
 
 #[test]
+fn a_replaced_payload_of_a_failed_job_is_in_no_version() {
+    let mut node = Node::with_slots();
+    (3..=4).for_each(|number| node.hold_payload(number));
+    node.write_slots(&[("a", 3)]);
+    assert_eq!(node.start_merge(), Some(vec![2, 3]));
+    node.write_slots(&[("a", 4)]);
+    let is_in_version = |node: &Node| {
+        node.publishers.is_in_version(node.records.get_pools(), &PayloadId(Hash([3; 32])))
+    };
+    assert!(is_in_version(&node));
+    assert!(!node.finish_merge(Err(MergeFailure::Other)));
+    assert!(!is_in_version(&node));
+}
+
+#[test]
 fn the_retraction_of_a_replaced_contribution_discards_the_job_that_has_it() {
     let mut node = Node::with_slots();
     node.push_payload(4);

@@ -49,6 +49,8 @@ pub(crate) struct Disk {
 #[derive(Clone, Default)]
 pub(crate) struct File {
     pub size: u64,
+    /// The hash under which it was created. For the transfer of an upload, that is the upload's key.
+    pub initial_hash: Hash,
     /// The form in the file's trailer, or `None` for the canonical one.
     form: Option<StoredForm>,
     /// The stored blob whose chunks were written.
@@ -313,7 +315,8 @@ impl Disk {
         let form = (!blob.is_canonical()).then_some(blob.form);
         // A growing file has no trailer.
         let name = if blob.is_growing() { Name::Upload } else { name };
-        let file = File { size: get_initial_size(&blob), form, name, ..File::default() };
+        let (size, initial_hash) = (get_initial_size(&blob), blob.hash);
+        let file = File { size, initial_hash, form, name, ..File::default() };
         self.has_room(file.size) && self.files.insert(file_id, file).is_none()
     }
 

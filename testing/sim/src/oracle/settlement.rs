@@ -63,15 +63,9 @@ fn list_served_blobs(process: &Process) -> BTreeSet<Hash> {
     let files = served_channels.values().flat_map(|served| served.version.get_blobs());
     let payloads = ledger.iter_pools().flat_map(|(pool_id, _)| {
         let latest = process.get_latest(&pool_id).map_or(&[][..], |latest| &latest.contributions);
-        // A node with wrong models has merged sets that it has not published.
-        let merged = (process.pools.get(&pool_id).and_then(|pool| pool.cached_set.as_deref()))
-            .filter(|_| process.core.get_stop_cause(&pool_id).is_some());
-        ledger.iter_replaced(pool_id).filter(move |tag| {
-            merged
-                .into_iter()
-                .chain([latest])
-                .any(|set| contains_id(set, &tag.get_contribution_id()))
-        })
+        ledger
+            .iter_replaced(pool_id)
+            .filter(move |tag| contains_id(latest, &tag.get_contribution_id()))
     });
     files.map(|blob| blob.hash).chain(payloads.map(|tag| tag.payload_hash)).collect()
 }
@@ -256,15 +250,16 @@ impl World {
         let (disk, served_blobs) = (&self.hosts[node].disk, list_served_blobs(process));
         // Corruption that nothing reads stays until the next scrub.
         let is_scrubbed = self.scenario.scrub_interval.as_secs() <= 60;
+        let is_lost = |hash: &Hash| !self.hosts.iter().any(|host| host.disk.has_intact_copy(*hash));
         let mut evictable_size = 0;
         for (file_id, file) in &disk.files {
-            let (Name::Partial(_) | Name::Final(_), Some(hash)) =
-                (file.name, file.get_payload_hash())
-            else {
+            // The transfer of a lost payload never reaches the operation that renames its file.
+            let sealed_hash = self.oracle.sealed_uploads.get(&file.initial_hash).copied();
+            let lost_hash = sealed_hash.filter(is_lost);
+            let named_hash = file.get_payload_hash().filter(|_| file.name != Name::Upload);
+            let Some(hash) = lost_hash.or(named_hash) else {
                 return Err(format!("keeps the upload {file_id}"));
             };
-            let sealed_hash = self.oracle.sealed_uploads.get(&hash);
-            let hash = *sealed_hash.filter(|it| state.lost_blobs.contains(it)).unwrap_or(&hash);
             let is_needed = state.blobs.contains(&hash);
             let is_kept = is_needed
                 || served_blobs.contains(&hash)
@@ -272,8 +267,7 @@ impl World {
                 || state.lost_blobs.contains(&hash)
                 || state.retained.kept.contains(&hash);
             // Damaged copies in different forms stay, since a peer may complete any one of them.
-            let is_lost = !self.hosts.iter().any(|host| host.disk.has_intact_copy(hash));
-            let is_duplicate = |other: &&File| !is_lost || other.content == file.content;
+            let is_duplicate = |other: &&File| !is_lost(&hash) || other.content == file.content;
             evictable_size += if is_kept { 0 } else { file.size };
             if evictable_size > self.scenario.retention.max_size {
                 return Err(format!(
