@@ -5,7 +5,8 @@ use clap::Arg;
 /// The arguments of every benchmark that pushes adapters and checkpoints.
 const LLAMA: &str = "model-shape=1280x22 checkpoint-fraction=0.4 live-count=0 repeat-fraction=0 \
     reads-per-minute=0 sweep-interval=0s rollback-fraction=0";
-const LAB_SHARED: &str = "slot-count=40 writes-per-minute=2 retraction-fraction=0.2 duration=8m";
+const LAB_SHARED: &str =
+    "slot-count=40 writes-per-minute=2 retraction-fraction=0.2 duration=8m final-burst-size=4";
 
 /// Each benchmark's arguments, as `NAME=VALUE`. A later value replaces an earlier one.
 const BENCHMARKS: [(&str, &[&str]); 8] = [
@@ -27,7 +28,7 @@ const BENCHMARKS: [(&str, &[&str]); 8] = [
              serial-write-count=12",
         ],
     ),
-    ("lab-600", &[LLAMA, LAB_SHARED, "final-burst-size=4"]),
+    ("lab-600", &[LLAMA, LAB_SHARED]),
     ("fleet", &["history-records=50000 duration=6m health-timeout=750ms preload-nodes=4"]),
     (
         "mixed",

@@ -170,7 +170,14 @@ impl Client {
                 self.node_by_id.lock().insert(status.node_id.into(), node);
             }
         };
-        stream::iter(0..node_limit).for_each_concurrent(64, discover).await;
+        stream::iter(0..node_limit).for_each_concurrent(128, discover).await;
+    }
+
+    /// Records the discovered ids, so that the checker can identify a replica even if its machine
+    /// is lost with its observer's file.
+    pub fn record_node_ids(&self) {
+        let ids = self.node_by_id.lock().iter().map(|(&id, &node)| (node, id)).collect();
+        self.recorder.append(Record::NodeIds(ids));
     }
 
     /// Returns the indexes of the known nodes that an acknowledgement names.

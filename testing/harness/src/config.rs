@@ -105,7 +105,8 @@ pub struct Workload {
     /// 0s there is none.
     #[arg(long, default_value = "3m", value_parser = humantime::parse_duration)]
     pub sweep_interval: Duration,
-    /// Pushes that are sent within one second, 15 s after --duration, as the peak for a failure.
+    /// Pushes that are sent within one second, 30 s after the last other write, as the peak for a
+    /// failure. The load then starts with its first write and ends with this burst.
     #[arg(long, default_value_t = 0)]
     pub final_burst_size: u32,
     /// Model downloads, each hashed by the harness.

@@ -16,12 +16,15 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use mergemesh_types::{Contribution, Hash};
+use rand::seq::IndexedRandom;
 use reqwest::{Method, RequestBuilder, StatusCode, header::CONTENT_LENGTH};
 use serde::{Deserialize, de::DeserializeOwned};
 
 use crate::{
     clock::{Micros, get_time},
+    load::wait_until,
     record::Download,
+    run::SETUP_TIMEOUT,
     slots::ListedState,
 };
 
@@ -189,6 +192,15 @@ impl Fleet {
         let answers: Vec<_> =
             stream::iter(self.list_nodes()).map(probe).buffered(64).collect().await;
         answers.into_iter().flatten().collect()
+    }
+
+    /// Returns any of `nodes` that serves a version of the pool. The others may be down.
+    pub async fn wait_for_pool(&self, nodes: &[usize]) -> Result<usize> {
+        let poll_random_node = || async {
+            let node = *nodes.choose(&mut rand::rng()).context("no node is given")?;
+            self.get_version(node).await.map(|_| node)
+        };
+        wait_until(SETUP_TIMEOUT, poll_random_node).await
     }
 
     /// Returns the version that all of `nodes` serve. Fails unless they know each other, have the

@@ -11,12 +11,13 @@ use walkdir::WalkDir;
 
 use crate::{
     clock::{FOREVER, Micros},
-    faults::{Fault, FaultIndex},
+    faults::{DownCause, Fault, FaultIndex, FaultKind},
     governance::{FinalPool, GovernedWrite},
     post_load::{FollowMeasurement, PromotionMeasurement},
     probe::{LinkMeasurement, MachineRates},
     record::{
-        Download, PayloadProbe, Progress, Record, RunInfo, Sample, SequenceProbe, Version, Write,
+        Download, PayloadProbe, Progress, Record, RunInfo, Sample, SequenceProbe, ShortHash,
+        Version, Write,
     },
     recorder::{FILE_EXTENSION, read_records},
     slots::{GuardedWrite, Listing},
@@ -46,6 +47,8 @@ impl Timed<Write> {
 
 #[derive(Clone, Debug, Default)]
 pub struct NodeHistory {
+    /// The ids that clients saw. Each sample has one too.
+    pub discovered_ids: Vec<ShortHash>,
     pub versions: Vec<Timed<Version>>,
     pub disconnects: Vec<Micros>,
     pub samples: Vec<Timed<Sample>>,
@@ -221,6 +224,11 @@ impl History {
                 let index = fault_indexes.get(&id).context("a fault ends before it starts")?;
                 self.faults[*index].end = time;
             }
+            Record::NodeIds(ids) => {
+                for (node, id) in ids {
+                    self.get_node(node)?.discovered_ids.push(id);
+                }
+            }
             Record::Link(link) => self.links.push(link),
             Record::Rates(rates) => self.rates.push(rates),
         }
@@ -236,6 +244,14 @@ impl History {
 
     pub fn build_fault_index(&self) -> FaultIndex {
         FaultIndex::new(&self.faults, self.nodes.len())
+    }
+
+    /// Returns true if `node` is down at the end of the run, and its observer's file is missing.
+    pub fn is_machine_lost(&self, node: usize) -> bool {
+        let is_final_outage = |fault: &Fault| {
+            (fault.end, &fault.kind) == (FOREVER, &FaultKind::Down(node, DownCause::DiskLost))
+        };
+        self.nodes[node].get_observation_end() == 0 && self.faults.iter().any(is_final_outage)
     }
 
     /// Returns the time from which no write is in flight and no fault ends.

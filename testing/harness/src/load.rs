@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use clap::Args;
-use futures::{StreamExt, TryStreamExt, stream};
-use tokio::task::JoinSet;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use tokio::{sync::SetOnce, task::JoinSet};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -17,7 +17,7 @@ use crate::{
     probe::count_cores,
     record::{Record, Response, WriteKind},
     run::SETUP_TIMEOUT,
-    schedule::{Action, Operation},
+    schedule::{Action, Operation, compute_load_duration},
     slots::{SlotDelta, schedule::SlotStep},
 };
 
@@ -30,6 +30,7 @@ const PRELOAD_COMMAND_COUNT: usize = 4;
 /// Later deltas are generated this long before they are sent.
 const PREPARATION_LEAD: Micros = 10 * SECOND;
 const PRELOAD_ATTEMPT_LIMIT: u32 = 60;
+const POOL_CREATION_ATTEMPT_LIMIT: usize = 3;
 
 #[derive(Args, Clone, Debug)]
 pub struct PreloadOptions {
@@ -55,11 +56,13 @@ impl PreloadOptions {
     }
 }
 
-/// Creates the pool, and writes the workload's history and live contributions. With a `region`, it
-/// writes only that region's share, through its nodes, and only the region of node 0 creates the pool.
+/// Creates the pool, and writes the workload's history and live contributions through `ready_nodes`.
+/// With a `region`, it writes only that region's share, through its nodes, and only the region of
+/// node 0 creates the pool.
 pub async fn preload_pool(
     client: &Arc<Client>,
     options: &PreloadOptions,
+    ready_nodes: &[usize],
     region: Option<&str>,
 ) -> Result<()> {
     let (workload, nodes) = (&client.workload, &client.fleet.nodes);
@@ -68,38 +71,69 @@ pub async fn preload_pool(
     let mut regions: Vec<_> = nodes[..node_limit].iter().map(|node| &node.region).collect();
     regions.sort();
     regions.dedup();
+    if region.is_some_and(|region| regions.iter().all(|other| *other != region)) {
+        return Ok(());
+    }
     let is_own = |index: &u32| {
         region.is_none_or(|region| regions[*index as usize % regions.len()] == region)
     };
-    let entry_nodes: Vec<_> =
-        (0..node_limit).filter(|&node| region.is_none_or(|r| nodes[node].region == r)).collect();
-    let Some(&first_node) = entry_nodes.first() else { return Ok(()) };
+    let is_in_region = |node: &usize| region.is_none_or(|region| nodes[*node].region == region);
+    let mut entry_nodes: Vec<_> = ready_nodes.iter().copied().filter(is_in_region).collect();
+    if entry_nodes.is_empty() {
+        entry_nodes = ready_nodes.to_vec();
+    }
     let build_delivery = |index: usize| Delivery {
         node_limit,
         max_attempts: PRELOAD_ATTEMPT_LIMIT,
         ..client.build_delivery(entry_nodes[index % entry_nodes.len()])
     };
 
-    let create_pool = async { if first_node == 0 { client.create_pool(0).await } else { Ok(()) } };
-    tokio::try_join!(create_pool, client.cache_base(first_node))?;
-    client.discover_node_ids(node_limit).await;
-    wait_until(SETUP_TIMEOUT, || client.fleet.get_version(first_node)).await?;
-    let history = (0..workload.history_records / 2).filter(is_own).map(DeltaKey::Small);
-    preload_deltas(client, history, build_delivery, options.preload_clients.max(1)).await?;
+    let history_written = SetOnce::new();
+    let write_history = async {
+        let create_pool = async {
+            if is_in_region(&0) {
+                create_pool_with_failover(client, &entry_nodes).await
+            } else {
+                Ok(())
+            }
+        };
+        let discover_ids = client.discover_node_ids(node_limit).map(Ok);
+        tokio::try_join!(create_pool, client.cache_base(&entry_nodes), discover_ids)?;
+        client.fleet.wait_for_pool(&entry_nodes).await?;
+        let history = (0..workload.history_records / 2).filter(is_own).map(DeltaKey::Small);
+        preload_deltas(client, history, build_delivery, options.preload_clients.max(1)).await?;
+        Ok(history_written.set(())?)
+    };
     let client_count = match workload.model_shape {
         Some(_) => PRELOAD_COMMAND_COUNT,
         None => (40_000_000 / workload.delta_size) as usize,
     };
     let client_count = client_count.min(options.preload_clients).max(1);
     if workload.slot_count == 0 {
+        write_history.await?;
         let live = (0..workload.live_count).filter(is_own).map(DeltaKey::Full);
         return preload_deltas(client, live, build_delivery, client_count).await;
     }
-    let preload_slot = |(index, slot)| client.preload_slot(slot, build_delivery(index));
-    stream::iter((0..workload.slot_count).filter(is_own).enumerate())
-        .map(Ok)
-        .try_for_each_concurrent(client_count, preload_slot)
-        .await
+    // The first inputs are generated while the base spreads.
+    let preload_slot = async |(index, slot)| {
+        let prepared = client.prepare_slot_delta(slot, 0).await?;
+        history_written.wait().await;
+        client.preload_slot(prepared, build_delivery(index)).await
+    };
+    let slots = stream::iter((0..workload.slot_count).filter(is_own).enumerate());
+    let preload_slots = slots.map(Ok).try_for_each_concurrent(client_count, preload_slot);
+    tokio::try_join!(write_history, preload_slots).map(drop)
+}
+
+/// Tries the first of `nodes` in turn, since one of them may have failed since it was ready.
+async fn create_pool_with_failover(client: &Client, nodes: &[usize]) -> Result<()> {
+    let mut result = Ok(());
+    for &node in nodes.iter().take(POOL_CREATION_ATTEMPT_LIMIT) {
+        result = client.create_pool(node).await;
+        let Err(error) = &result else { break };
+        eprintln!("node {node}: {error:#}");
+    }
+    result
 }
 
 /// Pushes each delta, and retracts it if it is small.
@@ -207,7 +241,8 @@ impl PreparedLoad {
             });
         }
         tasks.join_all().await.into_iter().collect::<Result<()>>()?;
-        stop.run_until_cancelled(sleep_until(start + to_micros(client.workload.duration))).await;
+        let end = start + compute_load_duration(&client.workload);
+        stop.run_until_cancelled(sleep_until(end)).await;
         Ok(())
     }
 

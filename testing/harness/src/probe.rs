@@ -3,7 +3,7 @@
 use std::{
     hint::black_box,
     io::{self, BufRead, BufReader, Read, Write},
-    net::{Shutdown, TcpListener, TcpStream},
+    net::{Shutdown, SocketAddr, TcpListener, TcpStream},
     path::Path,
     thread,
     time::{Duration, Instant},
@@ -22,6 +22,10 @@ const SINK: u8 = b's';
 const ECHO_COUNT: usize = 16;
 const BLOCK_SIZE: usize = 256 * 1024;
 const IO_TIMEOUT: Duration = Duration::from_secs(30);
+/// A server that dropped a connection from its accept queue never sends its greeting, and the client
+/// gets no error. So the client connects again after this long.
+const GREETING_TIMEOUT: Duration = Duration::from_secs(4);
+const CONNECTION_ATTEMPT_LIMIT: usize = 5;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LinkMeasurement {
@@ -58,6 +62,13 @@ pub fn count_cores() -> usize {
     thread::available_parallelism().map_or(1, usize::from)
 }
 
+/// Binds a listener whose accept queue holds a connection from every machine of a large region.
+pub fn bind_probe_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let listener = TcpListener::bind(address)?;
+    rustix::net::listen(&listener, 4096)?;
+    Ok(listener)
+}
+
 /// Serves up to `connection_limit` probe connections.
 pub fn serve_probes(listener: &TcpListener, location: &Location, connection_limit: usize) {
     thread::scope(|scope| {
@@ -87,11 +98,17 @@ fn configure_stream(stream: &TcpStream) -> io::Result<()> {
 }
 
 fn connect_to_server(address: &str) -> io::Result<(TcpStream, Location)> {
+    let retry = |result: io::Result<_>, _| result.or_else(|_| read_greeting(address));
+    (1..CONNECTION_ATTEMPT_LIMIT).fold(read_greeting(address), retry)
+}
+
+fn read_greeting(address: &str) -> io::Result<(TcpStream, Location)> {
     let stream = TcpStream::connect(address)?;
-    configure_stream(&stream)?;
+    stream.set_read_timeout(Some(GREETING_TIMEOUT))?;
     // The server sends nothing after this line until it is asked, so the buffer loses no bytes.
     let mut line = String::new();
     BufReader::new(&stream).take(4096).read_line(&mut line)?;
+    configure_stream(&stream)?;
     Ok((stream, serde_json::from_str(&line)?))
 }
 
@@ -213,6 +230,19 @@ fn measure_parallel_rate<T: Send>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_probe_connects_again_if_the_server_sends_no_greeting() {
+        let listener = bind_probe_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        thread::spawn(move || {
+            let _silent_connection = listener.accept();
+            let location = Location { machine: "server".into(), region: "east".into() };
+            serve_probes(&listener, &location, 1);
+        });
+        let link = measure_link(&address, "west", 0, Duration::ZERO).unwrap();
+        assert_eq!(link.server_machine, "server");
+    }
 
     #[test]
     fn loopback_probe_finds_no_clock_offset_beyond_its_error_bound() {

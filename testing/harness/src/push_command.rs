@@ -25,10 +25,8 @@ use crate::{
     clock::get_time,
     deltas::DeltaKey,
     llama::{InputDescription, LlamaModel},
-    load::wait_until,
     product::build_command,
     record::Response,
-    run::SETUP_TIMEOUT,
 };
 
 /// The inputs of a client, in a directory that also has the command's cache.
@@ -172,11 +170,11 @@ impl Client {
 
     /// Caches the base for the command, which a team does once for all its pushes. It then pushes
     /// a tensor that the base lacks, which the command refuses only when it has the base.
-    pub async fn cache_base(&self, node: usize) -> Result<()> {
+    pub async fn cache_base(&self, nodes: &[usize]) -> Result<()> {
         let Some(inputs) = &self.inputs else { return Ok(()) };
         let store = inputs.clone();
         tokio::task::spawn_blocking(move || store.write_base()).await??;
-        wait_until(SETUP_TIMEOUT, || self.fleet.get_version(node)).await?;
+        let node = self.fleet.wait_for_pool(nodes).await?;
         let spec = TensorSpec { name: "absent_tensor".into(), dtype: Dtype::F32, shape: vec![1] };
         let path = inputs.directory.path().join("absent.safetensors");
         fs::write(&path, [Layout::new(vec![spec])?.get_header(), &[0; 4]].concat())?;

@@ -73,6 +73,8 @@ pub enum Record {
     Promotion(PromotionMeasurement),
     GovernedWrite(GovernedWrite),
     FinalPool(FinalPool),
+    /// The (index, id) pairs of the nodes that answered a client.
+    NodeIds(Vec<(usize, ShortHash)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -141,7 +141,8 @@ impl Run {
         let node_count = self.client.fleet.nodes.len();
         let preload_limit = self.options.preload.get_node_limit(node_count)?;
         self.add_nodes(0..preload_limit).await?;
-        preload_pool(&self.client, &self.options.preload, None).await?;
+        let ready_nodes = Vec::from_iter(0..preload_limit);
+        preload_pool(&self.client, &self.options.preload, &ready_nodes, None).await?;
         self.add_nodes(preload_limit..node_count).await?;
         self.client.discover_node_ids(node_count).await;
         self.wait_until_converged(SETUP_TIMEOUT)
@@ -164,7 +165,7 @@ impl Run {
             }
         };
         tokio::select! {
-            result = wait_until_ready(&self.client.fleet, nodes.end) => result?,
+            result = wait_until_ready(&self.client.fleet, nodes.end, nodes.end) => drop(result?),
             error = watch_processes => return Err(error),
         }
         for node in nodes {
@@ -196,7 +197,7 @@ impl Run {
     /// Plays the workload's whole schedule.
     pub async fn play_load(&self) -> Result<()> {
         let schedule = build_schedule(&self.client.workload, self.client.fleet.nodes.len());
-        self.client.cache_base(0).await?;
+        self.client.cache_base(&[0]).await?;
         let load = PreparedLoad::prepare(&self.client, schedule).await?;
         self.record_samples().await;
         let start = get_time();
@@ -334,18 +335,28 @@ pub fn create_client(
     Ok(Arc::new(Client::new(fleet, recorder, workload, options)?))
 }
 
-/// Waits until each of the first `node_count` nodes has caught up and knows that many members.
-pub async fn wait_until_ready(fleet: &Fleet, node_count: usize) -> Result<()> {
+/// Waits until `ready_count` of the first `node_count` nodes have caught up and know that many
+/// members, and returns their sorted indexes.
+pub async fn wait_until_ready(
+    fleet: &Fleet,
+    node_count: usize,
+    ready_count: usize,
+) -> Result<Vec<usize>> {
     let wait_for_node = |node: usize| async move {
         let status = wait_until(SETUP_TIMEOUT, || async {
             let status = fleet.get_status(node).await?;
-            ensure!(status.ready && status.member_count >= node_count, "its status is {status:?}");
+            ensure!(status.ready && status.member_count >= ready_count, "its status is {status:?}");
             Ok(status)
         });
         let region = status.await.with_context(|| format!("node {node} is not ready"))?.region;
         let expected = &fleet.nodes[node].region;
         ensure!(region == *expected, "node {node} is in region {region:?}, not {expected:?}");
-        Ok(())
+        Ok(node)
     };
-    stream::iter(0..node_count).map(wait_for_node).buffer_unordered(32).try_collect().await
+    // Each node that is down occupies one of the concurrent requests until the end.
+    let concurrency = 32 + node_count - ready_count;
+    let nodes = stream::iter(0..node_count).map(wait_for_node).buffer_unordered(concurrency);
+    let mut ready_nodes: Vec<_> = nodes.take(ready_count).try_collect().await?;
+    ready_nodes.sort_unstable();
+    Ok(ready_nodes)
 }

@@ -10,7 +10,7 @@ use rand::{
 };
 
 use crate::{
-    clock::{Micros, SECOND, to_micros},
+    clock::{Micros, SECOND, to_micros, to_seconds},
     config::Workload,
     deltas::{DeltaKey, create_rng},
     slots::schedule::{SlotCommand, SlotScheduler, SlotStep},
@@ -18,8 +18,8 @@ use crate::{
 
 const BURST_PROBABILITY: f64 = 0.1;
 const MAX_BURST_SIZE: usize = 8;
-/// From the end of the workload's duration to its final burst, so that earlier writes can finish.
-const FINAL_BURST_DELAY: Micros = 15 * SECOND;
+/// From the last write before a final burst to that burst, so that earlier writes can finish.
+const FINAL_BURST_DELAY: Micros = 30 * SECOND;
 /// Serial writes without slots fill the pool up to this count, and then halve it. So each half of
 /// the pushes and of the retractions has one adapter and one checkpoint.
 const SERIAL_LIVE_LIMIT: u32 = 4;
@@ -74,9 +74,9 @@ pub fn rank_entry_nodes(workload: &Workload, node_count: usize) -> Vec<usize> {
 
 /// Returns the operations in time order. Deltas below `workload.live_count` are preloaded.
 pub fn build_schedule(workload: &Workload, node_count: usize) -> Vec<Operation> {
-    let mut rng = create_rng(workload.get_schedule_seed(), "schedule", 0);
-    let duration = to_micros(workload.duration).max(1);
-    let minutes = workload.duration.as_secs_f64() / 60.0;
+    let mut rng = create_schedule_rng(workload);
+    let duration = compute_load_duration(workload).max(1);
+    let minutes = to_seconds(duration) / 60.0;
     let (ranked_nodes, zipf) = (rank_entry_nodes(workload, node_count), build_zipf(node_count));
     let target_count = f64::from(workload.live_count.max(1));
     // (delta index, earliest retraction offset), ordered by that offset.
@@ -105,8 +105,7 @@ pub fn build_schedule(workload: &Workload, node_count: usize) -> Vec<Operation> 
         });
         return operations.collect();
     }
-    let write_count = (workload.writes_per_minute * minutes).round() as usize;
-    let writes = draw_arrivals(&mut rng, write_count, duration).into_iter().map(|o| (o, false));
+    let writes = draw_writes(&mut rng, workload).into_iter().map(|offset| (offset, false));
     let pushes = list_sweeps(workload).into_iter().flatten().chain(list_final_burst(workload));
     let mut arrivals: Vec<_> = writes.chain(pushes.map(|offset| (offset, true))).collect();
     arrivals.sort_unstable();
@@ -150,6 +149,30 @@ pub fn build_schedule(workload: &Workload, node_count: usize) -> Vec<Operation> 
     operations
 }
 
+fn create_schedule_rng(workload: &Workload) -> Xoshiro256PlusPlus {
+    create_rng(workload.get_schedule_seed(), "schedule", 0)
+}
+
+/// Returns the sorted offsets of the writes outside sweeps and the final burst.
+fn draw_writes(rng: &mut Xoshiro256PlusPlus, workload: &Workload) -> Vec<Micros> {
+    let minutes = workload.duration.as_secs_f64() / 60.0;
+    let write_count = (workload.writes_per_minute * minutes).round() as usize;
+    let offsets = draw_arrivals(rng, write_count, to_micros(workload.duration).max(1));
+    let idle_time = offsets.first().filter(|_| workload.final_burst_size > 0).unwrap_or(&0);
+    offsets.iter().map(|offset| offset - idle_time).collect()
+}
+
+/// Returns the workload's duration, or the offset of its final burst. A load with a final burst
+/// omits the idle time before its first write and after its last one, since large fleets are costly.
+pub fn compute_load_duration(workload: &Workload) -> Micros {
+    if workload.final_burst_size == 0 {
+        return to_micros(workload.duration);
+    }
+    let writes = draw_writes(&mut create_schedule_rng(workload), workload);
+    let last_offset = writes.into_iter().chain(list_sweeps(workload).concat()).max();
+    last_offset.unwrap_or(0) + FINAL_BURST_DELAY
+}
+
 /// Returns the sorted offsets of each sweep's pushes, which are runs that finish together.
 pub fn list_sweeps(workload: &Workload) -> Vec<Vec<Micros>> {
     let (interval, duration) = (to_micros(workload.sweep_interval), to_micros(workload.duration));
@@ -167,7 +190,7 @@ pub fn list_sweeps(workload: &Workload) -> Vec<Vec<Micros>> {
 }
 
 fn list_final_burst(workload: &Workload) -> Vec<Micros> {
-    let start = to_micros(workload.duration) + FINAL_BURST_DELAY;
+    let start = compute_load_duration(workload);
     let mut rng = create_rng(workload.get_schedule_seed(), "final burst", 0);
     draw_offsets(&mut rng, workload.final_burst_size as usize, start..start + SECOND)
 }
@@ -272,6 +295,14 @@ mod tests {
             let (offset, nodes) = plan_peak_failure(&workload, 16, 5).unwrap();
             assert_eq!((offset, nodes.len()), (schedule[23].offset, 5));
             assert!(schedule[20..].iter().all(|operation| nodes.contains(&operation.node)));
+
+            assert_eq!(schedule[0].offset, 0);
+            assert_eq!(compute_load_duration(&workload), schedule[19].offset + FINAL_BURST_DELAY);
+            let mut pairs = schedule.iter().zip(build_schedule(&workload, 600));
+            assert!(
+                pairs.all(|(a, b)| (a.offset, a.action) == (b.offset, b.action)),
+                "seed {seed}"
+            );
         }
     }
 

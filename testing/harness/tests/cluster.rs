@@ -161,6 +161,15 @@ async fn a_canceled_push_that_takes_effect_has_an_unknown_outcome() -> Result<()
 struct Role(Child);
 
 impl Role {
+    fn start(binary: &Path, directory: &Path, arguments: &str) -> Result<Self> {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_mergemesh-harness"));
+        command.args(arguments.split(' ')).current_dir(directory).env("MERGEMESH_BINARY", binary);
+        if arguments.starts_with("probe") {
+            command.stdout(Stdio::piped());
+        }
+        Ok(Self(spawn_child(command)?))
+    }
+
     fn wait_for_success(&mut self) -> Result<()> {
         let status = self.0.wait()?;
         ensure!(status.success(), "a harness process ended with {status}");
@@ -175,6 +184,35 @@ impl Drop for Role {
     }
 }
 
+/// Writes the node list `nodes.txt` and the cluster key `key` into `directory`.
+fn write_fleet_files(cluster: &LocalCluster, directory: &Path) -> Result<()> {
+    let lines =
+        cluster.list_nodes().into_iter().map(|node| format!("{} {}\n", node.url, node.region));
+    fs::write(directory.join("nodes.txt"), lines.collect::<String>())?;
+    fs::copy(cluster.get_key_path(), directory.join("key"))?;
+    Ok(())
+}
+
+#[test]
+fn setup_preloads_a_fleet_whose_first_node_is_down() -> Result<()> {
+    let (binary, directory) = (find_or_build_binary()?, tempfile::tempdir()?);
+    let directory = directory.path();
+    let options = ClusterOptions { node_count: 10, region_count: 2, ..Default::default() };
+    let cluster =
+        LocalCluster::create(&binary, options, Recorder::create(directory, "cluster", "")?)?;
+    (0..10).try_for_each(|node| cluster.start_node(node))?;
+    cluster.kill_node(0)?;
+    write_fleet_files(&cluster, directory)?;
+
+    let fleet = "--node-list nodes.txt --cluster-key-file key --seed 3";
+    let setup = format!("setup {fleet} --output-directory files --delta-size 20KB --slot-count 6");
+    let setups = (0..2).map(|region| {
+        Role::start(&binary, directory, &format!("{setup} --region region-{region}"))
+    });
+    setups.collect::<Result<Vec<_>>>()?.iter_mut().try_for_each(Role::wait_for_success)?;
+    Role::start(&binary, directory, &format!("wait {fleet} --node-index 9"))?.wait_for_success()
+}
+
 #[test]
 fn split_mode_merges_the_files_of_separate_processes() -> Result<()> {
     let (binary, directory) = (find_or_build_binary()?, tempfile::tempdir()?);
@@ -183,21 +221,9 @@ fn split_mode_merges_the_files_of_separate_processes() -> Result<()> {
     let cluster =
         LocalCluster::create(&binary, options, Recorder::create(directory, "cluster", "")?)?;
     (0..4).try_for_each(|node| cluster.start_node(node))?;
-    let lines =
-        cluster.list_nodes().into_iter().map(|node| format!("{} {}\n", node.url, node.region));
-    fs::write(directory.join("nodes.txt"), lines.collect::<String>())?;
-    fs::copy(cluster.get_key_path(), directory.join("key"))?;
+    write_fleet_files(&cluster, directory)?;
 
-    let start_role = |arguments: String| -> Result<Role> {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_mergemesh-harness"));
-        command.args(arguments.split(' ')).current_dir(directory).env("MERGEMESH_BINARY", &binary);
-        command.stdout(if arguments.starts_with("probe") {
-            Stdio::piped()
-        } else {
-            Stdio::inherit()
-        });
-        Ok(Role(spawn_child(command)?))
-    };
+    let start_role = |arguments: String| Role::start(&binary, directory, &arguments);
     let fleet = "--node-list nodes.txt --cluster-key-file key --seed 2";
     let writer = format!(
         "{fleet} --output-directory files --machine driver --strategy dare_ties --dtype bf16 \

@@ -171,8 +171,8 @@ pub fn check_history(history: &History) -> Result<Verdict> {
 pub fn run_checks(history: &History, should_fold: bool) -> Result<Verdict> {
     let mut nodes_by_id: HashMap<_, BTreeSet<_>> = HashMap::new();
     for (index, node) in history.nodes.iter().enumerate() {
-        for sample in &node.samples {
-            nodes_by_id.entry(sample.node_id).or_default().insert(index);
+        for &id in node.samples.iter().map(|sample| &sample.node_id).chain(&node.discovered_ids) {
+            nodes_by_id.entry(id).or_default().insert(index);
         }
     }
     let clones = nodes_by_id.values().filter(|nodes| nodes.len() > 1).flatten().copied().collect();

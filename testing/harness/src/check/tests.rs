@@ -68,6 +68,15 @@ fn detects_a_lost_push_unless_all_its_replicas_were_destroyed() {
 }
 
 #[test]
+fn a_replica_without_observations_is_a_violation_unless_it_is_down() {
+    assert_failures(&[NoLostWrite, CompleteHistory], |builder| builder.remove_observations(2));
+    assert_failures(&[], |builder| {
+        builder.remove_observations(2);
+        builder.add_fault(15.0, f64::INFINITY, FaultKind::Down(2, DownCause::DiskLost));
+    });
+}
+
+#[test]
 fn detects_a_lost_retraction() {
     assert_failures(&[NoLostWrite], |b| (0..4).for_each(|node| b.remove_last_version(node)));
 }

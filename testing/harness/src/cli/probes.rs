@@ -1,16 +1,11 @@
 //! `probe-server` and `probe`.
 
-use std::{
-    net::{SocketAddr, TcpListener},
-    path::PathBuf,
-    process::ExitCode,
-    time::Duration,
-};
+use std::{net::SocketAddr, path::PathBuf, process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result};
 use clap::Args;
 use mergemesh_harness::{
-    probe::{Location, measure_link, measure_machine, serve_probes},
+    probe::{Location, bind_probe_listener, measure_link, measure_machine, serve_probes},
     record::Record,
     recorder::get_hostname,
 };
@@ -57,7 +52,7 @@ pub struct ProbeArguments {
 pub fn run_server(arguments: ServerArguments) -> Result<ExitCode> {
     let ServerArguments { listen, region, machine } = arguments;
     let listener =
-        TcpListener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
+        bind_probe_listener(listen).with_context(|| format!("cannot listen on {listen}"))?;
     println!("{}", listener.local_addr()?);
     serve_probes(&listener, &Location { machine, region }, usize::MAX);
     Ok(ExitCode::SUCCESS)

@@ -91,9 +91,12 @@ pub struct SetupArguments {
 
 pub async fn set_up_pool(arguments: SetupArguments) -> Result<ExitCode> {
     let client = arguments.writer.create_client("setup")?;
-    wait_until_ready(&client.fleet, arguments.preload.get_node_limit(client.fleet.nodes.len())?)
-        .await?;
-    preload_pool(&client, &arguments.preload, arguments.region.as_deref()).await?;
+    let node_count = arguments.preload.get_node_limit(client.fleet.nodes.len())?;
+    // In a large fleet, some machines are always down or slow.
+    let ready_count = node_count - node_count / 10;
+    let ready_nodes = wait_until_ready(&client.fleet, node_count, ready_count).await?;
+    preload_pool(&client, &arguments.preload, &ready_nodes, arguments.region.as_deref()).await?;
+    client.record_node_ids();
     client.recorder.finish().map(|_| ExitCode::SUCCESS)
 }
 
@@ -228,8 +231,9 @@ pub async fn drive_region(arguments: DriveArguments) -> Result<ExitCode> {
     });
     let share = share.skip(shard_index).step_by(shard_count).collect();
     let (load, ()) =
-        tokio::try_join!(PreparedLoad::prepare(&client, share), client.cache_base(own_nodes[0]))?;
+        tokio::try_join!(PreparedLoad::prepare(&client, share), client.cache_base(&own_nodes))?;
     client.discover_node_ids(nodes.len()).await;
+    client.record_node_ids();
     if read_start_time {
         println!("ready");
         let line = BufReader::new(tokio::io::stdin()).lines().next_line().await?;

@@ -120,7 +120,8 @@ impl<'a> Target<'a> {
         let entry_node =
             entry_node.with_context(|| format!("no node other than {node} is running"))?;
         let target = Self { client, nodes, entry_node };
-        tokio::try_join!(target.wait_for_version(), client.cache_base(entry_node))?;
+        let entry_nodes = [entry_node];
+        tokio::try_join!(target.wait_for_version(), client.cache_base(&entry_nodes))?;
         Ok(target)
     }
 

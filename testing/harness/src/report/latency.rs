@@ -197,7 +197,7 @@ pub(super) fn measure_write(
     let mut by_region: BTreeMap<&String, Vec<NodeTiming>> = BTreeMap::new();
     for (node, node_history) in history.nodes.iter().enumerate() {
         let reachable_until = faults.get_reachable_until(write.entry_node, node, start);
-        if reachable_until <= start {
+        if reachable_until <= start || history.is_machine_lost(node) {
             continue;
         }
         let (end, outcome) = match find_end(node) {

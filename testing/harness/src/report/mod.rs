@@ -26,11 +26,12 @@ pub use summary::Summary;
 
 use crate::{
     check::Verdict,
-    clock::{FOREVER, convert_seconds_to_micros, to_micros, to_seconds},
+    clock::{FOREVER, convert_seconds_to_micros, to_seconds},
     config::Workload,
     faults::FaultIndex,
     history::History,
     record::Response,
+    schedule::compute_load_duration,
     timeline::{Timeline, build_timelines},
 };
 
@@ -51,6 +52,10 @@ pub struct KindReport {
 pub struct Report {
     pub workload: Workload,
     pub node_count: usize,
+    /// The nodes that the fault schedule lists as down at the end, including `lost_nodes`.
+    pub down_nodes: Vec<usize>,
+    /// The nodes whose machines were lost with their observers' files. They have no times.
+    pub lost_nodes: Vec<usize>,
     pub pushes: KindReport,
     pub retractions: KindReport,
     pub replacements: KindReport,
@@ -125,7 +130,7 @@ pub fn build_report(history: &History, checks: Verdict) -> Report {
     let survivors = || (0..history.nodes.len()).filter(|&node| faults.is_survivor(node));
     let last_change =
         survivors().map(|node| history.nodes[node].get_last_change_time()).max().unwrap_or(0);
-    let load_end = last_change.max(load_start + to_micros(history.run.workload.duration));
+    let load_end = last_change.max(load_start + compute_load_duration(&history.run.workload));
     let load_end = load_end.min(history.load_end);
     let is_in_load = |time| (load_start..history.load_end).contains(&time);
     let requests = || history.writes.iter().filter(|write| is_in_load(write.time));
@@ -139,6 +144,10 @@ pub fn build_report(history: &History, checks: Verdict) -> Report {
     Report {
         workload: history.run.workload.clone(),
         node_count: history.nodes.len(),
+        down_nodes: (0..history.nodes.len()).filter(|&node| !faults.is_survivor(node)).collect(),
+        lost_nodes: (0..history.nodes.len())
+            .filter(|&node| history.is_machine_lost(node))
+            .collect(),
         pushes: summarize_kind(TimedKind::Push),
         retractions: summarize_kind(TimedKind::Retraction),
         replacements: summarize_kind(TimedKind::Replacement),

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::{Phase, WriteTiming};
-use crate::{clock::to_seconds, history::History, schedule::list_sweeps};
+use crate::{clock::to_seconds, faults::FaultKind, history::History, schedule::list_sweeps};
 
 /// How long after the end of a fault the fleet counts as recovering.
 const RECOVERY_SECONDS: f64 = 30.0;
@@ -27,6 +27,11 @@ pub fn classify_writes(history: &History, writes: &mut [WriteTiming]) {
     }
     for fault in history.faults.iter().filter(|fault| fault.end > load_start) {
         let [start, end] = [fault.start, fault.end].map(|time| to_seconds(time - load_start));
+        // A lost machine never returns, so the fleet is soon steady again without it.
+        if matches!(fault.kind, FaultKind::Down(node, _) if history.is_machine_lost(node)) {
+            phases.push((Phase::Fault, start..start + RECOVERY_SECONDS));
+            continue;
+        }
         phases.extend([(Phase::Fault, start..end), (Phase::Recovery, end..end + RECOVERY_SECONDS)]);
     }
     let intervals: Vec<_> = writes.iter().map(|w| w.start_seconds..w.get_end_seconds()).collect();

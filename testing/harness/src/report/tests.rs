@@ -54,6 +54,29 @@ fn counts_a_node_for_as_long_as_the_fault_schedule_makes_it_reachable() {
 }
 
 #[test]
+fn a_lost_machine_is_named_and_not_timed_but_an_observed_node_is_timed() {
+    let build = |is_observed: bool| {
+        build_changed_report(|builder| {
+            if !is_observed {
+                builder.remove_observations(3);
+            }
+            builder.add_fault(5.0, f64::INFINITY, FaultKind::Down(3, DownCause::DiskLost));
+            builder.add_write(WriteKind::Retraction, 1, 40.0, build_acknowledgement(&[0, 1, 2]));
+            (0..3).for_each(|node| builder.publish(node, 40.2, &[]));
+        })
+    };
+    let report = build(false);
+    assert_eq!(get_slowest(&report, 0), (2, 0.4, Outcome::Served));
+    let phases: Vec<_> = report.writes.iter().map(|write| write.phase).collect();
+    assert_eq!(phases, [Phase::Steady, Phase::Steady, Phase::Fault, Phase::Steady]);
+    assert!(report.to_string().contains("nodes lost with their machines: 1 [3]"));
+
+    let report = build(true);
+    assert_eq!(get_slowest(&report, 0), (3, 0.5, Outcome::Served));
+    assert_eq!((report.down_nodes, report.lost_nodes), (vec![3], vec![]));
+}
+
+#[test]
 fn a_push_that_a_node_never_serves_lasts_until_its_retraction() {
     let report = build_changed_report(|builder| {
         builder.add_write(WriteKind::Push, 2, 20.0, build_acknowledgement(&[0, 1, 2]));

@@ -36,6 +36,13 @@ impl Report {
             workload.compute_model_size(),
             workload.history_records
         )?;
+        for (label, nodes) in
+            [("down at the end", &self.down_nodes), ("lost with their machines", &self.lost_nodes)]
+        {
+            if !nodes.is_empty() {
+                writeln!(formatter, "nodes {label}: {} {nodes:?}", nodes.len())?;
+            }
+        }
         if let Some((min, max)) = self.live_count_range {
             writeln!(formatter, "live contributions: {min} to {max}")?;
         }

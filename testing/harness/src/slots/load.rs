@@ -16,9 +16,13 @@ use crate::{
 };
 
 impl Client {
-    /// Saves delta 0 of `slot`, which sets the slot's weight.
-    pub async fn preload_slot(&self, slot: u32, delivery: Delivery) -> Result<()> {
-        let (delta, body) = self.prepare_slot_delta(slot, 0).await?;
+    /// Saves the first delta of a slot, which sets the slot's weight.
+    pub(crate) async fn preload_slot(
+        &self,
+        (delta, body): (SlotDelta, Bytes),
+        delivery: Delivery,
+    ) -> Result<()> {
+        let slot = delta.slot;
         let is_implicit = is_implicit_slot(&self.workload, slot);
         let target = if is_implicit { PushTarget::Implicit } else { PushTarget::Named };
         let request = GuardedRequest::new(GuardedAction::Push(delta, target), body);

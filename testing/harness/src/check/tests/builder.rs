@@ -1,6 +1,7 @@
 //! Builds a correct history, to which each test adds its violation.
 
 use super::*;
+use crate::history::NodeHistory;
 
 pub const START: Micros = 1000 * SECOND;
 
@@ -151,6 +152,12 @@ impl Builder {
     pub fn add_fault(&mut self, start: f64, end: f64, kind: FaultKind) {
         let end = if end.is_finite() { convert_time(end) } else { FOREVER };
         self.history.faults.push(Fault { start: convert_time(start), end, kind });
+    }
+
+    /// Removes what the observer of `node` recorded, and keeps only the id that a client saw.
+    pub fn remove_observations(&mut self, node: usize) {
+        let discovered_ids = vec![get_node_id(node)];
+        self.history.nodes[node] = NodeHistory { discovered_ids, ..NodeHistory::default() };
     }
 
     pub(super) fn add_download(&mut self, node: usize, seconds: f64, set: &[u32]) {
