@@ -52,8 +52,10 @@ recognize a copy of a half-written directory, or a saver that writes its index f
 file's size and modification time with those at its opening.
 
 **Modules that an adapter lacks.** Refusing every selected module without factors would refuse ordinary adapters: a base's pooler,
-vision tower or extra prediction layer is often not loaded. Only a gap in an adapted list of layers, or a config entry without any
-module, is refused. The rest is reported.
+vision tower or extra prediction layer is often not loaded. A config entry without any module is refused, and so is a kind of module that no layer
+of an adapted list has. The rest is reported, like the tensors that a checkpoint lacks. At first a gap in some layers was refused too. But
+PEFT loads such a file with a warning and leaves those layers unchanged, so the result is the same as PEFT's, and a generated adapter
+may have a wider config than its weights. The cost: an adapter of which one pipeline stage was saved is reported, not refused.
 
 **Weights beside an adapter.** Merging them would need a pickle reader. They are refused by name, and a pickle without tensors, which
 some trainers always write, does not count.

@@ -192,6 +192,27 @@ def test_merges_trainable_tokens(layout, indexes, tmp_path):
     check_merge(tmp_path, save_adapter(tmp_path, model, **options))
 
 
+def test_reports_the_layers_that_an_adapter_lacks_and_refuses_a_missing_module(tmp_path):
+    save_adapter(tmp_path, save_llama(tmp_path), target_modules=["q_proj", "v_proj"])
+    path = tmp_path / "input/adapter_model.safetensors"
+
+    def remove_factors(module):
+        save_file({k: v for k, v in load_file(path).items() if module not in k}, path)
+
+    remove_factors("layers.0.self_attn.v_proj")
+    base_model = transformers.LlamaForCausalLM.from_pretrained(tmp_path / "base")
+    with pytest.warns(UserWarning, match="missing adapter keys"):
+        loaded_model = peft.PeftModel.from_pretrained(base_model, tmp_path / "input")
+    [missing_tensors] = run_merge(tmp_path)["missing_tensors"].values()
+    assert missing_tensors == ["model.layers.0.self_attn.v_proj.weight"]
+    merged_model = type(base_model).from_pretrained(tmp_path / "output")
+    expected = loaded_model.merge_and_unload().state_dict()
+    torch.testing.assert_close(merged_model.state_dict(), expected)
+
+    remove_factors("v_proj")
+    assert "v_proj.weight" in get_refusal(tmp_path)
+
+
 @pytest.mark.parametrize("is_tied", [False, True])
 @pytest.mark.parametrize("kind", ["checkpoint", "adapter", "tokens"])
 def test_keeps_the_padding_rows_that_an_input_lacks(is_tied, kind, tmp_path):

@@ -15,14 +15,14 @@ use crate::{
 /// A tensor of the base that the input does not update, although it should.
 pub(super) struct MissingTensor {
     pub name: String,
-    /// False if the trained model may have lacked it too, as when a model is loaded without its
-    /// pooler or its vision tower.
+    /// False if it is only reported: the trained model may have lacked it too, as when a model is
+    /// loaded without its vision tower, or the adapter updates the same module in other layers.
     is_required: bool,
 }
 
 impl Conversion<'_> {
     /// Returns the `targets` that the config of an adapter selects and its weights lack, each with
-    /// whether the trained model certainly had it.
+    /// whether the config names a module that the weights have in no layer.
     fn list_absent_targets<'a>(
         &self,
         selection: &AdapterTargets,
@@ -47,11 +47,14 @@ impl Conversion<'_> {
                 Some((.., rest))
                     if rest.contains("experts.") && split_layer_index(rest).is_some() =>
                 {
-                    templates.contains(&remove_numbers(&target.input_name))
+                    false
                 }
                 // `transformers` does not load layers beyond the count, which predict further tokens.
+                // PEFT loads an adapter that lacks some layers with a warning, and leaves those unchanged.
                 Some((list, layer_index, _)) if lists.contains(list) => {
+                    let template = remove_numbers(&target.input_name);
                     layer_count.is_none_or(|count| layer_index < count)
+                        && !(entries.contains(entry) && templates.contains(&template))
                 }
                 _ => !entries.contains(entry),
             };
