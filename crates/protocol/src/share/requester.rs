@@ -17,7 +17,7 @@ use super::{
     stripe::{Candidate, Content, Fetch, Stripe, StripeResult},
     tuning::{
         FETCH_TIMEOUT, MAX_ASKED_COUNT, MAX_FETCH_SIZE, MAX_MEMBER_FETCH_SIZE, MAX_SUSPECT_COUNT,
-        MIN_LATE_DELAY, OPEN_TIMEOUT, OWNER_COUNT, STALL_TIMEOUT,
+        MIN_FALLBACK_DELAY, MIN_LATE_DELAY, OPEN_TIMEOUT, OWNER_COUNT, STALL_TIMEOUT,
     },
 };
 
@@ -64,6 +64,8 @@ pub struct SharedMerge {
     own_index: usize,
     stripes: Vec<Stripe>,
     start_time: Duration,
+    /// From this time on, the node computes the missing stripes itself, even if peers still answer.
+    deadline: Duration,
     /// When half of the requests had been answered.
     median_time: Option<Duration>,
     /// When a peer last sent a hash or a patch.
@@ -94,10 +96,18 @@ impl SharedMerge {
             own_index: cell.get_own_index(),
             stripes: rankings.into_iter().map(Stripe::new).collect(),
             start_time: now,
+            deadline: Duration::MAX,
             median_time: None,
             progress_time: now,
             patch_time: now,
         }
+    }
+
+    /// Limits the wait for peers to `local_time`, in which the node computes the model without sums.
+    /// Whatever the peers do, the merge then takes at most twice as long as a local one.
+    pub fn limit_wait(mut self, local_time: Duration) -> Self {
+        self.deadline = self.start_time + local_time.max(MIN_FALLBACK_DELAY);
+        self
     }
 
     /// Returns true if `reply` is a patch that the driver must apply to the model file. It then
@@ -159,7 +169,7 @@ impl SharedMerge {
     pub fn poll_requests(&mut self, now: Duration) -> Vec<(usize, StripeRequest)> {
         self.update_median_time(now);
         self.stripes.iter_mut().for_each(|stripe| accept_content(stripe, self.own_index));
-        if now > self.progress_time + STALL_TIMEOUT {
+        if now > self.deadline.min(self.progress_time + STALL_TIMEOUT) {
             self.start_fallback();
         }
         let mut requests = Vec::new();
@@ -213,7 +223,8 @@ impl SharedMerge {
                     is_confirmed && candidate.result.is_some_and(|result| result.hash != hash);
                 let address = || self.members[candidate.member].address.clone();
                 outcome.outvoted.extend(is_outvoted.then(address));
-                let is_late = candidate.result.is_none() && self.is_late(now, candidate);
+                let is_late = candidate.result.is_none()
+                    && (now > self.deadline || self.is_late(now, candidate));
                 outcome.late.extend(is_late.then(address));
                 outcome.suspects.extend((is_outvoted || is_late).then(address));
             }

@@ -100,8 +100,16 @@ struct Run {
     fetched_count: usize,
 }
 
-/// Member 0 is the requester. Every reply takes one tick.
 fn run_merge(behaviors: &[Behavior], suspects: &BTreeSet<Arc<str>>) -> Run {
+    run_limited_merge(behaviors, suspects, 10 * STALL_TIMEOUT)
+}
+
+/// Member 0 is the requester. Every reply takes one tick.
+fn run_limited_merge(
+    behaviors: &[Behavior],
+    suspects: &BTreeSet<Arc<str>>,
+    local_time: Duration,
+) -> Run {
     let fleet = create_fleet(&[behaviors.len()]);
     let (cell, layout) = (Cell::new(&fleet[0], fleet.iter()), StripeLayout::new(MODEL_SIZE));
     let get_behavior = |member: usize| {
@@ -109,7 +117,8 @@ fn run_merge(behaviors: &[Behavior], suspects: &BTreeSet<Arc<str>>) -> Run {
     };
     let get_hash =
         |member: usize, is_wrong: bool| Hash([if is_wrong { member as u8 + 1 } else { 0 }; 32]);
-    let mut merge = SharedMerge::new(&cell, layout, suspects, Duration::ZERO);
+    let mut merge =
+        SharedMerge::new(&cell, layout, suspects, Duration::ZERO).limit_wait(local_time);
     let mut file = vec![None; layout.count_stripes() as usize];
     let mut run =
         Run { outcome: None, duration: Duration::ZERO, computed_count: 0, fetched_count: 0 };
@@ -267,4 +276,15 @@ fn a_node_that_is_outvoted_in_a_fallback_takes_the_bytes_of_its_peers() {
     let outcome = run_merge(&behaviors, &addresses.iter().cloned().collect()).outcome.unwrap();
     assert_eq!(outcome.received_size, MODEL_SIZE);
     assert_eq!(outcome.outvoted, BTreeSet::from([addresses[0].clone()]));
+}
+
+#[test]
+fn a_node_waits_for_its_peers_no_longer_than_a_local_merge_takes() {
+    let mut behaviors = [Behavior::Correct; 16];
+    behaviors[3] = Behavior::Stalled;
+    let run = run_limited_merge(&behaviors, &BTreeSet::new(), TICK);
+    let outcome = run.outcome.unwrap();
+    assert!(run.duration < MIN_LATE_DELAY, "{:?}", run.duration);
+    assert!(outcome.fallback_size > 0 && outcome.received_size > MODEL_SIZE / 2, "{outcome:?}");
+    assert_eq!(outcome.suspects, ["host3:1".into()].into());
 }

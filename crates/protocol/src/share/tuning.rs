@@ -31,6 +31,9 @@ pub const MAX_SUSPECT_COUNT: usize = 2;
 pub const MAX_ASKED_COUNT: usize = 4;
 /// After this long without a hash or a patch from a peer, the node computes stripes itself.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The node waits this long for its peers even if a local merge is faster. It covers new connections,
+/// the requests and the patches over a round trip of 200 ms.
+pub const MIN_FALLBACK_DELAY: Duration = Duration::from_secs(2);
 /// Bounds the memory of patches that are in flight or wait for a thread.
 pub const MAX_FETCH_SIZE: u64 = 64 << 20;
 /// Beyond this, a stripe's patch is requested from its other owner, so a slow link gets fewer.

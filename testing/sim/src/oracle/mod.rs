@@ -129,8 +129,6 @@ pub(crate) struct Observation {
     pub ledger: Ledger,
     /// The end of the last pause or fault of this node.
     last_impairment: Duration,
-    /// When a shared merge of the process last waited for a peer, after some fault.
-    last_peer_wait: Option<Duration>,
     catch_up_time: Option<Duration>,
     /// The contributions that were live at the catch-up, or when their pool was created or restored.
     initial_tags: Vec<Tag>,

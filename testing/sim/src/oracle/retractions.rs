@@ -42,7 +42,7 @@ impl World {
             let ids = self.iter_removed(process, *pool_id, set).chain(unstored);
             keys.extend(ids.map(|id| (*pool_id, id)));
         }
-        let (now, timeout) = (self.now, self.get_publishing_timeout(node) + TICK_INTERVAL);
+        let (now, timeout) = (self.now, self.get_starvation_timeout() + TICK_INTERVAL);
         let slowdown_end = self.oracle.slowdown_ends.get(&node);
         let recovery_end = slowdown_end.map_or(Duration::ZERO, |end| *end + RECOVERY_TIME);
         let Some(Process { observation, .. }) = self.get_process(node) else { return };

@@ -321,7 +321,7 @@ impl World {
     pub(super) fn check_publisher(&mut self, node: usize) {
         let differences =
             if self.is_node_healthy(node) { self.list_differences(node) } else { Vec::new() };
-        let timeout = self.get_publishing_timeout(node);
+        let timeout = self.get_starvation_timeout();
         let now = self.now;
         let Some(process) = self.get_process(node) else { return };
         let observation = &mut process.observation;

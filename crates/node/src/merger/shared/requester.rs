@@ -136,7 +136,10 @@ impl Merger {
         let own_stripes = cell.list_own_stripes(layout.count_stripes());
         let (merge, kept_stripes) = {
             let mut sharing = pool.sharing.lock();
-            let merge = SharedMerge::new(&cell, layout, &sharing.suspects, start);
+            let work = engine.estimate_work(job.contributions.len()).rebuild;
+            let local_time = sharing.costs.estimate_local_time(work, self.thread_count);
+            let merge =
+                SharedMerge::new(&cell, layout, &sharing.suspects, start).limit_wait(local_time);
             (merge, sharing.start_shared_merge(&own_stripes, is_once))
         };
         if let Some(kept_stripes) = kept_stripes {
