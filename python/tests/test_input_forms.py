@@ -193,7 +193,9 @@ def test_merges_trainable_tokens(layout, indexes, tmp_path):
 
 
 def test_reports_the_layers_that_an_adapter_lacks_and_refuses_a_missing_module(tmp_path):
-    save_adapter(tmp_path, save_llama(tmp_path), target_modules=["q_proj", "v_proj"])
+    model = transformers.LlamaForCausalLM(transformers.LlamaConfig(**TEXT))
+    model.save_pretrained(tmp_path / "base")
+    save_adapter(tmp_path, model, target_modules=["q_proj", "v_proj"])
     path = tmp_path / "input/adapter_model.safetensors"
 
     def remove_factors(module):

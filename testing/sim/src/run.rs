@@ -264,7 +264,8 @@ impl World {
                 return Ok(());
             }
             self.run_for(QUIET_TIME)?;
-            // Nodes that find the damage of a lost blob try each other's copies, once.
+            // Nodes that find the damage of a lost blob try each other's copies, and 20 s later merge a
+            // version without it. Each happens once.
             if self.report.fault_counts.contains_key(&Fault::LostBlob)
                 && self.count_discovered_losses() > loss_count
             {

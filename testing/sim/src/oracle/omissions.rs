@@ -150,11 +150,13 @@ impl World {
     }
 
     /// Counts, for each running process, the blobs without an intact copy in which it has found damage,
-    /// and their damaged chunks. A second fault may damage another chunk of a lost blob.
+    /// their damaged chunks, and those that it has begun to omit. A second fault may damage another
+    /// chunk of a lost blob.
     pub fn count_discovered_losses(&self) -> usize {
         let hashes = self.iter_processes().flat_map(|(_, Process { observation, .. })| {
             let chunk_hashes = observation.damaged_chunks.iter().map(|(hash, _)| hash);
-            observation.unreadable_blobs.iter().chain(chunk_hashes)
+            let omitted_hashes = observation.omitted_payloads.values().flatten();
+            observation.unreadable_blobs.iter().chain(chunk_hashes).chain(omitted_hashes)
         });
         hashes
             .filter(|hash| !self.hosts.iter().any(|host| host.disk.has_intact_copy(**hash)))
