@@ -11,6 +11,10 @@ use super::{
 };
 use crate::{Base, container::PartialContainer, error::describe_malformed};
 
+/// A step ends with the tensor in which it reaches this many canonical bytes, so that a caller can
+/// change its priority or do more urgent work soon.
+const MAX_STEP_SIZE: u64 = 128 << 20;
+
 /// Each method takes the bytes that have arrived, which must only grow. After an error, drop it: the
 /// verification of the whole container then tells the cause.
 pub struct EarlyVerification {
@@ -42,7 +46,7 @@ impl EarlyVerification {
         self.container.get_header().layout.get_size()
     }
 
-    /// Returns whether every tensor had arrived at the last [`Self::find_ready_size`].
+    /// Returns whether the next step is the last, as of the last [`Self::find_ready_size`].
     pub fn is_complete(&self) -> bool {
         self.ready_count == count_chunks(self.get_payload_size())
     }
@@ -62,8 +66,13 @@ impl EarlyVerification {
                 last.map_or(0, |last| last.range.start.div_ceil(CHUNK_SIZE as u64) as u32)
             }
         };
-        Ok(u64::from(self.ready_count - self.verification.count_verified_chunks())
-            * CHUNK_SIZE as u64)
+        let verified_count = self.verification.count_verified_chunks();
+        let step_end = u64::from(verified_count) * CHUNK_SIZE as u64 + MAX_STEP_SIZE;
+        if let Some(next) = complete.iter().find(|tensor| tensor.range.start >= step_end) {
+            let chunk_count = next.range.start.div_ceil(CHUNK_SIZE as u64) as u32;
+            self.ready_count = self.ready_count.min(chunk_count);
+        }
+        Ok(u64::from(self.ready_count - verified_count) * CHUNK_SIZE as u64)
     }
 
     pub fn verify_ready_tensors(

@@ -3,6 +3,7 @@
 use mergemesh_protocol::Effect;
 
 use super::{Components, Driver, State};
+use crate::storage::DecodeOwner;
 use crate::{
     transport::{self, OutgoingChunk},
     versions::PoolVersions,
@@ -37,7 +38,7 @@ impl Driver {
             Effect::CreateFile(file) => state.immediate_events.extend(storage.create_file(file)),
             Effect::CheckFile(file) => state.immediate_events.extend(storage.check_file(file)),
             Effect::DecodeFile(file) => {
-                storage.decode_file(file, state.core.find_team_id(&file.get_payload_id()))
+                storage.decode_file(file, DecodeOwner::find(&state.core, file))
             }
             Effect::ScrubFile(file) => storage.scrub_file(file),
             Effect::ScanFile(file) => storage.scan_file(file),

@@ -16,7 +16,7 @@ use crate::{
     events::EventSink,
     merger::{MergeReport, MergerHost},
     space::SpaceHost,
-    storage::{self, Admission, StagedBlob, StorageHost},
+    storage::{self, Admission, DecodeOwner, StagedBlob, StorageHost},
     transport::{LinkHandle, ReplyHandler, StripeSession, TransportHost},
     versions::{Candidate, PublishedVersion},
 };
@@ -104,8 +104,8 @@ impl TransportHost for DriverHandle {
                 if let Some(target) =
                     target.filter(|t| t.file_id == file.file_id && !t.blob.is_canonical())
                 {
-                    let find_team_id = || core.find_team_id(&target.get_payload_id());
-                    storage.record_received_chunk(target, index, find_team_id);
+                    storage
+                        .record_received_chunk(target, index, || DecodeOwner::find(core, target));
                 }
             }
             state.handle_events(events);

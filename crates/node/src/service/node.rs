@@ -12,7 +12,9 @@ use crate::{
     config::NodeConfig,
     disk::open_disk,
     driver::{Components, Driver},
-    merger, transport,
+    merger,
+    storage::{DecodeOwner, Decoding},
+    transport,
 };
 
 /// What the requests of one node share.
@@ -93,14 +95,19 @@ impl Node {
         mergemesh_protocol::compute_team_id(&self.1.team)
     }
 
+    pub(super) fn create_decode_owner(&self) -> DecodeOwner {
+        DecodeOwner { team_id: self.compute_team_id(), is_awaited: true }
+    }
+
     /// Runs `decode` in this account's turn in the decode queue. `payload_size` is the canonical size.
     pub(super) async fn run_decoding<T: Send + 'static>(
         &self,
         payload_size: u64,
         decode: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let queue = &self.0.components.storage.decode_queue;
-        queue.run_decoding(self.compute_team_id(), payload_size, decode).await
+        let decoding =
+            Decoding { owner: self.create_decode_owner(), payload_size, is_complete: true };
+        self.0.components.storage.decode_queue.run_decoding(decoding, decode).await
     }
 
     /// Closes all links and event streams. Acknowledged writes are durable already.

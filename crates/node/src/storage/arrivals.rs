@@ -18,7 +18,7 @@ use mergemesh_types::{BlobFile, CHUNK_SIZE, PayloadId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::Storage;
+use super::{DecodeOwner, Decoding, Storage};
 use crate::threads::run_and_wait;
 
 /// The canonical bytes that are worth a turn in the decode queue and the start of its threads.
@@ -114,7 +114,7 @@ impl Follower {
         early.verify_ready_tensors(Arc::new(bytes), self.storage.thread_count)
     }
 
-    async fn follow_file(self: Arc<Self>, team_id: u64) -> Option<()> {
+    async fn follow_file(self: Arc<Self>, owner: DecodeOwner) -> Option<()> {
         let mut changes = self.chunk_count.clone();
         loop {
             changes.changed().await.ok()?;
@@ -125,7 +125,10 @@ impl Follower {
             let follower = self.clone();
             let verify =
                 move || follower.run_step(|state, bytes| follower.verify_tensors(state, bytes));
-            self.storage.decode_queue.run_decoding(team_id, payload_size, verify).await?;
+            let decoding = Decoding { owner, payload_size, is_complete: false };
+            self.storage.decode_queue.run_decoding(decoding, verify).await?;
+            // A step has a maximum size, so more may be ready without a new chunk.
+            changes.mark_changed();
         }
     }
 }
@@ -147,11 +150,11 @@ impl ReceivedFiles {
 }
 
 impl Storage {
-    /// Starts to verify the partial file `file_id`, in the turns of `team_id`.
+    /// Starts to verify the partial file `file_id`, in the turns of `owner`.
     pub fn start_arrival(
         self: &Arc<Self>,
         file_id: u64,
-        team_id: u64,
+        owner: DecodeOwner,
         limits: Option<DeltaLimits>,
     ) -> Arrival {
         let (sender, chunk_count) = watch::channel(0);
@@ -159,7 +162,7 @@ impl Storage {
             Arrival { chunk_count: sender, state: Arc::new(Mutex::new(State::Starting(limits))) };
         let state = Arc::downgrade(&arrival.state);
         let follower = Arc::new(Follower { storage: self.clone(), file_id, chunk_count, state });
-        self.tasks.spawn_task(async move { _ = follower.follow_file(team_id).await });
+        self.tasks.spawn_task(async move { _ = follower.follow_file(owner).await });
         arrival
     }
 
@@ -168,11 +171,11 @@ impl Storage {
         self: &Arc<Self>,
         file: BlobFile,
         index: u32,
-        find_team_id: impl FnOnce() -> u64,
+        find_owner: impl FnOnce() -> DecodeOwner,
     ) {
         let mut files = self.received_files.0.lock();
         let ReceivedFile { chunks, arrival } = files.entry(file.file_id).or_insert_with(|| {
-            let arrival = self.start_arrival(file.file_id, find_team_id(), None);
+            let arrival = self.start_arrival(file.file_id, find_owner(), None);
             ReceivedFile { chunks: ChunkSet::new(), arrival }
         });
         chunks.insert(index);

@@ -1,64 +1,124 @@
 //! The one queue in which a node decodes whole payloads. It bounds how many decodings hold memory,
 //! serves teams in turn, and lets the merge of a retraction go first.
+//!
+//! Each class of work has its own permits and its own thread priority. Urgent work thus never waits
+//! for other work to end, and other work still gets every idle cycle and never starves.
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
     time::Duration,
 };
 
+use mergemesh_protocol::Core;
 use mergemesh_quota::FairQueue;
+use mergemesh_types::BlobFile;
+use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
     sync::{oneshot, watch},
+    time::Instant,
 };
 
 use crate::threads::spawn_thread;
 
 /// A payload up to this canonical size decodes in milliseconds, and never waits for a larger one.
 const MAX_SMALL_SIZE: u64 = 16 << 20;
-/// Of each size class. A decoding uses every merge thread, and a team runs one at a time, so a second
-/// one only keeps other teams from waiting for it.
-const MAX_RUNNING_COUNT: usize = 2;
-/// That of a long merge. Large decodings thus yield to transfers and to the merge of a retraction.
-const LARGE_NICENESS: i32 = 5;
-/// A large decoding starts after this long even if retractions are merged without a pause.
+/// That of transfers and of a long merge. The merge of a retraction has niceness 0.
+const BULK_NICENESS: i32 = 5;
+/// A file that still lacks chunks cannot be held sooner at the expense of transfers or other files.
+const ARRIVING_NICENESS: i32 = 10;
+/// Background decodings resume this long after a retraction's merge has paused them, even if
+/// retractions are merged without a pause.
 const MAX_RETRACTION_DELAY: Duration = Duration::from_secs(10);
 
+/// On whose behalf a payload is decoded.
+#[derive(Clone, Copy)]
+pub(crate) struct DecodeOwner {
+    pub team_id: u64,
+    /// Whether a client waits for the result: this node has its request, or is its write's replica.
+    pub is_awaited: bool,
+}
+
+impl DecodeOwner {
+    /// Returns the owner of a file that comes from peers.
+    pub fn find(core: &Core, file: BlobFile) -> Self {
+        let payload_id = &file.get_payload_id();
+        Self {
+            team_id: core.find_team_id(payload_id),
+            is_awaited: core.is_likely_replica(payload_id),
+        }
+    }
+}
+
+/// Describes one turn in the queue.
+#[derive(Clone, Copy)]
+pub(crate) struct Decoding {
+    pub owner: DecodeOwner,
+    /// The size of the canonical form.
+    pub payload_size: u64,
+    /// Whether the file has all its chunks.
+    pub is_complete: bool,
+}
+
+/// Each queue is keyed by team id. A decoding uses every merge thread, and a team runs one at a time
+/// in each queue, so a second permit only keeps other teams from waiting for it.
 pub(crate) struct DecodeQueue {
-    /// Both are keyed by team id.
     small: FairQueue<u64>,
-    large: FairQueue<u64>,
+    awaited: FairQueue<u64>,
+    complete: FairQueue<u64>,
+    /// Its turns are short, so one permit is enough.
+    arriving: FairQueue<u64>,
     /// Each running merge of a retraction holds a receiver.
     retractions: watch::Sender<()>,
+    /// When background decodings resume at the latest.
+    resume_time: Mutex<Instant>,
 }
 
 impl Default for DecodeQueue {
     fn default() -> Self {
-        let [small, large] = [MAX_RUNNING_COUNT; 2].map(FairQueue::new);
-        Self { small, large, retractions: watch::Sender::new(()) }
+        let [small, awaited, complete, arriving] = [2, 2, 2, 1].map(FairQueue::new);
+        let (retractions, resume_time) = (watch::Sender::new(()), Mutex::new(Instant::now()));
+        Self { small, awaited, complete, arriving, retractions, resume_time }
     }
 }
 
 impl DecodeQueue {
-    /// Delays the start of large decodings until the result is dropped.
+    /// Gives a retraction's merge priority over large decodings until the result is dropped.
     pub fn prioritize_retraction(&self) -> impl Send + use<> {
+        let mut resume_time = self.resume_time.lock();
+        if self.retractions.is_closed() {
+            *resume_time = Instant::now() + MAX_RETRACTION_DELAY;
+        }
         self.retractions.subscribe()
     }
 
-    /// Runs `decode` in the turn of `team_id`. `payload_size` is that of the canonical form.
+    /// Returns the permit of `decoding`, and the niceness of its threads.
+    async fn wait_for_turn(&self, decoding: Decoding) -> (impl Send + use<>, i32) {
+        let Decoding { owner: DecodeOwner { team_id, is_awaited }, payload_size, is_complete } =
+            decoding;
+        if payload_size <= MAX_SMALL_SIZE {
+            return (self.small.wait_for_permit(&team_id).await, 0);
+        } else if is_awaited {
+            let permit = self.awaited.wait_for_permit(&team_id).await;
+            return (permit, if self.retractions.is_closed() { 0 } else { BULK_NICENESS });
+        }
+        let (queue, niceness) = match is_complete {
+            true => (&self.complete, BULK_NICENESS),
+            false => (&self.arriving, ARRIVING_NICENESS),
+        };
+        let permit = queue.wait_for_permit(&team_id).await;
+        let resume_time = *self.resume_time.lock();
+        let _ = tokio::time::timeout_at(resume_time, self.retractions.closed()).await;
+        (permit, niceness)
+    }
+
+    /// Runs `decode` on a thread of its own, in the turn of `decoding`.
     pub async fn run_decoding<T: Send + 'static>(
         &self,
-        team_id: u64,
-        payload_size: u64,
+        decoding: Decoding,
         decode: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let is_large = payload_size > MAX_SMALL_SIZE;
-        let (queue, niceness) =
-            if is_large { (&self.large, LARGE_NICENESS) } else { (&self.small, 0) };
-        let permit = queue.wait_for_permit(&team_id).await;
-        if is_large {
-            let _ = tokio::time::timeout(MAX_RETRACTION_DELAY, self.retractions.closed()).await;
-        }
+        let (permit, niceness) = self.wait_for_turn(decoding).await;
         let (sender, receiver) = oneshot::channel();
         // The thread holds the permit, since it goes on if the caller is dropped.
         spawn_thread(&Handle::current(), "decode", niceness, move || {
@@ -78,35 +138,76 @@ mod tests {
     use std::{pin::pin, sync::mpsc};
 
     use futures::{future::join_all, poll};
+    use rustix::process::getpriority_process;
 
     use super::*;
 
-    const LARGE_SIZE: u64 = 1 << 30;
+    fn create_decoding(team_id: u64) -> Decoding {
+        let owner = DecodeOwner { team_id, is_awaited: false };
+        Decoding { owner, payload_size: 1 << 30, is_complete: true }
+    }
 
-    #[tokio::test]
-    async fn one_teams_backlog_delays_neither_another_team_nor_a_small_payload() {
+    fn create_awaited_decoding(team_id: u64) -> Decoding {
+        Decoding { owner: DecodeOwner { team_id, is_awaited: true }, ..create_decoding(team_id) }
+    }
+
+    /// Queues `decodings` that block, and requires that `passing` end meanwhile.
+    async fn assert_decodings_pass(decodings: &[Decoding], passing: &[Decoding]) {
         let queue = DecodeQueue::default();
-        let (senders, receivers): (Vec<_>, Vec<_>) = (0..10).map(|_| mpsc::channel::<()>()).unzip();
-        let start_blocked = |receiver: mpsc::Receiver<()>| {
-            queue.run_decoding(1, LARGE_SIZE, move || receiver.recv().is_err())
+        let (senders, receivers): (Vec<_>, Vec<_>) =
+            decodings.iter().map(|_| mpsc::channel::<()>()).unzip();
+        let start_blocked = |(&decoding, receiver): (_, mpsc::Receiver<()>)| {
+            queue.run_decoding(decoding, move || receiver.recv().is_err())
         };
-        let mut backlog = pin!(join_all(receivers.into_iter().map(start_blocked)));
+        let mut backlog = pin!(join_all(decodings.iter().zip(receivers).map(start_blocked)));
         assert!(poll!(&mut backlog).is_pending());
-        assert_eq!(queue.run_decoding(2, LARGE_SIZE, || "other team").await, "other team");
-        assert_eq!(queue.run_decoding(1, 1 << 20, || "small").await, "small");
+        for &decoding in passing {
+            queue.run_decoding(decoding, || ()).await;
+        }
+        assert!(poll!(&mut backlog).is_pending());
         drop(senders);
-        assert_eq!(backlog.await, [true; 10]);
+        assert_eq!(backlog.await, vec![true; decodings.len()]);
     }
 
     #[tokio::test]
-    async fn a_large_decoding_waits_for_the_merge_of_a_retraction() {
+    async fn one_teams_backlog_delays_neither_another_team_nor_a_small_payload() {
+        for create in [create_decoding, create_awaited_decoding] {
+            let small = Decoding { payload_size: 1 << 20, ..create(1) };
+            assert_decodings_pass(&[create(1); 10], &[create(2), small]).await;
+        }
+    }
+
+    #[tokio::test]
+    async fn an_awaited_decoding_passes_all_others_and_a_complete_file_passes_arriving_ones() {
+        let complete = [1, 2, 3].map(create_decoding);
+        let arriving = complete.map(|decoding| Decoding { is_complete: false, ..decoding });
+        assert_decodings_pass(&[complete, arriving].concat(), &[create_awaited_decoding(1)]).await;
+        assert_decodings_pass(&arriving, &complete).await;
+    }
+
+    #[tokio::test]
+    async fn the_merge_of_a_retraction_pauses_background_decodings_and_outranks_awaited_ones() {
         let (queue, (sender, receiver)) = (DecodeQueue::default(), mpsc::channel());
+        let get_niceness = || getpriority_process(None).unwrap();
         let retraction = queue.prioritize_retraction();
-        let mut large = pin!(queue.run_decoding(1, LARGE_SIZE, move || sender.send(()).is_ok()));
-        assert!(poll!(&mut large).is_pending());
-        queue.run_decoding(1, 1 << 20, || ()).await;
-        assert!(poll!(&mut large).is_pending() && receiver.try_recv().is_err());
+        let mut background =
+            pin!(queue.run_decoding(create_decoding(1), move || sender.send(()).is_ok()));
+        assert!(poll!(&mut background).is_pending());
+        let niceness = queue.run_decoding(create_awaited_decoding(1), get_niceness).await;
+        assert_eq!(niceness, (get_niceness() + BULK_NICENESS).min(19));
+        assert!(poll!(&mut background).is_pending() && receiver.try_recv().is_err());
         drop(retraction);
-        assert!(large.await);
+        assert!(background.await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_merge_delays_the_steps_of_a_verification_only_once() {
+        let (queue, start_time) = (DecodeQueue::default(), Instant::now());
+        let _retraction = queue.prioritize_retraction();
+        for _ in 0..3 {
+            let _overlapping_retraction = queue.prioritize_retraction();
+            queue.wait_for_turn(create_decoding(1)).await;
+        }
+        assert_eq!(start_time.elapsed(), MAX_RETRACTION_DELAY);
     }
 }

@@ -27,6 +27,7 @@ use parking_lot::Mutex;
 use self::{arrivals::ReceivedFiles, decode_queue::DecodeQueue, payloads::MetadataCache};
 pub(crate) use self::{
     arrivals::{Arrival, ArrivedBytes},
+    decode_queue::{DecodeOwner, Decoding},
     local_models::StagedBlob,
     manifests::read_contributions,
 };

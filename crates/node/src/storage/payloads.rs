@@ -13,7 +13,7 @@ use mergemesh_tensor::{ChunkSource, IngestError, Layout, PayloadError};
 use mergemesh_types::{BlobFile, Hash, PayloadId};
 use parking_lot::Mutex;
 
-use super::{Arrival, Storage};
+use super::{Arrival, DecodeOwner, Decoding, Storage};
 use crate::blob::{OpenPayload, PayloadContent, UnreadableBase, find_damaged_payload};
 
 /// The metadata of about 400 encoded deltas of 2 GB. A merge of many deltas opens each for every tile.
@@ -178,12 +178,13 @@ impl Storage {
         result.inspect_err(|_| self.host.send_event(Event::FileUnreadable(file))).is_ok()
     }
 
-    pub fn decode_file(self: &Arc<Self>, file: BlobFile, team_id: u64) {
+    pub fn decode_file(self: &Arc<Self>, file: BlobFile, owner: DecodeOwner) {
         let (storage, arrival) = (self.clone(), self.received_files.take_arrival(file));
         self.tasks.spawn_task(async move {
-            let (verifier, size) = (storage.clone(), file.blob.get_payload().size);
+            let (verifier, payload_size) = (storage.clone(), file.blob.get_payload().size);
             let verify = move || verifier.verify_encoding(file, arrival);
-            let result = storage.decode_queue.run_decoding(team_id, size, verify).await;
+            let decoding = Decoding { owner, payload_size, is_complete: true };
+            let result = storage.decode_queue.run_decoding(decoding, verify).await;
             let result = result.map_err(|error| {
                 tracing::warn!(%error, payload_hash = %file.get_payload_id(), "cannot decode a payload file");
                 match error {

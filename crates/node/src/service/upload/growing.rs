@@ -81,8 +81,8 @@ impl GrowingUpload {
         let space_permits = Vec::from_iter(permit.transpose().map_err(io::Error::other)?);
         let storage = &progress.node.0.components.storage;
         let path = storage.create_growing_upload(file.file_id, expected_size)?;
-        let team_id = progress.node.compute_team_id();
-        let arrival = Some(storage.start_arrival(file.file_id, team_id, Some(rules.get_limits())));
+        let owner = progress.node.create_decode_owner();
+        let arrival = Some(storage.start_arrival(file.file_id, owner, Some(rules.get_limits())));
         let (last_chunk, chunk_hashes) = Default::default();
         Ok(Self {
             progress,
