@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File, Permissions},
     io::{self, ErrorKind, Write},
+    num::NonZero,
     os::unix::fs::{FileExt, PermissionsExt},
     path::{Path, PathBuf},
 };
@@ -10,6 +11,7 @@ use std::{
 use mergemesh_codec::compute_payload_hash;
 use mergemesh_tensor::{ChunkSource, chunk::fill_chunk};
 use mergemesh_types::{BlobRef, MAX_BLOB_SIZE};
+use rustix::fs::{Advice, fadvise};
 
 /// A file that several threads read.
 pub(crate) struct FileSource {
@@ -28,6 +30,12 @@ impl FileSource {
         }
         let file = File::open(path)?;
         Ok(Self { size: file.metadata()?.len(), file })
+    }
+
+    /// Frees the cached pages of `size` bytes at `offset`, except those that a process has mapped.
+    pub fn drop_cached_pages(&self, offset: u64, size: u64) {
+        // The advice affects only speed.
+        let _ = fadvise(&self.file, offset, NonZero::new(size), Advice::DontNeed);
     }
 }
 

@@ -23,6 +23,19 @@ use crate::{
 const MAX_THREAD_COUNT: usize = 4;
 /// Pieces of the body between the socket and the threads that apply them.
 const QUEUE_CAPACITY: usize = 64;
+/// The old file leaves the page cache in ranges of this size, which hold whole folios and chunks.
+const EVICTION_SIZE: u64 = 8 << 20;
+
+/// Frees the cached range of the old file that all threads have passed when one reaches `offset`.
+/// The new file then reuses those pages, so an update needs memory for one model instead of two. On
+/// a virtual machine, the first use of other pages takes several times as long as the write itself.
+fn evict_patched_range(reference: &FileSource, offset: u64) {
+    if offset.is_multiple_of(EVICTION_SIZE)
+        && let Some(start) = offset.checked_sub(2 * EVICTION_SIZE)
+    {
+        reference.drop_cached_pages(start, EVICTION_SIZE);
+    }
+}
 
 /// Saves the patched model beside `output_path`, and fails unless it has the `expected` hash.
 pub(crate) async fn stage_patched_model(
@@ -49,6 +62,7 @@ pub(crate) async fn stage_patched_model(
             let thread_count = thread_count.min(MAX_THREAD_COUNT);
             apply_model_patches(input, chain_length, &reference, thread_count, |offset, bytes| {
                 progress_endpoint.report_progress(offset, size);
+                evict_patched_range(&reference, offset);
                 write_chunk(offset, bytes)
             })
         });
