@@ -128,6 +128,16 @@ fn a_delayed_request_undoes_no_later_write() {
 }
 
 #[test]
+fn staging_a_replaced_contribution_without_a_weight_keeps_its_weight() {
+    let cluster = TestCluster::start_with_pool();
+    let replaced_id = push_delta(&cluster, 2.0, "--slot run --weight 2");
+    push_delta(&cluster, 4.0, "--slot run");
+    assert_eq!(push_delta(&cluster, 2.0, "--stage"), replaced_id);
+    let entry = get_entry(&cluster, &replaced_id);
+    assert_eq!((&entry["state"], entry["weight"].as_f64()), (&json!("inactive"), Some(2.0)));
+}
+
+#[test]
 fn stages_activates_reweights_and_deactivates() {
     let cluster = TestCluster::start_with_pool();
     push_delta(&cluster, 8.0, "");

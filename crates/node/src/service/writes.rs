@@ -185,8 +185,6 @@ impl Node {
                 WriteRequest::Push { pool_id, payload, revision, weight, label, details, requester }
             }
             Some(target) => {
-                // A staged push without a slot inherits no weight.
-                let weight = weight.or((target == SlotTarget::Implicit).then_some(max_weight));
                 let guard = create_guard(head, request_id.as_deref());
                 WriteRequest::SlotPush(SlotPush {
                     pool_id,

@@ -94,8 +94,10 @@ impl SlotPlanner<'_> {
     }
 
     /// Returns the requested weight, or else that of the slot, or else that of the contribution.
+    /// A push that names no slot inherits none from it, since its values were checked at weight 1.
     fn select_push_weight(&self, push: &SlotPush, slot: &SlotKey) -> Weight {
-        (push.weight.or_else(|| Some(self.set.get_occupant(slot)?.1)))
+        let occupant = self.set.get_occupant(slot).filter(|_| push.target != SlotTarget::Implicit);
+        (push.weight.or(occupant.map(|(_, weight)| weight)))
             .or_else(|| self.set.select_weight(self.plan.subject_id, |_| None))
             .unwrap_or(Weight::ONE)
     }
