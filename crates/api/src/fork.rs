@@ -4,6 +4,8 @@ use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use crate::RecipeParameters;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
@@ -14,14 +16,9 @@ pub struct ForkParameters {
     pub version: Option<String>,
     /// From `GET fork`, so that a delayed request cannot create a deleted fork again.
     pub generation: Option<u32>,
-    /// With it, the other parameters have the defaults of a new pool. Without it, they have the
-    /// values of the source's recipe.
-    pub strategy: Option<String>,
-    pub density: Option<String>,
-    pub lambda: Option<String>,
-    pub normalize: Option<String>,
-    pub mask: Option<String>,
-    pub rounding: Option<String>,
+    #[serde(flatten)]
+    #[param(ignore, value_type = Object)]
+    pub recipe: RecipeParameters,
 }
 
 /// The pool that a fork creates.

@@ -13,6 +13,7 @@ mod pin;
 mod policy;
 mod pool;
 mod principal;
+mod recipe;
 mod slot;
 mod status;
 mod team;
@@ -55,9 +56,10 @@ pub use pin::{
 pub use policy::{PolicyEntry, PolicyParameters, PolicyResponse, validate_policy};
 pub use pool::{
     ConflictingFiles, DeleteParameters, DeletionSummary, PoolCreated, PoolDeleted, PoolList,
-    PoolListParameters, PoolParameters, PoolRestored, PoolSummary, RestoreParameters,
+    PoolListParameters, PoolRestored, PoolSummary, RestoreParameters,
 };
 pub use principal::{Principal, Role};
+pub use recipe::RecipeParameters;
 pub use slot::{
     ActivationParameters, ActivationResponse, DeactivationParameters, HeadParameters, HeadResponse,
     RollbackParameters, RollbackPlan, RollbackPlanParameters, RollbackResponse, SlotOutcome,

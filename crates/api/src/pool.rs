@@ -4,26 +4,6 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::{FileEntry, PoolAddress};
 
-/// The recipe of a new pool, as text. The merge layer parses it and applies the defaults.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
-pub struct PoolParameters {
-    /// `average`, `task_arithmetic`, `ties`, `dare_linear` or `dare_ties`.
-    #[param(required = true)]
-    pub strategy: Option<String>,
-    /// In (0, 1], at most two decimals. Required for `ties`, `dare_linear` and `dare_ties`.
-    pub density: Option<String>,
-    /// Scales the merged delta. Default 1.
-    pub lambda: Option<String>,
-    /// `true` or `false`. Default true, except for `task_arithmetic`.
-    pub normalize: Option<String>,
-    /// `rotate` (default), `redraw` or `auto`.
-    pub mask: Option<String>,
-    /// `stochastic` (default) or `nearest`, for BF16 and F16 tensors.
-    pub rounding: Option<String>,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PoolCreated {
     pub pool: String,

@@ -2,7 +2,7 @@ use mergemesh_types::{Contribution, Hash};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{ApiError, ErrorCode, parse_hash, quote_text, validate_pin_name};
+use crate::{ApiError, ErrorCode, RecipeParameters, parse_hash, quote_text, validate_pin_name};
 
 pub const SET_DIGEST_HEADER: &str = "x-set-digest";
 pub const MODEL_HASH_HEADER: &str = "x-model-hash";
@@ -36,20 +36,9 @@ pub struct VersionParameters {
     /// Comma-separated contribution ids to remove from the version.
     #[param(value_type = Option<String>)]
     pub without: Option<IdList>,
-    /// Derives the set under another recipe. With it, the other recipe parameters have the defaults
-    /// of a new pool. Without it, they have the pool's values.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub strategy: Option<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub density: Option<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub lambda: Option<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub normalize: Option<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub mask: Option<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub rounding: Option<String>,
+    #[serde(flatten)]
+    #[param(ignore, value_type = Object)]
+    pub recipe: RecipeParameters,
 }
 
 impl VersionParameters {
@@ -58,8 +47,7 @@ impl VersionParameters {
     }
 
     pub fn has_recipe(&self) -> bool {
-        let Self { strategy, density, lambda, normalize, mask, rounding, .. } = self;
-        [strategy, density, lambda, normalize, mask, rounding].iter().any(|value| value.is_some())
+        self.recipe != RecipeParameters::default()
     }
 
     /// Returns whether the node derives another model from the selected version.

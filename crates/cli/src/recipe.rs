@@ -1,7 +1,7 @@
-//! The recipe flags of `pool create` and `merge`.
+//! The recipe flags of `pool create`, `pool fork`, `pull` and `merge`.
 
 use clap::Args;
-use mergemesh_api::PoolParameters;
+use mergemesh_api::RecipeParameters;
 use mergemesh_merge::RecipeOptions;
 
 #[derive(Args, Clone, Default)]
@@ -26,7 +26,7 @@ pub struct RecipeArguments {
     pub rounding: Option<String>,
 }
 
-impl From<RecipeArguments> for PoolParameters {
+impl From<RecipeArguments> for RecipeParameters {
     fn from(arguments: RecipeArguments) -> Self {
         let RecipeArguments { strategy, density, lambda, normalize, mask, rounding } = arguments;
         Self { strategy, density, lambda, normalize, mask, rounding }

@@ -6,8 +6,8 @@ use futures::{StreamExt, TryStreamExt, future::ready, stream::BoxStream};
 use mergemesh_api::{
     ContributionEntry, ContributionPage, ContributionState, DeleteParameters, ErrorCode,
     EventParameters, MAX_PAGE_LIMIT, Manifest, NodeStatus, PageParameters, PoolAddress,
-    PoolCreated, PoolDeleted, PoolList, PoolListParameters, PoolParameters, PoolRestored,
-    PoolSummary, PushParameters, PushResponse, RestoreParameters, RetractResponse, Revision,
+    PoolCreated, PoolDeleted, PoolList, PoolListParameters, PoolRestored, PoolSummary,
+    PushParameters, PushResponse, RecipeParameters, RestoreParameters, RetractResponse, Revision,
     VersionEvent, VersionInfo, VersionParameters, validate_pool_name,
 };
 use mergemesh_types::{Hash, derive_contribution_id};
@@ -78,7 +78,7 @@ impl Client {
     pub async fn create_pool(
         &self,
         name: &str,
-        parameters: &PoolParameters,
+        parameters: &RecipeParameters,
         base_path: &Path,
     ) -> Result<PoolCreated, ClientError> {
         validate_pool_name(name)?;

@@ -119,7 +119,7 @@ fn parse_query<T: DeserializeOwned>(query: &str) -> HttpResult<T> {
 
 #[cfg(test)]
 mod tests {
-    use mergemesh_api::PushParameters;
+    use mergemesh_api::{ForkParameters, PushParameters};
 
     use super::*;
 
@@ -131,6 +131,20 @@ mod tests {
     fn treats_an_empty_label_as_absent() {
         assert_eq!(parse_push_query("label=&"), Ok(PushParameters::default()));
         assert_eq!(parse_push_query("label=a+%26=").unwrap().label.unwrap(), "a &=");
+    }
+
+    #[test]
+    fn reads_and_checks_recipe_parameters_beside_others() {
+        let fork: ForkParameters = parse_query("name=a&density=0.5&generation=2").ok().unwrap();
+        assert_eq!((fork.generation, fork.recipe.density.as_deref()), (Some(2), Some("0.5")));
+        for (query, expected) in [
+            ("name=a&densty=1", "unknown field `densty`"),
+            ("name=a&mask=auto&mask=rotate", "duplicate field `mask`"),
+            ("name=a&generation=x", r#""generation" with value "x""#),
+        ] {
+            let message = parse_query::<ForkParameters>(query).unwrap_err().0.message;
+            assert!(message.contains(expected), "{message}");
+        }
     }
 
     #[test]

@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
-use mergemesh_api::{ErrorCode, PoolAddress, PoolParameters, PushParameters, PushResponse, Role};
+use mergemesh_api::{ErrorCode, PoolAddress, PushParameters, PushResponse, RecipeParameters, Role};
 use mergemesh_client::{Client, DownloadedModel};
 use mergemesh_types::Hash;
 use rand::seq::{SliceRandom, index::sample};
@@ -104,7 +104,7 @@ impl Demo<'_> {
         let base_path = self.directory.join("base.safetensors");
         write_random_checkpoint(&base_path, 1.0)?;
         let (strategy, density) = (Some("ties".to_owned()), Some("0.2".to_owned()));
-        let parameters = PoolParameters { strategy, density, ..Default::default() };
+        let parameters = RecipeParameters { strategy, density, ..Default::default() };
         let client = self.cluster.create_client(0, "admin", Role::Admin)?;
         client.create_pool(POOL_NAME, &parameters, &base_path).await?;
         for index in 0..self.cluster.nodes.len() {

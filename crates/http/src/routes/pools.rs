@@ -1,7 +1,7 @@
 use axum::{Extension, Json, body::Body, http::StatusCode};
 use mergemesh_api::{
     DeleteParameters, ForkParameters, ForkPlan, ForkResponse, PoolCreated, PoolDeleted, PoolList,
-    PoolListParameters, PoolParameters, PoolRestored, PoolSummary, Principal, RestoreParameters,
+    PoolListParameters, PoolRestored, PoolSummary, Principal, RecipeParameters, RestoreParameters,
     Role, validate_pool_name,
 };
 
@@ -16,7 +16,7 @@ use crate::{
 
 /// Create a pool from a base model and a recipe (admin)
 #[utoipa::path(
-    put, path = "/v1/pools/{pool}", params(("pool" = String, Path), PoolParameters),
+    put, path = "/v1/pools/{pool}", params(("pool" = String, Path), RecipeParameters),
     request_body(content = SafetensorsFile, content_type = "application/octet-stream"),
     responses(
         (status = 201, description = "Durable on 3 nodes", body = PoolCreated),
@@ -27,7 +27,7 @@ pub async fn create_pool(
     state: RequestState,
     Extension(principal): Extension<Principal>,
     PathParameters(name): PathParameters<String>,
-    QueryParameters(parameters): QueryParameters<PoolParameters>,
+    QueryParameters(parameters): QueryParameters<RecipeParameters>,
     body: Body,
 ) -> HttpResult<(StatusCode, Json<PoolCreated>)> {
     principal.require_role(Role::Admin)?;
@@ -97,7 +97,7 @@ pub async fn restore_pool(
 
 /// Get the version and the generation that a fork names
 #[utoipa::path(
-    get, path = "/v1/pools/{pool}/fork", params(PoolPath, ForkParameters),
+    get, path = "/v1/pools/{pool}/fork", params(PoolPath, ForkParameters, RecipeParameters),
     responses((status = 200, description = "The pool that the fork would create", body = ForkPlan)),
 )]
 pub async fn plan_fork(
@@ -110,7 +110,7 @@ pub async fn plan_fork(
 
 /// Create a pool with the contributions of a version, and optionally another recipe (admin)
 #[utoipa::path(
-    post, path = "/v1/pools/{pool}/fork", params(PoolPath, ForkParameters),
+    post, path = "/v1/pools/{pool}/fork", params(PoolPath, ForkParameters, RecipeParameters),
     responses(
         (status = 201, description = "Durable on 3 nodes", body = ForkResponse),
         (status = 200, description = "The same fork is durable on 3 nodes", body = ForkResponse),

@@ -4,8 +4,8 @@ use axum::{
     response::{AppendHeaders, IntoResponse, IntoResponseParts, Response},
 };
 use mergemesh_api::{
-    MODEL_HASH_HEADER, Manifest, Principal, RETRACTED_COUNT_HEADER, RETRACTED_HEADER, Role,
-    SET_DIGEST_HEADER, VersionInfo, VersionParameters, parse_hash,
+    MODEL_HASH_HEADER, Manifest, Principal, RETRACTED_COUNT_HEADER, RETRACTED_HEADER,
+    RecipeParameters, Role, SET_DIGEST_HEADER, VersionInfo, VersionParameters, parse_hash,
 };
 use mergemesh_node::{Access, VersionDescription};
 
@@ -51,7 +51,7 @@ pub async fn get_version(
 
 /// Get a version's manifest, which is also its lockfile
 #[utoipa::path(
-    get, path = "/v1/pools/{pool}/manifest", params(PoolPath, VersionParameters),
+    get, path = "/v1/pools/{pool}/manifest", params(PoolPath, VersionParameters, RecipeParameters),
     responses((status = 200, description = "The manifest", body = Manifest)),
 )]
 pub async fn get_manifest(
@@ -69,7 +69,7 @@ pub async fn get_manifest(
 /// Supports `HEAD`, `Range`, `If-Range`, `If-Match` and `If-None-Match`. With
 /// `A-IM: mergemesh-patch`, the response may be patches from the model in `If-None-Match`.
 #[utoipa::path(
-    get, path = "/v1/pools/{pool}/model", params(PoolPath, VersionParameters),
+    get, path = "/v1/pools/{pool}/model", params(PoolPath, VersionParameters, RecipeParameters),
     responses(
         (
             status = 200, description = "The model", body = SafetensorsFile,

@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use mergemesh_api::{
-    ApiError, ErrorCode, ForkParameters, ForkPlan, ForkResponse, PoolAddress, validate_pool_name,
+    ApiError, ForkParameters, ForkPlan, ForkResponse, PoolAddress, validate_pool_name,
 };
 use mergemesh_crdt::Pool;
-use mergemesh_merge::{RecipeOptions, hash_set};
+use mergemesh_merge::hash_set;
 use mergemesh_protocol::{ForkRequest, WriteRequest};
 
-use super::{describe_missing_pool, slots::convert_version_error, writes::wait_for_result};
+use super::{
+    derive_recipe, describe_missing_pool, slots::convert_version_error, writes::wait_for_result,
+};
 use crate::Node;
 
 impl Node {
@@ -18,32 +20,12 @@ impl Node {
         address: &PoolAddress,
         parameters: ForkParameters,
     ) -> Result<(ForkPlan, ForkRequest), ApiError> {
-        let ForkParameters {
-            name,
-            version,
-            generation,
-            strategy,
-            density,
-            lambda,
-            normalize,
-            mask,
-            rounding,
-        } = parameters;
+        let ForkParameters { name, version, generation, recipe } = parameters;
         validate_pool_name(&name)?;
         let version = self
             .describe_named_version(address, version.unwrap_or_else(|| "latest".to_owned()))
             .await?;
-        let options = RecipeOptions {
-            strategy,
-            density,
-            lambda,
-            normalize,
-            mask,
-            rounding,
-            spec_version: None,
-        };
-        let recipe = (version.recipe.derive_recipe(&options))
-            .map_err(|error| ApiError::new(ErrorCode::InvalidParameter, error))?;
+        let recipe = derive_recipe(&version.recipe, recipe)?;
         let definition = {
             let state = self.read_state();
             let pools = state.core.get_pools();

@@ -19,6 +19,7 @@ mod policy;
 mod pools;
 mod promote;
 mod reads;
+mod recipes;
 mod resolve;
 mod revocations;
 mod rollback_states;
@@ -41,6 +42,7 @@ use mergemesh_types::Hash;
 use monitoring::describe_pool_problems;
 pub use node::Node;
 use pools::{find_pool, list_pool_addresses};
+use recipes::{convert_recipe_parameters, derive_recipe};
 pub use resolve::Access;
 
 use crate::driver::State;

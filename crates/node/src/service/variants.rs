@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 
 use mergemesh_api::{ApiError, ErrorCode, IdList, VersionParameters};
 use mergemesh_crdt::{OrSet, SlotKey};
-use mergemesh_merge::{RecipeOptions, hash_set};
+use mergemesh_merge::hash_set;
 use mergemesh_protocol::{Core, WriteError};
 use mergemesh_types::{Contribution, ContributionSet, Hash};
 
-use super::convert_write_error;
+use super::{convert_write_error, derive_recipe};
 use crate::{Node, VersionDescription};
 
 /// The contributions that a variant adds, by the slot that each takes.
@@ -113,21 +113,9 @@ impl Node {
     ) -> Result<VersionDescription, ApiError> {
         let [with, without] = [&parameters.with, &parameters.without].map(IdList::get_ids);
         let contributions = self.select_variant(&origin, with, without).await?;
-        let VersionParameters { strategy, density, lambda, normalize, mask, rounding, .. } =
-            parameters.clone();
-        let options = RecipeOptions {
-            strategy,
-            density,
-            lambda,
-            normalize,
-            mask,
-            rounding,
-            spec_version: None,
-        };
         let mut recipe = origin.recipe.clone();
         if parameters.has_recipe() {
-            let result = recipe.derive_recipe(&options);
-            recipe = result.map_err(|error| ApiError::new(ErrorCode::InvalidParameter, error))?;
+            recipe = derive_recipe(&recipe, parameters.recipe.clone())?;
         }
         let (pool_id, has_other_recipe) = (origin.pool_id, recipe != origin.recipe);
         let set_digest = hash_set(&recipe.compute_hash(), &contributions);

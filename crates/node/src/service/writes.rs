@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::Stream;
 use mergemesh_api::{
-    ApiError, ErrorCode, PoolAddress, PoolCreated, PoolParameters, Principal, PushParameters,
-    PushResponse, RetractResponse, Revision, Role,
+    ApiError, ErrorCode, PoolAddress, PoolCreated, Principal, PushParameters, PushResponse,
+    RecipeParameters, RetractResponse, Revision, Role,
 };
 use mergemesh_crdt::{AddDetails, Pool};
 use mergemesh_merge::{Density, Recipe, RecipeOptions, TieGroups};
@@ -17,7 +17,7 @@ use mergemesh_tensor::{Ingest, IngestLimits, Layout};
 use mergemesh_types::{BlobRef, Hash, PayloadId, Weight};
 
 use super::{
-    check_caught_up, convert_write_error, describe_missing_pool,
+    check_caught_up, convert_recipe_parameters, convert_write_error, describe_missing_pool,
     slots::{create_guard, create_outcome},
     upload::{DeltaRules, UploadedFile, convert_disk_error, convert_ingest_error},
 };
@@ -85,19 +85,10 @@ impl Node {
     pub async fn create_pool(
         &self,
         name: &str,
-        parameters: PoolParameters,
+        parameters: RecipeParameters,
         body: impl Stream<Item = Result<Bytes, ApiError>>,
     ) -> Result<PoolCreated, ApiError> {
-        let PoolParameters { strategy, density, lambda, normalize, mask, rounding } = parameters;
-        let options = RecipeOptions {
-            strategy,
-            density,
-            lambda,
-            normalize,
-            mask,
-            rounding,
-            spec_version: None,
-        };
+        let options = convert_recipe_parameters(parameters);
         let convert_error = |error| ApiError::new(ErrorCode::InvalidParameter, error);
         options.validate().map_err(convert_error)?;
         check_caught_up(&self.read_state().core)?;

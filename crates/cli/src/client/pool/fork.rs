@@ -30,20 +30,9 @@ pub struct ForkArguments {
 
 pub async fn fork_pool(client: &Client, arguments: ForkArguments, output: Output) -> Result<()> {
     let ForkArguments { pool, new: name, version, recipe, wait } = arguments;
-    let RecipeArguments { strategy, density, lambda, normalize, mask, rounding } = recipe;
     let source = resolve_generation(client, &pool).await?;
     let version = Some(resolve_version(client, &source, version).await?);
-    let parameters = ForkParameters {
-        name,
-        version,
-        generation: None,
-        strategy,
-        density,
-        lambda,
-        normalize,
-        mask,
-        rounding,
-    };
+    let parameters = ForkParameters { name, version, generation: None, recipe: recipe.into() };
     let response = client.fork_pool(&source, parameters).await?;
     let ForkPlan { pool, recipe_hash, generation, source_digest, set_digest, contribution_count } =
         &response.plan;

@@ -88,19 +88,8 @@ async fn select_version(
     }
     let with = resolve_ids(client, pool, &arguments.with).await?;
     let without = resolve_ids(client, pool, &arguments.without).await?;
-    let RecipeArguments { strategy, density, lambda, normalize, mask, rounding } =
-        arguments.recipe.clone();
-    let variant = VersionParameters {
-        with,
-        without,
-        strategy,
-        density,
-        lambda,
-        normalize,
-        mask,
-        rounding,
-        ..Default::default()
-    };
+    let recipe = arguments.recipe.clone().into();
+    let variant = VersionParameters { with, without, recipe, ..Default::default() };
     if variant.is_variant() {
         // A retry then continues the same derivation, however often the version moves meanwhile.
         let origin = client.get_manifest(pool, &parameters).await?.set_digest;
