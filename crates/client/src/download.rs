@@ -3,7 +3,7 @@
 use std::{
     path::Path,
     sync::{
-        Mutex, OnceLock,
+        OnceLock,
         atomic::{AtomicU64, Ordering},
     },
 };
@@ -13,6 +13,7 @@ use mergemesh_api::{
     RETRACTED_COUNT_HEADER, SET_DIGEST_HEADER, VersionParameters, VersionSelector,
 };
 use mergemesh_types::{BlobRef, Hash};
+use parking_lot::Mutex;
 use reqwest::{Method, StatusCode, header::IF_NONE_MATCH};
 use serde::Serialize;
 
@@ -177,8 +178,7 @@ impl<'a> ModelDownload<'a> {
             _ => {
                 let result = transfer.save_body(endpoint, model_hash, received_size).await;
                 if result.is_err() {
-                    *self.interrupted_version.lock().unwrap() =
-                        Some((set_digest, manifest.clone()));
+                    *self.interrupted_version.lock() = Some((set_digest, manifest.clone()));
                 }
                 Some(result?)
             }
@@ -201,7 +201,7 @@ impl<'a> ModelDownload<'a> {
         &self,
         endpoint: &Endpoint,
     ) -> Result<(Transfer, Option<Manifest>), ClientError> {
-        let interrupted_version = self.interrupted_version.lock().unwrap().clone();
+        let interrupted_version = self.interrupted_version.lock().clone();
         if let Some((set_digest, manifest)) = interrupted_version {
             match self.start_transfer(endpoint, &self.select_digest(set_digest)).await {
                 Err(error) if is_version_unavailable(&error) => {}

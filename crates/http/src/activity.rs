@@ -5,11 +5,12 @@
 
 use std::{
     collections::HashMap,
-    sync::{Arc, Mutex, MutexGuard, PoisonError, Weak},
+    sync::{Arc, Weak},
     time::Instant,
 };
 
 use mergemesh_quota::Account;
+use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 struct State {
@@ -29,12 +30,8 @@ pub(crate) struct Activity {
 pub(crate) struct ActiveRequest(Arc<Activity>);
 
 impl Activity {
-    fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     pub fn start_request(self: Arc<Self>, account: Account) -> ActiveRequest {
-        let mut state = self.lock_state();
+        let mut state = self.state.lock();
         (state.account, state.request_count) = (Some(account), state.request_count + 1);
         drop(state);
         ActiveRequest(self)
@@ -43,7 +40,7 @@ impl Activity {
 
 impl Drop for ActiveRequest {
     fn drop(&mut self) {
-        let mut state = self.0.lock_state();
+        let mut state = self.0.state.lock();
         (state.request_count, state.idle_since) = (state.request_count - 1, Instant::now());
     }
 }
@@ -69,7 +66,7 @@ impl ConnectionTable {
     pub fn evict_idle_connection(&self) {
         let mut idle_connections = HashMap::<_, Vec<_>>::new();
         for activity in self.0.iter().filter_map(Weak::upgrade) {
-            let state = activity.lock_state();
+            let state = activity.state.lock();
             if state.request_count == 0 && !activity.eviction.is_cancelled() {
                 let entry = (state.idle_since, activity.clone());
                 idle_connections.entry(state.account.clone()).or_default().push(entry);
@@ -77,7 +74,7 @@ impl ConnectionTable {
         }
         let largest_group = idle_connections.into_values().max_by_key(Vec::len).unwrap_or_default();
         if let Some((_, activity)) = largest_group.iter().min_by_key(|(since, _)| *since) {
-            let state = activity.lock_state();
+            let state = activity.state.lock();
             if state.request_count == 0 {
                 activity.eviction.cancel();
             }

@@ -7,7 +7,7 @@ use std::{
     io::{self, IoSlice},
     pin::Pin,
     sync::{
-        Arc, Mutex, PoisonError,
+        Arc,
         atomic::{AtomicBool, Ordering},
     },
     task::{Context, Poll, ready},
@@ -15,6 +15,7 @@ use std::{
 
 use bytes::Bytes;
 use mergemesh_node::{BlobPart, SegmentRef};
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, Interest, ReadBuf},
     net::TcpStream,
@@ -39,7 +40,7 @@ impl ConnectionSegments {
     /// Returns the bytes of `part`, for a response's body.
     pub fn announce_part(&self, part: BlobPart) -> Bytes {
         if let Some(segment) = part.segment {
-            let mut segments = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+            let mut segments = self.0.lock();
             let excess_count = (segments.len() + 1).saturating_sub(MAX_ANNOUNCED_COUNT);
             segments.drain(..excess_count);
             segments.push(segment);
@@ -48,7 +49,7 @@ impl ConnectionSegments {
     }
 
     fn locate_bytes(&self, bytes: &[u8]) -> Option<(Arc<File>, u64)> {
-        let segments = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let segments = self.0.lock();
         segments.iter().rev().find_map(|segment| segment.locate_bytes(bytes))
     }
 }

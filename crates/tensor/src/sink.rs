@@ -1,11 +1,7 @@
-use std::{
-    fs::File,
-    io,
-    os::unix::fs::FileExt,
-    sync::{Arc, Mutex, PoisonError},
-};
+use std::{fs::File, io, os::unix::fs::FileExt, sync::Arc};
 
 use mergemesh_types::{CHUNK_SIZE, Hash};
+use parking_lot::Mutex;
 
 use crate::{ChunkSink, SpillStore};
 
@@ -15,13 +11,13 @@ pub struct MemorySink(Mutex<Vec<u8>>);
 
 impl MemorySink {
     pub fn into_bytes(self) -> Vec<u8> {
-        self.0.into_inner().unwrap_or_else(PoisonError::into_inner)
+        self.0.into_inner()
     }
 }
 
 impl ChunkSink for MemorySink {
     fn write_chunk(&self, index: u32, bytes: &[u8], _chunk_hash: &Hash) -> io::Result<()> {
-        let mut blob = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut blob = self.0.lock();
         blob.write_at(u64::from(index) * CHUNK_SIZE as u64, bytes)
     }
 }

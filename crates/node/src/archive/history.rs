@@ -4,7 +4,7 @@ use std::{
     collections::{HashMap, VecDeque, hash_map::Entry},
     fs, io,
     path::PathBuf,
-    sync::{Arc, Mutex, PoisonError},
+    sync::Arc,
     time::SystemTime,
 };
 
@@ -12,6 +12,7 @@ use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_quota::{Account, FairQueue};
 use mergemesh_store::{Publication, Purpose, Reserve, VersionLog};
 use mergemesh_types::{Contribution, ContributionSet, Hash};
+use parking_lot::Mutex;
 
 use super::{Archive, VersionDescription};
 use crate::{threads::run_and_wait, versions::PublishedVersion};
@@ -87,8 +88,8 @@ impl History {
 
     /// Appends the queue first, so `read` sees every version that has been served. It blocks.
     fn read_logs<T>(&self, read: impl FnOnce(&mut Logs) -> T) -> T {
-        let mut logs = self.logs.lock().unwrap_or_else(PoisonError::into_inner);
-        let queue = std::mem::take(&mut *self.queue.lock().unwrap_or_else(PoisonError::into_inner));
+        let mut logs = self.logs.lock();
+        let queue = std::mem::take(&mut *self.queue.lock());
         for QueuedVersion { pool_id, publication, contributions } in queue {
             let result = self.open_log(&mut logs, pool_id, LogKind::Published).and_then(|log| {
                 // A repaired model file is published again under its old sequence number.
@@ -122,7 +123,7 @@ impl Archive {
             set_digest: version.set_digest,
             model_hash: version.get_model_hash(),
         };
-        let mut queue = self.history.queue.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut queue = self.history.queue.lock();
         if queue.is_empty() {
             self.tasks.run_blocking(self, |archive| archive.flush_history());
         } else if queue.len() == MAX_QUEUED_COUNT {

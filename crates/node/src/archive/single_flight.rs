@@ -1,11 +1,9 @@
-use std::{
-    collections::HashMap,
-    sync::{Arc, Mutex, PoisonError},
-};
+use std::{collections::HashMap, sync::Arc};
 
 use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_quota::{Account, FairLimit};
 use mergemesh_types::Hash;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::threads::Tasks;
@@ -37,7 +35,7 @@ impl<T: Clone + Send + Sync + 'static> SingleFlight<T> {
     ) -> Result<T, ApiError> {
         let task_name = self.task_name;
         let mut outcome = {
-            let mut tasks = self.tasks.lock().unwrap_or_else(PoisonError::into_inner);
+            let mut tasks = self.tasks.lock();
             // A task that has panicked has dropped its sender.
             tasks.retain(|_, outcome| outcome.has_changed().is_ok());
             if !tasks.contains_key(&key) {
@@ -47,7 +45,7 @@ impl<T: Clone + Send + Sync + 'static> SingleFlight<T> {
                 spawner.spawn_task(async move {
                     let result = task.await;
                     drop(permit);
-                    all_tasks.lock().unwrap_or_else(PoisonError::into_inner).remove(&key);
+                    all_tasks.lock().remove(&key);
                     let _ = sender.send(Some(result));
                 });
             }

@@ -8,7 +8,7 @@ use std::{
     io,
     ops::Range,
     sync::{
-        Arc, Mutex, PoisonError, Weak,
+        Arc, Weak,
         atomic::{AtomicBool, Ordering},
     },
 };
@@ -18,6 +18,7 @@ use mergemesh_protocol::Event;
 use mergemesh_store::BlobReader;
 use mergemesh_tensor::ChunkSource;
 use mergemesh_types::{BlobFile, BlobRef, Hash, get_chunk_range};
+use parking_lot::Mutex;
 
 pub use self::shared_memory::SegmentRef;
 pub(crate) use self::{
@@ -154,7 +155,7 @@ impl OpenBlob {
 
     /// Returns the cache of the blob's running downloads.
     pub(crate) fn join_downloads(&self) -> Arc<SegmentCache> {
-        let mut current = self.0.segment_cache.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut current = self.0.segment_cache.lock();
         let cache = current.upgrade().unwrap_or_default();
         *current = Arc::downgrade(&cache);
         cache

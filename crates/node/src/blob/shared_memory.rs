@@ -8,7 +8,7 @@ use std::{
     fs::File,
     io::{self, Write},
     ops::Range,
-    sync::{Arc, Mutex, PoisonError, Weak},
+    sync::{Arc, Weak},
 };
 
 use bytes::Bytes;
@@ -16,6 +16,7 @@ use futures::future::{BoxFuture, FutureExt, Shared};
 use memmap2::Mmap;
 use mergemesh_tensor::ChunkSource;
 use mergemesh_types::{CHUNK_SIZE, count_chunks};
+use parking_lot::Mutex;
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -90,7 +91,7 @@ impl SegmentCache {
         should_load: bool,
         permits: &Arc<Semaphore>,
     ) -> Option<SegmentFuture> {
-        let mut segments = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut segments = self.0.lock();
         if let Some((_, segment)) = segments.iter().find(|(other, _)| *other == index) {
             return Some(segment.clone());
         } else if !should_load {
@@ -113,7 +114,7 @@ impl SegmentCache {
 
 impl Drop for SegmentCache {
     fn drop(&mut self) {
-        let segments = std::mem::take(self.0.get_mut().unwrap_or_else(PoisonError::into_inner));
+        let segments = std::mem::take(self.0.get_mut());
         // Freeing the pages takes tens of milliseconds.
         if let (false, Ok(runtime)) = (segments.is_empty(), tokio::runtime::Handle::try_current()) {
             runtime.spawn_blocking(move || drop(segments));

@@ -1,11 +1,6 @@
 //! Lists, reads and follows channels.
 
-use std::{
-    collections::HashMap,
-    pin::pin,
-    sync::{Mutex, MutexGuard, PoisonError},
-    time::Duration,
-};
+use std::{collections::HashMap, pin::pin, time::Duration};
 
 use mergemesh_api::{
     ApiError, ChannelEntry, ChannelList, ChannelWarning, ErrorCode, PinState, PoolAddress,
@@ -14,6 +9,7 @@ use mergemesh_api::{
 use mergemesh_crdt::{Channel, ChannelVersion};
 use mergemesh_protocol::Core;
 use mergemesh_types::{ContributionSet, Hash};
+use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use super::{list_pool_addresses, rollback_states::RollbackStates};
@@ -27,17 +23,10 @@ const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A set digest, and the pool's count of retractions.
 type RetractionKey = (Hash, usize);
-type RetractionEntries = HashMap<(Hash, String), (RetractionKey, Vec<Hash>)>;
 
-/// Each channel's retracted contributions, so that a scrape of the metrics reads no manifest.
-#[derive(Default)]
-pub(super) struct RetractionCache(Mutex<RetractionEntries>);
-
-impl RetractionCache {
-    fn lock_entries(&self) -> MutexGuard<'_, RetractionEntries> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
+/// Each channel's retracted contributions by its pool id and name, so that a scrape of the metrics
+/// reads no manifest.
+pub(super) type RetractionCache = Mutex<HashMap<(Hash, String), (RetractionKey, Vec<Hash>)>>;
 
 /// The version that this node serves for a channel, then each later one that it serves.
 pub struct ChannelSubscription {
@@ -129,14 +118,14 @@ impl Node {
             .map_or(0, |pool| pool.contributions.get_counts().retracted);
         let (cache, name) = (&self.0.channel_retractions, (pool_id, entry.name.clone()));
         let key = (entry.set_digest, retraction_count);
-        if let Some((_, ids)) = cache.lock_entries().get(&name).filter(|cached| cached.0 == key) {
+        if let Some((_, ids)) = cache.lock().get(&name).filter(|cached| cached.0 == key) {
             return ChannelEntry { retracted: ids.clone(), ..entry };
         }
         let Some(description) = self.find_local_description(pool_id, entry.set_digest).await else {
             return entry;
         };
         let retracted = self.list_retracted(&description).await;
-        cache.lock_entries().insert(name, (key, retracted.clone()));
+        cache.lock().insert(name, (key, retracted.clone()));
         ChannelEntry { retracted, ..entry }
     }
 
