@@ -1,20 +1,23 @@
 //! The SHA-256 of files, which Hub clients verify against. A node otherwise knows only BLAKE3.
 
-use std::{io, pin::pin, sync::Arc};
+use std::{io, pin::pin};
 
 use aws_lc_rs::digest::{Context, SHA256};
 use futures::{Stream, TryStreamExt};
-use indexmap::IndexMap;
 use mergemesh_node::BlobPart;
 use mergemesh_types::Hash;
-use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use quick_cache::sync::Cache;
 
 const MAX_ENTRY_COUNT: usize = 1024;
 
-/// The checksums by `ETag`, the oldest first. Concurrent requests for one file hash it once.
-#[derive(Default)]
-pub(crate) struct ChecksumCache(Mutex<IndexMap<Hash, Arc<OnceCell<Hash>>>>);
+/// The checksums by `ETag`. Concurrent requests for one file hash it once.
+pub(crate) struct ChecksumCache(Cache<Hash, Hash>);
+
+impl Default for ChecksumCache {
+    fn default() -> Self {
+        Self(Cache::new(MAX_ENTRY_COUNT))
+    }
+}
 
 async fn compute_checksum(parts: impl Stream<Item = io::Result<BlobPart>>) -> io::Result<Hash> {
     let (mut parts, mut context) = (pin!(parts), Context::new(&SHA256));
@@ -35,13 +38,6 @@ impl ChecksumCache {
         tag: Hash,
         read_file: impl FnOnce() -> S,
     ) -> io::Result<Hash> {
-        let cell = {
-            let mut entries = self.0.lock();
-            if entries.len() == MAX_ENTRY_COUNT && !entries.contains_key(&tag) {
-                entries.shift_remove_index(0);
-            }
-            entries.entry(tag).or_default().clone()
-        };
-        cell.get_or_try_init(|| compute_checksum(read_file())).await.copied()
+        self.0.get_or_insert_async(&tag, async { compute_checksum(read_file()).await }).await
     }
 }
