@@ -4,9 +4,9 @@
 use std::{
     io::{self, ErrorKind, Read},
     ops::Range,
-    thread,
 };
 
+use mergemesh_merge::map_in_parallel;
 use mergemesh_tensor::{
     ChunkSource, Layout,
     chunk::{combine_chunk_hashes, hash_chunk, read_whole_chunk},
@@ -126,29 +126,22 @@ pub fn apply_model_patches(
     let (size, chunk_count) = (reference.get_size(), count_chunks(reference.get_size()));
     let reader = Mutex::new(FrameReader { input, indexes: 0..chunk_count });
     let hashes = Mutex::new(vec![Hash::default(); chunk_count as usize]);
-    let patch_chunks = || {
-        let (mut decoder, mut buffer) = (PatchDecoder::default(), vec![0; CHUNK_SIZE]);
-        let mut patches = vec![Vec::new(); chain_length];
-        loop {
-            let Some(index) = reader.lock().read_chunk(&mut patches)? else { return Ok(()) };
-            let range = get_chunk_range(size, index);
-            let bytes = &mut buffer[..(range.end - range.start) as usize];
-            reference.read_unverified(range.start, bytes)?;
-            (patches.iter().try_for_each(|patch| decoder.apply_patch(patch, bytes)))
-                .map_err(|error| add_context(error, &format!("chunk {index}")))?;
-            let hash = hash_chunk(size, index, bytes);
-            hashes.lock()[index as usize] = hash;
-            write_chunk(range.start, bytes)?;
-        }
+    let create_state =
+        || (PatchDecoder::default(), vec![0; CHUNK_SIZE], vec![Vec::new(); chain_length]);
+    // The stream's order decides which chunk a call gets, so the item's index is not used.
+    let patch_next_chunk = |state: &mut (PatchDecoder, Vec<u8>, Vec<Vec<u8>>), _| {
+        let (decoder, buffer, patches) = state;
+        let Some(index) = reader.lock().read_chunk(patches)? else { return Ok(()) };
+        let range = get_chunk_range(size, index);
+        let bytes = &mut buffer[..(range.end - range.start) as usize];
+        reference.read_unverified(range.start, bytes)?;
+        (patches.iter().try_for_each(|patch| decoder.apply_patch(patch, bytes)))
+            .map_err(|error| add_context(error, &format!("chunk {index}")))?;
+        let hash = hash_chunk(size, index, bytes);
+        hashes.lock()[index as usize] = hash;
+        write_chunk(range.start, bytes)
     };
-    let run_worker = || patch_chunks().inspect_err(|_: &io::Error| reader.lock().indexes = 0..0);
-    thread::scope(|scope| {
-        let thread_count = thread_count.min(chunk_count.div_ceil(BATCH_LENGTH) as usize);
-        let workers: Vec<_> = (1..thread_count).map(|_| scope.spawn(run_worker)).collect();
-        let join_worker =
-            |worker: thread::ScopedJoinHandle<_>| worker.join().expect("a worker panicked");
-        let result = run_worker();
-        workers.into_iter().map(join_worker).fold(result, Result::and)
-    })?;
+    let thread_count = thread_count.min(chunk_count.div_ceil(BATCH_LENGTH) as usize);
+    map_in_parallel(thread_count, chunk_count as usize, create_state, patch_next_chunk)?;
     Ok(combine_chunk_hashes(&hashes.into_inner()))
 }
