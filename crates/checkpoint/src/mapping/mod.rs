@@ -153,9 +153,9 @@ impl Mapper<'_> {
             return as_stored;
         }
         let get_content = |operand: &Parameter| self.operands[operand.runs[0].tensor].content;
-        let is_whole =
+        let has_all_rows =
             |operand: &&Parameter| !matches!(get_content(operand), Content::TokenRows(_));
-        let whole_operands: Vec<_> = stored.input.iter().filter(is_whole).cloned().collect();
+        let whole_operands: Vec<_> = stored.input.iter().filter(has_all_rows).cloned().collect();
         let base = rules.load_tensors(&stored.base, &index_shapes(&whole_operands));
         let mut candidates = vec![as_stored, match_forms(&base, &stored.input)];
         if let [Ok(first), Ok(second)] = &candidates[..]

@@ -18,7 +18,7 @@ const DEFINITION_ORDER: [&str; 7] =
 const MAX_PARAMETER_COUNT: usize = 6;
 
 /// A parameter of the adapted module that the config selects.
-struct Candidate<'a> {
+struct SelectedParameter<'a> {
     name: &'a str,
     index: usize,
     target: &'a Parameter,
@@ -34,7 +34,7 @@ fn list_fits(input: &Parameter, target: &Parameter) -> [bool; 2] {
 }
 
 /// Returns each way to give every one of the `inputs` another candidate that it fits.
-fn list_assignments(inputs: &[&Parameter], candidates: &[Candidate]) -> Vec<Vec<usize>> {
+fn list_assignments(inputs: &[&Parameter], candidates: &[SelectedParameter]) -> Vec<Vec<usize>> {
     inputs.iter().fold(vec![Vec::new()], |assignments, input| {
         let extend_assignment = |assigned: Vec<usize>| {
             let is_free = |index: &usize| {
@@ -94,7 +94,7 @@ impl Mapper<'_> {
         for (module, inputs) in self.group_factors(input) {
             let find_candidate = |name: &'a str| {
                 let (index, target) = find_target(&format!("{module}.{name}"))?;
-                Some(Candidate { name, index, target })
+                Some(SelectedParameter { name, index, target })
             };
             let candidates: Vec<_> =
                 self.list_selected_names(module).into_iter().filter_map(find_candidate).collect();
@@ -118,7 +118,7 @@ impl Mapper<'_> {
         &self,
         module: &str,
         inputs: &[&'a Parameter],
-        candidates: &[Candidate<'a>],
+        candidates: &[SelectedParameter<'a>],
         rules: &LoadingRules,
     ) -> Result<Vec<Pair<'a>>> {
         let describe_failure = |cause: &str| {
@@ -154,8 +154,10 @@ impl Mapper<'_> {
             || inputs.iter().zip(assignment).map(|(&input, &index)| (input, &candidates[index]));
         // PEFT orients all stacks of a module alike, so one that is not square decides.
         let find_orientation =
-            |(input, candidate): (&Parameter, &Candidate)| match list_fits(input, candidate.target)
-            {
+            |(input, candidate): (&Parameter, &SelectedParameter)| match list_fits(
+                input,
+                candidate.target,
+            ) {
                 [fits, fits_transposed]
                     if fits != fits_transposed
                         && candidate.target.shape.len() == 3
@@ -165,9 +167,11 @@ impl Mapper<'_> {
                 }
                 _ => None,
             };
-        let create_pair =
-            |(input, &Candidate { name, index, target }): (&'a Parameter, &Candidate<'a>)| {
-                let is_transposed = match list_fits(input, target) {
+        let create_pair = |(input, &SelectedParameter { name, index, target }): (
+            &'a Parameter,
+            &SelectedParameter<'a>,
+        )| {
+            let is_transposed = match list_fits(input, target) {
                 [true, true] => (assigned().find_map(find_orientation))
                     .or_else(|| self.infer_stack_orientation(target, rules))
                     .ok_or_else(|| {
@@ -177,11 +181,10 @@ impl Mapper<'_> {
                     })?,
                 [_, fits_transposed] => fits_transposed,
             };
-                let matrix_count = if target.shape.len() == 3 { target.shape[0] } else { 1 };
-                let selection =
-                    Some((name.to_owned(), ProductLayout { matrix_count, is_transposed }));
-                Ok(Pair { input, target, target_index: index, selection })
-            };
+            let matrix_count = if target.shape.len() == 3 { target.shape[0] } else { 1 };
+            let selection = Some((name.to_owned(), ProductLayout { matrix_count, is_transposed }));
+            Ok(Pair { input, target, target_index: index, selection })
+        };
         assigned().map(create_pair).collect()
     }
 

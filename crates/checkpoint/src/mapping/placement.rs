@@ -198,10 +198,12 @@ impl Mapper<'_> {
             _ => {}
         }
         // A transposition applies to a whole tensor, so the other side must be one too.
-        let is_whole = |parameter: &Parameter| {
+        let is_entire_tensor = |parameter: &Parameter| {
             parameter.is_transposed || parameter.get_stored_index().is_some()
         };
-        if (input.is_transposed || target.is_transposed) && !(is_whole(input) && is_whole(target)) {
+        if (input.is_transposed || target.is_transposed)
+            && !(is_entire_tensor(input) && is_entire_tensor(target))
+        {
             return Err(self.describe_misfit(pair));
         }
         layout.is_transposed ^= target.is_transposed;

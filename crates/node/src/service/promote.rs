@@ -22,7 +22,7 @@ use super::{
 use crate::{Node, storage::StagedBlob};
 
 /// A version to promote, with the copies of its files unless they are pinned already.
-struct Candidate {
+struct PreparedVersion {
     version: PinnedVersion,
     contributions: ContributionSet,
     uploads: Vec<StagedBlob>,
@@ -73,11 +73,11 @@ impl Node {
         Ok((channel.get_head_id(), previous.version.set_digest))
     }
 
-    async fn prepare_candidate(
+    async fn prepare_version(
         &self,
         address: &PoolAddress,
         version: Option<String>,
-    ) -> Result<Candidate, ApiError> {
+    ) -> Result<PreparedVersion, ApiError> {
         let parameters = self.select_written_version(address, version).await?;
         let description = self.describe_version(address, &parameters).await?;
         let (set_digest, contributions) = (description.set_digest, description.contributions);
@@ -85,12 +85,12 @@ impl Node {
             let error = ChannelError::Retracted { set_digest, contribution_id };
             return Err(convert_write_error(error.into()));
         } else if let Some(version) = self.find_held_pin(description.pool_id, set_digest) {
-            return Ok(Candidate { version, contributions, uploads: Vec::new() });
+            return Ok(PreparedVersion { version, contributions, uploads: Vec::new() });
         }
         let parameters = VersionParameters::for_digest(set_digest);
         let resolved = self.resolve_version(address, &parameters, Access::New).await?;
         let (version, uploads) = self.stage_version(resolved).await?;
-        Ok(Candidate { version, contributions, uploads })
+        Ok(PreparedVersion { version, contributions, uploads })
     }
 
     pub async fn promote_version(
@@ -125,11 +125,13 @@ impl Node {
         }
         let mut skipped_blobs = BTreeSet::new();
         let (ack, requested) = loop {
-            let Candidate { version: requested, contributions, uploads } = match repeated {
-                Some(version) => {
-                    Candidate { version, contributions: Default::default(), uploads: Vec::new() }
-                }
-                None => self.prepare_candidate(address, version).await?,
+            let PreparedVersion { version: requested, contributions, uploads } = match repeated {
+                Some(version) => PreparedVersion {
+                    version,
+                    contributions: Default::default(),
+                    uploads: Vec::new(),
+                },
+                None => self.prepare_version(address, version).await?,
             };
             version = Some(requested.set_digest.to_string());
             let request = WriteRequest::Promote(Box::new(PromoteRequest {

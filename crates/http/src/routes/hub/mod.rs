@@ -263,9 +263,9 @@ pub async fn get_hub_file(
         let WeightFiles { whole_name, views } = list_weight_files(&state, &path.pool).await?;
         let view = views.iter().find(|view| view.name == path.path);
         // Every pool that is served as one file has it under the usual name too.
-        let is_whole =
+        let is_unsharded_model =
             whole_name.is_some_and(|name| [name, MODEL_FILE_NAME].contains(&&*path.path));
-        if view.is_none() && !is_whole {
+        if view.is_none() && !is_unsharded_model {
             return Err(path.describe_absence("file"));
         }
         let ResolvedVersion { description, model } =
