@@ -180,8 +180,13 @@ async fn time_command(command: &mut Command) -> Result<Micros> {
     Ok(duration)
 }
 
-/// Returns the time to write a new file of `size` bytes in `directory`, and to fsync it.
+/// Returns the shorter of two times to write a new file of `size` bytes in `directory`, and to fsync
+/// it. The second file reuses the first one's pages, whose first use is slow on a virtual machine.
 async fn time_synced_write(directory: &Path, size: u64) -> Result<Micros> {
+    Ok(time_one_write(directory, size).await?.min(time_one_write(directory, size).await?))
+}
+
+async fn time_one_write(directory: &Path, size: u64) -> Result<Micros> {
     let mut file = tempfile::tempfile_in(directory)?;
     let write_file = move || {
         let mut block = vec![0; 8 << 20];
