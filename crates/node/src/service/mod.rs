@@ -1,49 +1,32 @@
-//! The operations that clients can ask of a node.
+//! The operations that clients can ask of a node, with one module for each resource of the API.
 
-mod base;
 mod blobs;
-mod bundle;
 mod channels;
-mod duplicates;
+mod contributions;
 mod fleet;
-mod fork;
 mod limits;
-mod lineage;
-mod listing;
-mod log;
-mod monitoring;
 mod node;
-mod patches;
-mod pins;
-mod policy;
 mod pools;
-mod promote;
-mod reads;
-mod recipes;
-mod resolve;
 mod revocations;
-mod rollback_states;
-mod slots;
-mod teams;
+mod status;
 mod upload;
-mod variants;
 mod versions;
 mod writes;
 
 use std::ops::Deref;
 
-pub use base::OpenPoolFile;
-pub use channels::ChannelSubscription;
+pub use channels::reads::ChannelSubscription;
 pub use fleet::{FleetAnswers, NodeReport, PoolReport, ServedReport};
-pub use listing::NodeMetrics;
 use mergemesh_api::{ApiError, ErrorCode, PoolAddress};
 use mergemesh_protocol::{ChannelError, Core, PinError, PoolError, SlotError, WriteError};
 use mergemesh_types::Hash;
-use monitoring::describe_pool_problems;
 pub use node::Node;
-use pools::{find_pool, list_pool_addresses};
-use recipes::{convert_recipe_parameters, derive_recipe};
-pub use resolve::Access;
+pub use pools::base::OpenPoolFile;
+use pools::lifecycle::{find_pool, list_pool_addresses};
+use pools::recipes::{convert_recipe_parameters, derive_recipe};
+use status::monitoring::describe_pool_problems;
+pub use status::node_status::NodeMetrics;
+pub use versions::resolve::Access;
 
 use crate::driver::State;
 

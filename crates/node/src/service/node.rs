@@ -7,7 +7,10 @@ use mergemesh_protocol::Identity;
 use mergemesh_quota::Account;
 use mergemesh_store::DataDirectory;
 
-use super::{channels::RetractionCache, limits::ServiceLimits, lineage::DownloadedVersions};
+use super::{
+    channels::reads::RetractionCache, contributions::lineage::DownloadedVersions,
+    limits::ServiceLimits,
+};
 use crate::{
     config::NodeConfig,
     disk::open_disk,

@@ -6,7 +6,7 @@ use mergemesh_protocol::Core;
 use mergemesh_types::{ContributionSet, Hash, PayloadId};
 use serde::{Deserialize, Serialize};
 
-use crate::service::slots::convert_status;
+use crate::service::contributions::slots::convert_status;
 
 /// The ids are those of [`WaitParameters`](mergemesh_api::WaitParameters).
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,8 +5,10 @@ use std::{sync::Arc, time::Duration};
 use mergemesh_api::{ApiError, ErrorCode, PoolAddress, VersionInfo};
 use tokio::time::Instant;
 
-use super::describe_missing_pool;
-use crate::{Node, PublishedVersion, Subscription, driver::StateCondition, versions::PoolVersions};
+use crate::{
+    Node, PublishedVersion, Subscription, driver::StateCondition, service::describe_missing_pool,
+    versions::PoolVersions,
+};
 
 /// A read waits this long for the first version of a new pool, or for the repair of a model file.
 const VERSION_TIMEOUT: Duration = Duration::from_secs(5);

@@ -5,8 +5,7 @@ use std::{io, time::Duration};
 use mergemesh_protocol::{Core, NotReady, PoolProblem};
 use mergemesh_types::Hash;
 
-use super::list_pool_addresses;
-use crate::Node;
+use crate::{Node, service::list_pool_addresses};
 
 pub struct PoolMetrics {
     pub address: String,

@@ -10,8 +10,12 @@ use mergemesh_crdt::PoolDefinition;
 use mergemesh_protocol::{Core, WriteError, WriteRequest};
 use mergemesh_types::Hash;
 
-use super::{check_caught_up, convert_write_error, describe_missing_pool, writes::wait_for_result};
-use crate::Node;
+use crate::{
+    Node,
+    service::{
+        check_caught_up, convert_write_error, describe_missing_pool, writes::wait_for_result,
+    },
+};
 
 /// A pool that exists or was deleted.
 struct KnownPool {
@@ -78,7 +82,7 @@ fn find_known_pool(core: &Core, address: &PoolAddress) -> Result<KnownPool, ApiE
 }
 
 /// Returns the id of the existing pool at `address`.
-pub(super) fn find_pool(core: &Core, address: &PoolAddress) -> Result<Hash, ApiError> {
+pub(crate) fn find_pool(core: &Core, address: &PoolAddress) -> Result<Hash, ApiError> {
     let pool = find_known_pool(core, address)?;
     (!pool.is_deleted).then_some(pool.pool_id).ok_or_else(|| describe_missing_pool(address))
 }
@@ -91,7 +95,7 @@ fn require_generation(address: &PoolAddress, action: &str) -> Result<(), ApiErro
 }
 
 impl Node {
-    pub(super) fn get_generation(&self, pool_id: &Hash) -> u32 {
+    pub(crate) fn get_generation(&self, pool_id: &Hash) -> u32 {
         let core = &self.read_state().core;
         let creation = core.get_pools().get_pool(pool_id).and_then(|pool| pool.get_any_creation());
         creation.map_or(0, |(_, definition)| definition.generation)

@@ -12,12 +12,15 @@ use mergemesh_protocol::{WriteAck, WriteRequest};
 use mergemesh_tensor::IngestError;
 use mergemesh_types::{BlobFile, BlobRef, Hash, Norm};
 
-use super::{
-    slots::validate_payload,
-    upload::{DeltaRules, convert_ingest_error},
-    writes::wait_for_ack,
+use crate::{
+    Node,
+    service::{
+        contributions::slots::validate_payload,
+        upload::{DeltaRules, convert_ingest_error},
+        writes::wait_for_ack,
+    },
+    threads::run_and_wait,
 };
-use crate::{Node, threads::run_and_wait};
 
 /// Every cause gets this answer, so it tells nothing about other teams' payloads.
 fn describe_unknown_payload(payload_hash: Hash) -> ApiError {

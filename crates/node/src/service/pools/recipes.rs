@@ -3,13 +3,13 @@
 use mergemesh_api::{ApiError, ErrorCode, RecipeParameters};
 use mergemesh_merge::{Recipe, RecipeOptions};
 
-pub(super) fn convert_recipe_parameters(parameters: RecipeParameters) -> RecipeOptions {
+pub(crate) fn convert_recipe_parameters(parameters: RecipeParameters) -> RecipeOptions {
     let RecipeParameters { strategy, density, lambda, normalize, mask, rounding } = parameters;
     RecipeOptions { strategy, density, lambda, normalize, mask, rounding, spec_version: None }
 }
 
 /// Returns the recipe of a fork or a variant of a pool that has the recipe `origin`.
-pub(super) fn derive_recipe(
+pub(crate) fn derive_recipe(
     origin: &Recipe,
     parameters: RecipeParameters,
 ) -> Result<Recipe, ApiError> {

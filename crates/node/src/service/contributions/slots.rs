@@ -14,20 +14,22 @@ use mergemesh_protocol::{
 use mergemesh_tensor::{Ingest, IngestError, IngestLimits};
 use mergemesh_types::{Hash, Norm, Weight, count_chunks};
 
-use super::{
-    convert_write_error, describe_missing_pool,
-    writes::{create_requester, wait_for_result},
+use crate::{
+    Node, OpenBlob, VersionDescription,
+    service::{
+        convert_write_error, describe_missing_pool,
+        writes::{create_requester, wait_for_result},
+    },
 };
-use crate::{Node, OpenBlob, VersionDescription};
 
 /// Slow peers get as long as for a write, and the refusal still comes within 5 s.
 const HEAD_REFRESH_ATTEMPTS: usize = 2;
 
-pub(super) fn create_guard(head: Option<Hash>, request_id: Option<&str>) -> SlotGuard {
+pub(crate) fn create_guard(head: Option<Hash>, request_id: Option<&str>) -> SlotGuard {
     SlotGuard { head, request_id: request_id.map(|text| Hash::hash_bytes(text.as_bytes())) }
 }
 
-pub(super) fn convert_status(status: Status) -> ContributionState {
+pub(crate) fn convert_status(status: Status) -> ContributionState {
     match status {
         Status::Live => ContributionState::Live,
         Status::Inactive { .. } => ContributionState::Inactive,
@@ -36,7 +38,7 @@ pub(super) fn convert_status(status: Status) -> ContributionState {
     }
 }
 
-pub(super) fn create_outcome(ack: &SlotAck) -> SlotOutcome {
+pub(crate) fn create_outcome(ack: &SlotAck) -> SlotOutcome {
     let membership = ack.membership.as_ref();
     SlotOutcome {
         state: membership.map_or(ContributionState::Inactive, |own| convert_status(own.status)),
@@ -57,7 +59,7 @@ fn create_response(ack: WriteAck) -> ActivationResponse {
 }
 
 /// Converts the error of a write that brings back the version `set_digest`.
-pub(super) fn convert_version_error(set_digest: Hash, error: WriteError) -> ApiError {
+pub(crate) fn convert_version_error(set_digest: Hash, error: WriteError) -> ApiError {
     let WriteError::Retracted { contribution_id, .. } = error else {
         return convert_write_error(error);
     };
@@ -68,7 +70,7 @@ pub(super) fn convert_version_error(set_digest: Hash, error: WriteError) -> ApiE
 }
 
 /// Returns the norm of the payload.
-pub(super) fn validate_payload(
+pub(crate) fn validate_payload(
     mut ingest: Ingest,
     payload: &OpenBlob,
 ) -> Result<Norm, IngestError> {
@@ -82,7 +84,7 @@ pub(super) fn validate_payload(
 }
 
 impl Node {
-    pub(super) fn read_set<T>(
+    pub(crate) fn read_set<T>(
         &self,
         address: &PoolAddress,
         pool_id: &Hash,
@@ -95,7 +97,7 @@ impl Node {
 
     /// Refreshes the records before a client reads heads. An isolated node refuses, since its heads
     /// may be stale, and the client's write would then fail or skip slots at every other node.
-    pub(super) async fn refresh_heads(&self) -> Result<(), ApiError> {
+    pub(crate) async fn refresh_heads(&self) -> Result<(), ApiError> {
         let probe_number = self.read_state().core.get_last_probe_number();
         let mut available_count = 1;
         for _ in 0..HEAD_REFRESH_ATTEMPTS {
@@ -225,7 +227,7 @@ impl Node {
         Ok(response)
     }
 
-    pub(super) async fn describe_named_version(
+    pub(crate) async fn describe_named_version(
         &self,
         address: &PoolAddress,
         version: String,

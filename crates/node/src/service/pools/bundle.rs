@@ -70,7 +70,7 @@ fn parse_archive(archive: &[u8]) -> Result<BTreeMap<String, Bytes>, ApiError> {
 
 /// Returns the bundle's pieces and file table. The bundle is a canonical safetensors file with one
 /// U8 tensor for each file, so it is stored and replicated like any payload.
-pub(super) fn create_bundle(archive: &[u8]) -> Result<(Vec<Bytes>, Vec<BundledFile>), ApiError> {
+pub(crate) fn create_bundle(archive: &[u8]) -> Result<(Vec<Bytes>, Vec<BundledFile>), ApiError> {
     let contents = parse_archive(archive)?;
     let specs = contents.iter().map(|(name, content)| TensorSpec {
         name: name.clone(),

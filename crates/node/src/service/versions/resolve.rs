@@ -6,8 +6,7 @@ use mergemesh_api::{ApiError, ErrorCode, PoolAddress, VersionParameters, Version
 use mergemesh_types::Hash;
 use tokio::time::Instant;
 
-use super::fleet::Condition;
-use crate::{Node, ResolvedVersion, VersionDescription};
+use crate::{Node, ResolvedVersion, VersionDescription, service::fleet::Condition};
 
 /// How long a read waits for a version that reflects a write.
 const CONDITION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -155,7 +154,7 @@ impl Node {
         }
     }
 
-    pub(super) fn find_served(&self, pool_id: Hash, set_digest: Hash) -> Option<ResolvedVersion> {
+    pub(crate) fn find_served(&self, pool_id: Hash, set_digest: Hash) -> Option<ResolvedVersion> {
         let state = self.read_state();
         let version = state.pools.get(&pool_id)?.get_served()?;
         let is_usable = version.set_digest == set_digest && !version.model.is_corrupt();
@@ -214,7 +213,7 @@ impl Node {
     }
 
     /// Derives and caches a set whose model hash is unknown, so `description.model_hash` is ignored.
-    pub(super) async fn derive_unpublished(
+    pub(crate) async fn derive_unpublished(
         &self,
         description: VersionDescription,
     ) -> Result<VersionDescription, ApiError> {

@@ -12,14 +12,17 @@ use mergemesh_protocol::{
 };
 use mergemesh_types::{ContributionSet, Hash};
 
-use super::{
-    Access,
-    channels::find_channel,
-    convert_write_error,
-    slots::create_guard,
-    writes::{create_requester, wait_for_result},
+use crate::{
+    Node,
+    service::{
+        Access,
+        channels::reads::find_channel,
+        contributions::slots::create_guard,
+        convert_write_error,
+        writes::{create_requester, wait_for_result},
+    },
+    storage::StagedBlob,
 };
-use crate::{Node, storage::StagedBlob};
 
 /// A version to promote, with the copies of its files unless they are pinned already.
 struct PreparedVersion {

@@ -21,7 +21,7 @@ const GONE_TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
 
 impl Node {
     /// Returns `None` unless `contributions` are the set of `set_digest`.
-    pub(super) fn verify_description(
+    pub(crate) fn verify_description(
         &self,
         pool_id: Hash,
         set_digest: Hash,
@@ -47,7 +47,7 @@ impl Node {
     }
 
     /// Collects the results of `look_up` for `items`, without holding the lock or a thread for long.
-    pub(super) async fn map_in_batches<I, T>(
+    pub(crate) async fn map_in_batches<I, T>(
         &self,
         pool_id: Hash,
         items: &[I],
@@ -66,7 +66,7 @@ impl Node {
         results
     }
 
-    pub(super) async fn list_retracted(&self, description: &VersionDescription) -> Vec<Hash> {
+    pub(crate) async fn list_retracted(&self, description: &VersionDescription) -> Vec<Hash> {
         self.map_in_batches(
             description.pool_id,
             &description.contributions.to_vec(),
@@ -79,7 +79,7 @@ impl Node {
     }
 
     /// Returns once this node holds the payloads that are not retracted. It fetches replaced ones.
-    pub(super) async fn wait_for_payloads(
+    pub(crate) async fn wait_for_payloads(
         &self,
         pool_id: Hash,
         contributions: Vec<Contribution>,
@@ -121,7 +121,7 @@ impl Node {
         }
     }
 
-    pub(super) async fn derive_model(
+    pub(crate) async fn derive_model(
         &self,
         description: &VersionDescription,
         expected_hash: Option<Hash>,
@@ -138,7 +138,7 @@ impl Node {
     }
 
     /// Searches the published versions and the variants.
-    pub(super) async fn search_history<T: Send + 'static>(
+    pub(crate) async fn search_history<T: Send + 'static>(
         &self,
         pool_id: Hash,
         find: impl Fn(&mut VersionLog) -> io::Result<Option<T>> + Send + 'static,
@@ -146,7 +146,7 @@ impl Node {
         self.0.components.archive.search_history(self.get_account(), pool_id, find).await
     }
 
-    pub(super) async fn read_history<T: Send + 'static>(
+    pub(crate) async fn read_history<T: Send + 'static>(
         &self,
         pool_id: Hash,
         read: impl FnOnce(&mut VersionLog) -> io::Result<T> + Send + 'static,

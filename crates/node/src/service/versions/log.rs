@@ -11,8 +11,7 @@ use mergemesh_protocol::Core;
 use mergemesh_store::{LogEntry, Publication};
 use mergemesh_types::{Contribution, ContributionSet, Hash, SetDifference};
 
-use super::listing::create_entry;
-use crate::Node;
+use crate::{Node, service::contributions::listing::create_entry};
 
 const MAX_DETAILED_PAGE_LIMIT: usize = 100;
 

@@ -7,8 +7,10 @@ use mergemesh_crdt::{OrSet, PolicyRegister, SlotKey, SlotName};
 use mergemesh_protocol::{Action, ActionKind, WriteRequest};
 use mergemesh_types::{Hash, Policy, Weight};
 
-use super::{convert_write_error, describe_missing_pool, writes::create_requester};
-use crate::Node;
+use crate::{
+    Node,
+    service::{convert_write_error, describe_missing_pool, writes::create_requester},
+};
 
 fn create_entry(register: &PolicyRegister) -> PolicyEntry {
     let (record, write) = register.get_head().map(|(record, write)| (record, write)).unzip();
@@ -22,7 +24,7 @@ fn create_entry(register: &PolicyRegister) -> PolicyEntry {
 }
 
 /// Returns the slot that a push of `team` writes, unless it is the new contribution's implicit one.
-pub(super) fn find_target_slot(
+pub(crate) fn find_target_slot(
     set: &OrSet,
     team: &str,
     parameters: &PushParameters,
@@ -77,7 +79,7 @@ impl Node {
     }
 
     /// Returns whether the pool's policy limits the norms of `principal`'s deltas.
-    pub(super) fn is_norm_limited(&self, pool_id: &Hash, principal: &Principal) -> bool {
+    pub(crate) fn is_norm_limited(&self, pool_id: &Hash, principal: &Principal) -> bool {
         let state = self.read_state();
         let policy = state.core.get_pools().get_pool(pool_id).and_then(|it| it.policy.get_policy());
         !create_requester(principal).is_admin && policy.is_some_and(|it| it.max_norm.is_some())
@@ -85,7 +87,7 @@ impl Node {
 
     /// Refuses only after asking the peers, since an admin may have just lifted the rule through
     /// another node.
-    pub(super) async fn check_policy(
+    pub(crate) async fn check_policy(
         &self,
         pool_id: Hash,
         principal: &Principal,
@@ -104,7 +106,7 @@ impl Node {
     }
 
     /// Refuses a push before its upload. The write checks the policy again, with the payload.
-    pub(super) async fn check_push_policy(
+    pub(crate) async fn check_push_policy(
         &self,
         pool_id: Hash,
         principal: &Principal,

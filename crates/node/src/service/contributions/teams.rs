@@ -10,8 +10,10 @@ use mergemesh_crdt::{Membership, OrSet, Status};
 use mergemesh_protocol::{Core, TeamRequest, WriteRequest};
 use mergemesh_types::Hash;
 
-use super::{list_pool_addresses, writes::create_requester};
-use crate::Node;
+use crate::{
+    Node,
+    service::{list_pool_addresses, writes::create_requester},
+};
 
 /// A contribution that a team has pushed.
 struct TeamContribution {
@@ -31,7 +33,7 @@ fn describe_contribution(set: &OrSet, team: &str, id: Hash) -> Option<TeamContri
 
 impl Node {
     /// Lists the other pools in which the payload of one of `contribution_ids` is live.
-    pub(super) fn list_pools_with_payloads(
+    pub(crate) fn list_pools_with_payloads(
         &self,
         pool_id: &Hash,
         contribution_ids: &[Hash],

@@ -9,10 +9,13 @@ use mergemesh_crdt::Pool;
 use mergemesh_merge::hash_set;
 use mergemesh_protocol::{ForkRequest, WriteRequest};
 
-use super::{
-    derive_recipe, describe_missing_pool, slots::convert_version_error, writes::wait_for_result,
+use crate::{
+    Node,
+    service::{
+        contributions::slots::convert_version_error, derive_recipe, describe_missing_pool,
+        writes::wait_for_result,
+    },
 };
-use crate::Node;
 
 impl Node {
     async fn prepare_fork(

@@ -11,13 +11,13 @@ use mergemesh_protocol::{Action, ActionKind, Core, WriteRequest};
 use mergemesh_types::{BlobRef, Hash, PayloadId};
 use tokio::time::Instant;
 
-use super::{
-    Access, channels::find_channel, rollback_states::RollbackStates, upload::convert_disk_error,
-    writes::wait_for_ack,
-};
 use crate::{
     Node, OpenBlob, ResolvedVersion, VersionDescription,
     driver::{StateCondition, WriteResult},
+    service::{
+        Access, channels::reads::find_channel, channels::rollback_states::RollbackStates,
+        upload::convert_disk_error, writes::wait_for_ack,
+    },
     storage::StagedBlob,
     storage::read_contributions,
     threads::run_and_wait,
@@ -63,7 +63,7 @@ fn create_entry(
 
 impl Node {
     /// Puts the version's manifest and model into the blob store.
-    pub(super) async fn stage_version(
+    pub(crate) async fn stage_version(
         &self,
         ResolvedVersion { description, model }: ResolvedVersion,
     ) -> Result<(PinnedVersion, Vec<StagedBlob>), ApiError> {
@@ -90,7 +90,7 @@ impl Node {
         run_and_wait(stage_files).await.map_err(convert_disk_error)
     }
 
-    pub(super) fn start_staged_write(
+    pub(crate) fn start_staged_write(
         &self,
         uploads: Vec<StagedBlob>,
         request: WriteRequest,
@@ -161,7 +161,7 @@ impl Node {
     }
 
     /// A channel prevails over a pin that got its name concurrently, since it must always resolve.
-    pub(super) async fn resolve_name(&self, pool_id: Hash, name: &str) -> Result<Hash, ApiError> {
+    pub(crate) async fn resolve_name(&self, pool_id: Hash, name: &str) -> Result<Hash, ApiError> {
         let pinned_digest = self.look_up_with_refresh(|core| {
             if let Ok(channel) = find_channel(core, pool_id, name) {
                 return Ok(channel.get_head().1.current.version.set_digest);
@@ -190,18 +190,18 @@ impl Node {
     }
 
     /// Returns the version if a pin or a channel has it.
-    pub(super) fn find_pin(&self, pool_id: Hash, set_digest: Hash) -> Option<PinnedVersion> {
+    pub(crate) fn find_pin(&self, pool_id: Hash, set_digest: Hash) -> Option<PinnedVersion> {
         let core = &self.read_state().core;
         core.iter_pinned_versions(&pool_id).find(|version| version.set_digest == set_digest)
     }
 
-    pub(super) fn find_held_pin(&self, pool_id: Hash, set_digest: Hash) -> Option<PinnedVersion> {
+    pub(crate) fn find_held_pin(&self, pool_id: Hash, set_digest: Hash) -> Option<PinnedVersion> {
         self.find_pin(pool_id, set_digest)
             .filter(|version| has_files(&self.read_state().core, version))
     }
 
     /// The client may have just pinned the version through another node.
-    pub(super) async fn find_pin_with_refresh(
+    pub(crate) async fn find_pin_with_refresh(
         &self,
         pool_id: Hash,
         set_digest: Hash,
@@ -212,7 +212,7 @@ impl Node {
         self.find_pin(pool_id, set_digest)
     }
 
-    pub(super) async fn wait_for_pinned_blob(
+    pub(crate) async fn wait_for_pinned_blob(
         &self,
         pin: &PinnedVersion,
         hash: Hash,
@@ -234,7 +234,7 @@ impl Node {
     }
 
     /// Returns `None` unless the version is pinned and this node holds its manifest.
-    pub(super) async fn read_pinned_description(
+    pub(crate) async fn read_pinned_description(
         &self,
         pool_id: Hash,
         set_digest: Hash,
@@ -258,7 +258,7 @@ impl Node {
     }
 
     /// Returns `None` unless the version is pinned.
-    pub(super) async fn wait_for_pinned_description(
+    pub(crate) async fn wait_for_pinned_description(
         &self,
         pool_id: Hash,
         set_digest: Hash,

@@ -14,8 +14,10 @@ use mergemesh_types::{Contribution, Hash};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use super::policy::find_target_slot;
-use crate::{Node, OpenBlob, ResolvedVersion, VersionDescription, threads::run_and_wait};
+use crate::{
+    Node, OpenBlob, ResolvedVersion, VersionDescription, service::pools::policy::find_target_slot,
+    threads::run_and_wait,
+};
 
 /// A sample has 256 KiB.
 const MAX_DOWNLOAD_COUNT: usize = 64;
@@ -38,7 +40,7 @@ struct SampledVersion {
 /// Each team's last downloads from this node, the latest first. A checkpoint can only be trained
 /// from a version that was downloaded, which the node may no longer have by then.
 #[derive(Default)]
-pub(super) struct DownloadedVersions(Mutex<VecDeque<(String, Arc<SampledVersion>)>>);
+pub(crate) struct DownloadedVersions(Mutex<VecDeque<(String, Arc<SampledVersion>)>>);
 
 impl DownloadedVersions {
     fn insert_version(&self, team: &str, description: &VersionDescription) -> Arc<SampledVersion> {
@@ -267,7 +269,7 @@ impl Node {
 
     /// Fails if the push would replace a run that its parent contains. The delta lacks that run's
     /// training, so the model would lose it.
-    pub(super) async fn check_parent_slot(
+    pub(crate) async fn check_parent_slot(
         &self,
         address: &PoolAddress,
         pool_id: Hash,

@@ -1,6 +1,6 @@
 //! A pool's base, and its config and tokenizer files.
 
-use std::{io, pin::pin};
+use std::{io, pin::pin, sync::Arc};
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt, stream};
@@ -11,13 +11,17 @@ use mergemesh_api::{
 use mergemesh_checkpoint::{CONFIG_NAME, WeightFiles, sample_base, select_weights_name};
 use mergemesh_crdt::{BundledFile, PoolFiles};
 use mergemesh_protocol::WriteRequest;
-use mergemesh_tensor::{Ingest, IngestLimits};
+use mergemesh_tensor::{Ingest, IngestLimits, Layout};
 use mergemesh_types::{BlobRef, Hash, PayloadId};
 
-use super::{bundle::create_bundle, describe_missing_pool};
-use crate::{Node, OpenBlob, driver::StateCondition, threads::run_and_wait};
+use crate::{
+    Node, OpenBlob,
+    driver::StateCondition,
+    service::{describe_missing_pool, pools::bundle::create_bundle},
+    threads::run_and_wait,
+};
 
-pub(super) fn list_entries(files: &[BundledFile]) -> Vec<FileEntry> {
+pub(crate) fn list_entries(files: &[BundledFile]) -> Vec<FileEntry> {
     let create_entry = |BundledFile { name, content, .. }: &BundledFile| FileEntry {
         name: name.clone(),
         size: content.size,
@@ -34,6 +38,52 @@ pub struct OpenPoolFile {
 }
 
 impl Node {
+    /// Returns the layout that deltas must match, and waits for the base if it is still arriving.
+    pub(crate) async fn load_base_layout(
+        &self,
+        address: &PoolAddress,
+        pool_id: Hash,
+    ) -> Result<Arc<Layout>, ApiError> {
+        let describe_absence = || {
+            ApiError::new(
+                ErrorCode::CatchingUp,
+                format!("this node does not hold the base of pool {address} yet"),
+            )
+        };
+        let file = loop {
+            let condition = {
+                let state = self.read_state();
+                if let Some(layout) =
+                    state.pools.get(&pool_id).and_then(|pool| pool.base_layout.clone())
+                {
+                    return Ok(layout);
+                }
+                let definition = state
+                    .core
+                    .get_pools()
+                    .get_pool(&pool_id)
+                    .and_then(|pool| pool.get_definition());
+                let base_hash = definition.ok_or_else(|| describe_missing_pool(address))?.base.hash;
+                if let Some(file) = state.core.get_file(&PayloadId(base_hash)) {
+                    break file;
+                }
+                Some(StateCondition::BlobHeldOrStalled(PayloadId(base_hash)))
+                    .filter(|condition| !state.is_condition_met(*condition))
+            };
+            if !self.0.driver.wait_until(condition.ok_or_else(describe_absence)?).await {
+                return Err(describe_absence());
+            }
+        };
+        let (storage, base_id) = (self.0.components.storage.clone(), file.get_payload_id());
+        let open_base = move || {
+            storage.open_base(&base_id).inspect_err(|_| storage.report_unreadable_blob(&base_id))
+        };
+        let (_, base) = run_and_wait(open_base).await.map_err(|_| describe_absence())?;
+        let layout = base.get_layout().clone();
+        self.0.driver.cache_base_layout(&pool_id, &layout);
+        Ok(layout)
+    }
+
     /// Stores the files of the tar archive `body`.
     pub async fn store_files(
         &self,

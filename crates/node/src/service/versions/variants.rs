@@ -9,8 +9,10 @@ use mergemesh_merge::hash_set;
 use mergemesh_protocol::{Core, WriteError};
 use mergemesh_types::{Contribution, ContributionSet, Hash};
 
-use super::{convert_write_error, derive_recipe};
-use crate::{Node, VersionDescription};
+use crate::{
+    Node, VersionDescription,
+    service::{convert_write_error, derive_recipe},
+};
 
 /// The contributions that a variant adds, by the slot that each takes.
 type Additions = BTreeMap<SlotKey, Contribution>;
@@ -106,7 +108,7 @@ impl Node {
 
     /// Returns the variant of `origin` that `parameters` select, and derives it unless it is known.
     /// With the pool's own recipe, this node then serves it by its digest.
-    pub(super) async fn derive_variant(
+    pub(crate) async fn derive_variant(
         &self,
         origin: VersionDescription,
         parameters: &VersionParameters,

@@ -8,13 +8,12 @@ use mergemesh_protocol::{Core, RollbackGaps};
 use mergemesh_types::{Hash, PayloadId};
 use tokio::time::Instant;
 
-use super::list_pool_addresses;
-use crate::{Node, driver::StateCondition};
+use crate::{Node, driver::StateCondition, service::list_pool_addresses};
 
 const MANIFEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The gaps of one pool's pinned versions, by manifest.
-pub(super) struct RollbackStates(BTreeMap<PayloadId, RollbackGaps>);
+pub(crate) struct RollbackStates(BTreeMap<PayloadId, RollbackGaps>);
 
 impl RollbackStates {
     pub fn new(core: &Core, pool_id: &Hash) -> Self {
@@ -37,7 +36,7 @@ impl RollbackStates {
 
 impl Node {
     /// Keeps a listing that follows a pin or a promotion from reporting its state as unknown.
-    pub(super) async fn wait_for_manifests(&self, pool_id: Hash) {
+    pub(crate) async fn wait_for_manifests(&self, pool_id: Hash) {
         let deadline = Instant::now() + MANIFEST_TIMEOUT;
         self.0.driver.wait_with_deadline(StateCondition::ManifestsRead(pool_id), deadline).await;
     }

@@ -12,8 +12,12 @@ use mergemesh_types::{ContributionSet, Hash};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use super::{list_pool_addresses, rollback_states::RollbackStates};
-use crate::{Node, driver::StateCondition, versions::create_event};
+use crate::{
+    Node,
+    driver::StateCondition,
+    service::{channels::rollback_states::RollbackStates, list_pool_addresses},
+    versions::create_event,
+};
 
 /// How long a read waits for a channel's new version before it gets the old one. It covers the
 /// transfer of a typical model, so that a client usually reads its own promotion.
@@ -26,7 +30,7 @@ type RetractionKey = (Hash, usize);
 
 /// Each channel's retracted contributions by its pool id and name, so that a scrape of the metrics
 /// reads no manifest.
-pub(super) type RetractionCache = Mutex<HashMap<(Hash, String), (RetractionKey, Vec<Hash>)>>;
+pub(crate) type RetractionCache = Mutex<HashMap<(Hash, String), (RetractionKey, Vec<Hash>)>>;
 
 /// The version that this node serves for a channel, then each later one that it serves.
 pub struct ChannelSubscription {
@@ -36,7 +40,7 @@ pub struct ChannelSubscription {
     last: Option<(ChannelVersion, ContributionSet)>,
 }
 
-pub(super) fn find_channel<'a>(
+pub(crate) fn find_channel<'a>(
     core: &'a Core,
     pool_id: Hash,
     name: &str,
@@ -82,7 +86,7 @@ fn create_entry(
 
 impl Node {
     /// Returns `None` unless `name` is a channel.
-    pub(super) async fn resolve_channel(&self, pool_id: Hash, name: &str) -> Option<Hash> {
+    pub(crate) async fn resolve_channel(&self, pool_id: Hash, name: &str) -> Option<Hash> {
         let current =
             find_channel(&self.read_state().core, pool_id, name).ok()?.get_head().1.current;
         let deadline = Instant::now() + MOVE_TIMEOUT;
@@ -95,7 +99,7 @@ impl Node {
 
     /// Selects `version` for a write. A channel stands for its current version, since a pin, a
     /// promotion or a rollback would make the older one that this node serves permanent.
-    pub(super) async fn select_written_version(
+    pub(crate) async fn select_written_version(
         &self,
         address: &PoolAddress,
         version: Option<String>,

@@ -1,0 +1,6 @@
+//! The named versions of a pool, which are channels and pins.
+
+pub(super) mod pins;
+pub(super) mod promote;
+pub(super) mod reads;
+pub(super) mod rollback_states;

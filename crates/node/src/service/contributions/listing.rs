@@ -1,0 +1,95 @@
+//! Lists and reads a pool's contributions.
+
+use mergemesh_api::{
+    ApiError, ContributionEntry, ContributionPage, ContributionState, DEFAULT_PAGE_LIMIT,
+    PageParameters, PoolAddress,
+};
+use mergemesh_crdt::{Add, Operation, OrSet, Status, Tag};
+use mergemesh_protocol::{Core, WriteError};
+use mergemesh_types::{Hash, PayloadId};
+
+use crate::{
+    Node,
+    service::{
+        contributions::slots::convert_status, convert_write_error, pools::listing::get_pool,
+    },
+};
+
+/// Returns whether concurrent pushes without a slot had different weights.
+fn has_weight_conflict(tag: &Tag) -> bool {
+    let plain_adds = tag
+        .decode_adds()
+        .filter(|(record, _)| matches!(record.decode_operation(), Some(Operation::Add(_))));
+    let weights: Vec<_> = plain_adds.map(|(_, add)| add.weight).collect();
+    weights.iter().any(|weight| *weight != weights[0])
+}
+
+/// Returns `None` for a tag of which only the retraction has arrived.
+pub(crate) fn create_entry(
+    core: &Core,
+    set: &OrSet,
+    contribution_id: &Hash,
+    tag: &Tag,
+) -> Option<ContributionEntry> {
+    let mut adds = tag.decode_adds();
+    let (record, prevailing) = adds.next()?;
+    let mut owners = vec![prevailing.team.clone()];
+    for (_, Add { team, .. }) in adds {
+        owners.extend((!owners.contains(&team)).then_some(team));
+    }
+    let (status, details) = (set.get_status(contribution_id)?, tag.decode_details());
+    let membership = set.get_deciding_membership(contribution_id);
+    let is_pending =
+        status == Status::Live && core.get_file(&PayloadId(tag.payload_hash)).is_none();
+    Some(ContributionEntry {
+        contribution_id: *contribution_id,
+        payload_hash: tag.payload_hash,
+        revision: tag.revision,
+        team: prevailing.team,
+        owners,
+        pushed_at_ms: record.get_timestamp_ms(),
+        slot: membership.as_ref().and_then(|own| own.slot.get_name()).map(str::to_owned),
+        weight: membership.as_ref().map_or(prevailing.weight, |own| own.weight),
+        label: prevailing.label.unwrap_or_default(),
+        norm: details.norm,
+        parent: details.parent,
+        state: if is_pending { ContributionState::Pending } else { convert_status(status) },
+        conflict: status == Status::Inactive { is_conflict: true }
+            || membership.is_some_and(|own| own.is_plain()) && has_weight_conflict(tag),
+    })
+}
+
+impl Node {
+    pub async fn get_contribution(
+        &self,
+        address: &PoolAddress,
+        contribution_id: Hash,
+    ) -> Result<ContributionEntry, ApiError> {
+        self.look_up_with_refresh(|core| {
+            let set = &get_pool(core, address)?.1.contributions;
+            let entry = set
+                .get_tag(&contribution_id)
+                .and_then(|tag| create_entry(core, set, &contribution_id, tag));
+            entry.ok_or_else(|| convert_write_error(WriteError::NotObserved { contribution_id }))
+        })
+        .await
+    }
+
+    pub async fn list_contributions(
+        &self,
+        address: &PoolAddress,
+        page: PageParameters,
+    ) -> Result<ContributionPage, ApiError> {
+        let limit = page.limit.unwrap_or(DEFAULT_PAGE_LIMIT);
+        self.look_up_with_refresh(|core| {
+            let set = &get_pool(core, address)?.1.contributions;
+            let mut entries =
+                set.iter_tags(page.cursor).filter_map(|(id, tag)| create_entry(core, set, id, tag));
+            let contributions: Vec<_> = entries.by_ref().take(limit).collect();
+            let next_cursor =
+                entries.next().and(contributions.last()).map(|last| last.contribution_id);
+            Ok(ContributionPage { contributions, next_cursor })
+        })
+        .await
+    }
+}

@@ -1,0 +1,8 @@
+//! Contributions: pushes, retractions, slots and listings.
+
+pub(super) mod duplicates;
+pub(super) mod lineage;
+pub(super) mod listing;
+pub(super) mod push;
+pub(super) mod slots;
+pub(super) mod teams;

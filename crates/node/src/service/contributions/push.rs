@@ -1,0 +1,126 @@
+//! Pushes and retractions.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::Stream;
+use mergemesh_api::{
+    ApiError, PoolAddress, Principal, PushParameters, PushResponse, RetractResponse, Revision,
+};
+use mergemesh_crdt::{AddDetails, Pool};
+use mergemesh_merge::{Density, Recipe};
+use mergemesh_protocol::{SlotPush, SlotTarget, WriteRequest};
+use mergemesh_tensor::Layout;
+use mergemesh_types::{BlobRef, Hash, Weight};
+
+use crate::{
+    Node,
+    service::{
+        contributions::slots::{create_guard, create_outcome},
+        describe_missing_pool,
+        upload::DeltaRules,
+        writes::create_requester,
+    },
+};
+
+impl Node {
+    pub async fn push(
+        &self,
+        address: &PoolAddress,
+        principal: &Principal,
+        parameters: PushParameters,
+        body_size: Option<u64>,
+        body: impl Stream<Item = Result<Bytes, ApiError>>,
+    ) -> Result<PushResponse, ApiError> {
+        let pool_id = self.resolve_pool(address).await?;
+        let (base, base_layout, trim_density) = self.load_base(address, pool_id).await?;
+        let PushParameters {
+            weight, label, revision, slot, replaces, stage, head, request_id, ..
+        } = parameters.clone();
+        let target = slot.map(SlotTarget::Named).or(replaces.map(SlotTarget::Replaces));
+        // The slot's weight is known only at the commit, so the elements must fit with any.
+        let max_weight = weight.unwrap_or(if target.is_some() { Weight::MAX } else { Weight::ONE });
+        let rules = DeltaRules { base, base_layout, max_weight, trim_density };
+        let duplicate = match parameters.duplicate_of {
+            Some(hash) => Some(self.check_duplicate(pool_id, principal, hash, &rules).await),
+            None => None,
+        };
+        // A known payload may be that of a retry, which only the write's plan recognizes.
+        if !matches!(duplicate, Some(Ok(_))) {
+            self.check_push_policy(pool_id, principal, &parameters).await?;
+        }
+        self.check_parent_slot(address, pool_id, &principal.team, &parameters).await?;
+        let ((payload, norm), upload) = match duplicate {
+            Some(result) => (result?, None),
+            None => {
+                let upload = self.receive_delta(rules, body_size, body).await?;
+                ((upload.file.blob.get_payload(), upload.norm), Some(upload))
+            }
+        };
+        let details = AddDetails { norm, parent: parameters.parent, staging_id: None };
+        let revision = match revision.unwrap_or(Revision::Number(0)) {
+            Revision::Number(number) => Some(number),
+            Revision::Next => None,
+        };
+        let requester = create_requester(principal);
+        let request = match target.or(stage.then_some(SlotTarget::Implicit)) {
+            None => {
+                WriteRequest::Push { pool_id, payload, revision, weight, label, details, requester }
+            }
+            Some(target) => {
+                let guard = create_guard(head, request_id.as_deref());
+                WriteRequest::SlotPush(SlotPush {
+                    pool_id,
+                    payload,
+                    revision,
+                    weight,
+                    label,
+                    details,
+                    requester,
+                    target,
+                    is_staged: stage,
+                    guard,
+                })
+            }
+        };
+        let ack = match upload {
+            Some(upload) => self.write_upload(upload, request).await?,
+            None => self.write_duplicate(payload, request).await?,
+        };
+        let (contribution_id, team, size) = (ack.subject_id, &principal.team, payload.size);
+        tracing::info!(pool = %address, %contribution_id, team, size, "pushed a contribution");
+        Ok(PushResponse {
+            contribution_id,
+            payload_hash: payload.hash,
+            revision: ack.revision,
+            outcome: create_outcome(&ack.slots),
+            duplicate: ack.is_duplicate,
+            replicas: ack.replicas.to_vec(),
+        })
+    }
+
+    pub async fn retract(
+        &self,
+        address: &PoolAddress,
+        contribution_id: Hash,
+        principal: &Principal,
+    ) -> Result<RetractResponse, ApiError> {
+        let (pool_id, requester) = (self.resolve_pool(address).await?, create_requester(principal));
+        let ack = self.write(WriteRequest::Retract { pool_id, contribution_id, requester }).await?;
+        let live_in = self.list_pools_with_payloads(&pool_id, &[contribution_id]);
+        Ok(RetractResponse { contribution_id, live_in, replicas: ack.replicas.to_vec() })
+    }
+
+    async fn load_base(
+        &self,
+        address: &PoolAddress,
+        pool_id: Hash,
+    ) -> Result<(BlobRef, Arc<Layout>, Option<Density>), ApiError> {
+        let layout = self.load_base_layout(address, pool_id).await?;
+        let state = self.read_state();
+        let definition = state.core.get_pools().get_pool(&pool_id).and_then(Pool::get_definition);
+        let definition = definition.ok_or_else(|| describe_missing_pool(address))?;
+        let recipe = Recipe::from_bytes(&definition.recipe).ok();
+        Ok((definition.base, layout, recipe.and_then(|recipe| recipe.get_trim_density())))
+    }
+}

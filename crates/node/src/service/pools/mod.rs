@@ -1,0 +1,10 @@
+//! Pools: their creation, forks, listing, files, policy and deletion.
+
+pub(super) mod base;
+pub(super) mod bundle;
+pub(super) mod create;
+pub(super) mod fork;
+pub(super) mod lifecycle;
+pub(super) mod listing;
+pub(super) mod policy;
+pub(super) mod recipes;

@@ -1,0 +1,79 @@
+//! The node's status, and the counters of its metrics.
+
+use std::sync::atomic::Ordering;
+
+use mergemesh_api::{ByteCounts, NodeStatus};
+use mergemesh_protocol::Counters;
+
+use crate::Node;
+
+/// Internal state that the API's status leaves out.
+#[derive(Clone, Copy, Debug)]
+pub struct NodeMetrics {
+    pub counters: Counters,
+    pub merge_counters: crate::MergeCounters,
+    pub accumulator_size: usize,
+    pub accumulator_limit: usize,
+    pub patch_encoding_count: u64,
+    pub link_count: usize,
+    pub held_blob_count: usize,
+    pub transfer_count: usize,
+    pub retained_size: u64,
+    /// Pools that are not served because peers contradict this node's model.
+    pub withdrawn_pool_count: usize,
+}
+
+impl Node {
+    pub async fn get_status(&self) -> NodeStatus {
+        let channel_warnings = self.list_channel_warnings().await;
+        let (control, bulk) = (
+            &self.0.components.transport.control_traffic,
+            &self.0.components.transport.bulk_traffic,
+        );
+        let [remote_sent, remote_received] = self.get_cross_region_bytes();
+        let core = &self.read_state().core;
+        NodeStatus {
+            node_id: self.0.identity.node_id,
+            region: self.0.identity.region.to_string(),
+            ready: core.is_ready(),
+            member_count: core.count_members() as u64,
+            record_count: core.get_records().get_count() as u64,
+            record_root: core.get_records().get_root(),
+            channel_warnings,
+            bytes_sent: ByteCounts {
+                control: control.sent.load(Ordering::Relaxed),
+                payload: bulk.sent.load(Ordering::Relaxed) + remote_sent,
+            },
+            bytes_received: ByteCounts {
+                control: control.received.load(Ordering::Relaxed),
+                payload: bulk.received.load(Ordering::Relaxed) + remote_received,
+            },
+        }
+    }
+
+    /// Returns the payload bytes sent to and received from other regions.
+    pub fn get_cross_region_bytes(&self) -> [u64; 2] {
+        let traffic = &self.0.components.transport.remote_bulk_traffic;
+        [&traffic.sent, &traffic.received].map(|count| count.load(Ordering::Relaxed))
+    }
+
+    pub fn get_metrics(&self) -> NodeMetrics {
+        let core = &self.read_state().core;
+        let (held_blob_count, transfer_count) = core.count_blobs();
+        let (mut counters, merge_counters) =
+            (core.get_counters(), self.0.components.merger.get_counters());
+        counters.corrupt_files += merge_counters.damaged_snapshots;
+        NodeMetrics {
+            counters,
+            merge_counters,
+            accumulator_size: self.0.components.merger.get_accumulator_size(),
+            accumulator_limit: self.0.components.merger.get_accumulator_limit(),
+            patch_encoding_count: self.0.components.archive.patches.count_encodings(),
+            link_count: core.count_links(),
+            held_blob_count,
+            transfer_count,
+            retained_size: core.get_retained_size(),
+            withdrawn_pool_count: core.list_withdrawn_pools().len(),
+        }
+    }
+}

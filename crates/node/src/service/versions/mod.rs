@@ -1,0 +1,8 @@
+//! Versions: their selection, models, patches and history.
+
+pub(super) mod descriptions;
+pub(super) mod log;
+pub(super) mod patches;
+pub(super) mod resolve;
+pub(super) mod served;
+pub(super) mod variants;
