@@ -173,8 +173,7 @@ impl Subject {
             Self::Policy { id, .. } if ledger.iter_policies(&pool_id).any(|it| it.0 == id) => {
                 return Ok([None; 3]);
             }
-            Self::Unpin(tag) if ledger.pins.is_removed(tag) => return Ok([None; 3]),
-            Self::Pin(tag) if ledger.pins.is_removed(tag) => [None; 2],
+            Self::Unpin(tag) | Self::Pin(tag) if ledger.pins.is_removed(tag) => [None; 2],
             Self::Pin(tag) => ledger.pins.get_blobs(tag).ok_or("the record")?.map(Some),
             _ => return Err("the record"),
         };

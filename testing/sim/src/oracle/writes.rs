@@ -359,13 +359,14 @@ impl World {
         }
     }
 
-    /// Returns whether the request adds to a pool whose base no disk has. A removal needs no base.
+    /// Returns whether the request leases a base that no disk has. A retraction needs no base.
     fn needs_lost_base(&self, request: &WriteRequest) -> bool {
         let pool_id = match request {
             WriteRequest::Push { pool_id, .. }
             | WriteRequest::SlotPush(SlotPush { pool_id, .. })
             | WriteRequest::Activate { pool_id, .. }
             | WriteRequest::Deactivate { pool_id, .. }
+            | WriteRequest::Unpin { pool_id, .. }
             | WriteRequest::Rollback { pool_id, .. } => pool_id,
             WriteRequest::Pin { pin, .. } => &pin.pool_id,
             WriteRequest::Promote(request) => &request.pool_id,
@@ -396,9 +397,7 @@ impl World {
             }
             (
                 WriteError::BaseUnavailable,
-                WriteRequest::Retract { .. }
-                | WriteRequest::RetractTeam(_)
-                | WriteRequest::Unpin { .. },
+                WriteRequest::Retract { .. } | WriteRequest::RetractTeam(_),
             ) => {
                 self.report_violation(Check::CorrectResponse, message);
             }

@@ -43,7 +43,7 @@ pub(super) struct Plan {
 }
 
 impl Plan {
-    /// A removal is valid without the pool's base, and must get through when that is lost.
+    /// A retraction or a policy is valid without the pool's base, and must get through when that is lost.
     fn omit_base(&mut self) {
         let base = self.base.take();
         self.blobs.retain(|leased| Some(leased.blob) != base);
