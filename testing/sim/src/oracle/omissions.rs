@@ -261,7 +261,7 @@ impl World {
         }
     }
 
-    /// Without a fault, every saved blob has holders, however long their queues are.
+    /// Without a fault, every holder is reachable, however long the queues on the way are.
     pub(super) fn check_false_alarm(&mut self, node: usize) {
         let process = self.hosts[node].process.as_ref();
         let Some(process) = process.filter(|_| self.oracle.last_disturbance.is_none()) else {
@@ -269,7 +269,8 @@ impl World {
         };
         let pools = process.observation.ledger.iter_pools();
         let payload_id = (pools.flat_map(|(pool_id, _)| process.core.list_pool_problems(&pool_id)))
-            .find_map(|problem| problem.get_unavailable_id());
+            .filter_map(|problem| problem.get_unavailable_id())
+            .find(|id| self.list_nodes().any(|other| self.can_supply(other, id.0)));
         if let Some(payload_id) = payload_id {
             let message =
                 format!("node{node} reports {payload_id:?} as unavailable without a fault");
@@ -317,7 +318,8 @@ impl World {
             || base_hash.as_ref().is_some_and(is_missing)
             || is_repairing
             // A shared merge fails if the served model, which it patches, is corrupt.
-            || process.pools.get(&pool_id).is_some_and(|pool| pool.is_model_corrupt);
+            || self.scenario.sharing.is_some()
+                && process.pools.get(&pool_id).is_some_and(|pool| pool.is_model_corrupt);
         let is_justified =
             process.pools.get(&pool_id).is_some_and(|pool| pool.has_computed_wrong_model)
                 || ledger.requires_upgrade(&pool_id)
