@@ -1,4 +1,4 @@
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use mergemesh_crdt::{ChannelVersion, PoolDefinition, Record};
 use mergemesh_types::{BlobFile, BlobName, ContributionSet, Hash, PayloadId};
@@ -115,4 +115,6 @@ pub struct MergeJob {
     pub must_rebuild: bool,
     /// Whether a contribution has left the set since the previous job.
     pub has_removal: bool,
+    /// The duration of the jobs that were cancelled or discarded since the last version.
+    pub discarded_time: Duration,
 }

@@ -48,6 +48,10 @@ impl Jobs {
         now < self.next_attempt
     }
 
+    pub fn get_wasted_time(&self) -> Duration {
+        self.wasted_time
+    }
+
     pub fn get_persistent_failure(&self) -> Option<MergeFailure> {
         self.failure.filter(|(_, count)| *count >= MAX_FAILURE_COUNT).map(|(failure, _)| failure)
     }

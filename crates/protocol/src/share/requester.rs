@@ -104,9 +104,11 @@ impl SharedMerge {
     }
 
     /// Limits the wait for peers to `local_time`, in which the node computes the model without sums.
-    /// Whatever the peers do, the merge then takes at most twice as long as a local one.
-    pub fn limit_wait(mut self, local_time: Duration) -> Self {
-        self.deadline = self.start_time + local_time.max(MIN_FALLBACK_DELAY);
+    /// Whatever the peers do, the merge then takes at most twice as long as a local one. The
+    /// `discarded_time` of the jobs since the last version counts against the limit.
+    pub fn limit_wait(mut self, local_time: Duration, discarded_time: Duration) -> Self {
+        self.deadline =
+            self.start_time + local_time.max(MIN_FALLBACK_DELAY).saturating_sub(discarded_time);
         self
     }
 
@@ -223,8 +225,9 @@ impl SharedMerge {
                     is_confirmed && candidate.result.is_some_and(|result| result.hash != hash);
                 let address = || self.members[candidate.member].address.clone();
                 outcome.outvoted.extend(is_outvoted.then(address));
-                let is_late = candidate.result.is_none()
-                    && (now > self.deadline || self.is_late(now, candidate));
+                let is_overdue = now > self.deadline.max(self.start_time + MIN_FALLBACK_DELAY);
+                let is_late =
+                    candidate.result.is_none() && (is_overdue || self.is_late(now, candidate));
                 outcome.late.extend(is_late.then(address));
                 outcome.suspects.extend((is_outvoted || is_late).then(address));
             }
@@ -319,8 +322,12 @@ impl SharedMerge {
     }
 
     fn needs_patch(&self, now: Duration, stripe: &Stripe) -> bool {
+        // A peer's patch is not waited for once this node has computed the stripe in its stead.
+        let has_own_patch = stripe.is_fallback
+            && (self.iter_sources(now, stripe))
+                .any(|index| stripe.candidates[index].member == self.own_index);
         stripe.content == Content::Missing
-            && !stripe.candidates.iter().any(|candidate| self.is_fetching(now, candidate))
+            && (has_own_patch || !stripe.candidates.iter().any(|it| self.is_fetching(now, it)))
     }
 
     /// Fetches as soon as one member has a hash, since the second nearly always confirms it.

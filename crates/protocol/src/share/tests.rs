@@ -117,8 +117,8 @@ fn run_limited_merge(
     };
     let get_hash =
         |member: usize, is_wrong: bool| Hash([if is_wrong { member as u8 + 1 } else { 0 }; 32]);
-    let mut merge =
-        SharedMerge::new(&cell, layout, suspects, Duration::ZERO).limit_wait(local_time);
+    let mut merge = SharedMerge::new(&cell, layout, suspects, Duration::ZERO)
+        .limit_wait(local_time, Duration::ZERO);
     let mut file = vec![None; layout.count_stripes() as usize];
     let mut run =
         Run { outcome: None, duration: Duration::ZERO, computed_count: 0, fetched_count: 0 };
@@ -287,4 +287,27 @@ fn a_node_waits_for_its_peers_no_longer_than_a_local_merge_takes() {
     assert!(run.duration < MIN_LATE_DELAY, "{:?}", run.duration);
     assert!(outcome.fallback_size > 0 && outcome.received_size > MODEL_SIZE / 2, "{outcome:?}");
     assert_eq!(outcome.suspects, ["host3:1".into()].into());
+}
+
+#[test]
+fn discarded_jobs_count_against_the_wait_for_peers() {
+    let fleet = create_fleet(&[16]);
+    let (cell, layout) = (Cell::new(&fleet[0], fleet.iter()), StripeLayout::new(MODEL_SIZE));
+    let has_fallback = |discarded_time| {
+        let mut merge = SharedMerge::new(&cell, layout, &BTreeSet::new(), Duration::ZERO)
+            .limit_wait(STALL_TIMEOUT, discarded_time);
+        for (member, request) in merge.poll_requests(Duration::ZERO) {
+            let StripeRequest::Compute { stripe_indexes } = request else { continue };
+            for stripe_index in
+                stripe_indexes.into_iter().filter(|_| member == cell.get_own_index())
+            {
+                let reply =
+                    StripeReply::Computed { stripe_index, hash: Hash::default(), patch_size: 1 };
+                merge.handle_reply(Duration::ZERO, member, &reply);
+            }
+        }
+        let mut requests = merge.poll_requests(TICK).into_iter();
+        requests.any(|(_, request)| matches!(request, StripeRequest::Compute { .. }))
+    };
+    assert_eq!([Duration::ZERO, STALL_TIMEOUT].map(has_fallback), [false, true]);
 }

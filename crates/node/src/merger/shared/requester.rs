@@ -138,8 +138,8 @@ impl Merger {
             let mut sharing = pool.sharing.lock();
             let work = engine.estimate_work(job.contributions.len()).rebuild;
             let local_time = sharing.costs.estimate_local_time(work, self.thread_count);
-            let merge =
-                SharedMerge::new(&cell, layout, &sharing.suspects, start).limit_wait(local_time);
+            let merge = SharedMerge::new(&cell, layout, &sharing.suspects, start)
+                .limit_wait(local_time, job.discarded_time);
             (merge, sharing.start_shared_merge(&own_stripes, is_once))
         };
         if let Some(kept_stripes) = kept_stripes {

@@ -79,7 +79,7 @@ impl World {
             });
         }
         let (job_id, now, layout) = (self.allocate_id(), self.now, self.get_sharing().get_layout());
-        let local_time = self.scenario.merge_time;
+        let (local_time, discarded_time) = (self.scenario.merge_time, job.discarded_time);
         let Some(process) = self.get_process(node) else { return };
         let members = process.core.iter_members();
         let live = members.filter_map(|(identity, is_live)| is_live.then_some(identity));
@@ -92,7 +92,7 @@ impl World {
             set_digest: hash_set(&job.definition.compute_recipe_hash(), &job.contributions),
             job: Rc::new(job),
             merge: SharedMerge::new(&cell, layout, &pool.sharing.suspects, now)
-                .limit_wait(local_time),
+                .limit_wait(local_time, discarded_time),
             cell,
             reference: pool
                 .latest
