@@ -8,6 +8,9 @@ use mergemesh_harness::{
 
 use crate::context::{Context, RecordedFault};
 
+/// Larger packets on the loopback interface carry chunks, unless many records are sent at once.
+const MAX_MESSAGE_PACKET_SIZE: u32 = 20_000;
+
 /// Dropping it heals the network.
 #[must_use]
 pub struct Firewall<'a> {
@@ -49,6 +52,28 @@ impl Context {
         let fault = FaultKind::Partition(vec![sources.to_vec(), destinations.to_vec()]);
         let rule = DropRule::match_packets(self.get_cluster(), sources, destinations);
         self.create_firewall(vec![fault], &[rule])
+    }
+
+    fn drop_large_packets(
+        &self,
+        node: usize,
+        narrow_rule: impl FnOnce(DropRule) -> DropRule,
+    ) -> Result<Firewall<'_>> {
+        let peers = self.list_other_nodes(&[node]);
+        let rule = DropRule::match_packets(self.get_cluster(), &peers, &[node]);
+        let rule = narrow_rule(rule.match_larger_than(MAX_MESSAGE_PACKET_SIZE));
+        self.create_firewall(vec![FaultKind::Degraded(node, Degradation::Network)], &[rule])
+    }
+
+    /// Lets `node` receive records, but no chunks.
+    pub fn block_chunks(&self, node: usize) -> Result<Firewall<'_>> {
+        self.log_step(format!("drop the chunks to node {node}"));
+        self.drop_large_packets(node, |rule| rule)
+    }
+
+    pub fn limit_download_rate(&self, node: usize, bytes_per_second: u32) -> Result<Firewall<'_>> {
+        self.log_step(format!("limit the chunks to node {node} to {bytes_per_second} B/s"));
+        self.drop_large_packets(node, |rule| rule.match_faster_than(bytes_per_second))
     }
 
     /// Blocks the connections that `sources` open, as a stateful firewall does. Those that

@@ -44,6 +44,16 @@ impl DropRule {
         Self(format!("{addresses} tcp dport {ports}"))
     }
 
+    /// Narrows the rule to packets above `size` bytes.
+    pub fn match_larger_than(self, size: u32) -> Self {
+        Self(format!("{} meta length gt {size}", self.0))
+    }
+
+    /// Narrows the rule to the packets that exceed a rate.
+    pub fn match_faster_than(self, bytes_per_second: u32) -> Self {
+        Self(format!("{} limit rate over {bytes_per_second} bytes/second", self.0))
+    }
+
     /// Selects all packets between different sides. A node on no side reaches all.
     pub fn match_partition(cluster: &LocalCluster, sides: &[Vec<usize>]) -> Vec<Self> {
         let pairs = sides.iter().flat_map(|left| sides.iter().map(move |right| (left, right)));

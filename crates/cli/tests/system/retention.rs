@@ -72,6 +72,20 @@ fn the_payloads_of_a_pin_and_a_channel_outlast_the_period_and_a_restart() {
 }
 
 #[test]
+fn a_staged_push_of_a_replaced_contribution_is_kept() {
+    let cluster = start_cluster();
+    let staged = push_delta(&cluster, 2.0, "--slot run");
+    let replaced = push_delta(&cluster, 3.0, "--slot run");
+    wait_until_equal(|| count_holders(&cluster, &staged), 0);
+    push_delta(&cluster, 2.0, "--slot run --stage");
+    let path = format!("/v1/pools/chat/contributions/{}", get_text(&staged["contribution_id"]));
+    assert_eq!(cluster.get_json(0, &path)["state"], "inactive");
+    push_delta(&cluster, 4.0, "--slot run");
+    wait_until_equal(|| count_holders(&cluster, &replaced), 0);
+    assert_eq!(count_holders(&cluster, &staged), NODE_COUNT);
+}
+
+#[test]
 fn a_deleted_pool_counts_its_inactive_contributions_as_retained() {
     let cluster = start_cluster();
     push_delta(&cluster, 2.0, "--stage");

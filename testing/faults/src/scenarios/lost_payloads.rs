@@ -35,8 +35,8 @@ async fn find_durable_file(context: &Context, node: usize, hash: &str) -> Result
 }
 
 /// Damages the same chunk of every copy, and waits until each node has noticed.
-async fn destroy_payload(context: &Context, push: &Reply) -> Result<String> {
-    let (nodes, hash) = (context.list_nodes(), push.get_string("payload_hash")?);
+async fn destroy_blob(context: &Context, hash: String) -> Result<String> {
+    let nodes = context.list_nodes();
     let mut paths = Vec::new();
     for &node in &nodes {
         paths.push(find_durable_file(context, node, &hash).await?);
@@ -60,7 +60,7 @@ pub async fn publish_without_unavailable_payload(context: &Context) -> Result<()
     push_value(context, 4.0).await?;
     context.wait_for_model(&nodes, "sum", 7.0).await?;
 
-    let hash = destroy_payload(context, &damaged).await?;
+    let hash = destroy_blob(context, damaged.get_string("payload_hash")?).await?;
     let id = retracted.get_string("contribution_id")?;
     context.delete_resource(0, &format!("{POOL_PATH}/contributions/{id}")).await?;
     // Every set without the retracted delta has a gap until the payload counts as unavailable.
@@ -88,10 +88,29 @@ pub async fn publish_without_unavailable_payload(context: &Context) -> Result<()
     context.wait_for_replies(&nodes, POOL_PATH, |reply| !names_payload(reply)).await?;
 
     if !context.setup.is_quick {
-        destroy_payload(context, &damaged).await?;
+        destroy_blob(context, damaged.get_string("payload_hash")?).await?;
         push_value(context, 8.0).await?;
         context.wait_for_model(&nodes, "sum", 12.0).await?;
     }
+    context.wait_until_recovered().await
+}
+
+/// No node can merge without the base, so each must stop serving the retracted delta.
+pub async fn retract_without_base(context: &Context) -> Result<()> {
+    let nodes = context.list_nodes();
+    context.create_sum_pool(0, "sum", 0.0).await?;
+    let id = push_value(context, 1.0).await?.get_string("contribution_id")?;
+    context.wait_for_model(&nodes, "sum", 1.0).await?;
+    let summary = get_reply(&context.get_client().fleet, 0, POOL_PATH).await?;
+    let base_hash =
+        summary.body["recipe"]["base_payload_hash"].as_str().context("the recipe has no base")?;
+    destroy_blob(context, base_hash.to_owned()).await?;
+    context.delete_resource(0, &format!("{POOL_PATH}/contributions/{id}")).await?;
+    let version_path = format!("{POOL_PATH}/version");
+    context.wait_for_replies(&nodes, &version_path, |reply| !reply.is_success()).await?;
+
+    context.create_sum_pool(0, "sum", 0.0).await?;
+    context.wait_for_model(&nodes, "sum", 0.0).await?;
     context.wait_until_recovered().await
 }
 

@@ -12,6 +12,7 @@ mod disks;
 mod divergence;
 mod encodings;
 mod full_disks;
+mod gaps;
 mod governance;
 mod lost_payloads;
 mod mix;
@@ -229,6 +230,13 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("checkpoint-payloads", snapshot_payloads::retract_snapshotted_pushes, loads: &[Load::Normal], configure: snapshot_payloads::configure_setup),
     define_scenario!("checkpoints", snapshots::damage_snapshots, configure: snapshots::configure_setup),
     define_scenario!("unavailable-payload", lost_payloads::publish_without_unavailable_payload, quick_load: NORMAL, configure: lost_payloads::configure_frequent_scrubs),
+    define_scenario!("lost-base", lost_payloads::retract_without_base, loads: &[Load::Normal], quick_load: NORMAL, configure: lost_payloads::configure_frequent_scrubs),
+    define_scenario!("gap-slow-link", gaps::join_over_slow_link, loads: &[Load::Normal], configure: gaps::configure_setup),
+    define_scenario!("gap-full-disk", gaps::restart_with_full_disk, loads: &[Load::Normal], configure: gaps::configure_simulated_disks),
+    define_scenario!("gap-promotion", gaps::restart_during_promotion, loads: &[Load::Normal], configure: gaps::configure_setup),
+    define_scenario!("gap-restore", gaps::restore_evicted_pool, loads: &[Load::Normal], quick_load: NORMAL, configure: gaps::configure_setup),
+    define_scenario!("gap-retraction", gaps::retract_missing_replacement, loads: &[Load::Normal], quick_load: NORMAL, configure: gaps::configure_setup),
+    define_scenario!("gap-rollback", gaps::roll_back_twice, loads: &[Load::Normal], quick_load: NORMAL, configure: gaps::configure_setup),
     define_scenario!("kill-after-publication", lost_payloads::restart_without_replicas, loads: &[Load::Normal], quick_load: NORMAL),
     define_scenario!("truncated-payloads", lost_payloads::truncate_files_of_stopped_node, loads: &[Load::Normal], quick_load: NORMAL),
     define_scenario!("newer-pool", unmergeable_pools::stop_pools_of_newer_release, loads: &[Load::Normal], quick_load: NORMAL),
