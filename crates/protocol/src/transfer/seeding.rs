@@ -11,8 +11,8 @@ use super::{
     announcer::broadcast_availability,
     table::TransferTable,
     tuning::{
-        BUSY_CONFIRMATION_TIMEOUT, CONFIRMATION_TIMEOUT, MAX_UNCONFIRMED_CHUNKS,
-        MIN_SEEDED_CHUNK_COUNT,
+        BUSY_CONFIRMATION_TIMEOUT, CHUNKS_PER_SEEDING_WINDOW, CONFIRMATION_TIMEOUT,
+        MAX_SEEDING_WINDOW, MIN_SEEDED_CHUNK_COUNT, MIN_SEEDING_WINDOW,
     },
 };
 use crate::{ChunkSet, LinkId, Message, context::Context, wire::Availability};
@@ -36,6 +36,14 @@ struct Neighbor {
     assigned: ChunkSet,
     assigned_count: u32,
     last_progress: Duration,
+}
+
+impl Neighbor {
+    /// Returns how many chunks it may have been told of without confirming them.
+    fn get_window(&self) -> u64 {
+        let window = u64::from(self.assigned_count) / CHUNKS_PER_SEEDING_WINDOW;
+        window.clamp(MIN_SEEDING_WINDOW, MAX_SEEDING_WINDOW)
+    }
 }
 
 impl Seedings {
@@ -133,7 +141,7 @@ impl Seedings {
         let mut assignments: BTreeMap<LinkId, Vec<u32>> = BTreeMap::new();
         while let Some(index) = seeding.unassigned.min()
             && let Some((link, neighbor)) = (seeding.neighbors.iter_mut())
-                .filter(|(_, neighbor)| neighbor.assigned.len() < MAX_UNCONFIRMED_CHUNKS)
+                .filter(|(_, neighbor)| neighbor.assigned.len() < neighbor.get_window())
                 .min_by_key(|(_, neighbor)| (neighbor.assigned.len(), neighbor.assigned_count))
         {
             if neighbor.assigned.is_empty() {

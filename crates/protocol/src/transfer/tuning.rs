@@ -70,7 +70,12 @@ pub const RECENT_FINGERPRINT_COUNT: usize = 1024;
 
 /// How many chunks a neighbor may have been told of without confirming them. A faster neighbor thus
 /// gets more chunks.
-pub const MAX_UNCONFIRMED_CHUNKS: u64 = 2;
+pub const MIN_SEEDING_WINDOW: u64 = 2;
+/// A neighbor's window grows by one with this many of its chunks, so at the end of an upload its
+/// unconfirmed chunks take a small part of the time so far.
+pub const CHUNKS_PER_SEEDING_WINDOW: u64 = 8;
+/// A confirmation takes about three trips. With two neighbors, a fixed window of 2 halved the rate.
+pub const MAX_SEEDING_WINDOW: u64 = 16;
 /// A late neighbor's chunks go to an idle one after this long. The whole region waits for those
 /// chunks.
 pub const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(400);
