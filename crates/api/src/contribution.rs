@@ -79,6 +79,10 @@ pub struct PushParameters {
     /// the norm itself in any case.
     #[param(value_type = Option<f32>)]
     pub norm: Option<Norm>,
+    /// 64 random hex digits, new for each attempt. The body then has only its stripes of the upload,
+    /// and `PUT /v1/uploads/{upload_id}/{index}` sends the others.
+    #[param(value_type = Option<String>)]
+    pub upload_id: Option<Hash>,
 }
 
 impl PushParameters {

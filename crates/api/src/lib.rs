@@ -16,6 +16,7 @@ mod principal;
 mod recipe;
 mod slot;
 mod status;
+mod striping;
 mod team;
 mod token;
 mod version;
@@ -65,6 +66,7 @@ pub use slot::{
     RollbackParameters, RollbackPlan, RollbackPlanParameters, RollbackResponse, SlotOutcome,
 };
 pub use status::{ByteCounts, NodeStatus};
+pub use striping::{STRIPED_BODY_COUNT, locate_stripe};
 pub use team::{MAX_TEAM_PLAN_LENGTH, TeamAction, TeamPlan, TeamResponse};
 pub use token::{
     RevocationEntry, RevocationList, RevocationParameters, RevocationResponse, TokenClaims,

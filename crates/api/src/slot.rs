@@ -6,7 +6,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::ContributionState;
 
-/// Selects a head. Exactly one parameter is required.
+/// Selects a head. Exactly one of `slot` and `contribution` is required.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
@@ -16,6 +16,9 @@ pub struct HeadParameters {
     /// A contribution id, for a push that `replaces` it, its activation or its deactivation.
     #[param(value_type = Option<String>)]
     pub contribution: Option<Hash>,
+    /// Answers at once, without asking other nodes for newer writes. The head may then be stale.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub local: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

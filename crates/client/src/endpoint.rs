@@ -277,7 +277,7 @@ impl Endpoint {
         self.idle_timeout + Duration::from_secs(payload_size / MIN_REPLICATION_RATE)
     }
 
-    async fn check_status(
+    pub async fn check_status(
         &self,
         result: reqwest::Result<Response>,
     ) -> Result<Response, ClientError> {

@@ -17,6 +17,7 @@ mod partial;
 mod patch;
 mod requests;
 mod slots;
+mod striping;
 mod transfer;
 mod upload;
 mod versions;

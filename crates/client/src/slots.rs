@@ -15,15 +15,27 @@ pub(crate) fn generate_request_id() -> Option<String> {
     Some(format!("{:032x}", rand::random::<u128>()))
 }
 
+fn select_contribution_head(contribution_id: Hash) -> HeadParameters {
+    HeadParameters { contribution: Some(contribution_id), ..Default::default() }
+}
+
+/// Returns the query for the head that a push needs and lacks.
+pub(crate) fn select_missing_head(parameters: &PushParameters) -> Option<HeadParameters> {
+    let PushParameters { slot, replaces, stage, head, .. } = parameters;
+    ((slot.is_some() || replaces.is_some()) && !stage && head.is_none()).then(|| HeadParameters {
+        slot: slot.clone(),
+        contribution: *replaces,
+        local: false,
+    })
+}
+
 impl Client {
-    async fn get_head(
+    pub(crate) async fn get_head(
         &self,
         pool: &PoolAddress,
-        slot: Option<String>,
-        contribution: Option<Hash>,
+        parameters: HeadParameters,
     ) -> Result<Option<Hash>, ClientError> {
         let segments = ["pools", &pool.to_string(), "head"];
-        let parameters = HeadParameters { slot, contribution };
         let response: HeadResponse =
             self.call_json(Operation::Read, Method::GET, &segments, &parameters, None).await?;
         Ok(Some(response.head))
@@ -37,13 +49,12 @@ impl Client {
         parameters: &PushParameters,
     ) -> Result<PushParameters, ClientError> {
         let mut parameters = parameters.clone();
-        let PushParameters { slot, replaces, stage, head, request_id, .. } = &mut parameters;
-        if (slot.is_some() || replaces.is_some()) && !*stage && head.is_none() {
-            *head = self.get_head(pool, slot.clone(), *replaces).await?;
+        if let Some(query) = select_missing_head(&parameters) {
+            parameters.head = self.get_head(pool, query).await?;
         }
         // A staging has no head that could tell its retry from a later staging.
-        if *stage && request_id.is_none() {
-            *request_id = generate_request_id();
+        if parameters.stage && parameters.request_id.is_none() {
+            parameters.request_id = generate_request_id();
         }
         Ok(parameters)
     }
@@ -54,7 +65,7 @@ impl Client {
         contribution_id: Hash,
         weight: Option<Weight>,
     ) -> Result<ActivationResponse, ClientError> {
-        let head = self.get_head(pool, None, Some(contribution_id)).await?;
+        let head = self.get_head(pool, select_contribution_head(contribution_id)).await?;
         let parameters = ActivationParameters { weight, head, request_id: generate_request_id() };
         let (pool, contribution_id) = (pool.to_string(), contribution_id.to_string());
         let segments = ["pools", &pool, "contributions", &contribution_id, "activate"];
@@ -66,7 +77,7 @@ impl Client {
         pool: &PoolAddress,
         contribution_id: Hash,
     ) -> Result<ActivationResponse, ClientError> {
-        let head = self.get_head(pool, None, Some(contribution_id)).await?;
+        let head = self.get_head(pool, select_contribution_head(contribution_id)).await?;
         let parameters = DeactivationParameters { head, request_id: generate_request_id() };
         let (pool, contribution_id) = (pool.to_string(), contribution_id.to_string());
         let segments = ["pools", &pool, "contributions", &contribution_id, "deactivate"];

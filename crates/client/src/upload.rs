@@ -2,13 +2,20 @@
 
 use std::{
     io::{self, BufWriter, Write},
+    pin::pin,
     sync::{Arc, Mutex},
 };
 
 use bytes::Bytes;
-use futures::{Stream, stream};
+use futures::{
+    FutureExt, Stream, StreamExt,
+    channel::oneshot,
+    executor::block_on,
+    stream::{self, BoxStream},
+};
 use mergemesh_api::{
-    DuplicateParameters, DuplicateResponse, ErrorCode, PoolAddress, PushParameters, PushResponse,
+    DuplicateParameters, DuplicateResponse, ErrorCode, HeadParameters, PoolAddress, PushParameters,
+    PushResponse,
 };
 use mergemesh_codec::{
     CONTENT_TYPE, EncodeOptions, PayloadSource, compute_payload_hash, compute_sample_hash,
@@ -22,6 +29,7 @@ use crate::{
     Client, ClientError,
     endpoint::{BodyPiece, Endpoint, UPLOAD_BUFFER_SIZE},
     requests::select_push_operation,
+    slots::select_missing_head,
 };
 
 /// The pieces between the encoder and the socket.
@@ -93,6 +101,17 @@ impl Upload {
         Self { source, options, precondition: Arc::new(|| Ok(())), payload_hash: Arc::default() }
     }
 
+    /// Returns an upload that no node can accept before the sender has sent its approval.
+    pub fn require_approval(&self) -> (Self, oneshot::Sender<()>) {
+        let (sender, receiver) = oneshot::channel();
+        let (approval, precondition) = (receiver.shared(), self.precondition.clone());
+        let precondition = Arc::new(move || {
+            precondition()?;
+            block_on(approval.clone()).map_err(io::Error::other)
+        });
+        (Self { precondition, ..self.clone() }, sender)
+    }
+
     pub fn get_source(&self) -> &Arc<dyn PayloadSource> {
         &self.source
     }
@@ -123,12 +142,17 @@ impl Upload {
         .await
     }
 
+    /// Returns whether the payload hash is so cheap that a push offers it first in any case.
+    fn starts_with_hash(&self) -> bool {
+        self.source.get_size() <= MAX_HASHED_SIZE || self.payload_hash.initialized()
+    }
+
     /// Returns whether the node may hold the payload, so that its hash is worth computing.
     async fn may_be_duplicate(&self, endpoint: &Endpoint, pool: &str) -> Result<bool, ClientError> {
-        let size = self.source.get_size();
-        if size <= MAX_HASHED_SIZE || self.payload_hash.initialized() {
+        if self.starts_with_hash() {
             return Ok(true);
         }
+        let size = self.source.get_size();
         let sample_hash = self.read_source(|upload| compute_sample_hash(&*upload.source)).await?;
         let request = endpoint.build_request(Method::GET, &["pools", pool, "duplicates"]);
         let request = request.query(&DuplicateParameters { size, sample_hash });
@@ -144,11 +168,20 @@ impl Upload {
         endpoint: &Endpoint,
         build_request: impl Fn() -> RequestBuilder,
     ) -> Result<(Response, u64), ClientError> {
-        match self.send_body(endpoint, build_request()).await {
+        let (size, build_request) =
+            (self.source.get_size(), || build_request().header(header::CONTENT_TYPE, CONTENT_TYPE));
+        let send_whole =
+            |request| self.send_body(move |body| endpoint.send_stream(request, body, size));
+        let send_striped = |body| endpoint.send_striped_stream(build_request(), body, size);
+        let result = match self.send_body(send_striped).await {
+            Ok((Some(response), sent_size)) => Ok((response, sent_size)),
+            Ok((None, _)) => send_whole(build_request()).await,
+            Err(error) => Err(error),
+        };
+        match result {
             Err(error) if error.get_code() == Some(ErrorCode::DiskFull) => {
                 let size = self.compute_encoded_size().await?;
-                let request = build_request().header(header::CONTENT_LENGTH, size);
-                self.send_body(endpoint, request).await
+                send_whole(build_request().header(header::CONTENT_LENGTH, size)).await
             }
             result => result,
         }
@@ -182,16 +215,13 @@ impl Upload {
         stream::poll_fn(move |context| receiver.poll_recv(context))
     }
 
-    /// Returns the response, and the size of the body.
-    async fn send_body(
+    /// Passes a new body to `send`, and returns its result and the size of the body.
+    async fn send_body<T, F: Future<Output = Result<T, ClientError>>>(
         &self,
-        endpoint: &Endpoint,
-        request: RequestBuilder,
-    ) -> Result<(Response, u64), ClientError> {
-        let (state, size) = (Arc::new(Mutex::default()), self.source.get_size());
-        let request = request.header(header::CONTENT_TYPE, CONTENT_TYPE);
-        let body = self.start_body(state.clone());
-        let result = endpoint.send_stream(request, body, size).await;
+        send: impl FnOnce(BoxStream<'static, io::Result<BodyPiece>>) -> F,
+    ) -> Result<(T, u64), ClientError> {
+        let state = Arc::new(Mutex::default());
+        let result = send(self.start_body(state.clone()).boxed()).await;
         let mut state = state.lock().unwrap();
         match state.error.take() {
             Some(error) => Err(ClientError::ReadPayload(error)),
@@ -210,7 +240,46 @@ impl Client {
         upload: &Upload,
     ) -> Result<(PushResponse, u64), ClientError> {
         parameters.validate()?;
-        let parameters = &self.guard_push(pool, parameters).await?;
+        // An upload that starts with its hash gains nothing. The node checks a parent only before
+        // the upload, for which it needs the newest records.
+        let can_start_early = !upload.starts_with_hash() && parameters.parent.is_none();
+        let Some(query) = select_missing_head(parameters).filter(|_| can_start_early) else {
+            return self
+                .push_guarded(pool, &self.guard_push(pool, parameters).await?, upload)
+                .await;
+        };
+        // The node asks other regions for the head. Meanwhile the upload starts with the head that
+        // the node knows, and it is repeated if that was stale.
+        let (early_upload, approval) = upload.require_approval();
+        let guessed_head = OnceCell::new();
+        let mut early_push = Box::pin(async {
+            let head = self.get_head(pool, HeadParameters { local: true, ..query }).await?;
+            let _ = guessed_head.set(head);
+            self.push_guarded(pool, &PushParameters { head, ..parameters.clone() }, &early_upload)
+                .await
+        });
+        let mut guard = pin!(self.guard_push(pool, parameters));
+        let guarded = tokio::select! {
+            guarded = &mut guard => {
+                let guarded = guarded?;
+                if guessed_head.get() == Some(&guarded.head) && approval.send(()).is_ok() {
+                    return early_push.await;
+                }
+                guarded
+            }
+            // Without its approval it can only fail, possibly for a record that the node lacked.
+            _ = &mut early_push => guard.await?,
+        };
+        drop(early_push);
+        self.push_guarded(pool, &guarded, upload).await
+    }
+
+    async fn push_guarded(
+        &self,
+        pool: &PoolAddress,
+        parameters: &PushParameters,
+        upload: &Upload,
+    ) -> Result<(PushResponse, u64), ClientError> {
         let pool = &pool.to_string();
         self.run_with_failover(select_push_operation(parameters), |endpoint| async move {
             let segments = ["pools", pool, "contributions"];

@@ -18,6 +18,7 @@ mod range;
 mod routes;
 mod sendfile;
 mod state;
+mod striping;
 mod tls;
 mod upload;
 mod write_timeout;

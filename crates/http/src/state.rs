@@ -15,6 +15,7 @@ use crate::{
     limits::Limits,
     metrics::Metrics,
     routes::{ChecksumCache, FleetCache},
+    striping::StripedUploads,
 };
 
 pub(crate) type SharedState = State<Arc<ServerState>>;
@@ -35,6 +36,7 @@ pub(crate) struct ServerState {
     pub metrics: Arc<Metrics>,
     pub fleet_cache: FleetCache,
     pub hub_checksums: ChecksumCache,
+    pub striped_uploads: StripedUploads,
     pub shutdown: CancellationToken,
     /// Cancelled when the requests in progress have outlasted the shutdown's timeout.
     pub drain_deadline: CancellationToken,
@@ -64,6 +66,7 @@ impl ServerState {
             metrics: Arc::default(),
             fleet_cache: FleetCache::default(),
             hub_checksums: ChecksumCache::default(),
+            striped_uploads: StripedUploads::default(),
             shutdown,
             drain_deadline: CancellationToken::new(),
             tasks: TaskTracker::new(),

@@ -2,14 +2,13 @@
 
 use std::{
     fs::{self, File},
-    io::{self, BufReader, Read},
+    io::{BufReader, Read},
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Result, bail, ensure};
-use futures::{FutureExt, channel::oneshot, executor::block_on};
 use mergemesh_api::{
     ApiError, ErrorCode, ParentQuery, PoolAddress, PushParameters, PushResponse, VersionParameters,
     VersionSelector,
@@ -128,19 +127,14 @@ pub async fn push_unless_inherited(
     client: &Client,
     pool: &PoolAddress,
     parameters: &PushParameters,
-    mut upload: Upload,
+    upload: Upload,
     path: &Path,
 ) -> Result<(PushResponse, u64)> {
     let delta = upload.get_source().clone();
     let sample = Sample::read(&*delta, delta.get_layout()).map_err(CheckpointError::from)?;
     let set_digest = find_pulled_model(path).map(|(set_digest, _)| set_digest);
     let query = ParentQuery { set_digest, tensors: sample.into_tensors() };
-    let (sender, receiver) = oneshot::channel();
-    let (approval, precondition) = (receiver.shared(), upload.precondition.clone());
-    upload.precondition = Arc::new(move || {
-        precondition()?;
-        block_on(approval.clone()).map_err(io::Error::other)
-    });
+    let (upload, sender) = upload.require_approval();
     // The sender outlives a refusal, so that the refusal is the error that the user sees.
     let mut sender = Some(sender);
     let check_lineage = async {

@@ -149,14 +149,9 @@ impl Pusher<'_> {
         self.prepare_conversion().await.map(|(upload, report)| (upload, Some(report)))
     }
 
-    /// `parameters` get their head, which a second call then keeps.
     async fn push_input(&mut self, parameters: &mut PushParameters) -> Result<PushedInput> {
         let (client, pool) = (self.client, self.pool);
-        // The node asks its peers for the head, which takes about as long as the preparation.
-        let (guarded, prepared) =
-            tokio::join!(client.guard_push(pool, parameters), self.prepare_upload());
-        let (upload, report) = prepared?;
-        *parameters = guarded?;
+        let (upload, report) = self.prepare_upload().await?;
         if self.input.is_resubmission {
             // The number is fixed before the first attempt, so a retry cannot undo a later retraction.
             let revision = client.find_next_revision(pool, &upload.compute_hash().await?).await?;

@@ -421,3 +421,34 @@ fn a_delta_that_equals_its_base_never_replaces_that_base() {
         assert!(fs::read(path).unwrap().starts_with(&base));
     }
 }
+
+#[test]
+fn a_large_push_uses_four_connections_and_its_refusal_names_the_cause() {
+    let (cluster, shape) = (TestCluster::start(), [2048, 1024]);
+    let rng = &mut StdRng::seed_from_u64(1);
+    let mut values: Vec<f32> = (0..2 << 20).map(|_| rng.random_range(-1.0..1.0)).collect();
+    create_pool(&cluster, "chat", &serialize_tensors(&[("weight", &shape, &vec![9.0; 2 << 20])]));
+    cluster.wait_for_contribution_count(0);
+    let write_delta = |values: &[f32]| {
+        let file = serialize_tensors(&[("weight", &shape, values)]);
+        fs::write(cluster.get_path("delta.safetensors"), &file).unwrap();
+        Hash::hash_bytes(&canonicalize(Ingest::for_base(IngestLimits::default()), &file).unwrap())
+    };
+    let push =
+        format!("push chat delta.safetensors --force --slot run --url {}", cluster.get_url(0));
+
+    let expected_hash = write_delta(&values).to_string();
+    assert_eq!(cluster.run_json(&push)["payload_hash"], expected_hash);
+    let count_other_bodies = || {
+        let metrics = cluster.build_request(0, "GET /metrics").send().unwrap().text().unwrap();
+        let is_counter = |line: &&str| {
+            ["_count{", "/v1/uploads/", "\"204\""].iter().all(|part| line.contains(part))
+        };
+        metrics.lines().find(is_counter).and_then(|line| line.rsplit(' ').next()?.parse().ok())
+    };
+    wait_until_equal(count_other_bodies, Some(3));
+
+    values[1_900_000] = f32::NAN;
+    write_delta(&values);
+    assert_command_fails(&mut cluster.build_command(&push), "NaN");
+}

@@ -228,7 +228,8 @@ fn describes_itself_in_metrics_and_openapi() {
             "request_id",
             "duplicate_of",
             "parent",
-            "norm"
+            "norm",
+            "upload_id"
         ]
     );
     for suffix in document.to_string().split(r##""$ref":"#"##).skip(1) {

@@ -8,14 +8,14 @@ use headers::{ContentLength, HeaderMapExt};
 use mergemesh_api::{
     ApiError, ContributionEntry, ContributionPage, DuplicateParameters, DuplicateResponse,
     ErrorCode, PageParameters, ParentQuery, ParentResponse, Principal, PushParameters,
-    PushResponse, RetractResponse, Role,
+    PushResponse, RetractResponse, Role, parse_hash,
 };
 
 use super::{get_creation_status, validate_page_limit};
 use crate::{
     download::create_json_response,
     error::HttpResult,
-    extract::{ContributionPath, EmptyQuery, PoolPath, QueryParameters},
+    extract::{ContributionPath, EmptyQuery, PathParameters, PoolPath, QueryParameters},
     openapi::SafetensorsFile,
     state::RequestState,
     upload::{read_json_body, stream_upload},
@@ -41,6 +41,12 @@ pub async fn push_contribution(
     principal.require_role(Role::Write)?;
     parameters.validate()?;
     let body_size = headers.typed_get::<ContentLength>().map(|length| length.0);
+    let (body, body_size) = match parameters.upload_id {
+        Some(id) => {
+            (state.striped_uploads.join_bodies(&state.node.get_account().team, id, body)?, None)
+        }
+        None => (body, body_size),
+    };
     let body = stream_upload(body, state.limits);
     let pushed = state
         .run_write(async move |node| {
@@ -48,6 +54,26 @@ pub async fn push_contribution(
         })
         .await?;
     Ok((get_creation_status(pushed.duplicate), Json(pushed)))
+}
+
+/// Send the other stripes of a push that has an `upload_id` (write)
+#[utoipa::path(
+    put, path = "/v1/uploads/{upload_id}/{index}",
+    params(("upload_id" = String, Path), ("index" = usize, Path, description = "From 1 to 3")),
+    request_body(content = SafetensorsFile, content_type = "application/octet-stream"),
+    responses((status = 204, description = "The push has stopped reading; its response has the result")),
+)]
+pub async fn add_upload_body(
+    state: RequestState,
+    Extension(principal): Extension<Principal>,
+    PathParameters((upload_id, index)): PathParameters<(String, usize)>,
+    _: EmptyQuery,
+    body: Body,
+) -> HttpResult<StatusCode> {
+    principal.require_role(Role::Write)?;
+    let key = (state.node.get_account().team.clone(), parse_hash("upload_id", &upload_id)?, index);
+    state.striped_uploads.add_body(key, body).await?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// Ask whether the team may have pushed a payload already (write)

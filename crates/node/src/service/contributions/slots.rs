@@ -123,7 +123,9 @@ impl Node {
         }
         parameters.slot.as_deref().map(validate_slot_name).transpose()?;
         let pool_id = self.resolve_pool(address).await?;
-        self.refresh_heads().await?;
+        if !parameters.local {
+            self.refresh_heads().await?;
+        }
         let head = self.read_set(address, &pool_id, |set| match parameters.contribution {
             Some(contribution_id) if set.get_tag(&contribution_id).is_none() => {
                 Err(convert_write_error(WriteError::NotObserved { contribution_id }))
