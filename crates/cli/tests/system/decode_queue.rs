@@ -40,13 +40,6 @@ impl PayloadSource for ZeroAdapter {
     }
 }
 
-fn read_peak_memory_mib(cluster: &TestCluster) -> u64 {
-    let path = format!("/proc/{}/status", cluster.description["nodes"][0]["pid"]);
-    let status = fs::read_to_string(path).unwrap();
-    let size = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-    size.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
-}
-
 #[test]
 fn concurrent_uploads_of_large_factors_take_the_memory_of_a_few() {
     let cluster = TestCluster::start();
@@ -59,7 +52,7 @@ fn concurrent_uploads_of_large_factors_take_the_memory_of_a_few() {
     let (adapter, mut body) = (ZeroAdapter(Layout::new(vec![spec]).unwrap()), Vec::new());
     encode_payload(&adapter, Hash([7; 32]), &EncodeOptions::default(), &mut body).unwrap();
 
-    let initial_mib = read_peak_memory_mib(&cluster);
+    let initial_mib = cluster.read_peak_memory_mib(0);
     thread::scope(|scope| {
         for _ in 0..UPLOAD_COUNT {
             let request = cluster.build_request(0, "POST /v1/pools/chat/contributions");
@@ -67,6 +60,6 @@ fn concurrent_uploads_of_large_factors_take_the_memory_of_a_few() {
             scope.spawn(|| assert_error(request, 422, "invalid_payload", "the payload hash"));
         }
     });
-    let growth_mib = read_peak_memory_mib(&cluster) - initial_mib;
+    let growth_mib = cluster.read_peak_memory_mib(0) - initial_mib;
     assert!(growth_mib < 256, "the peak memory grew by {growth_mib} MiB");
 }

@@ -1,5 +1,6 @@
 //! Tests of the `mergemesh` binary and its HTTP API, on real processes, sockets and disks.
 
+mod adapter_memory;
 mod bad_input;
 mod channels;
 mod checkpoints;

@@ -189,6 +189,13 @@ impl TestCluster {
         create_token(self.directory.path(), "data/cluster.key", team, role)
     }
 
+    pub fn read_peak_memory_mib(&self, node_index: usize) -> u64 {
+        let path = format!("/proc/{}/status", self.description["nodes"][node_index]["pid"]);
+        let status = fs::read_to_string(path).unwrap();
+        let size = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+        size.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
+    }
+
     pub fn kill_node(&self, node_index: usize) {
         let pid = self.description["nodes"][node_index]["pid"].as_u64().unwrap();
         send_signal(pid as u32, Signal::KILL);
