@@ -115,7 +115,7 @@ changed for these failures.
 | Seed 1190 | A refusal came 6.2 s after a replica was paused | A delayed duplicate of that replica's answer arrived 2.1 s into the pause. The oracle counts from the pause |
 
 In a second run, `withheld-payload` and `steady-writes` passed both with and without the fixes. That points to the load,
-and does not close them.
+and the next section has the causes.
 
 ### Causes of the three failed scenarios
 
@@ -130,8 +130,8 @@ The product was unchanged. [The second review](#second-independent-review) judge
 Afterwards 8 of 8 `checkpoints` cases passed, with 1 repeated flip in 32, as did the other two scenarios under both
 loads. The load average was under 100, so the stall did not recur.
 
-One cause was found only later, in the next section: after a kill, a node sometimes lacks a retracted payload that its checkpoint needs. That costs rebuilds until
-the next checkpoint, and gave no wrong model. Why the payload is missing was not found.
+One cause was found only later, in the next section: after a kill, a node sometimes lacks a retracted payload that its checkpoint needs. That cost rebuilds until
+the next checkpoint, and gave no wrong model.
 
 ### The payload that a checkpoint lacked
 
@@ -307,8 +307,8 @@ encoded payloads, and the fourth reviewer's own. It judged them by reading, and 
 ## Sixth independent review
 
 A model that wrote none of these changes read those made to checks, scenarios, promises and existing assertions since `e6447fa`. It judged
-them by reading, against the five guarantees and the design's rules. It ran the simulation, and what it changed. Its own corrections of
-the oracle, in the last table, have had no independent review.
+them by reading, against the five guarantees and the design's rules. It ran the simulation, and what it changed. [The seventh review](#seventh-independent-review)
+judges its own corrections of the oracle.
 
 ### Promises
 
@@ -318,7 +318,7 @@ the oracle, in the last table, have had no independent review.
 | 54: snapshots go before retained payloads | Required by the order of eviction |
 | 3: the replicas of a retraction or an unpin need no base | Required: a retraction needs no base. The oracle rejected `BaseUnavailable` for `retract`, but not for `retract --team`. It does now |
 | 25: after 1 s a node stops serving, where it used to omit a lost payload | Required: no version may have a gap before the 20 s. Stricter about versions, at the cost of availability |
-| 25: a shared merge waits for silent owners | **Weaker**, and inherent in sharing. The oracle allows a retraction 36 s more, only after a fault and on a node that has just waited |
+| 25: a shared merge waits for silent owners | **Weaker**, and inherent in sharing. The oracle allowed a retraction 36 s more after a fault, until [the wait got a bound](#the-wait-of-a-shared-merge) |
 | 20, 26, 29, 53, 56 | Stricter, or they state a rule of the design |
 
 ### Checks
@@ -375,9 +375,80 @@ acknowledged writes, 229,941 faults and 1,082,070 shared merges.
 With both fixes, 4,496 of seeds 20,200,000 to 20,204,499 passed. In 20202620 and 20204266, a node that miscomputed was never outvoted,
 because one peer's own model and another's copy counted as one vote. They now count as two. After that, 1,499 of seeds 20,300,000 to
 20,301,499 passed. Seed 20203251 was an error of the oracle: a kill came between a failed fsync and its report, and the lost pages
-did not count as damage yet. These two are **open**:
+did not count as damage yet. Two more failed `NoLeak`:
 
-| Seed | Violation |
+| Seed | Cause | Fix |
+|---|---|---|
+| 20204389 | The product: a job's set held its replaced payloads after the job had ended without a version | It holds them only while it runs. That was also the cause of 20108553, whose excuse is gone |
+| 20300946 | The oracle: the growing file of a lost payload's transfer counted as a leaked upload | It resolves the key under which the file was created |
+
+## Seventh independent review
+
+A model that wrote none of the earlier code read the sixth reviewer's corrections, the commits after them, and promises 3, 20, 25 and 54
+beside those of `e6447fa`. Its own changes, in the sections after this table, have had no independent review.
+
+| Change | Verdict |
 |---|---|
-| 20204389 | `NoLeak`: a node keeps an unneeded file |
-| 20300946 | `NoLeak`: a node keeps an upload |
+| Promise 3: the replicas of an unpin need no base | **Weaker than needed.** The design exempts only a retraction. An unpin leases the base again, and the oracle requires it |
+| Promise 20: two owners do not compute the same wrong bytes | That limit applies only to the new sentence about shared merges |
+| Promise 25: a shared merge waits for silent owners | **Weaker than needed**; see below |
+| Promise 54: on a full disk, any later contribution that the node holds is the successor | Required by convergence. Otherwise a disk that is full of one slot's history never takes the winner |
+| A corrupt served model justifies a withdrawal | **Looser** than its reason: it applied without shared merges too. Narrowed |
+| A stopped pool may keep the payloads of its last merge (20108553) | **Hid a product fault**, that of seed 20204389. Removed |
+| Each pool's own start of the 20 s; each newly damaged chunk; a write belongs to its first batch; repeated records; a publication ends a change; a rollback's previous value; `deactivate --team`; upload keys; the base of a kept file | Right. Each follows a documented rule, or names one blob or record, and none can excuse anything twice |
+| Closed sessions end after a retransmission timeout of 10 s | Accepted as a model: that is 25 s of retries, where Linux takes about twice as long. Only traffic after a heal depends on it |
+| A failed fsync counts as damage when it happens (20203251) | As strict: the same file got the same mark when the failure was reported |
+| One original and one copy count as two votes in a divergence | Right. A peer has one vote, and a copy that differs from a correct model needs two wrong nodes, so one wrong node outvotes nobody. It departs from "a copy is no witness", because a cell that shares has no other witnesses |
+| A node builds its sums in the background before it stops sharing | It changes no byte, since the engine tracks the set of each sum itself. Under steady writes the sums may never catch up, so the node goes on sharing |
+
+The three excuses that hid faults of `e6447fa` are gone. A retraction must be acknowledged without a base. The node's own disk excuses only
+the omission that the design allows in a first version. No check of retention reads a wall clock.
+
+### The wait of a shared merge
+
+The timeouts for owners were absolute: 2 s for a session, twice 4 s for late owners and 10 s without an answer. So silent peers delayed even a
+merge of 2 ms by 18 s, and a change that had to wait for the running job by twice that.
+
+| Option | Result |
+|---|---|
+| Withdraw the version after 1 s, as for a missing payload | Not built: it stops serving although a permitted set exists, and does nothing for pushes |
+| Shorter timeouts | Not built: replacements without sums overload a cell that merges a large model |
+| The node computes the missing stripes itself once a local merge would have ended, after at least 2 s | Chosen. A merge takes at most twice as long as a local one. Without the 36 s, 2 of 3,000 seeds failed |
+| Also: cancelled jobs count against that wait (31001886), and the node's own result replaces a patch in flight (31002425) | 2,000 of 2,000 seeds with `--sharing` passed |
+
+`NoStarvation`, `PromptRetraction` and `SharedMergeEnds` now have the limit of local merges: 5 s and six merges.
+
+### Changes to the oracle
+
+| Change | Reason |
+|---|---|
+| New: without a fault, no node may call a blob unavailable that another node holds | [A saturated fleet did](unavailable-payloads.md#queued-at-other-nodes) |
+| Looser: idle traffic is measured again if a node begins to omit a lost payload during the measurement | Seed 30000187 with `--sharing`: the scrub found the loss after convergence, and the patches of the version 20 s later counted as idle traffic |
+
+## Tests that fail on the previous release
+
+Each was run against the binary or the source of `e6447fa`, and failed with the symptom in the last column.
+
+| Fault | Test | On `e6447fa` |
+|---|---|---|
+| A restore publishes partial sets | Scenario `gap-restore` | A version with 2 of 8 contributions |
+| A slot is empty although the node holds its earlier contribution | `gap-full-disk`, `gap-retraction` | The bare base |
+| A second rollback gives a set that was never a version | `gap-rollback` | That set |
+| A slow link makes payloads unavailable | `gap-slow-link` | The alarm |
+| A channel fails after a restart | `gap-promotion` | No answer |
+| The payloads of pins and channels expire | System test `the_payloads_of_a_pin_and_a_channel_outlast_the_period_and_a_restart` | No node holds them |
+| A staged push is evicted | `a_staged_push_of_a_replaced_contribution_is_kept` | It stays `replaced` |
+| A slow clock ends retention | Simulation test `wrong_clocks_end_no_retention_period_at_a_restart` | `SafeEviction`, without the excuse |
+| A refused push or slow readers evict payloads | `full-disk-refusals`, `full-disk-downloads` | An eviction; `version_gone` |
+| A lost base blocks retractions | `lost-base` | No acknowledgement in 60 s |
+| A full XFS blocks merges | `full-disk-spare-model --xfs` | "merges keep failing" |
+| Adapters' factors take unbounded memory | `a_merge_does_not_keep_the_factors_of_every_adapter` | 640 MiB with a budget of 64 |
+| Downloads take unbounded memory; each reader derives a version | The two tests of concurrent and overlapping downloads in `system/downloads.rs` | 13 segments; 12 merges instead of 6 |
+| The history costs memory and time | `crates/crdt/tests/history_cost.rs`, without its norms | 1,867 bytes for each replacement |
+| `pull` leaves another model's files | The six tests of `system/pull_output.rs` | Mixed outputs |
+| Omitted or mixed shards, changed files, compiled patterns, missing modules | `crates/checkpoint/tests/conversion.rs` | Accepted |
+| Unreported tensors, and trained parameters outside an adapter | Three tests of `python/tests/test_conversions.py` | No warning or refusal |
+| Equal pushes conflict; another weight is kept; the retained count | Two tests of `system/slots.rs`, one of `system/retention.rs` | Exit status 1; success; 1 instead of 2 |
+
+Four faults have only tests that cannot show them on that release. The upload of large factors uses container format 2, which it refuses. The
+order of the decode queue, the weight of a variant and the errors about an older node are unit tests of functions that it lacks.
