@@ -45,6 +45,8 @@ pub enum StripeReply {
     },
     /// The session has ended. A driver also reports a failed connection in this way.
     Refused,
+    /// The owner holds the task's payloads, and is computing for earlier sessions.
+    Busy,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -23,5 +23,5 @@ pub use self::{
     cost::{MergeCosts, MergeMode, MergeSize},
     message::{MAX_STRIPE_FRAME_SIZE, StripePatch, StripeReply, StripeRequest, StripeTask},
     requester::{ShareOutcome, SharedMerge},
-    tuning::{MIN_SHARED_MODEL_SIZE, OPEN_TIMEOUT},
+    tuning::{BUSY_INTERVAL, MIN_SHARED_MODEL_SIZE, OPEN_TIMEOUT},
 };

@@ -17,7 +17,8 @@ use super::{
     stripe::{Candidate, Content, Fetch, Stripe, StripeResult},
     tuning::{
         FETCH_TIMEOUT, MAX_ASKED_COUNT, MAX_FETCH_SIZE, MAX_MEMBER_FETCH_SIZE, MAX_SUSPECT_COUNT,
-        MIN_FALLBACK_DELAY, MIN_LATE_DELAY, OPEN_TIMEOUT, OWNER_COUNT, STALL_TIMEOUT,
+        MIN_FALLBACK_DELAY, MIN_HEDGE_DELAY, MIN_LATE_DELAY, OPEN_TIMEOUT, OWNER_COUNT,
+        STALL_TIMEOUT,
     },
 };
 
@@ -34,7 +35,7 @@ struct Member {
     session: Session,
     /// Whether it was late or wrong in the previous merge, so that its requests are late at once.
     is_suspect: bool,
-    /// When it last sent a hash.
+    /// When it last sent a hash, or reported that it is busy.
     answer_time: Duration,
     /// The bytes of the patches that it owes.
     fetch_size: u64,
@@ -68,10 +69,12 @@ pub struct SharedMerge {
     deadline: Duration,
     /// When half of the requests had been answered.
     median_time: Option<Duration>,
-    /// When a peer last sent a hash or a patch.
+    /// When a peer last sent a hash or a patch, or reported that it is busy.
     progress_time: Duration,
     /// When a peer last sent a patch.
     patch_time: Duration,
+    /// The total time from request to arrival of the peers' patches, and their count.
+    fetch_times: (Duration, u32),
 }
 
 impl SharedMerge {
@@ -100,6 +103,7 @@ impl SharedMerge {
             median_time: None,
             progress_time: now,
             patch_time: now,
+            fetch_times: Default::default(),
         }
     }
 
@@ -122,6 +126,13 @@ impl SharedMerge {
                 *session = if is_open { Session::Open } else { Session::Refused };
                 return false;
             }
+            StripeReply::Busy => {
+                self.members[member].answer_time = now;
+                if member != self.own_index {
+                    self.progress_time = now;
+                }
+                return false;
+            }
             StripeReply::Computed { stripe_index, hash, patch_size } => {
                 (stripe_index, Some(StripeResult { hash, patch_size, fetch: Fetch::NotRequested }))
             }
@@ -139,12 +150,13 @@ impl SharedMerge {
             self.members[member].answer_time = now;
             return false;
         }
-        let Some(StripeResult { fetch: fetch @ Fetch::Requested(_), .. }) = known else {
-            return false;
-        };
+        let Some(StripeResult { fetch, .. }) = known else { return false };
+        let Fetch::Requested(request_time) = *fetch else { return false };
         *fetch = Fetch::NotRequested;
         if is_peer {
-            self.patch_time = now;
+            let (total_time, count) = self.fetch_times;
+            (self.patch_time, self.fetch_times) =
+                (now, (total_time + now - request_time, count + 1));
         }
         let is_needed = stripe.content == Content::Missing;
         if is_needed {
@@ -201,7 +213,7 @@ impl SharedMerge {
                 result.fetch == Fetch::Invalid || Some(result.hash) != trusted_hash
             };
             stripe.is_fallback
-                && self.needs_patch(now, stripe)
+                && self.needs_patch(now, stripe, FETCH_TIMEOUT)
                 && self.iter_sources(now, stripe).next().is_none()
                 && own.and_then(|own| own.result).is_some_and(is_useless)
         };
@@ -260,12 +272,11 @@ impl SharedMerge {
 
     /// Returns whether the candidate's patch was requested and should still be waited for. While
     /// any patches arrive, this node's own link may be what delays it.
-    fn is_fetching(&self, now: Duration, candidate: &Candidate) -> bool {
+    fn is_fetching(&self, now: Duration, candidate: &Candidate, timeout: Duration) -> bool {
         let Some(StripeResult { fetch: Fetch::Requested(time), .. }) = candidate.result else {
             return false;
         };
-        !self.is_unreachable(now, candidate.member)
-            && now <= time.max(self.patch_time) + FETCH_TIMEOUT
+        !self.is_unreachable(now, candidate.member) && now <= time.max(self.patch_time) + timeout
     }
 
     fn update_median_time(&mut self, now: Duration) {
@@ -297,7 +308,7 @@ impl SharedMerge {
         for stripe in &self.stripes {
             for (index, candidate) in stripe.candidates.iter().enumerate() {
                 let size = candidate.result.map_or(0, |result| result.patch_size);
-                if self.is_fetching(now, candidate) {
+                if self.is_fetching(now, candidate, FETCH_TIMEOUT) {
                     sizes[candidate.member] += size;
                 } else if stripe.content == Content::Applying(index) {
                     applying_size += size;
@@ -321,13 +332,14 @@ impl SharedMerge {
         })
     }
 
-    fn needs_patch(&self, now: Duration, stripe: &Stripe) -> bool {
+    fn needs_patch(&self, now: Duration, stripe: &Stripe, timeout: Duration) -> bool {
         // A peer's patch is not waited for once this node has computed the stripe in its stead.
         let has_own_patch = stripe.is_fallback
             && (self.iter_sources(now, stripe))
                 .any(|index| stripe.candidates[index].member == self.own_index);
         stripe.content == Content::Missing
-            && (has_own_patch || !stripe.candidates.iter().any(|it| self.is_fetching(now, it)))
+            && (has_own_patch
+                || !stripe.candidates.iter().any(|it| self.is_fetching(now, it, timeout)))
     }
 
     /// Fetches as soon as one member has a hash, since the second nearly always confirms it.
@@ -339,7 +351,8 @@ impl SharedMerge {
         fetch_size: u64,
     ) -> Option<(usize, u64)> {
         let stripe = &self.stripes[stripe_index];
-        if !self.needs_patch(now, stripe) {
+        let mean_time = self.fetch_times.0.checked_div(self.fetch_times.1).unwrap_or(FETCH_TIMEOUT);
+        if !self.needs_patch(now, stripe, mean_time.clamp(MIN_HEDGE_DELAY, FETCH_TIMEOUT)) {
             return None;
         }
         let get_cost = |&index: &usize| {
@@ -368,7 +381,7 @@ impl SharedMerge {
         let pending_count = stripe.candidates.iter().filter(is_pending).count();
         let vote_count = stripe.count_votes().map_or(0, |(_, count)| count);
         let lacks_source = pending_count == 0
-            && self.needs_patch(now, stripe)
+            && self.needs_patch(now, stripe, FETCH_TIMEOUT)
             && self.iter_sources(now, stripe).next().is_none();
         if !stripe.is_fallback && vote_count + pending_count >= OWNER_COUNT && !lacks_source {
             return None;

@@ -7,7 +7,7 @@ use std::{
 use mergemesh_types::Hash;
 
 use super::{
-    tuning::{MIN_LATE_DELAY, STALL_TIMEOUT},
+    tuning::{FETCH_TIMEOUT, MIN_LATE_DELAY, STALL_TIMEOUT},
     *,
 };
 use crate::Identity;
@@ -86,6 +86,8 @@ enum Behavior {
     Silent,
     /// Accepts the session, and never computes.
     Stalled,
+    /// Like `Stalled`, and reports that it is busy.
+    Busy,
     WrongBytes,
     /// Reports the right hash, and sends another stripe's patch.
     WrongPatch,
@@ -130,7 +132,9 @@ fn run_limited_merge(
             match (request, behavior) {
                 (_, Behavior::Silent) | (StripeRequest::Fetch { .. }, Behavior::NoPatch) => {}
                 (_, Behavior::Refusing) => replies.push_back((member, StripeReply::Refused)),
-                (_, Behavior::Stalled) => replies.push_back((member, StripeReply::Accepted)),
+                (_, Behavior::Stalled | Behavior::Busy) => {
+                    replies.push_back((member, StripeReply::Accepted))
+                }
                 (StripeRequest::Compute { stripe_indexes }, _) => {
                     replies.push_back((member, StripeReply::Accepted));
                     let hash = get_hash(member, behavior == Behavior::WrongBytes);
@@ -151,6 +155,8 @@ fn run_limited_merge(
                 (request, _) => panic!("unexpected {request:?}"),
             }
         }
+        let busy_members = (0..fleet.len()).filter(|&it| get_behavior(it) == Behavior::Busy);
+        replies.extend(busy_members.map(|member| (member, StripeReply::Busy)));
         run.outcome = merge.get_outcome(run.duration);
         run.duration += TICK;
         for (member, reply) in replies {
@@ -310,4 +316,20 @@ fn discarded_jobs_count_against_the_wait_for_peers() {
         requests.any(|(_, request)| matches!(request, StripeRequest::Compute { .. }))
     };
     assert_eq!([Duration::ZERO, STALL_TIMEOUT].map(has_fallback), [false, true]);
+}
+
+#[test]
+fn a_busy_owner_is_not_replaced_before_a_local_merge_would_have_ended() {
+    let mut behaviors = [Behavior::Correct; 16];
+    behaviors[3] = Behavior::Busy;
+    let run = run_limited_merge(&behaviors, &BTreeSet::new(), 2 * STALL_TIMEOUT);
+    assert!((2 * STALL_TIMEOUT..3 * STALL_TIMEOUT).contains(&run.duration), "{:?}", run.duration);
+    assert!(run.outcome.unwrap().fallback_size > 0);
+}
+
+#[test]
+fn the_other_owner_sends_a_patch_long_before_it_counts_as_lost() {
+    let run = run_with_member(3, Behavior::NoPatch, &BTreeSet::new());
+    assert!(run.duration < FETCH_TIMEOUT / 2, "{:?}", run.duration);
+    assert_eq!(run.computed_count, 128);
 }

@@ -23,8 +23,13 @@ pub const OPEN_TIMEOUT: Duration = Duration::from_secs(2);
 /// Its replacement computes each stripe from all deltas, which takes about 8 times as long, so a
 /// shorter delay overloads the cell and makes further members late.
 pub const MIN_LATE_DELAY: Duration = Duration::from_secs(4);
-/// A patch is late if none has arrived for this long. Its other owner has it ready.
+/// How often an owner tells the waiting sessions that it is busy, which keeps it from being late.
+pub const BUSY_INTERVAL: Duration = Duration::from_secs(1);
+/// A patch counts as lost if none has arrived for this long.
 pub const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+/// Its other owner has it ready, and is asked once no patch has arrived for the mean time of a
+/// fetch, or at least for this long. That is shorter than TCP's retransmission of a last segment.
+pub const MIN_HEDGE_DELAY: Duration = Duration::from_millis(150);
 /// The members that are replaced from the start of a merge. Each adds its share to the others.
 pub const MAX_SUSPECT_COUNT: usize = 2;
 /// After this many members were asked for a stripe, the node relies on its own result.

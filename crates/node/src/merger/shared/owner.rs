@@ -13,7 +13,7 @@ use std::{
 
 use mergemesh_merge::{Engine, MergeError};
 use mergemesh_protocol::{
-    MergeFailure, StripeLayout, StripePatch, StripeReply, StripeRequest, StripeTask,
+    BUSY_INTERVAL, MergeFailure, StripeLayout, StripePatch, StripeReply, StripeRequest, StripeTask,
 };
 use mergemesh_tensor::{ChunkSink, chunk::hash_chunk};
 use mergemesh_types::{Contribution, Hash, defects::Defect};
@@ -34,6 +34,10 @@ const PAYLOAD_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// By then the requester has asked others. A payload may never arrive, if every copy is lost.
 const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// A stripe without sums takes every core for up to seconds, so a warm-up waits until the requests of
+/// the cell have ended for this long.
+const WARM_UP_DELAY: Duration = Duration::from_secs(1);
+
 /// The requests of one pool.
 #[derive(Default)]
 pub(in crate::merger) struct StripeQueue {
@@ -47,6 +51,8 @@ struct QueueState {
     requests: VecDeque<(Weak<Session>, VecDeque<u32>)>,
     /// Stripes whose sums are built while there is no request, and the session with their set.
     warm_up: Option<(Arc<Session>, Vec<u32>)>,
+    /// When the queue last had a request.
+    request_time: Option<Instant>,
     has_thread: bool,
 }
 
@@ -54,6 +60,21 @@ impl StripeQueue {
     /// Call it before a job, whose sums a warm-up would take back to an earlier set.
     pub fn cancel_warm_up(&self) {
         self.state.lock().warm_up = None;
+    }
+
+    /// A requester would otherwise replace this owner, which in an overloaded cell adds to the load.
+    fn report_busy(&self) {
+        let sessions: Vec<_> = self
+            .state
+            .lock()
+            .requests
+            .iter()
+            .filter_map(|(session, _)| session.upgrade())
+            .collect();
+        for session in sessions.iter().filter(|session| session.missing_payloads.lock().is_empty())
+        {
+            (session.handler)(StripeReply::Busy);
+        }
     }
 }
 
@@ -207,7 +228,12 @@ impl Merger {
     }
 
     fn run_queue(self: &Arc<Self>, pool: &PoolMerger) {
+        let mut report_time = Instant::now();
         while let Some(work) = self.wait_for_work(&pool.stripe_queue) {
+            if report_time.elapsed() > BUSY_INTERVAL {
+                report_time = Instant::now();
+                pool.stripe_queue.report_busy();
+            }
             let (Work::Request(session, stripe_index) | Work::WarmUp(session, stripe_index)) =
                 &work;
             let run_work = || {
@@ -250,6 +276,9 @@ impl Merger {
                 .for_each(|(session, index)| self.update_missing_payloads(session, *index));
 
             let mut state = queue.state.lock();
+            if !state.requests.is_empty() {
+                state.request_time = Some(Instant::now());
+            }
             let is_open = |session: Arc<Session>| session.failure.get().is_none();
             state.requests.retain(|(session, stripes)| {
                 !stripes.is_empty() && session.upgrade().is_some_and(is_open)
@@ -296,7 +325,8 @@ impl Merger {
                 }
             }
         }
-        let (session, stripes) = state.warm_up.as_mut()?;
+        let is_idle = state.request_time.is_none_or(|time| time.elapsed() > WARM_UP_DELAY);
+        let (session, stripes) = state.warm_up.as_mut().filter(|_| is_idle)?;
         Some(Work::WarmUp(session.clone(), stripes.pop()?))
     }
 

@@ -6,7 +6,9 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_protocol::{Event, MergeFailure, MergeJob, StripeReply, StripeRequest};
+use mergemesh_protocol::{
+    BUSY_INTERVAL, Event, MergeFailure, MergeJob, StripeReply, StripeRequest,
+};
 use mergemesh_types::{ContributionSet, Hash, PayloadId};
 use rand::RngExt;
 
@@ -33,6 +35,8 @@ pub(super) struct Owner {
     /// Stripes whose sums are built while there is no request.
     warm_up: Option<(Rc<MergeJob>, Vec<u32>)>,
     pub is_running: bool,
+    /// When the waiting sessions were last told that the owner is busy.
+    report_time: Duration,
     /// By stripe, the set of its sums. Other stripes have those of the last local merge, if any.
     pub sums: BTreeMap<u32, ContributionSet>,
     /// By set digest and stripe.
@@ -158,7 +162,18 @@ impl World {
                 requests.iter_mut().find(|it| find_missing(&it.0).is_none())?;
             Some((session.clone(), stripes.pop_front()?))
         });
-        self.get_owner(node, pool_id)?.requests = requests;
+        let is_report_due = request.is_some()
+            && self.now > process.pools[pool_id].sharing.owner.report_time + BUSY_INTERVAL;
+        let waiting = requests.iter().filter(|it| is_report_due && find_missing(&it.0).is_none());
+        let (waiting_sessions, now) = (Vec::from_iter(waiting.map(|it| it.0.clone())), self.now);
+        let owner = self.get_owner(node, pool_id)?;
+        owner.requests = requests;
+        if is_report_due {
+            owner.report_time = now;
+        }
+        for session in &waiting_sessions {
+            self.send_stripe_frame(session, Frame::Reply(StripeReply::Busy));
+        }
         futile_sessions.iter().for_each(|session| self.refuse_session(session));
         request
     }
