@@ -25,6 +25,8 @@ pub struct NodeConfig {
     pub io_threads: usize,
     /// The most bytes of accumulators that stay in memory, over all pools.
     pub merge_memory: usize,
+    /// The most bytes of large models that stay in memory instead of on disk, over all pools.
+    pub model_memory: usize,
     /// Whether every merge is shared, or none. Only tests and benchmarks override the measured choice.
     pub forced_sharing: Option<bool>,
     /// The most bytes of verified copies that concurrent downloads share.

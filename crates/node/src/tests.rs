@@ -199,6 +199,7 @@ fn create_config(data_directory: &Path, cluster_key: ClusterKey) -> NodeConfig {
         io_threads: 1,
         merge_memory: 512 << 20,
         forced_sharing: None,
+        model_memory: 0,
         download_memory: 128 << 20,
         snapshot_interval: crate::DEFAULT_SNAPSHOT_INTERVAL,
         scrub_interval: crate::DEFAULT_SCRUB_INTERVAL,

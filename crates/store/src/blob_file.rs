@@ -3,6 +3,7 @@
 //! encoded blob starts with its payload and its base.
 
 mod defects;
+mod memory;
 mod reuse;
 
 use std::{
@@ -19,6 +20,7 @@ use mergemesh_types::{
     get_chunk_range,
 };
 
+pub use self::memory::MemoryFile;
 use crate::{blob_store::UnsyncedFiles, pack::Pack, reserve::allocate_file};
 
 const HASH_SIZE: u64 = 32;
@@ -160,13 +162,19 @@ impl Drop for TemporaryPath {
 pub struct BlobWriter {
     pub(crate) file: File,
     pub(crate) blob_size: u64,
+    /// The mapping of `file`, if that is in memory.
+    memory: Option<Arc<MemoryFile>>,
 }
 
 impl BlobWriter {
+    pub(crate) fn for_file(file: File, blob_size: u64) -> Self {
+        Self { file, blob_size, memory: None }
+    }
+
     /// Creates a file that is removed unless its [`TemporaryPath`] is kept.
     pub fn create(path: &Path, blob_size: u64) -> io::Result<(Self, TemporaryPath)> {
         let file = File::options().read(true).write(true).create_new(true).open(path)?;
-        Ok((Self { file, blob_size }, TemporaryPath::new(path.to_owned())))
+        Ok((Self::for_file(file, blob_size), TemporaryPath::new(path.to_owned())))
     }
 
     /// Opens the allocated file of another blob of `blob_size` bytes, unless it has a second name.
@@ -177,7 +185,7 @@ impl BlobWriter {
             let message = format!("{} has another size or a hard link", path.display());
             return Err(io::Error::other(message));
         }
-        Ok(Self { file, blob_size })
+        Ok(Self::for_file(file, blob_size))
     }
 
     /// Allocates the whole file, so that later writes cannot find the disk full.
@@ -210,6 +218,9 @@ impl BlobWriter {
 
 impl ChunkSink for BlobWriter {
     fn write_chunk(&self, index: u32, bytes: &[u8], chunk_hash: &Hash) -> io::Result<()> {
+        if let Some(memory) = &self.memory {
+            return memory.write_chunk(index, bytes, chunk_hash);
+        }
         self.file.write_all_at(bytes, get_chunk_range(self.blob_size, index).start)?;
         self.file.write_all_at(&chunk_hash.0, get_hash_offset(self.blob_size, index))
     }

@@ -12,7 +12,7 @@ mod record_log;
 mod reserve;
 mod version_log;
 
-pub use blob_file::{BlobReader, BlobWriter, TemporaryPath, get_file_size};
+pub use blob_file::{BlobReader, BlobWriter, MemoryFile, TemporaryPath, get_file_size};
 pub use blob_store::{BlobStore, StoredFiles, Upload};
 pub use direct::evict_stale_pages;
 pub use directory::{DataDirectory, FORMAT_VERSION};

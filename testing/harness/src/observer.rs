@@ -254,10 +254,10 @@ fn measure_stored_size(pid: u32) -> Option<u64> {
 fn read_process_usage(pid: u32) -> Option<ProcessUsage> {
     let process = procfs::process::Process::new(pid as i32).ok()?;
     // Some kernels have no I/O accounting.
-    let (stat, io) = (process.stat().ok()?, process.io().ok());
+    let (stat, status, io) = (process.stat().ok()?, process.status().ok()?, process.io().ok());
     Some(ProcessUsage {
         cpu_milliseconds: (stat.utime + stat.stime) * 1000 / procfs::ticks_per_second(),
-        private_kibibytes: process.status().ok()?.rssanon?,
+        private_kibibytes: status.rssanon? + status.rssshmem?,
         disk_read_bytes: io.map_or(0, |io| io.read_bytes),
         disk_written_bytes: io.map_or(0, |io| io.write_bytes),
         disk_canceled_bytes: io.map_or(0, |io| io.cancelled_write_bytes),

@@ -270,7 +270,7 @@ pub struct Sample {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct ProcessUsage {
     pub cpu_milliseconds: u64,
-    /// Resident anonymous memory.
+    /// Resident anonymous memory, and mapped files in memory.
     pub private_kibibytes: u64,
     /// Read from the storage device, not from the page cache.
     pub disk_read_bytes: u64,

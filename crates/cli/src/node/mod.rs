@@ -143,6 +143,9 @@ fn create_node_config(settings: &NodeSettings, is_whole_fleet_start: bool) -> Re
     );
     let default_merge_memory = compute_merge_memory(1);
     let merge_memory = settings.merge_memory.unwrap_or(default_merge_memory);
+    // By default a quarter of the node's memory. A larger --merge-memory takes its excess from that.
+    let model_memory = (merge_memory.min(default_merge_memory) / 4 * 3)
+        .saturating_sub(merge_memory.saturating_sub(default_merge_memory));
     Ok(NodeConfig {
         retention_percent,
         replaced_retention: settings
@@ -164,6 +167,7 @@ fn create_node_config(settings: &NodeSettings, is_whole_fleet_start: bool) -> Re
             .version_cache_mib
             .map_or(DEFAULT_VERSION_CACHE_SIZE, |size| u64::from(size) << 20),
         merge_memory: (merge_memory as usize) << 20,
+        model_memory: (model_memory as usize) << 20,
         forced_sharing: settings.force_sharing,
         // The kernel cannot reclaim this memory, and a larger --merge-memory leaves no more of it.
         download_memory: ((merge_memory.min(default_merge_memory) as usize) << 20) / 4,

@@ -14,6 +14,7 @@ mod forks;
 mod http_api;
 mod limits;
 mod many_pools;
+mod model_memory;
 mod node;
 mod parents;
 mod partial_deltas;

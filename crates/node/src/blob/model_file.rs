@@ -5,15 +5,18 @@ use std::{
     fs::File,
     io,
     os::unix::fs::MetadataExt,
+    path::Path,
     sync::{
-        Arc, Mutex, MutexGuard, PoisonError, Weak,
+        Arc, Weak,
         atomic::{AtomicBool, Ordering},
     },
     time::{Duration, Instant},
 };
 
-use mergemesh_store::{BlobStore, BlobWriter, TemporaryPath};
+use mergemesh_store::{BlobStore, BlobWriter, MemoryFile, TemporaryPath};
 use mergemesh_types::{BlobFile, BlobRef, count_chunks};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::{OpenBlob, Origin, WeakBlob};
 
@@ -22,31 +25,54 @@ const MAX_REUSED_AGE: Duration = Duration::from_secs(20);
 /// A larger model is not worth the disk space of a spare.
 const MAX_REUSED_SIZE: u64 = 256 << 20;
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+enum Location {
+    Disk(TemporaryPath),
+    Memory { file: Arc<MemoryFile>, _permit: OwnedSemaphorePermit },
 }
 
 pub(crate) struct CreatedFile {
-    path: TemporaryPath,
+    location: Location,
     creation_time: Instant,
     /// Whether the reader of a revoked model may have the file open.
     was_revoked: AtomicBool,
 }
 
 impl CreatedFile {
-    pub fn new(path: TemporaryPath) -> Arc<Self> {
-        Arc::new(Self { path, creation_time: Instant::now(), was_revoked: false.into() })
+    fn new(location: Location) -> Arc<Self> {
+        Arc::new(Self { location, creation_time: Instant::now(), was_revoked: false.into() })
+    }
+
+    pub fn for_path(path: TemporaryPath) -> Arc<Self> {
+        Self::new(Location::Disk(path))
+    }
+
+    /// `permit` is the file's part of the memory for models.
+    pub fn for_memory(file: Arc<MemoryFile>, permit: OwnedSemaphorePermit) -> Arc<Self> {
+        Self::new(Location::Memory { file, _permit: permit })
+    }
+
+    pub fn is_in_memory(&self) -> bool {
+        matches!(self.location, Location::Memory { .. })
+    }
+
+    fn get_path(&self) -> Option<&Path> {
+        if let Location::Disk(path) = &self.location { path.get_path() } else { None }
     }
 
     pub fn overwrite_file(self: Arc<Self>, size: u64) -> Option<(BlobWriter, Arc<Self>)> {
-        Some((BlobWriter::overwrite(self.path.get_path()?, size).ok()?, self))
+        let writer = match &self.location {
+            Location::Disk(path) => BlobWriter::overwrite(path.get_path()?, size),
+            Location::Memory { file, .. } => file.open_writer(),
+        };
+        Some((writer.ok()?, self))
     }
 }
 
 impl Drop for CreatedFile {
     fn drop(&mut self) {
         // Removing the name frees no space while a stalled download has the file open.
-        if let Some(path) = self.path.get_path().filter(|_| *self.was_revoked.get_mut()) {
+        let was_revoked = *self.was_revoked.get_mut();
+        if let Some(path) = self.get_path().filter(|_| was_revoked) {
             // With a second name, it is also the file of a pin.
             let is_unshared =
                 |file: &File| file.metadata().is_ok_and(|metadata| metadata.nlink() == 1);
@@ -60,6 +86,7 @@ impl Drop for CreatedFile {
 pub(crate) struct SpareModel {
     /// At most one file of a pool's model size that nothing reads any more.
     file: Mutex<Option<Arc<CreatedFile>>>,
+    file_arrival: Condvar,
     last_file: Mutex<Weak<CreatedFile>>,
     /// Whether the last merge left most chunks unchanged. A spare then saves their writes, which
     /// outweighs the limits on its age and size.
@@ -70,9 +97,21 @@ impl SpareModel {
     /// Deleting a large file takes longer than a merge, so an old one stays until the next
     /// publication replaces it.
     pub fn take_file(&self) -> Option<Arc<CreatedFile>> {
-        lock(&self.file).take_if(|file| {
-            self.is_mostly_unchanged() || file.creation_time.elapsed() < MAX_REUSED_AGE
+        self.file.lock().take_if(|file| {
+            file.is_in_memory()
+                || self.is_mostly_unchanged()
+                || file.creation_time.elapsed() < MAX_REUSED_AGE
         })
+    }
+
+    /// Waits at most `timeout` for a spare in memory, and takes it.
+    pub fn wait_for_memory_file(&self, timeout: Duration) -> Option<Arc<CreatedFile>> {
+        let mut spare = self.file.lock();
+        let is_missing = |spare: &mut Option<Arc<CreatedFile>>| {
+            !spare.as_ref().is_some_and(|file| file.is_in_memory())
+        };
+        self.file_arrival.wait_while_for(&mut spare, is_missing, timeout);
+        spare.take_if(|file| file.is_in_memory())
     }
 
     pub fn is_mostly_unchanged(&self) -> bool {
@@ -86,18 +125,23 @@ impl SpareModel {
 
     /// Returns the owner of the pool's next model, which has `size` bytes in `file`.
     pub fn register_model(self: &Arc<Self>, file: Arc<CreatedFile>, size: u64) -> ModelFile {
-        *lock(&self.last_file) = Arc::downgrade(&file);
-        let is_reused = size <= MAX_REUSED_SIZE || self.is_mostly_unchanged();
+        *self.last_file.lock() = Arc::downgrade(&file);
+        let is_in_memory = file.is_in_memory();
+        let is_reused = is_in_memory || size <= MAX_REUSED_SIZE || self.is_mostly_unchanged();
         let spare = if is_reused { Arc::downgrade(self) } else { Weak::new() };
-        ModelFile { file: Mutex::new(Some(file)), spare: Mutex::new(spare) }
+        ModelFile { file: Mutex::new(Some(file)), spare: Mutex::new(spare), is_in_memory }
     }
 
     pub fn has_model_file(&self) -> bool {
-        lock(&self.last_file).strong_count() > 0
+        self.last_file.lock().strong_count() > 0
     }
 
-    pub fn delete_file(&self) {
-        let _file = lock(&self.file).take();
+    pub fn delete_disk_file(&self) {
+        let _file = self.file.lock().take_if(|file| !file.is_in_memory());
+    }
+
+    pub fn delete_memory_file(&self) {
+        let _file = self.file.lock().take_if(|file| file.is_in_memory());
     }
 }
 
@@ -107,48 +151,55 @@ pub(crate) struct ModelFile {
     /// Shared with the next model only if that overwrites this one.
     file: Mutex<Option<Arc<CreatedFile>>>,
     spare: Mutex<Weak<SpareModel>>,
+    is_in_memory: bool,
 }
 
 impl ModelFile {
     /// For a corrupt file, whose chunks a later model would keep if their hashes are unchanged.
     pub fn forbid_reuse(&self) {
-        *lock(&self.spare) = Weak::new();
+        *self.spare.lock() = Weak::new();
     }
 }
 
 /// A file that is never reused.
 impl From<TemporaryPath> for ModelFile {
     fn from(path: TemporaryPath) -> Self {
-        Self { file: Mutex::new(Some(CreatedFile::new(path))), spare: Mutex::default() }
+        let file = Mutex::new(Some(CreatedFile::for_path(path)));
+        Self { file, spare: Mutex::default(), is_in_memory: false }
     }
 }
 
 impl Drop for ModelFile {
     fn drop(&mut self) {
-        let file = lock(&self.file).take().filter(|file| Arc::strong_count(file) == 1);
-        if let Some((file, spare)) = file.zip(lock(&self.spare).upgrade()) {
-            let _replaced = lock(&spare.file).replace(file);
+        let file = self.file.lock().take().filter(|file| Arc::strong_count(file) == 1);
+        if let Some((file, spare)) = file.zip(self.spare.lock().upgrade()) {
+            let _replaced = spare.file.lock().replace(file);
+            spare.file_arrival.notify_all();
         }
     }
 }
 
 impl OpenBlob {
+    /// Returns whether it is a model whose file takes no disk space.
+    pub(crate) fn is_in_memory(&self) -> bool {
+        matches!(&self.0.origin, Origin::Model { file, .. } if file.is_in_memory)
+    }
+
     /// Gives a model's file a second name in `blobs`. No merge overwrites a file that has two.
     pub(crate) fn link_model(&self, blobs: &BlobStore) -> io::Result<(BlobFile, TemporaryPath)> {
         let Origin::Model { reader, file, .. } = &self.0.origin else {
             return Err(io::ErrorKind::Unsupported.into());
         };
         // A revocation marks the model before it takes this lock, and counts the names afterwards.
-        let file = lock(&file.file);
-        let path =
-            file.as_ref().and_then(|file| file.path.get_path()).filter(|_| !self.is_corrupt());
+        let file = file.file.lock();
+        let path = file.as_ref().and_then(|file| file.get_path()).filter(|_| !self.is_corrupt());
         blobs.link_upload(path.ok_or(io::ErrorKind::NotFound)?, reader)
     }
 }
 
 /// Makes `model` unreadable, and returns its file.
 fn revoke_model(model: &OpenBlob) -> Option<MutexGuard<'_, Option<Arc<CreatedFile>>>> {
-    let file = lock(&model.revoke_model()?.file);
+    let file = model.revoke_model()?.file.lock();
     file.as_ref()?.was_revoked.store(true, Ordering::Relaxed);
     Some(file)
 }
@@ -164,20 +215,22 @@ pub(crate) struct UnservedModels(Mutex<VecDeque<WeakBlob>>);
 
 impl UnservedModels {
     pub fn add_model(&self, model: &OpenBlob) {
-        let mut models = lock(&self.0);
+        let mut models = self.0.lock();
         models.retain(WeakBlob::is_open);
         models.push_back(model.downgrade());
     }
 
     pub fn find_model(&self, blob: BlobRef) -> Option<OpenBlob> {
-        let models: Vec<_> = lock(&self.0).iter().filter_map(WeakBlob::upgrade).collect();
+        let models: Vec<_> = self.0.lock().iter().filter_map(WeakBlob::upgrade).collect();
         models.into_iter().find(|model| model.get_blob() == blob)
     }
 
-    /// Deletes models until they make up `size` bytes. It skips those that a write is copying.
+    /// Deletes models on disk until they make up `size` bytes. It skips those that a write is copying.
     pub fn delete_oldest_models(&self, mut size: u64) {
-        let models: Vec<_> = lock(&self.0).iter().filter_map(WeakBlob::upgrade).collect();
-        for model in models.iter().filter(|model| !model.is_eviction_forbidden()) {
+        let models: Vec<_> = self.0.lock().iter().filter_map(WeakBlob::upgrade).collect();
+        let is_evictable =
+            |model: &&OpenBlob| !model.is_in_memory() && !model.is_eviction_forbidden();
+        for model in models.iter().filter(is_evictable) {
             if size == 0 {
                 break;
             }

@@ -137,6 +137,7 @@ impl SpaceHost for DriverHandle {
         self.call_driver(|driver| {
             let served_size: u64 = (driver.lock_state().pools.values())
                 .filter_map(|pool| pool.latest.as_ref())
+                .filter(|version| !version.model.is_in_memory())
                 .map(|version| get_file_size(version.model.get_blob().size))
                 .sum();
             driver.components.disk.read_directory_size("models").saturating_sub(served_size)

@@ -27,6 +27,7 @@ use tokio::sync::Semaphore;
 pub(crate) use self::snapshots::delete_incomplete_snapshots;
 use self::{
     job::WrittenModel,
+    model_files::MODEL_MEMORY_UNIT,
     queue::MergeQueue,
     scheduling::MergeTask,
     shared::{SharingState, StripeCache, StripeQueue},
@@ -108,6 +109,7 @@ pub(crate) struct Merger {
     /// Only the dispatch of an effect adds or removes a pool.
     pools: Mutex<HashMap<Hash, Arc<PoolMerger>>>,
     unserved_models: UnservedModels,
+    model_memory: Arc<Semaphore>,
     thread_count: usize,
     memory_budget: Arc<MemoryBudget>,
     snapshot_interval: Duration,
@@ -140,6 +142,7 @@ impl Merger {
             stripe_cache: StripeCache::new(config.merge_memory as u64 / STRIPE_CACHE_DIVISOR),
             pools: Mutex::default(),
             unserved_models: UnservedModels::default(),
+            model_memory: Arc::new(Semaphore::new(config.model_memory / MODEL_MEMORY_UNIT)),
             thread_count: config.merge_threads,
             memory_budget: MemoryBudget::new(config.merge_memory),
             snapshot_interval: config.snapshot_interval,

@@ -1,6 +1,9 @@
 //! Finds the file for the next model.
 //!
-//! That of a replaced model is reused, since overwriting pages that are in the page cache is several
+//! No model outlives its process, so a large one stays in memory if that has room. On disk, every
+//! version would be written back, and the merge would be throttled to the disk's rate.
+//!
+//! The file of a replaced model is reused, since overwriting pages that are in the page cache is several
 //! times as fast as allocating them. On a full disk, a merge takes files that still have readers.
 //! Those verify every chunk, so they fail and never return another model's bytes.
 
@@ -11,7 +14,7 @@ use std::{
 };
 
 use mergemesh_protocol::MergeJob;
-use mergemesh_store::{BlobWriter, Purpose};
+use mergemesh_store::{BlobWriter, MemoryFile, Purpose, get_file_size};
 use mergemesh_types::{BlobRef, Contribution, Hash};
 
 use super::Merger;
@@ -21,6 +24,13 @@ use crate::{
     threads::run_and_wait,
     versions::PublishedVersion,
 };
+
+/// Versions of a smaller model overwrite each other in the page cache before they reach the disk.
+const MIN_MEMORY_MODEL_SIZE: u64 = 64 << 20;
+/// The unit of the semaphore that limits the memory of models.
+pub(super) const MODEL_MEMORY_UNIT: usize = 1 << 20;
+/// A job may start just before another thread has dropped the replaced version.
+const SPARE_TIMEOUT: Duration = Duration::from_millis(100);
 
 impl Merger {
     pub fn has_model_file(&self, pool_id: &Hash) -> bool {
@@ -71,7 +81,7 @@ impl Merger {
     }
 
     pub fn delete_spare_models(&self) {
-        self.list_pool_mergers().iter().for_each(|merger| merger.spare_model.delete_file());
+        self.list_pool_mergers().iter().for_each(|merger| merger.spare_model.delete_disk_file());
     }
 
     /// Returns the file of `size` bytes for the result of `job`, which follows `previous`.
@@ -84,7 +94,13 @@ impl Merger {
     ) -> io::Result<(BlobWriter, ModelFile)> {
         // The spare may share blocks with the served model, or the file system may copy on write.
         // Overwriting it then takes free space, so on a full disk a new file is allocated instead.
-        let spare_file = spare.take_file().filter(|_| self.disk.reserve.read_shortfall(size) == 0);
+        let has_room = |file: &Arc<CreatedFile>| {
+            file.is_in_memory() || self.disk.reserve.read_shortfall(size) == 0
+        };
+        let may_get_spare = previous.is_some_and(|previous| previous.model.is_in_memory());
+        let spare_file = (spare.take_file().filter(has_room))
+            .or_else(|| self.allocate_memory_model(size))
+            .or_else(|| may_get_spare.then(|| spare.wait_for_memory_file(SPARE_TIMEOUT))?);
         let (writer, file) = match spare_file.and_then(|file| file.overwrite_file(size)) {
             Some(reused) => reused,
             None => self.allocate_model(job, size, previous)?,
@@ -94,6 +110,23 @@ impl Merger {
             self.space.update_reserve_target();
         }
         Ok((writer, model_file))
+    }
+
+    /// If the memory for models has no room, it first frees the spares of other pools.
+    fn allocate_memory_model(&self, size: u64) -> Option<Arc<CreatedFile>> {
+        let unit_count = get_file_size(size).div_ceil(MODEL_MEMORY_UNIT as u64);
+        let unit_count =
+            u32::try_from(unit_count).ok().filter(|_| size >= MIN_MEMORY_MODEL_SIZE)?;
+        let acquire_permit = || self.model_memory.clone().try_acquire_many_owned(unit_count).ok();
+        let permit = acquire_permit().or_else(|| {
+            self.list_pool_mergers().iter().find_map(|pool| {
+                pool.spare_model.delete_memory_file();
+                acquire_permit()
+            })
+        })?;
+        let file = MemoryFile::create(size)
+            .inspect_err(|error| tracing::warn!(%error, size, "cannot keep a model in memory"));
+        Some(CreatedFile::for_memory(file.ok()?, permit))
     }
 
     /// On a full disk, it first gives up what costs users the least.
@@ -110,7 +143,7 @@ impl Merger {
         let purpose = if was_served { Purpose::NextModel } else { Purpose::FirstModel };
         let create_file = || {
             let (writer, path) = self.disk.reserve.create_blob_file(purpose, &path, size)?;
-            Ok((writer, CreatedFile::new(path)))
+            Ok((writer, CreatedFile::for_path(path)))
         };
         let demand = Demand::Essential(size);
         let result = self.space.allocate_with_eviction(demand, Duration::ZERO, create_file);

@@ -1,10 +1,14 @@
 //! Takes a blob's unchanged chunks from the file that it overwrites, or from an earlier blob.
 
-use std::{io, os::unix::fs::FileExt};
+use std::{
+    io,
+    os::unix::fs::{FileExt, MetadataExt},
+};
 
+use mergemesh_tensor::ChunkSink;
 use mergemesh_types::{Hash, get_chunk_range};
 
-use super::{BlobReader, BlobWriter, Content, get_hash_offset, read_chunk_hash};
+use super::{BlobReader, BlobWriter, Content, append_chunk, get_hash_offset, read_chunk_hash};
 
 impl BlobWriter {
     /// Makes chunk `index` the one with `chunk_hash`, or fails if neither this file nor `source`
@@ -24,6 +28,12 @@ impl BlobWriter {
             return Err(io::ErrorKind::NotFound.into());
         };
         let range = get_chunk_range(self.blob_size, index);
+        // `copy_file_range` fails between file systems.
+        if self.file.metadata()?.dev() != file.metadata()?.dev() {
+            let mut bytes = Vec::new();
+            append_chunk(file, self.blob_size, index, &mut bytes)?;
+            return self.write_chunk(index, &bytes, chunk_hash);
+        }
         let (mut source_offset, mut offset) = (range.start, range.start);
         while offset < range.end {
             // A file system with reflinks shares the blocks instead.
@@ -39,7 +49,7 @@ impl BlobWriter {
 
 #[cfg(test)]
 mod tests {
-    use mergemesh_tensor::{ChunkSink, chunk::hash_chunk};
+    use mergemesh_tensor::chunk::hash_chunk;
     use mergemesh_types::CHUNK_SIZE;
 
     use super::*;

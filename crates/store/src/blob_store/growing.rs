@@ -49,7 +49,7 @@ impl GrowingFiles {
 
 impl GrowingFile {
     fn create_writer(&self, blob_size: u64) -> io::Result<BlobWriter> {
-        Ok(BlobWriter { file: self.file.try_clone()?, blob_size })
+        Ok(BlobWriter::for_file(self.file.try_clone()?, blob_size))
     }
 }
 

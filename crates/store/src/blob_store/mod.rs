@@ -77,7 +77,7 @@ fn check_final_file(path: &Path, blob: StoredBlob) -> io::Result<()> {
     if read_trailer(&file).ok() != Some(blob) {
         // A repair renames the file, and only its trailer then names it at the next start.
         let file = File::options().write(true).open(path)?;
-        BlobWriter { file, blob_size: blob.size }.write_trailer_of(blob.form, &blob.hash)?;
+        BlobWriter::for_file(file, blob.size).write_trailer_of(blob.form, &blob.hash)?;
     }
     BlobReader::new(file, blob).map(drop)
 }
@@ -188,8 +188,7 @@ impl BlobStore {
             let _ = fs::rename(self.get_final_path(file), &partial_path);
             handle = open_partial();
         }
-        BlobWriter { file: handle?, blob_size: file.blob.size }
-            .write_chunk(index, bytes, chunk_hash)
+        BlobWriter::for_file(handle?, file.blob.size).write_chunk(index, bytes, chunk_hash)
     }
 
     /// Appends a chunk to `buffer`, and returns its stored hash. The receiver does the verification.
@@ -227,7 +226,7 @@ impl BlobStore {
     /// Writes the blob's hash into the trailer, which has an upload's key if the transfer began
     /// under one. Returns the open file.
     fn label_file(&self, file: BlobFile) -> io::Result<File> {
-        let writer = BlobWriter { file: self.open_file(file, true)?, blob_size: file.blob.size };
+        let writer = BlobWriter::for_file(self.open_file(file, true)?, file.blob.size);
         if read_trailer(&writer.file).ok() != Some(file.blob) {
             writer.write_trailer_of(file.blob.form, &file.blob.hash)?;
         }

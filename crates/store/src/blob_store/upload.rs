@@ -85,7 +85,7 @@ impl BlobStore {
         let (blob, file_id) = (reader.get_blob(), rand::random());
         let file = reader.get_file().ok_or(io::ErrorKind::Unsupported)?.try_clone()?;
         let (writer, link_path) =
-            (BlobWriter { file, blob_size: blob.size }, self.get_partial_path(file_id));
+            (BlobWriter::for_file(file, blob.size), self.get_partial_path(file_id));
         writer.write_trailer(&blob.hash)?;
         fs::hard_link(path, &link_path)?;
         self.unsynced.keep_descriptor(file_id, &writer.file);

@@ -1,0 +1,84 @@
+//! A blob file that exists only in memory, for content that can be computed again.
+//!
+//! Threads write it through a mapping, since `write` would serialize them on the file's lock.
+
+use std::{fs::File, io, sync::Arc};
+
+use memmap2::MmapRaw;
+use mergemesh_types::{Hash, count_chunks, get_chunk_range};
+use parking_lot::Mutex;
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
+
+use super::{BlobWriter, get_file_size, get_hash_offset};
+
+#[derive(Debug)]
+pub struct MemoryFile {
+    file: File,
+    blob_size: u64,
+    /// It outlives the writers, so that each page faults only once.
+    mapping: MmapRaw,
+    /// Each guards the mapped bytes and hash of one chunk.
+    chunk_locks: Vec<Mutex<()>>,
+}
+
+impl MemoryFile {
+    /// Creates a file for blobs of `blob_size` bytes. Its pages are allocated as they are written.
+    pub fn create(blob_size: u64) -> io::Result<Arc<Self>> {
+        let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
+        let file = File::from(memfd_create("model", flags)?);
+        file.set_len(get_file_size(blob_size))?;
+        fcntl_add_seals(&file, SealFlags::SHRINK)?;
+        let mapping = MmapRaw::map_raw(&file)?;
+        let chunk_locks = (0..count_chunks(blob_size)).map(|_| Mutex::default()).collect();
+        Ok(Arc::new(Self { file, blob_size, mapping, chunk_locks }))
+    }
+
+    /// Returns a writer that overwrites the file's content.
+    pub fn open_writer(self: &Arc<Self>) -> io::Result<BlobWriter> {
+        let writer = BlobWriter::for_file(self.file.try_clone()?, self.blob_size);
+        Ok(BlobWriter { memory: Some(self.clone()), ..writer })
+    }
+
+    pub(super) fn write_chunk(&self, index: u32, bytes: &[u8], hash: &Hash) -> io::Result<()> {
+        let _guard =
+            self.chunk_locks.get(index as usize).ok_or(io::ErrorKind::InvalidInput)?.lock();
+        let range = get_chunk_range(self.blob_size, index);
+        if bytes.len() as u64 != range.end - range.start {
+            return Err(io::ErrorKind::InvalidInput.into());
+        }
+        let hash_offset = get_hash_offset(self.blob_size, index);
+        for (offset, source) in [(range.start, bytes), (hash_offset, &hash.0[..])] {
+            // SAFETY: both ranges lie in the mapping, whose file cannot shrink. No reference to the
+            // mapping exists, and `_guard` excludes the only other code that accesses them.
+            unsafe {
+                let target = self.mapping.as_mut_ptr().add(offset as usize);
+                target.copy_from_nonoverlapping(source.as_ptr(), source.len());
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mergemesh_tensor::{ChunkSink, chunk::hash_chunk};
+    use mergemesh_types::CHUNK_SIZE;
+
+    use super::*;
+
+    #[test]
+    fn holds_successive_blobs_and_refuses_chunks_outside_them() {
+        let size = CHUNK_SIZE as u64 + 1000;
+        let file = MemoryFile::create(size).unwrap();
+        for modulus in [251, 241] {
+            let bytes: Vec<u8> = (0..size).map(|offset| (offset % modulus) as u8).collect();
+            let writer = file.open_writer().unwrap();
+            for (index, chunk) in (0..).zip(bytes.chunks(CHUNK_SIZE)) {
+                writer.write_chunk(index, chunk, &hash_chunk(size, index, chunk)).unwrap();
+            }
+            assert!(writer.write_chunk(1, &bytes[..1001], &Hash::default()).is_err());
+            assert!(writer.write_chunk(2, &[], &Hash::default()).is_err());
+            writer.into_reader(Hash::hash_bytes(&bytes)).unwrap().verify().unwrap();
+        }
+    }
+}
