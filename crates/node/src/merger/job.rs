@@ -94,7 +94,11 @@ impl Merger {
         let merged = engine
             .advance_to_set(&job.contributions, &open_payload, writer, &reuse_chunk, &cancellation)
             .map_err(|error| self.convert_error(engine.get_recipe(), error))?;
-        if reference.is_some() {
+        let is_one_write = |reference: &PublishedVersion| {
+            let difference = reference.contributions.compute_difference(&job.contributions);
+            difference.added.len().max(difference.removed.len()) == 1
+        };
+        if reference.is_some_and(is_one_write) {
             // The estimate, and not the work that was done, so that the rate has its error.
             let work = engine.estimate_work(job.contributions.len()).update;
             pool.sharing.lock().costs.record_work(work, start.elapsed());

@@ -57,15 +57,16 @@ impl MergeCosts {
         add_sample(&mut self.shared_times, (now, duration));
     }
 
-    fn get_median_rate(&self, thread_count: usize) -> f64 {
+    /// Returns the rate at `quantile` of the recent ones, where 0 is the fastest.
+    fn get_rate(&self, quantile: f64, thread_count: usize) -> f64 {
         let mut rates = Vec::from(self.rates.clone());
         rates.sort_by(f64::total_cmp);
-        let default_rate = 1.0 / (DEFAULT_THREAD_RATE * thread_count as f64);
-        rates.get(rates.len().saturating_sub(1) / 2).copied().unwrap_or(default_rate)
+        let index = (rates.len().saturating_sub(1) as f64 * quantile) as usize;
+        rates.get(index).copied().unwrap_or(1.0 / (DEFAULT_THREAD_RATE * thread_count as f64))
     }
 
     pub fn estimate_local_time(&self, work: u64, thread_count: usize) -> Duration {
-        Duration::from_secs_f64(work as f64 * self.get_median_rate(thread_count))
+        Duration::from_secs_f64(work as f64 * self.get_rate(0.5, thread_count))
     }
 
     pub fn choose_mode(
@@ -74,7 +75,8 @@ impl MergeCosts {
         size: MergeSize,
         thread_count: usize,
     ) -> MergeMode {
-        let rate = self.get_median_rate(thread_count);
+        // Both modes are judged by their fastest recent merge, since a burst slows either.
+        let rate = self.get_rate(0.0, thread_count);
         let own_share = OWNER_COUNT as f64 / size.cell_size as f64;
         // A 16-bit element changes in about one bit, and an F32 element in about half of its bits.
         let wide_size = size.model_size.saturating_sub(2 * size.element_count);

@@ -7,7 +7,7 @@ use std::{
 use mergemesh_types::Hash;
 
 use super::{
-    tuning::{FETCH_TIMEOUT, MIN_LATE_DELAY, STALL_TIMEOUT},
+    tuning::{FETCH_TIMEOUT, MIN_LATE_DELAY, SAMPLE_COUNT, STALL_TIMEOUT},
     *,
 };
 use crate::Identity;
@@ -332,4 +332,24 @@ fn the_other_owner_sends_a_patch_long_before_it_counts_as_lost() {
     let run = run_with_member(3, Behavior::NoPatch, &BTreeSet::new());
     assert!(run.duration < FETCH_TIMEOUT / 2, "{:?}", run.duration);
     assert_eq!(run.computed_count, 128);
+}
+
+#[test]
+fn a_burst_of_slow_merges_does_not_end_the_local_mode() {
+    const GB: u64 = 1_000_000_000;
+    let size = MergeSize {
+        model_size: GB,
+        element_count: GB / 2,
+        update_work: 25 * GB,
+        resident_work: 15 * GB,
+        rebuild_work: None,
+        cell_size: 16,
+    };
+    let mut costs = MergeCosts::default();
+    costs.record_work(size.update_work, Duration::from_millis(500));
+    let modes = [(); SAMPLE_COUNT].map(|()| {
+        costs.record_work(size.update_work, Duration::from_secs(4));
+        costs.choose_mode(Duration::ZERO, size, 8)
+    });
+    assert_eq!(modes[SAMPLE_COUNT - 2..], [MergeMode::Local, MergeMode::Shared]);
 }
