@@ -1,6 +1,8 @@
 //! The arithmetic between a base's elements, a checkpoint's and their delta. Each function is plain
 //! Rust that is inlined into a `dispatch!`, which compiles it for every SIMD level.
 
+use std::hint::select_unpredictable;
+
 use half::{f16, slice::HalfFloatSliceExt};
 use mergemesh_tensor::FloatDtype;
 
@@ -84,7 +86,8 @@ pub(super) fn compute_references(base: Floats<'_>, dtype: FloatDtype, references
 /// and the sum turns -0 into 0.
 #[inline(always)]
 pub(super) fn subtract_base(value: f32, base: f32) -> f32 {
-    if base.is_finite() { (value - base) + 0.0 } else { 0.0 }
+    // With a branch, the load of `value` becomes conditional, and only AVX-512 vectorizes that.
+    select_unpredictable(base.is_finite(), (value - base) + 0.0, 0.0)
 }
 
 /// Fills `deltas` with the F32 elements of `checkpoint - base`.
