@@ -395,7 +395,7 @@ beside those of `e6447fa`. Its own changes, in the sections after this table, ha
 | Promise 54: on a full disk, any later contribution that the node holds is the successor | Required by convergence. Otherwise a disk that is full of one slot's history never takes the winner |
 | A corrupt served model justifies a withdrawal | **Looser** than its reason: it applied without shared merges too. Narrowed |
 | A stopped pool may keep the payloads of its last merge (20108553) | **Hid a product fault**, that of seed 20204389. Removed |
-| Each pool's own start of the 20 s; each newly damaged chunk; a write belongs to its first batch; repeated records; a publication ends a change; a rollback's previous value; `deactivate --team`; upload keys; the base of a kept file | Right. Each follows a documented rule, or names one blob or record, and none can excuse anything twice |
+| Each pool's own start of the 20 s; each newly damaged chunk; a write belongs to its first batch; repeated records; a publication ends a change; a rollback's previous value; `deactivate --team`; upload keys; the base of a kept file | Right. Each follows a documented rule, or names one blob or record |
 | Closed sessions end after a retransmission timeout of 10 s | Accepted as a model: that is 25 s of retries, where Linux takes about twice as long. Only traffic after a heal depends on it |
 | A failed fsync counts as damage when it happens (20203251) | As strict: the same file got the same mark when the failure was reported |
 | One original and one copy count as two votes in a divergence | Right. A peer has one vote, and a copy that differs from a correct model needs two wrong nodes, so one wrong node outvotes nobody. It departs from "a copy is no witness", because a cell that shares has no other witnesses |
