@@ -427,6 +427,34 @@ fn a_pool_that_starts_with_an_incomplete_rollback_waits_for_its_missing_add() {
 }
 
 #[test]
+fn a_pool_that_starts_with_an_incomplete_rollback_does_not_show_only_its_deactivation() {
+    let mut source = Node::new(&[]);
+    let mut list_records = |name, number| {
+        let selections = [(name, create_payload(number))];
+        let records = create_slot_records(source.records.get_pools(), source.pool_id, &selections);
+        records.iter().for_each(|record| source.apply_record(record));
+        records
+    };
+    let [first, second, third] =
+        [("a", 1), ("a", 2), ("b", 3)].map(|(name, number)| list_records(name, number));
+    let set = &source.records.get_pools().get_pool(&source.pool_id).unwrap().contributions;
+    let version = [set.get_saved(&Hash([1; 32])).unwrap().contribution].into_iter().collect();
+    let rollback_id = derive_rollback_id(Hash::default());
+    let rollback = split_batch(source.pool_id, rollback_id, set.plan_rollback(&version)).remove(0);
+
+    let mut node = Node::new(&[]);
+    node.publishers = Publishers::default();
+    second.iter().chain(&third).for_each(|record| node.apply_record(record));
+    node.apply_record(&Record::new(6, &Operation::WriteSlots(rollback)));
+    (2..=3).for_each(|number| node.hold_payload(number));
+    node.publishers.start_publisher(&mut node.context, get_view!(node), node.pool_id, false);
+    assert_eq!(node.start_merge(), None);
+    first.iter().for_each(|record| node.apply_record(record));
+    node.hold_payload(1);
+    assert_eq!(node.publish_version(), Some(vec![1]));
+}
+
+#[test]
 fn a_first_version_does_not_undo_a_rollback_while_a_later_one_waits() {
     let mut node = Node::with_slots();
     node.write_slots(&[("b", 4)]);

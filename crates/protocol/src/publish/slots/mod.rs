@@ -29,6 +29,9 @@ pub(super) struct Slots {
     is_serving: bool,
     /// See [`SlotValue::is_required`].
     required: ContributionSet,
+    /// Until the first version, these are required too: a rollback had selected them at the start,
+    /// and their adds had not arrived.
+    awaited_ids: BTreeSet<Hash>,
     unsettled: BTreeMap<SlotKey, UnsettledSlot>,
     /// See [`SlotInput::emptied_order`]. A slot that was never served empty has no entry.
     emptied_orders: BTreeMap<SlotKey, SlotOrder>,
@@ -90,6 +93,7 @@ impl Slots {
         for key in view.set.iter_incomplete_rollback_slots() {
             let slot = UnsettledSlot { start_time: view.now, ..UnsettledSlot::default() };
             slots.unsettled.entry(key.clone()).or_insert(slot);
+            slots.awaited_ids.extend(view.get_winner(key).get_id());
         }
         // The last version does not say when a slot was last empty. That may have been just now if it
         // lacks the slot, and otherwise at any earlier write whose payload the node does not hold.
@@ -203,6 +207,7 @@ impl Slots {
     pub fn record_publication(&mut self, view: PoolView<impl Payloads>, set: &ContributionSet) {
         (self.last_version, self.required, self.is_serving) =
             (Some(set.clone()), set.clone(), true);
+        self.awaited_ids.clear();
         let job_values = std::mem::take(&mut self.job_values);
         for (key, value) in &job_values {
             self.unsettled.entry(key.clone()).and_modify(|slot| slot.published = *value);
@@ -257,6 +262,10 @@ impl Slots {
         keys
     }
 
+    fn is_required(&self, id: &Hash) -> bool {
+        self.required.contains_id(id) || self.awaited_ids.contains(id)
+    }
+
     fn get_last_version(&self, slot: &UnsettledSlot) -> LastVersion {
         if self.is_serving {
             LastVersion::Served
@@ -307,7 +316,7 @@ impl Slots {
                 SlotValue {
                     order: value.order,
                     state: value.get_id().map(|id| view.get_state(&id, start_time)),
-                    is_required: value.get_id().is_some_and(|id| self.required.contains_id(&id))
+                    is_required: value.get_id().is_some_and(|id| self.is_required(&id))
                         && !Defect::DropBeforeFetch.is_active(),
                     is_pending_rollback: *is_rollback && value.order > slot.published.order,
                 }
