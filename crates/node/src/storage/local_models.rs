@@ -1,15 +1,19 @@
 //! Turns a model that this node has merged into the stored file of a pin or a channel, so that the
-//! node neither fetches nor copies it.
+//! node does not fetch it.
 
 use std::{io, sync::Arc};
 
 use mergemesh_codec::compute_payload_hash;
+use mergemesh_merge::map_in_parallel;
 use mergemesh_store::{MAX_PACKED_SIZE, TemporaryPath, is_disk_full};
 use mergemesh_tensor::{ChunkSink, ChunkSource, chunk::hash_chunk};
 use mergemesh_types::{BlobFile, BlobRef, StoredBlob, count_chunks};
 
-use super::{Storage, report_result};
+use super::{Storage, is_writeback_due, report_result};
 use crate::{blob::OpenBlob, space::lacks_space};
+
+/// Writes to one file take its lock in turn, so more threads would only wait for it.
+const MAX_COPY_THREAD_COUNT: usize = 3;
 
 /// A verified file in the blob store that the state machine does not know yet.
 pub(crate) struct StagedBlob {
@@ -20,13 +24,23 @@ pub(crate) struct StagedBlob {
 
 impl Storage {
     /// Copies `source` into the blob store. It blocks.
-    pub fn stage_copy(&self, blob: BlobRef, source: &dyn ChunkSource) -> io::Result<StagedBlob> {
-        let (upload, mut buffer) = (self.create_upload(blob.size)?, Vec::new());
-        for index in 0..count_chunks(blob.size) {
-            let chunk = source.read_chunk(index, &mut buffer)?;
-            upload.write_chunk(index, chunk, &hash_chunk(blob.size, index, chunk))?;
-        }
-        let (file, path) = upload.finish(StoredBlob::for_payload(blob))?;
+    pub fn stage_copy(
+        self: &Arc<Self>,
+        blob: BlobRef,
+        source: &dyn ChunkSource,
+    ) -> io::Result<StagedBlob> {
+        let upload = self.create_upload(blob.size)?;
+        let file = BlobFile { blob: StoredBlob::for_payload(blob), file_id: upload.get_file_id() };
+        let copy_chunk = |buffer: &mut Vec<u8>, index: usize| {
+            if is_writeback_due(index as u32) {
+                self.start_writeback(file);
+            }
+            let (index, chunk) = (index as u32, source.read_chunk(index as u32, buffer)?);
+            upload.write_chunk(index, chunk, &hash_chunk(blob.size, index, chunk))
+        };
+        let thread_count = self.thread_count.min(MAX_COPY_THREAD_COUNT);
+        map_in_parallel(thread_count, count_chunks(blob.size) as usize, Vec::new, copy_chunk)?;
+        let (file, path) = upload.finish(file.blob)?;
         Ok(StagedBlob { file, path, is_durable: false })
     }
 

@@ -26,6 +26,10 @@ enum Destination {
 }
 
 impl Upload {
+    pub fn get_file_id(&self) -> u64 {
+        self.file_id
+    }
+
     /// Describes the file while its hash is unknown.
     pub fn get_file(&self, key: UploadKey) -> BlobFile {
         BlobFile { blob: StoredBlob::for_upload(key, self.blob_size), file_id: self.file_id }
