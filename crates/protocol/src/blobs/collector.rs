@@ -270,7 +270,13 @@ impl Collector {
         };
         let copies = view.users.list_alternate_copies().into_iter();
         let copies = copies.filter(|copy| copy.get_payload_id() == *payload_id);
-        let size = view.get_saved_blob(payload_id)?.size + copies.map(|it| it.size).sum::<u64>();
+        let (blob, copies_size) =
+            (view.get_saved_blob(payload_id)?, copies.map(|it| it.size).sum());
+        // A repair in another form takes no space until the disk has accepted its file.
+        let lacks_file =
+            !view.blobs.is_held(payload_id) && !view.users.has_partial_file(payload_id);
+        let size =
+            if lacks_file && copies_size > 0 { copies_size } else { blob.size + copies_size };
         let rank =
             self.pins.find_rank(view.pools, payload_id).unwrap_or(match (is_pinned, is_base) {
                 (true, _) => Rank::DeletedPin,

@@ -30,8 +30,9 @@ impl BlobUsers for &Users {
         self.get(&get_number(payload_id)) == Some(&hold)
     }
 
-    fn get_transferred_blob(&self, _: &PayloadId) -> Option<StoredBlob> {
-        None
+    /// Each blob with an alternate copy also has a transfer, which has no file.
+    fn get_transferred_blob(&self, payload_id: &PayloadId) -> Option<StoredBlob> {
+        self.list_alternate_copies().into_iter().find(|blob| blob.get_payload_id() == *payload_id)
     }
 
     fn get_last_progress(&self, _: &PayloadId) -> Option<Duration> {
@@ -301,6 +302,16 @@ fn the_size_limit_counts_alternate_copies() {
     assert_eq!(fixture.push_payloads(&[1, 2, 3]), NOTHING);
     fixture.users.insert(2, Hold::Dependent);
     assert_eq!(fixture.collect_after(RECHECK_INTERVAL), [1]);
+}
+
+#[test]
+fn the_size_limit_does_not_count_a_repair_that_has_no_file() {
+    let mut fixture = Fixture::new(2 * BLOB_SIZE);
+    assert_eq!(fixture.push_payloads(&[1, 2, 3]), NOTHING);
+    assert!(fixture.blobs.demote_file(create_file(2, 1)));
+    fixture.users.insert(2, Hold::Dependent);
+    assert_eq!(fixture.collect_after(RECHECK_INTERVAL), NOTHING);
+    assert_eq!(fixture.collector.get_retained_size(), 2 * BLOB_SIZE);
 }
 
 #[test]
