@@ -39,12 +39,12 @@ impl Follower {
 }
 
 #[test]
-fn many_followers_cost_one_encoding_for_each_version() {
+fn a_hundred_followers_cost_one_encoding_for_each_version() {
     let cluster = start_with_mixed_pool();
     let start_follower = |index| {
         Follower::start(&mut cluster.build_command(&format!("pull chat --follow --output {index}")))
     };
-    let mut followers: Vec<_> = (0..24).map(start_follower).collect();
+    let mut followers: Vec<_> = (0..100).map(start_follower).collect();
     followers.iter_mut().for_each(|follower| drop(follower.read_update()));
     for seed in 1..=3 {
         let (_, set_digest) = push_sparse_delta(&cluster, seed);
