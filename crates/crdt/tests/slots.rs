@@ -105,7 +105,7 @@ impl Replica {
     }
 
     fn empty_slot(&mut self, slot: SlotKey, action: SlotAction) {
-        if let Some((id, weight)) = self.get_set().get_occupant(&slot) {
+        if let Some((id, weight)) = self.get_set().get_head_contribution(&slot) {
             self.apply_writes(vec![self.get_set().create_minor_write(slot, action, id, weight)]);
         }
     }

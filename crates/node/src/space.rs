@@ -96,7 +96,7 @@ impl Space {
     pub async fn maintain_reserve(self: Arc<Self>) {
         loop {
             self.update_reserve_target();
-            if !self.reserve.is_whole() {
+            if !self.reserve.has_target_size() {
                 let space = self.clone();
                 run_and_wait(move || space.evict_for_reserve()).await;
             }
@@ -123,7 +123,7 @@ impl Space {
 
     /// Gives the reserve the free space that it lacks, and that of unused models. It blocks.
     pub fn refill_reserve(&self) {
-        if self.reserve.refill().is_ok() && !self.reserve.is_whole() {
+        if self.reserve.refill().is_ok() && !self.reserve.has_target_size() {
             self.update_reserve_target();
             self.host.delete_unused_models();
             let _ = self.reserve.refill();
@@ -139,7 +139,7 @@ impl Space {
                 tracing::warn!("{reason}");
                 RECORD_DEMAND
             }
-            _ if !self.reserve.is_whole() && self.host.read_unserved_model_size() == 0 => {
+            _ if !self.reserve.has_target_size() && self.host.read_unserved_model_size() == 0 => {
                 Demand::Reserve
             }
             _ => return,

@@ -125,7 +125,7 @@ impl Reserve {
     }
 
     /// It does no I/O.
-    pub fn is_whole(&self) -> bool {
+    pub fn has_target_size(&self) -> bool {
         self.get_size() >= self.get_target_size()
     }
 
@@ -214,7 +214,7 @@ impl Reserve {
         self.refill_shares(*claimed_size)?;
         let free_size = self.read_free_size()?.saturating_sub(*claimed_size);
         let is_admitted = match purpose {
-            Purpose::Payload => self.is_whole(),
+            Purpose::Payload => self.has_target_size(),
             Purpose::Record => self.has_room_for_removals(),
             _ => true,
         };

@@ -17,7 +17,7 @@ impl OrSet {
         weight: Weight,
     ) -> SlotWrite {
         let order = self.get_head_write(&slot).map_or_else(SlotOrder::default, |head| head.order);
-        let previous_id = self.get_occupant(&slot).map(|(id, _)| id);
+        let previous_id = self.get_head_contribution(&slot).map(|(id, _)| id);
         SlotWrite {
             observed_head: self.get_slot_head(&slot),
             previous_id: previous_id.filter(|id| *id != contribution_id),

@@ -259,7 +259,7 @@ impl OrSet {
     }
 
     /// Returns the contribution of the slot's head and its weight, also if it is inactive or retracted.
-    pub fn get_occupant(&self, slot: &SlotKey) -> Option<(Hash, Weight)> {
+    pub fn get_head_contribution(&self, slot: &SlotKey) -> Option<(Hash, Weight)> {
         match self.slots.get_head(slot).map(|head| &head.write) {
             Some(write) if write.action == SlotAction::Vacate => None,
             Some(write) => Some((write.contribution_id, write.weight)),

@@ -187,8 +187,8 @@ pub enum SlotError {
     )]
     HeadMismatch { head: Hash, current_head: Hash },
     #[error("the slot of contribution {contribution_id} now has {}; nothing was changed",
-        .occupant_id.map_or("no contribution".to_owned(), |id| format!("contribution {id}")))]
-    Replaced { contribution_id: Hash, occupant_id: Option<Hash> },
+        .head_contribution_id.map_or("no contribution".to_owned(), |id| format!("contribution {id}")))]
+    Replaced { contribution_id: Hash, head_contribution_id: Option<Hash> },
     #[error("the delta is contribution {contribution_id} itself, so nothing was replaced")]
     ReplacesItself { contribution_id: Hash },
     #[error(

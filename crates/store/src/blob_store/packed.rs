@@ -10,7 +10,7 @@ use crate::{MAX_PACKED_SIZE, Purpose, pack::SEGMENT_SIZE};
 impl BlobStore {
     /// Returns whether a blob of `size` bytes can be packed now without I/O.
     pub fn can_pack(&self, size: u64) -> bool {
-        size <= MAX_PACKED_SIZE && self.pack.has_free_slot() && self.reserve.is_whole()
+        size <= MAX_PACKED_SIZE && self.pack.has_free_slot() && self.reserve.has_target_size()
     }
 
     /// Does what [`Self::create_file`] does if that needs no I/O, and returns whether it did.

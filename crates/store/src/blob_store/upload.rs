@@ -64,7 +64,7 @@ impl ChunkSink for Upload {
 impl BlobStore {
     /// Allocates the whole file, or else concurrent uploads would each get a part of the space.
     pub fn create_upload(&self, blob_size: u64) -> io::Result<Upload> {
-        if !self.reserve.is_whole() {
+        if !self.reserve.has_target_size() {
             self.reserve.admit_payload(blob_size)?;
         }
         let file_id = rand::random();

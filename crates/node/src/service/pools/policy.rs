@@ -40,7 +40,8 @@ pub(crate) fn find_target_slot(
 /// Describes a push whose payload has not arrived, and so is taken for a new contribution.
 fn describe_push(set: &OrSet, team: &str, parameters: &PushParameters) -> Action {
     let (unknown_id, slot) = (Hash::default(), find_target_slot(set, team, parameters));
-    let inherited_weight = slot.as_ref().and_then(|slot| set.get_occupant(slot)).map(|it| it.1);
+    let inherited_weight =
+        slot.as_ref().and_then(|slot| set.get_head_contribution(slot)).map(|it| it.1);
     let slot = slot.unwrap_or_else(|| SlotKey::for_implicit(team.to_owned(), unknown_id));
     Action {
         kind: if parameters.stage { ActionKind::Staging } else { ActionKind::Selection },

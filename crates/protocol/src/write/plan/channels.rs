@@ -132,7 +132,7 @@ impl Planner<'_> {
         };
         let blobs = head.iter_versions().flat_map(|pinned| pinned.version.get_blobs());
         let blobs = blobs.filter(|blob| is_recalled(&blob.hash));
-        plan.recall_blobs(blobs.map(|blob| (blob, BlobOwner::Channel(name.clone()))))?;
+        plan.lease_retained_blobs(blobs.map(|blob| (blob, BlobOwner::Channel(name.clone()))))?;
         Ok(Plan {
             subject_id: promotion.compute_order().id,
             revision: u32::try_from(promotion.current.sequence).unwrap_or(u32::MAX),

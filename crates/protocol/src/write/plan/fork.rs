@@ -60,7 +60,7 @@ impl Planner<'_> {
             (source_plan.base, source_plan.blobs, source_plan.recalled);
         let source = self.pools.get_pool(&request.source_id).ok_or(WriteError::PoolNotFound)?;
         if let Some((_, files)) = source.get_files() {
-            plan.recall_blobs([(files.bundle, BlobOwner::Files)].into_iter())?;
+            plan.lease_retained_blobs([(files.bundle, BlobOwner::Files)].into_iter())?;
             records.push(
                 self.create_record(&Operation::SetFiles(PoolFiles { pool_id, ..files.clone() })),
             );
@@ -96,7 +96,7 @@ impl Planner<'_> {
             return Err(PoolError::ForkConflict { name: request.definition.name.clone() }.into());
         }
         plan.blobs.push(LeasedBlob { blob: request.definition.base, must_reverify: false });
-        plan.recall_blobs(
+        plan.lease_retained_blobs(
             pool.get_files().map(|(_, files)| (files.bundle, BlobOwner::Files)).into_iter(),
         )?;
         let mut records = Vec::from_iter(pool.get_files().map(|(record, _)| record.clone()));
@@ -108,7 +108,7 @@ impl Planner<'_> {
             let saved =
                 set.get_saved_by_id(&contribution_id).filter(|_| set.is_required(&payload_hash));
             let owner = BlobOwner::Contribution(contribution_id);
-            plan.recall_blobs(saved.map(|saved| (saved.get_payload(), owner)).into_iter())?;
+            plan.lease_retained_blobs(saved.map(|saved| (saved.get_payload(), owner)).into_iter())?;
         }
         records.extend(batch.into_iter().flat_map(|batch| set.iter_batch_records(batch)).cloned());
         Ok(records)

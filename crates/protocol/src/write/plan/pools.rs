@@ -178,7 +178,7 @@ impl Planner<'_> {
         });
         let blobs = [(definition.base, BlobOwner::Base)].into_iter().chain(bundles);
         let blobs = blobs.chain(pinned_blobs).chain(payloads);
-        plan.recall_blobs(blobs.filter(|(blob, _)| !skipped_blobs.contains(&blob.hash)))?;
+        plan.lease_retained_blobs(blobs.filter(|(blob, _)| !skipped_blobs.contains(&blob.hash)))?;
         Ok(plan)
     }
 }

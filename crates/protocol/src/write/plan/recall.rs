@@ -22,7 +22,7 @@ pub(in crate::write) struct RecalledBlobs {
 }
 
 impl Plan {
-    pub(super) fn recall_blobs(
+    pub(super) fn lease_retained_blobs(
         &mut self,
         blobs: impl Iterator<Item = (BlobRef, BlobOwner)>,
     ) -> Result<(), PoolError> {

@@ -140,7 +140,7 @@ impl SlotPlanner<'_> {
         let blobs = contributions.iter().map(|saved| {
             (saved.get_payload(), BlobOwner::Contribution(saved.contribution.contribution_id))
         });
-        Ok(self.plan.recall_blobs(blobs)?)
+        Ok(self.plan.lease_retained_blobs(blobs)?)
     }
 
     /// Selects the contribution in `slots`, and moves it out of their teams' other implicit slots.
@@ -155,7 +155,7 @@ impl SlotPlanner<'_> {
         let is_absorbed = |Membership { slot, order, .. }: &Membership| {
             slot.get_name().is_none()
                 && order.is_some_and(|order| order != SlotOrder::default())
-                && set.get_occupant(slot).is_some_and(|(id, _)| id == contribution_id)
+                && set.get_head_contribution(slot).is_some_and(|(id, _)| id == contribution_id)
                 && !slots.contains(slot)
                 && slots.iter().any(|other| other.team == slot.team)
         };

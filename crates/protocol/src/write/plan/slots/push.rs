@@ -96,8 +96,9 @@ impl SlotPlanner<'_> {
     /// Returns the requested weight, or else that of the slot, or else that of the contribution.
     /// A push that names no slot inherits none from it, since its values were checked at weight 1.
     fn select_push_weight(&self, push: &SlotPush, slot: &SlotKey) -> Weight {
-        let occupant = self.set.get_occupant(slot).filter(|_| push.target != SlotTarget::Implicit);
-        (push.weight.or(occupant.map(|(_, weight)| weight)))
+        let head =
+            self.set.get_head_contribution(slot).filter(|_| push.target != SlotTarget::Implicit);
+        (push.weight.or(head.map(|(_, weight)| weight)))
             .or_else(|| self.set.select_weight(self.plan.subject_id, |_| None))
             .unwrap_or(Weight::ONE)
     }
@@ -181,24 +182,23 @@ impl SlotPlanner<'_> {
         new_id: Hash,
         slots: Vec<SlotKey>,
     ) -> Result<Vec<SlotKey>, SlotError> {
-        let get_occupant_id = |slot: &SlotKey| self.set.get_occupant(slot).map(|(id, _)| id);
-        let is_occupied = |slot: &&SlotKey| {
-            get_occupant_id(slot).is_some_and(|id| id == replaced_id || id == new_id)
-        };
-        let mut selected: Vec<_> = slots.iter().filter(is_occupied).cloned().collect();
+        let get_head_id = |slot: &SlotKey| self.set.get_head_contribution(slot).map(|(id, _)| id);
+        let has_either_head =
+            |slot: &&SlotKey| get_head_id(slot).is_some_and(|id| id == replaced_id || id == new_id);
+        let mut selected: Vec<_> = slots.iter().filter(has_either_head).cloned().collect();
         if selected.is_empty() {
             // The contribution is staged for a slot that has had no write.
             selected.extend(
                 slots
                     .iter()
                     .find(|slot| {
-                        self.set.get_head_write(slot).is_none() && get_occupant_id(slot).is_none()
+                        self.set.get_head_write(slot).is_none() && get_head_id(slot).is_none()
                     })
                     .cloned(),
             );
         }
-        let occupant_id = slots.iter().find_map(get_occupant_id);
-        let error = SlotError::Replaced { contribution_id: replaced_id, occupant_id };
+        let head_contribution_id = slots.iter().find_map(get_head_id);
+        let error = SlotError::Replaced { contribution_id: replaced_id, head_contribution_id };
         if selected.is_empty() { Err(error) } else { Ok(selected) }
     }
 

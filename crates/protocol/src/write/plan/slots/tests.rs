@@ -190,7 +190,8 @@ fn a_replacement_inherits_the_weight_and_succeeds_once() {
         Some(get_id(1))
     );
     assert!(node.push(create_replacement(2, "a")).unwrap().is_duplicate);
-    let error = SlotError::Replaced { contribution_id: get_id(1), occupant_id: Some(get_id(2)) };
+    let error =
+        SlotError::Replaced { contribution_id: get_id(1), head_contribution_id: Some(get_id(2)) };
     assert_eq!(node.push(create_replacement(3, "a")).err(), Some(error.into()));
     assert_eq!([node.get_weight(1), node.get_weight(2)], [None, create_weight(3.0)]);
 }
