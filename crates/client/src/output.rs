@@ -3,61 +3,29 @@
 use std::{
     fs::{self, File, Permissions},
     io::{self, ErrorKind, Write},
-    num::NonZero,
-    os::unix::fs::{FileExt, PermissionsExt},
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
 
 use mergemesh_codec::compute_payload_hash;
-use mergemesh_tensor::{ChunkSource, chunk::fill_chunk};
+use mergemesh_tensor::FileSource;
 use mergemesh_types::{BlobRef, MAX_BLOB_SIZE};
-use rustix::fs::{Advice, fadvise};
 
-/// A file that several threads read.
-pub(crate) struct FileSource {
-    file: File,
-    size: u64,
-}
-
-impl FileSource {
-    pub fn open(path: &Path) -> io::Result<Self> {
-        // Opening a FIFO would block.
-        let metadata = fs::metadata(path)?;
-        if !metadata.is_file() || metadata.len() > MAX_BLOB_SIZE {
-            return Err(io::Error::other(format!(
-                "not a regular file of up to {MAX_BLOB_SIZE} bytes"
-            )));
-        }
-        let file = File::open(path)?;
-        Ok(Self { size: file.metadata()?.len(), file })
+pub(crate) fn open_source(path: &Path) -> io::Result<FileSource> {
+    // Opening a FIFO would block.
+    let metadata = fs::metadata(path)?;
+    if !metadata.is_file() || metadata.len() > MAX_BLOB_SIZE {
+        return Err(io::Error::other(format!("not a regular file of up to {MAX_BLOB_SIZE} bytes")));
     }
-
-    /// Frees the cached pages of `size` bytes at `offset`, except those that a process has mapped.
-    pub fn drop_cached_pages(&self, offset: u64, size: u64) {
-        // The advice affects only speed.
-        let _ = fadvise(&self.file, offset, NonZero::new(size), Advice::DontNeed);
-    }
-}
-
-impl ChunkSource for FileSource {
-    fn get_size(&self) -> u64 {
-        self.size
-    }
-
-    fn read_chunk<'a>(&'a self, index: u32, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
-        fill_chunk(self, index, buffer)
-    }
-
-    fn read_unverified(&self, offset: u64, target: &mut [u8]) -> io::Result<()> {
-        self.file.read_exact_at(target, offset)
-    }
+    let file = File::open(path)?;
+    Ok(FileSource { size: file.metadata()?.len(), file })
 }
 
 /// Hashes on all cores. Returns `None` unless `path` is a readable regular file.
 pub async fn hash_file(path: &Path) -> Option<BlobRef> {
     let path = path.to_owned();
     let compute_hash = move || {
-        let source = FileSource::open(&path).ok()?;
+        let source = open_source(&path).ok()?;
         Some(BlobRef { hash: compute_payload_hash(&source, 0).ok()?, size: source.size })
     };
     tokio::task::spawn_blocking(compute_hash).await.ok()?

@@ -5,16 +5,17 @@ use std::{io, num::NonZero, path::Path, sync::atomic::AtomicU64, thread};
 use futures::StreamExt;
 use mergemesh_api::PATCH_COUNT_HEADER;
 use mergemesh_codec::apply_model_patches;
-use mergemesh_tensor::ChunkSource;
+use mergemesh_tensor::FileSource;
 use mergemesh_types::Hash;
 use reqwest::Response;
+use rustix::fs::{Advice, fadvise};
 use tokio::{sync::mpsc, task::spawn_blocking};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
 use crate::{
     ClientError, StagedFile,
     endpoint::Endpoint,
-    output::FileSource,
+    output::open_source,
     partial::PartialFile,
     transfer::{forward_body, parse_header},
 };
@@ -33,7 +34,8 @@ fn evict_patched_range(reference: &FileSource, offset: u64) {
     if offset.is_multiple_of(EVICTION_SIZE)
         && let Some(start) = offset.checked_sub(2 * EVICTION_SIZE)
     {
-        reference.drop_cached_pages(start, EVICTION_SIZE);
+        // The advice affects only speed, and skips the pages that a process has mapped.
+        let _ = fadvise(&reference.file, start, NonZero::new(EVICTION_SIZE), Advice::DontNeed);
     }
 }
 
@@ -46,7 +48,7 @@ pub(crate) async fn stage_patched_model(
     received_size: &AtomicU64,
 ) -> Result<StagedFile, ClientError> {
     let chain_length = parse_header(&response, PATCH_COUNT_HEADER).unwrap_or(0);
-    let reference = FileSource::open(output_path)
+    let reference = open_source(output_path)
         .map_err(|error| ClientError::ReadFile(output_path.to_owned(), error))?;
     // The threads write out of order, so the file gets a name that no download resumes.
     let mut file = PartialFile::create(output_path, Hash::default())
@@ -57,7 +59,7 @@ pub(crate) async fn stage_patched_model(
     let (progress_endpoint, url) = (endpoint.clone(), endpoint.url.to_string());
     let writer = spawn_blocking(move || {
         let thread_count = thread::available_parallelism().map_or(1, NonZero::get);
-        let size = reference.get_size();
+        let size = reference.size;
         let result = file.write_in_parallel(size, |write_chunk| {
             let thread_count = thread_count.min(MAX_THREAD_COUNT);
             apply_model_patches(input, chain_length, &reference, thread_count, |offset, bytes| {

@@ -5,15 +5,12 @@
 
 use std::{
     collections::HashMap,
-    fs::File,
-    io,
-    os::unix::fs::FileExt,
     sync::{Arc, Weak},
 };
 
 use mergemesh_codec::{Decoder, DeltaLimits, EarlyVerification, VerifiedPayload};
 use mergemesh_protocol::ChunkSet;
-use mergemesh_tensor::{ChunkSource, IngestError, chunk::fill_chunk};
+use mergemesh_tensor::{FileSource, IngestError};
 use mergemesh_types::{BlobFile, CHUNK_SIZE, PayloadId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -23,26 +20,6 @@ use crate::threads::run_and_wait;
 
 /// The canonical bytes that are worth a turn in the decode queue and the start of its threads.
 const MIN_STEP_SIZE: u64 = 32 << 20;
-
-/// The first `size` bytes of a file that is not complete. Reads are not verified.
-pub(crate) struct ArrivedBytes {
-    pub file: File,
-    pub size: u64,
-}
-
-impl ChunkSource for ArrivedBytes {
-    fn get_size(&self) -> u64 {
-        self.size
-    }
-
-    fn read_chunk<'a>(&'a self, index: u32, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
-        fill_chunk(self, index, buffer)
-    }
-
-    fn read_unverified(&self, offset: u64, target: &mut [u8]) -> io::Result<()> {
-        self.file.read_exact_at(target, offset)
-    }
-}
 
 enum State {
     /// The header is incomplete. An upload has the limits of a delta.
@@ -76,14 +53,14 @@ impl Follower {
     /// Calls `step` with the bytes so far. Returns `None` once the early verification has ended.
     fn run_step<T>(
         &self,
-        step: impl FnOnce(&mut State, ArrivedBytes) -> Result<T, IngestError>,
+        step: impl FnOnce(&mut State, FileSource) -> Result<T, IngestError>,
     ) -> Option<T> {
         let state = self.state.upgrade()?;
         let mut state = Some(state.lock()).filter(|state| !matches!(**state, State::Ended))?;
         let size = u64::from(*self.chunk_count.borrow()) * CHUNK_SIZE as u64;
         let file = self.storage.disk.blobs.open_partial_file(self.file_id);
         let result =
-            file.map_err(Into::into).and_then(|file| step(&mut state, ArrivedBytes { file, size }));
+            file.map_err(Into::into).and_then(|file| step(&mut state, FileSource { file, size }));
         let end_verification = |error: &IngestError| {
             tracing::debug!(%error, "a payload is verified only once it is complete");
             *state = State::Ended;
@@ -95,7 +72,7 @@ impl Follower {
     fn find_due_step(
         &self,
         state: &mut State,
-        bytes: ArrivedBytes,
+        bytes: FileSource,
     ) -> Result<Option<u64>, IngestError> {
         if let State::Starting(limits) = state {
             let open_base = |hash| Ok(self.storage.open_base(&PayloadId(hash))?.1);
@@ -109,7 +86,7 @@ impl Follower {
             .then(|| early.get_payload_size()))
     }
 
-    fn verify_tensors(&self, state: &mut State, bytes: ArrivedBytes) -> Result<(), IngestError> {
+    fn verify_tensors(&self, state: &mut State, bytes: FileSource) -> Result<(), IngestError> {
         let State::Running(early) = state else { return Ok(()) };
         early.verify_ready_tensors(Arc::new(bytes), self.storage.thread_count)
     }

@@ -24,13 +24,13 @@ use mergemesh_store::{MAX_PACKED_SIZE, Purpose, TemporaryPath, Upload};
 use mergemesh_types::{BlobFile, BlobRef, PayloadId};
 use parking_lot::Mutex;
 
-use self::{arrivals::ReceivedFiles, decode_queue::DecodeQueue, payloads::MetadataCache};
 pub(crate) use self::{
-    arrivals::{Arrival, ArrivedBytes},
+    arrivals::Arrival,
     decode_queue::{DecodeOwner, Decoding},
     local_models::StagedBlob,
     manifests::read_contributions,
 };
+use self::{arrivals::ReceivedFiles, decode_queue::DecodeQueue, payloads::MetadataCache};
 use crate::{
     blob::OpenBlob,
     disk::{Disk, MEMBERS_FILE, RETENTION_FILE},

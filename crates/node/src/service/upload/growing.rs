@@ -6,7 +6,7 @@ use mergemesh_codec::{Container, Decoder, VerifiedPayload, compute_max_size};
 use mergemesh_quota::Permit;
 use mergemesh_store::{TemporaryPath, get_file_size};
 use mergemesh_tensor::{
-    ChunkSource, IngestError, Layout, PayloadError,
+    ChunkSource, FileSource, IngestError, Layout, PayloadError,
     chunk::{combine_chunk_hashes, hash_chunk},
 };
 use mergemesh_types::{
@@ -14,11 +14,7 @@ use mergemesh_types::{
 };
 
 use super::{DeltaRules, Progress, UploadedFile, reserve_disk_space};
-use crate::{
-    blob::is_caused_by_base,
-    driver::Components,
-    storage::{Arrival, ArrivedBytes},
-};
+use crate::{blob::is_caused_by_base, driver::Components, storage::Arrival};
 
 /// An upload of unknown size is charged to its team in steps of 16 MiB, since each reads the free space.
 const PERMIT_CHUNK_COUNT: usize = 64;
@@ -42,7 +38,7 @@ pub(super) struct GrowingUpload {
 
 /// Reads the complete upload before its file has its final layout.
 struct UploadSource {
-    bytes: ArrivedBytes,
+    bytes: FileSource,
     chunk_hashes: Vec<Hash>,
 }
 
@@ -155,7 +151,7 @@ impl GrowingUpload {
     /// Verifies what the arrival has not, of the file with `size` bytes.
     fn verify_file(&mut self, size: u64) -> Result<(VerifiedPayload, Decoder), IngestError> {
         let Components { disk, storage, .. } = &self.progress.node.0.components;
-        let bytes = ArrivedBytes { file: disk.blobs.open_partial_file(self.file.file_id)?, size };
+        let bytes = FileSource { file: disk.blobs.open_partial_file(self.file.file_id)?, size };
         let source = UploadSource { bytes, chunk_hashes: self.chunk_hashes.clone() };
         let container = Container::read(&source)?;
         let open_base = |_| storage.open_base(&self.rules.base.get_payload_id());
