@@ -60,6 +60,40 @@ deleted after about 11. That reader downloads the whole model.
 A response streams while the patch is encoded, so its size is not known in advance. The request is an RFC 3229 delta request instead of a new
 route: it takes one round trip, and an older node or a missing reference simply gives the whole model.
 
+## A reader's time
+
+On separate machines, pulling the next 1 GB version took 3.5 s, where writing and fsyncing the file took 1.1 s. The first guesses were the node's encoding
+and stages that run one after another. Both were wrong. A trace of one pull on an eight-core virtual machine, of 2.1 s in all:
+
+| Stage | Seconds |
+|---|---|
+| The start, and two small requests | 0.01 |
+| Hashing the old file, on all cores | 0.10 |
+| Transfer, reading, decoding, hashing and writing, which overlap. The node encodes its 53 MB in the first 0.24 s | 1.84 |
+| `fdatasync` | 0.002 |
+| The rename, which frees the old file | 0.13 |
+
+The long stage took as long as a plain buffered write of the same size, 0.8 to 3.8 s, while the disk took 0.3 s with `O_DIRECT`. These guests return free pages to their host
+after 2 s, so the first use of a page faults into the hypervisor. The 1.1 s of the comparison had been lucky: that write reused the pages which the pull's rename had just freed.
+
+| Option | Outcome |
+|---|---|
+| Drop the old file's cached pages as they are patched, so that the new file reuses them | Chosen. It also halves the page cache that an update needs. Mapped pages stay, so a server that has the old model mapped loses nothing, and its reader gains nothing |
+| `O_DIRECT` | Not built. The new model would not be cached, so its loader and the next pull would pay for the pages and read the disk |
+| Patch the file in place | Not built. A kill would leave a mixed version, and a process that has the model open would see it change |
+| Store the output's hash, to skip hashing it | Not built. It saves 0.1 s, and an edited file could then count as unchanged |
+
+The old and the new command pulled in turn from one node, with 20 adapters, and patches of 53 MB. These are medians and ranges in seconds:
+
+| Machine | Before | After | A synced write |
+|---|---|---|---|
+| Eight-core guests, node and reader apart, 6 pulls each | 2.85 (2.03 to 5.32) | 0.94 (0.58 to 1.26) | 2.6 (1.15 to 4.28) |
+| One 32-core machine, `scripts/benchmark_readers.py`'s pull without a link limit, 3 runs each | 0.64 (0.56 to 0.72) | 0.58 (0.50 to 0.62) | 0.42 |
+| The same through Python | 0.66 (0.59 to 1.08) | 0.70 (0.67 to 1.08) | 0.42 |
+
+The second machine keeps its memory, and shows no difference beyond noise. A reader whose old file is no longer cached was not measured. The harness now compares a pull with
+the faster of two synced writes, since a single one would have become slower with this change.
+
 ## Following
 
 A follower subscribes again after each update, instead of draining one stream. The first event is the served version, so superseded
