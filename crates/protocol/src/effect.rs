@@ -115,6 +115,6 @@ pub struct MergeJob {
     pub must_rebuild: bool,
     /// Whether a contribution has left the set since the previous job.
     pub has_removal: bool,
-    /// The duration of the jobs that were cancelled or discarded since the last version.
+    /// The duration of the jobs that failed, or were cancelled or discarded, since the last version.
     pub discarded_time: Duration,
 }

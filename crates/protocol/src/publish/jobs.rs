@@ -18,6 +18,8 @@ pub(super) struct Jobs {
     merge_time: Duration,
     /// The duration of the jobs that were discarded since the last publication.
     wasted_time: Duration,
+    /// The same, with the jobs that failed.
+    unpublished_time: Duration,
     /// Whether retractions are deferred while a job runs.
     is_protected: bool,
 }
@@ -48,8 +50,8 @@ impl Jobs {
         now < self.next_attempt
     }
 
-    pub fn get_wasted_time(&self) -> Duration {
-        self.wasted_time
+    pub fn get_unpublished_time(&self) -> Duration {
+        self.unpublished_time
     }
 
     pub fn get_persistent_failure(&self) -> Option<MergeFailure> {
@@ -111,6 +113,7 @@ impl Jobs {
     pub fn end_job(&mut self, now: Duration, is_success: bool) -> Option<EndedJob> {
         let RunningJob { start_time, is_rebuild, .. } = self.running.take()?;
         let duration = now - start_time;
+        self.unpublished_time += duration;
         if is_success {
             (self.merge_time, self.failure) = (duration, None);
         } else {
@@ -136,7 +139,7 @@ impl Jobs {
     }
 
     pub fn record_valid_result(&mut self, has_deferred_records: bool) {
-        self.wasted_time = Duration::ZERO;
+        (self.wasted_time, self.unpublished_time) = Default::default();
         self.is_protected &= has_deferred_records;
     }
 }

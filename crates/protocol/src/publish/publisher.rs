@@ -229,7 +229,7 @@ impl Publisher {
             contributions: self.ready.get_merged().clone(),
             must_rebuild,
             has_removal,
-            discarded_time: self.jobs.get_wasted_time(),
+            discarded_time: self.jobs.get_unpublished_time(),
         }));
         true
     }

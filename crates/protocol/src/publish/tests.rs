@@ -13,9 +13,9 @@ use crate::{
     context::Context,
     records::Records,
     test_support::{
-        create_add_record, create_blobs, create_context, create_file, create_payload, create_peers,
-        create_pool_record, create_records, create_retraction_record, create_slot_records,
-        take_effects,
+        advance_time, create_add_record, create_blobs, create_context, create_file, create_payload,
+        create_peers, create_pool_record, create_records, create_retraction_record,
+        create_slot_records, take_effects,
     },
     transfer::{TransferView, Transfers},
     wire::Availability,
@@ -328,6 +328,21 @@ fn a_slot_keeps_its_contribution_until_the_next_is_held_and_cancels_no_job() {
     assert!(is_in_version(&node));
     assert_eq!(node.publish_version(), Some(vec![2, 3, 4]));
     assert!(!is_in_version(&node));
+}
+
+#[test]
+fn a_job_gets_the_time_of_the_failed_jobs_since_the_last_version() {
+    let mut node = Node::new(&[]);
+    let results = [Err(MergeFailure::Other), Err(MergeFailure::Other), Ok(OUTPUT), Ok(OUTPUT)];
+    for (number, (result, expected_seconds)) in (1..).zip(results.into_iter().zip([0, 2, 4, 0])) {
+        node.push_payload(number);
+        node.schedule_merges();
+        assert_effects!(&mut node.context, [Effect::Merge(MergeJob { discarded_time, .. })]
+            if discarded_time.as_secs() == expected_seconds);
+        advance_time(&mut node.context, 2000);
+        node.finish_merge(result);
+        advance_time(&mut node.context, 1000);
+    }
 }
 
 #[test]
