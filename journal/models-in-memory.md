@@ -1,0 +1,45 @@
+# Models in memory
+
+## Problem
+
+A shared merge of a 4 GB model took 5 to 18 s and 39 CPU seconds for each write and node, against a roofline of about 3 s, which the
+patches' bytes set, and 6 CPU seconds. On two cores, 1 GB took 4.4 s against 1 s. Every version above 256 MiB went to a new file:
+
+- Its pages had to be allocated, and on these virtual machines the first touch of a page also faults in the host.
+- `write` holds the file's lock, so eight threads wrote one at a time.
+- The kernel then wrote 4 GB to the disk, 12 TB a day at the lab's rate, for a file that the next start deletes.
+
+An earlier experiment raised the dirty limits and found no gain, so the file had been ruled out. That removed only the third cost.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Raise the dirty limits | Needs a sysctl, and gained nothing |
+| Reuse two files on the disk | Saves the allocation, but keeps the lock, and every version older than 30 s is still written back. Not built |
+| Map a file on the disk | A full disk or an I/O error becomes `SIGBUS`, and each writeback makes every page fault again. Not built |
+| Two files in memory, with mappings that stay (chosen) | No allocation, lock or writeback. The memory cannot be reclaimed, so it has a budget, and the disk remains the fallback |
+
+Readers still use `pread` and verify every chunk, so nothing changes for them. Models under 64 MiB stay on the disk, where their reuse
+already avoided these costs.
+
+## Gain
+
+Sixteen eight-core machines played the same seven writes to the 4 GB model, once with each build. The new build also had the delay of
+[shared-merges.md](shared-merges.md#delaying-a-merge) switched off. Times are p50 / maximum.
+
+| | `4cc0624` | In memory |
+|---|---|---|
+| Adapter, time to fleet | 13.6 / 16.9 s | 4.4 / 5.7 s |
+| Checkpoint | 39.9 s | 20.9 s |
+| Retraction | 5.4 s | 1.8 s |
+| Merge on the last node | 5.4 to 18.0 s | 1.7 to 3.7 s |
+| CPU seconds for each write and node | 39 | 12 |
+| Disk writes for each write and node | 4.0 GB | 0.18 GB |
+
+What remains of the merge is the link: 260 MB of patches at 90 to 130 MB/s.
+
+## Cost
+
+A promotion can no longer link the served file, and copies it. The two files take a quarter of the memory that the page cache had.
+A pool that is idle keeps its served model in memory, so a later pool may find no room and use the disk.
