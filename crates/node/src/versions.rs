@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use mergemesh_api::VersionEvent;
 use mergemesh_merge::Recipe;
+use mergemesh_protocol::MergeOutput;
 use mergemesh_tensor::Layout;
 use mergemesh_types::{Contribution, ContributionSet, Hash, SetDifference};
 use tokio::sync::broadcast;
@@ -77,8 +78,7 @@ pub(crate) struct Candidate {
     pub version: Arc<PublishedVersion>,
     /// `None` if the candidate only replaces the file of the served version.
     pub event: Option<VersionEvent>,
-    /// Whether peers computed a part of its model.
-    pub is_copy: bool,
+    pub output: MergeOutput,
 }
 
 pub(crate) struct PoolVersions {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use mergemesh_crdt::Record;
-use mergemesh_protocol::{Cell, Core, Event, Identity, LinkId, MergeOutput, NotReady};
+use mergemesh_protocol::{Cell, Core, Event, Identity, LinkId, NotReady};
 use mergemesh_store::get_file_size;
 use mergemesh_types::{BlobFile, BlobName, BlobRef, Hash, PayloadId};
 
@@ -18,7 +18,7 @@ use crate::{
     space::SpaceHost,
     storage::{self, Admission, DecodeOwner, StagedBlob, StorageHost},
     transport::{LinkHandle, ReplyHandler, StripeSession, TransportHost},
-    versions::{Candidate, PublishedVersion},
+    versions::PublishedVersion,
 };
 
 /// The driver owns the components, so their reference to it is weak.
@@ -213,10 +213,7 @@ impl MergerHost for DriverHandle {
             let mut state = driver.lock_state();
             let Some(MergeReport { result, snapshot_job_number }) = take_report() else { return };
             let result = result.map(|candidate| {
-                let Candidate { version, is_copy, .. } =
-                    state.pools.entry(pool_id).or_default().candidate.insert(candidate);
-                let (set_digest, model_hash) = (version.set_digest, version.get_model_hash());
-                MergeOutput { set_digest, model_hash, is_copy: *is_copy }
+                state.pools.entry(pool_id).or_default().candidate.insert(candidate).output
             });
             state.handle_event(Event::MergeFinished { pool_id, result });
             if let Some(job_number) = snapshot_job_number {

@@ -1,9 +1,12 @@
 //! One merge job, from its set to a version that can be published.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use mergemesh_merge::{Engine, MergeError, Recipe};
-use mergemesh_protocol::{MergeFailure, MergeJob};
+use mergemesh_protocol::{MergeFailure, MergeJob, MergeOutput};
 use mergemesh_store::BlobWriter;
 use mergemesh_types::{Hash, PayloadId};
 
@@ -12,14 +15,6 @@ use crate::{
     blob::OpenBlob,
     versions::{Candidate, PublishedVersion},
 };
-
-/// A model whose chunks are all in its file.
-pub(super) struct WrittenModel {
-    pub set_digest: Hash,
-    pub model_hash: Hash,
-    /// Whether peers computed a part of it.
-    pub is_copy: bool,
-}
 
 impl Merger {
     pub(super) fn run_merge(
@@ -49,7 +44,7 @@ impl Merger {
             .map_err(describe_disk_failure)?;
         // A model also counts as corrupt once a full disk has given its file to this job.
         let reference = previous.as_deref().filter(|previous| !previous.model.is_corrupt());
-        let WrittenModel { set_digest, model_hash, is_copy } = match sharing {
+        let output @ MergeOutput { set_digest, model_hash, .. } = match sharing {
             Some(plan) => self.merge_shared(job, (pool, &engine), plan, &writer, reference)?,
             None => self.merge_locally(job, (pool, &engine), &writer, reference)?,
         };
@@ -74,7 +69,8 @@ impl Merger {
         let previous_set =
             previous.map(|previous| previous.contributions.clone()).unwrap_or_default();
         let event = (!is_repair).then(|| version.create_event(&previous_set));
-        Ok(Candidate { version: Arc::new(version), event, is_copy })
+        let output = MergeOutput { model_hash: version.get_model_hash(), ..output };
+        Ok(Candidate { version: Arc::new(version), event, output })
     }
 
     /// Computes the whole model, except for the chunks that `reference` shares with it.
@@ -84,7 +80,7 @@ impl Merger {
         (pool, engine): (&PoolMerger, &Engine),
         writer: &BlobWriter,
         reference: Option<&PublishedVersion>,
-    ) -> Result<WrittenModel, MergeFailure> {
+    ) -> Result<MergeOutput, MergeFailure> {
         let (cancellation, start) = (pool.progress.lock().cancellation.clone(), Instant::now());
         let reuse_chunk = |index: u32, chunk_hash: &Hash| {
             let reader = reference.and_then(|version| version.model.get_model_reader());
@@ -118,10 +114,11 @@ impl Merger {
         counters.merged_deltas += merged.delta_count as u64;
         counters.snapshot_reads += u64::from(merged.is_restored);
         counters.computed_size += merged.model.size;
-        Ok(WrittenModel {
+        Ok(MergeOutput {
             set_digest: merged.set_digest,
             model_hash: merged.model.hash,
             is_copy: false,
+            max_next_delay: Duration::ZERO,
         })
     }
 

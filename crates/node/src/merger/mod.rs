@@ -26,7 +26,6 @@ use tokio::sync::Semaphore;
 
 pub(crate) use self::snapshots::delete_incomplete_snapshots;
 use self::{
-    job::WrittenModel,
     model_files::MODEL_MEMORY_UNIT,
     queue::MergeQueue,
     scheduling::MergeTask,

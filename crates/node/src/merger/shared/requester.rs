@@ -10,8 +10,8 @@ use std::{
 
 use mergemesh_merge::{BaseModel, CancellationFlag, Engine};
 use mergemesh_protocol::{
-    Cell, MergeFailure, MergeJob, ShareOutcome, SharedMerge, StripeLayout, StripePatch,
-    StripeReply, StripeRequest, StripeTask,
+    Cell, MergeFailure, MergeJob, MergeOutput, ShareOutcome, SharedMerge, StripeLayout,
+    StripePatch, StripeReply, StripeRequest, StripeTask,
 };
 use mergemesh_store::BlobWriter;
 use mergemesh_tensor::chunk::combine_chunk_hashes;
@@ -24,7 +24,7 @@ use super::{
     patches::{ApplyError, PatchWriter, Reference, hash_stripe},
 };
 use crate::{
-    merger::{Merger, PoolMerger, WrittenModel, describe_disk_failure},
+    merger::{Merger, PoolMerger, describe_disk_failure},
     transport::{ReplyHandler, StripeSession},
     versions::PublishedVersion,
 };
@@ -129,7 +129,7 @@ impl Merger {
         SharingPlan { cell, is_once }: SharingPlan,
         writer: &BlobWriter,
         reference: Option<&PublishedVersion>,
-    ) -> Result<WrittenModel, MergeFailure> {
+    ) -> Result<MergeOutput, MergeFailure> {
         let (layout, start) = (StripeLayout::new(engine.get_model_size()), self.start.elapsed());
         tracing::debug!(pool_id = %job.pool_id, is_once, "starting a shared merge");
         let reference = reference.filter(|_| !pool.sharing.lock().is_reference_suspect);
@@ -171,14 +171,19 @@ impl Merger {
             // Others were faster, but the next merge needs this node's sums.
             sessions.own.start_warm_up(own_stripes);
         }
-        let is_copy = outcome.received_size > 0;
+        let (is_copy, max_next_delay) = (outcome.received_size > 0, outcome.max_next_delay);
         if reference.is_some() {
             let now = self.start.elapsed();
             pool.sharing.lock().costs.record_shared_merge(now, now - start);
         }
         self.record_outcome(pool, outcome);
         let set_digest = engine.compute_set_digest(&job.contributions);
-        Ok(WrittenModel { set_digest, model_hash: combine_chunk_hashes(&chunk_hashes), is_copy })
+        Ok(MergeOutput {
+            set_digest,
+            model_hash: combine_chunk_hashes(&chunk_hashes),
+            is_copy,
+            max_next_delay,
+        })
     }
 
     /// Returns the hashes of the model's chunks.
@@ -247,8 +252,15 @@ impl Merger {
     }
 
     fn record_outcome(&self, pool: &PoolMerger, outcome: ShareOutcome) {
-        let ShareOutcome { computed_size, received_size, fallback_size, outvoted, late, suspects } =
-            outcome;
+        let ShareOutcome {
+            computed_size,
+            received_size,
+            fallback_size,
+            outvoted,
+            late,
+            suspects,
+            ..
+        } = outcome;
         tracing::debug!(pool_id = %pool.pool_id, computed_size, received_size, fallback_size, ?suspects, "finished a shared merge");
         pool.sharing.lock().suspects = suspects;
         for address in &outvoted {
