@@ -13,6 +13,7 @@ mod driver;
 mod events;
 mod memory;
 mod merger;
+mod prefault;
 mod service;
 mod space;
 mod storage;

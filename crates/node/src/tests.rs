@@ -319,8 +319,15 @@ fn transport_stores_a_valid_chunk_and_reports_a_corrupt_one() {
     *receiver.host.chunk_target.lock().unwrap() = Some(file);
     let send_chunk = |chunk_hash: Hash| {
         sender.disk.blobs.write_chunk(file, 0, &bytes, &chunk_hash).unwrap();
-        let (chunk, mut wakers) =
-            (OutgoingChunk { file, index: 0, requested_name: file.blob.get_name() }, Vec::new());
+        let (chunk, mut wakers) = (
+            OutgoingChunk {
+                file,
+                index: 0,
+                requested_name: file.blob.get_name(),
+                deadline: Duration::ZERO,
+            },
+            Vec::new(),
+        );
         sender.host.link_handle.lock().unwrap().as_ref().unwrap().send_chunk(chunk, &mut wakers);
         wakers.into_iter().for_each(std::task::Waker::wake);
         receiver.receive_event()

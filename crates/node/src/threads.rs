@@ -1,11 +1,50 @@
 //! Starts tasks, and threads at the intended priority. A thread inherits the niceness of its
 //! creator, and an unprivileged process cannot lower that again.
 
-use std::sync::{Arc, mpsc};
+use std::{
+    cell::RefCell,
+    sync::{Arc, mpsc},
+};
 
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 use tokio::runtime::Handle;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+type Wakeup = Box<dyn FnOnce()>;
+
+thread_local! {
+    /// It is `Some` while the thread has a [`DeferredWakeups`].
+    static WAKEUPS: RefCell<Option<Vec<Wakeup>>> = const { RefCell::new(None) };
+}
+
+/// Defers this thread's calls of [`run_wakeup`] until it is dropped. A thread that wakes another is
+/// often preempted by it, and starting blocking work takes the lock of the runtime's thread pool.
+/// On a busy machine, either would prolong the hold of a lock that every other thread needs.
+pub(crate) struct DeferredWakeups {
+    /// Those of an enclosing deferral.
+    outer: Option<Vec<Wakeup>>,
+}
+
+impl DeferredWakeups {
+    pub fn start() -> Self {
+        Self { outer: WAKEUPS.replace(Some(Vec::new())) }
+    }
+}
+
+impl Drop for DeferredWakeups {
+    fn drop(&mut self) {
+        WAKEUPS.replace(self.outer.take()).into_iter().flatten().for_each(run_wakeup);
+    }
+}
+
+/// Calls `wake`, now or at the end of this thread's [`DeferredWakeups`]. The wakeups of different
+/// threads may thus run in any order.
+pub(crate) fn run_wakeup(wake: impl FnOnce() + 'static) {
+    if WAKEUPS.with_borrow(Option::is_none) {
+        return wake();
+    }
+    WAKEUPS.with_borrow_mut(|wakeups| wakeups.get_or_insert_default().push(Box::new(wake)));
+}
 
 /// On Linux the process id names the main thread, and `None` only the calling one.
 fn get_process_niceness() -> i32 {
@@ -14,11 +53,14 @@ fn get_process_niceness() -> i32 {
 
 /// Runs `start`, which may create threads, on `runtime` if the calling thread has a low priority.
 fn start_at_normal_priority(runtime: &Handle, start: impl FnOnce(&Handle) + Send + 'static) {
-    if getpriority_process(None).is_ok_and(|niceness| niceness > get_process_niceness()) {
-        runtime.spawn(async { start(&Handle::current()) });
-    } else {
-        start(runtime);
-    }
+    let runtime = runtime.clone();
+    run_wakeup(move || {
+        if getpriority_process(None).is_ok_and(|niceness| niceness > get_process_niceness()) {
+            runtime.spawn(async { start(&Handle::current()) });
+        } else {
+            start(&runtime);
+        }
+    });
 }
 
 fn spawn_blocking(runtime: &Handle, work: impl FnOnce() + Send + 'static) {
@@ -110,6 +152,24 @@ impl Tasks {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn wakeups_run_in_order_at_the_end_of_the_outermost_deferral() {
+        let (sender, receiver) = mpsc::channel();
+        let send_number = |number: u32| {
+            let sender = sender.clone();
+            run_wakeup(move || sender.send(number).unwrap());
+        };
+        let outer = DeferredWakeups::start();
+        send_number(1);
+        let inner = DeferredWakeups::start();
+        send_number(2);
+        drop(inner);
+        assert_eq!(receiver.try_iter().count(), 0);
+        drop(outer);
+        send_number(3);
+        assert_eq!(Vec::from_iter(receiver.try_iter()), [1, 2, 3]);
+    }
 
     #[test]
     fn blocking_work_does_not_inherit_a_low_priority() {

@@ -186,7 +186,7 @@ impl Core {
                 .collector
                 .handle_manifest_read(collector_view!(self), manifest_id, contribution_ids),
             Event::SyncAllBlobs => {
-                self.blobs.end_sync_delays(context.now);
+                self.blobs.end_sync_delays();
                 self.start_background_syncs();
             }
 

@@ -30,6 +30,8 @@ pub enum Effect {
         index: u32,
         /// The name under which the peer knows the blob. It may be that of an upload.
         requested_name: BlobName,
+        /// A link sends its queued chunks in ascending order of this time, and queues none twice.
+        deadline: Duration,
     },
 
     /// Append and fsync: `RecordsStored` or `RecordsNotStored`.

@@ -13,7 +13,7 @@ mod reserve;
 mod version_log;
 
 pub use blob_file::{BlobReader, BlobWriter, MemoryFile, TemporaryPath, get_file_size};
-pub use blob_store::{BlobStore, StoredFiles, Upload};
+pub use blob_store::{BlobStore, PrefaultedPages, StoredFiles, Upload};
 pub use direct::evict_stale_pages;
 pub use directory::{DataDirectory, FORMAT_VERSION};
 pub use pack::MAX_PACKED_SIZE;

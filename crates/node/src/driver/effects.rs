@@ -5,6 +5,7 @@ use mergemesh_protocol::Effect;
 use super::{Components, Driver, State};
 use crate::storage::DecodeOwner;
 use crate::{
+    threads::run_wakeup,
     transport::{self, OutgoingChunk},
     versions::PoolVersions,
 };
@@ -23,10 +24,10 @@ impl Driver {
                     handle.send_message(message, &mut state.message_wakers);
                 }
             }
-            Effect::SendChunk { link, file, index, requested_name } => {
+            Effect::SendChunk { link, file, index, requested_name, deadline } => {
                 if let Some(handle) = state.links.get(&link) {
                     handle.send_chunk(
-                        OutgoingChunk { file, index, requested_name },
+                        OutgoingChunk { file, index, requested_name, deadline },
                         &mut state.chunk_wakers,
                     );
                 }
@@ -63,10 +64,10 @@ impl Driver {
                     {
                         storage.start_adoption(version.model.clone());
                     }
-                    self.publication.notify_waiters();
+                    self.notify_publication();
                 }
             }
-            Effect::ServeChannel { .. } => self.publication.notify_waiters(),
+            Effect::ServeChannel { .. } => self.notify_publication(),
             Effect::Withdraw { pool_id } => {
                 state.pools.get_mut(&pool_id).into_iter().for_each(PoolVersions::withdraw_version);
                 archive.evict_pool(pool_id);
@@ -91,13 +92,18 @@ impl Driver {
             }
             Effect::WriteFinished { request_id, result } => {
                 if let Some(waiter) = state.write_waiters.remove(&request_id) {
-                    let _ = waiter.send(result);
+                    run_wakeup(move || drop(waiter.send(result)));
                 }
             }
             Effect::RefreshFinished { request_id } => {
                 drop(state.refresh_waiters.remove(&request_id))
             }
         }
+    }
+
+    fn notify_publication(&self) {
+        let publication = self.publication.clone();
+        run_wakeup(move || publication.notify_waiters());
     }
 
     /// A pool counts once its base is held, so one that is too large for this disk blocks no other.

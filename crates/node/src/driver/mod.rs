@@ -43,9 +43,10 @@ use crate::{
     disk::Disk,
     memory,
     merger::Merger,
+    prefault::prefault_while_idle,
     space::Space,
     storage::Storage,
-    threads::{Tasks, run_and_wait},
+    threads::{DeferredWakeups, Tasks, run_and_wait, run_wakeup},
     transport::{self, LinkHandle, Transport},
     versions::PoolVersions,
 };
@@ -75,8 +76,8 @@ pub(crate) struct Driver {
     query_handler: OnceLock<QueryHandler>,
     state: Mutex<State>,
     start: Instant,
-    timer_change: Notify,
-    publication: Notify,
+    timer_change: Arc<Notify>,
+    publication: Arc<Notify>,
 }
 
 pub(crate) struct State {
@@ -101,12 +102,13 @@ pub(crate) struct State {
     chunk_wakers: Vec<Waker>,
 }
 
-/// Wakes the connections' tasks after it unlocks. A thread that is woken earlier preempts this one,
-/// sends only the first message, and blocks on the lock.
+/// Wakes tasks and threads after it unlocks. A thread that is woken earlier preempts this one and
+/// blocks on the lock, and a connection's task sends only the first message.
 struct StateGuard<'a> {
     /// `None` only during the drop.
     state: Option<MutexGuard<'a, State>>,
     driver: &'a Driver,
+    _wakeups: DeferredWakeups,
 }
 
 impl Deref for StateGuard<'_> {
@@ -168,7 +170,8 @@ impl StateGuard<'_> {
         state.revocation_count.send_if_modified(|known| std::mem::replace(known, count) != count);
         if state.core.poll_timeout() < state.timer_deadline {
             state.timer_deadline = Duration::ZERO;
-            driver.timer_change.notify_one();
+            let timer_change = driver.timer_change.clone();
+            run_wakeup(move || timer_change.notify_one());
         }
     }
 }
@@ -269,8 +272,8 @@ impl Driver {
                 query_handler: OnceLock::new(),
                 state: Mutex::new(state),
                 start,
-                timer_change: Notify::new(),
-                publication: Notify::new(),
+                timer_change: Arc::default(),
+                publication: Arc::default(),
             }
         });
         Ok((driver, record_batches))
@@ -285,13 +288,15 @@ impl Driver {
         let _ = self.query_handler.set(handler);
     }
 
-    pub fn start_tasks(self: &Arc<Self>, listener: TcpListener, scrub_interval: Duration) {
-        let Components { tasks, transport, space, merger, .. } = &self.components;
+    pub fn start_tasks(self: &Arc<Self>, listener: TcpListener, config: &NodeConfig) {
+        let (scrub_interval, merge_memory) = (config.scrub_interval, config.merge_memory as u64);
+        let Components { disk, tasks, transport, space, merger, .. } = &self.components;
         tasks.spawn_task(self.clone().run_timer());
         tasks.spawn_task(space.clone().maintain_reserve());
         tasks.spawn_task(merger.clone().scrub_models(scrub_interval));
         tasks.spawn_task(self.clone().maintain_pool_files(scrub_interval));
         tasks.spawn_task(transport::accept_links(transport.clone(), listener));
+        tasks.spawn_task(prefault_while_idle(disk.clone(), transport.clone(), merge_memory));
         tasks.spawn_task(memory::release_memory_after_bursts(transport.clone()));
     }
 
@@ -319,7 +324,7 @@ impl Driver {
         // A panic may have left the state inconsistent, and a restart recovers from the disk.
         let state =
             state.or_else(|| self.state.lock().ok()).unwrap_or_else(|| std::process::abort());
-        StateGuard { state: Some(state), driver: self }
+        StateGuard { state: Some(state), driver: self, _wakeups: DeferredWakeups::start() }
     }
 
     async fn run_timer(self: Arc<Self>) {

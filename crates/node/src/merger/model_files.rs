@@ -143,6 +143,7 @@ impl Merger {
         let purpose = if was_served { Purpose::NextModel } else { Purpose::FirstModel };
         let create_file = || {
             let (writer, path) = self.disk.reserve.create_blob_file(purpose, &path, size)?;
+            self.disk.blobs.prefaulted.release_pages(size, size);
             Ok((writer, CreatedFile::for_path(path)))
         };
         let demand = Demand::Essential(size);

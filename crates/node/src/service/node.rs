@@ -81,7 +81,7 @@ impl Node {
             record_batches,
             config.scrub_interval,
         )?;
-        context.driver.start_tasks(listener, config.scrub_interval);
+        context.driver.start_tasks(listener, &config);
         context.components.tasks.spawn_task(context.components.archive.clone().expire_patches());
         Ok(Self(context, Account::default()))
     }

@@ -36,7 +36,7 @@ use crate::{
     disk::{Disk, MEMBERS_FILE, RETENTION_FILE},
     events::EventSink,
     space::{Demand, Space, lacks_space},
-    threads::Tasks,
+    threads::{Tasks, run_wakeup},
 };
 
 const WRITEBACK_CHUNK_COUNT: u32 = 16;
@@ -148,7 +148,8 @@ impl Storage {
     }
 
     pub fn store_records(&self, records: Vec<Record>) {
-        let _ = self.record_queue.send(records);
+        let queue = self.record_queue.clone();
+        run_wakeup(move || drop(queue.send(records)));
     }
 
     pub fn save_members(&self, members: Vec<Arc<Member>>) {

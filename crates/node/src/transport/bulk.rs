@@ -5,6 +5,7 @@
 
 use std::{
     cell::RefCell,
+    collections::VecDeque,
     future::poll_fn,
     io,
     sync::Arc,
@@ -50,6 +51,18 @@ pub(crate) struct OutgoingChunk {
     pub file: BlobFile,
     pub index: u32,
     pub requested_name: BlobName,
+    /// A link sends its queued chunks in ascending order of this time.
+    pub deadline: Duration,
+}
+
+impl OutgoingChunk {
+    /// Returns `None` if the chunk is queued already, as when a peer repeats a request that has timed out.
+    pub(super) fn find_queue_index(&self, queued: &VecDeque<Self>) -> Option<usize> {
+        let is_same =
+            |other: &Self| other.index == self.index && other.file.file_id == self.file.file_id;
+        (!queued.iter().any(is_same))
+            .then(|| queued.partition_point(|other| other.deadline <= self.deadline))
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -126,7 +139,7 @@ fn send_chunk(
 }
 
 fn read_frame(transport: &Transport, chunk: OutgoingChunk, frame: &mut Vec<u8>) -> io::Result<()> {
-    let OutgoingChunk { file, index, requested_name } = chunk;
+    let OutgoingChunk { file, index, requested_name, .. } = chunk;
     frame.resize(HEADER_SIZE, 0);
     let chunk_hash = transport.disk.blobs.append_unverified_chunk(file, index, frame)?;
     let size = (frame.len() - HEADER_SIZE) as u32;
@@ -198,4 +211,26 @@ fn store_chunk(
         Event::ChunkStored { link, file, index }
     };
     chunk_events::queue_event(transport, event);
+}
+
+#[cfg(test)]
+mod tests {
+    use mergemesh_types::{BlobRef, StoredBlob};
+
+    use super::*;
+
+    #[test]
+    fn a_chunk_is_queued_once_and_behind_those_with_no_later_deadline() {
+        let blob = StoredBlob::for_payload(BlobRef { hash: Hash::default(), size: 1 << 30 });
+        let create_chunk = |file_id, index, seconds| OutgoingChunk {
+            file: BlobFile { blob, file_id },
+            index,
+            requested_name: blob.get_name(),
+            deadline: Duration::from_secs(seconds),
+        };
+        let queued = VecDeque::from([create_chunk(1, 0, 1), create_chunk(1, 200, 6)]);
+        assert_eq!(create_chunk(2, 0, 1).find_queue_index(&queued), Some(1));
+        assert_eq!(create_chunk(1, 201, 6).find_queue_index(&queued), Some(2));
+        assert_eq!(create_chunk(1, 0, 2).find_queue_index(&queued), None);
+    }
 }

@@ -131,7 +131,7 @@ impl LinkHandle {
     }
 
     pub fn send_chunk(&self, chunk: OutgoingChunk, wakers: &mut Vec<Waker>) {
-        self.chunks.push_item(chunk, wakers);
+        self.chunks.insert_item(chunk, |queued| chunk.find_queue_index(queued), wakers);
     }
 }
 
@@ -183,6 +183,11 @@ impl Transport {
 
     pub fn get_identity(&self) -> &Identity {
         &self.identity
+    }
+
+    /// Returns the bytes that the bulk connections have sent and received.
+    pub fn count_bulk_bytes(&self) -> u64 {
+        self.bulk_traffic.count_bytes() + self.remote_bulk_traffic.count_bytes()
     }
 
     fn get_bulk_runtime(&self) -> &Handle {

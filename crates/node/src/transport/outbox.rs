@@ -41,10 +41,20 @@ impl<T> Outbox<T> {
 
     /// Returns false if the outbox is full. The caller must wake the tasks in `wakers`.
     pub fn push_item(&self, item: T, wakers: &mut Vec<Waker>) -> bool {
+        self.insert_item(item, |items| Some(items.len()), wakers)
+    }
+
+    /// Does what [`Self::push_item`] does, at the index that `find_index` returns, if any.
+    pub fn insert_item(
+        &self,
+        item: T,
+        find_index: impl FnOnce(&VecDeque<T>) -> Option<usize>,
+        wakers: &mut Vec<Waker>,
+    ) -> bool {
         let mut queue = self.queue.lock();
         let has_room = queue.items.len() < self.capacity;
-        if has_room {
-            queue.items.push_back(item);
+        if has_room && let Some(index) = find_index(&queue.items) {
+            queue.items.insert(index, item);
             wakers.extend(queue.waker.take());
         }
         has_room

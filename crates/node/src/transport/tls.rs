@@ -53,6 +53,12 @@ pub(crate) struct Traffic {
     pub received: AtomicU64,
 }
 
+impl Traffic {
+    pub fn count_bytes(&self) -> u64 {
+        self.sent.load(Ordering::Relaxed) + self.received.load(Ordering::Relaxed)
+    }
+}
+
 pub(super) enum Session {
     Client(UnbufferedClientConnection),
     Server(UnbufferedServerConnection),

@@ -9,7 +9,7 @@ use mergemesh_types::{BlobFile, PayloadId};
 
 use super::{
     Blobs, Durability,
-    tuning::{MAX_BACKGROUND_SYNCS, MAX_SYNC_OFFSET_MS, SYNC_DELAY},
+    tuning::{MAX_BACKGROUND_SYNCS, MAX_SYNC_OFFSET_MS, MAX_SYNC_POSTPONEMENT, SYNC_DELAY},
 };
 use crate::{Effect, context::Context};
 
@@ -101,13 +101,21 @@ impl Blobs {
     }
 
     /// Makes every background fsync due.
-    pub fn end_sync_delays(&mut self, now: Duration) {
-        self.syncs.pending.iter_mut().for_each(|(due, _)| *due = now);
+    pub fn end_sync_delays(&mut self) {
+        self.syncs.pending.iter_mut().for_each(|(due, _)| *due = Duration::ZERO);
     }
 
-    /// Starts the fsyncs that are due, or with `is_urgent` also later ones.
-    pub fn start_background_syncs(&mut self, context: &mut Context, is_urgent: bool) {
-        let horizon = if is_urgent { Duration::MAX } else { context.now };
+    /// Starts the fsyncs that are due, or with `is_urgent` also later ones. While the node
+    /// `is_receiving` payloads, they would compete with those for the core and with replicas for the disk.
+    pub fn start_background_syncs(
+        &mut self,
+        context: &mut Context,
+        is_urgent: bool,
+        is_receiving: bool,
+    ) {
+        let postponement = MAX_SYNC_POSTPONEMENT * u32::from(is_receiving);
+        let horizon =
+            if is_urgent { Duration::MAX } else { context.now.saturating_sub(postponement) };
         while self.syncs.syncing_file_ids.len() < MAX_BACKGROUND_SYNCS
             && let Some((_, payload_id)) =
                 self.syncs.pending.pop_front_if(|(due, _)| *due <= horizon)

@@ -3,7 +3,7 @@ use std::time::Duration;
 use super::{
     ScanOutcome,
     durability::SyncOutcome,
-    tuning::{MAX_BACKGROUND_SYNCS, SYNC_DELAY},
+    tuning::{MAX_BACKGROUND_SYNCS, MAX_SYNC_POSTPONEMENT, SYNC_DELAY},
 };
 use crate::{
     Effect,
@@ -18,10 +18,10 @@ fn background_syncs_are_delayed_and_limited_but_a_write_syncs_at_once() {
     let (context, mut blobs) = (&mut create_context(), create_blobs());
     let files = [1, 2, 3, 4, 5, 6].map(|number| create_file(number, 1));
     files.iter().for_each(|file| _ = blobs.hold_file(context, *file, false, None));
-    blobs.start_background_syncs(context, false);
+    blobs.start_background_syncs(context, false, false);
     assert_effects!(context, []);
     context.now += SYNC_DELAY;
-    blobs.start_background_syncs(context, false);
+    blobs.start_background_syncs(context, false, false);
     assert_eq!(take_effects(context).len(), MAX_BACKGROUND_SYNCS);
 
     let payload_id = files[5].blob.get_payload_id();
@@ -30,6 +30,24 @@ fn background_syncs_are_delayed_and_limited_but_a_write_syncs_at_once() {
     assert!(!blobs.is_verified_and_durable(&payload_id, Duration::ZERO));
     assert_eq!(blobs.handle_file_synced(context, files[5], true), SyncOutcome::Durable);
     assert!(blobs.is_verified_and_durable(&payload_id, Duration::ZERO));
+}
+
+#[test]
+fn a_node_that_is_receiving_postpones_background_syncs_unless_a_snapshot_waits_for_them() {
+    let (context, mut blobs) = (&mut create_context(), create_blobs());
+    let files = [1, 2].map(|number| create_file(number, 1));
+    _ = blobs.hold_file(context, files[0], false, None);
+    context.now += MAX_SYNC_POSTPONEMENT;
+    blobs.start_background_syncs(context, false, true);
+    assert_effects!(context, []);
+    context.now += SYNC_DELAY;
+    _ = blobs.hold_file(context, files[1], false, None);
+    blobs.start_background_syncs(context, false, true);
+    assert_effects!(context, [Effect::SyncFile(file)] if file == files[0]);
+
+    blobs.end_sync_delays();
+    blobs.start_background_syncs(context, false, true);
+    assert_effects!(context, [Effect::SyncFile(file)] if file == files[1]);
 }
 
 #[test]

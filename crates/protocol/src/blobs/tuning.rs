@@ -8,6 +8,8 @@ use std::time::Duration;
 pub const SYNC_DELAY: Duration = Duration::from_secs(1);
 /// Each node adds its own share of this, so that nodes on one disk do not all fsync a blob at once.
 pub const MAX_SYNC_OFFSET_MS: u64 = 4000;
+/// A node that is receiving payloads postpones such an fsync at most this long, which covers a burst.
+pub const MAX_SYNC_POSTPONEMENT: Duration = Duration::from_secs(10);
 /// The file system can batch this many, and a write's fsync does not queue behind more.
 pub const MAX_BACKGROUND_SYNCS: usize = 4;
 /// A blob without a record at the start is kept this long, in case its record is recovered.

@@ -221,7 +221,7 @@ impl Core {
     pub(super) fn start_background_syncs(&mut self) {
         // Once the first versions are published, only these fsyncs delay the node's readiness.
         let is_urgent = self.blobs.is_recovering() && self.has_published_initial_pools();
-        self.blobs.start_background_syncs(&mut self.context, is_urgent);
+        self.blobs.start_background_syncs(&mut self.context, is_urgent, self.transfers.is_busy());
     }
 
     fn advance_scrub(&mut self) {

@@ -1,18 +1,33 @@
 //! Routes the messages by which peers announce and request chunks.
 
-use mergemesh_types::{BlobFile, PayloadId, StoredBlob, count_chunks};
+use mergemesh_types::{BlobFile, BlobName, PayloadId, StoredBlob, count_chunks};
 
 use super::{
     TransferView, Transfers,
     announcer::{broadcast_availability, get_availability},
     route::get_stripe_index,
-    tuning::MAX_HASHES_PER_MESSAGE,
+    tuning::{IMPORT_DEFERRAL, MAX_HASHES_PER_MESSAGE, SUBSCRIBED_CHUNK_COUNT},
 };
 use crate::{
     ChunkSet, Effect, LinkId, Message,
     context::Context,
     wire::{Availability, StripeSet},
 };
+
+/// Imports queue far more chunks on a link than ordinary requests do. Those past the start of a blob
+/// let others pass, so that a small payload does not wait for the large ones of a burst.
+pub(super) fn send_chunk(
+    context: &mut Context,
+    link: LinkId,
+    file: BlobFile,
+    index: u32,
+    requested_name: BlobName,
+    may_wait: bool,
+) {
+    let is_deferred = may_wait && index >= SUBSCRIBED_CHUNK_COUNT;
+    let deadline = context.now + IMPORT_DEFERRAL * u32::from(is_deferred);
+    context.emit_effect(Effect::SendChunk { link, file, index, requested_name, deadline });
+}
 
 impl Transfers {
     /// Tells the peers other than `complete_links` what this node has of the blob. While it seeds,
@@ -43,7 +58,7 @@ impl Transfers {
         for &index in indexes {
             for (link, requested_name) in transfer.waiting_peers.remove(&index).unwrap_or_default()
             {
-                context.emit_effect(Effect::SendChunk { link, file, index, requested_name });
+                send_chunk(context, link, file, index, requested_name, true);
             }
         }
         if self.seedings.contains(&payload_id) {
@@ -187,7 +202,7 @@ impl Transfers {
                 .and_then(|transfer| transfer.get_file());
             let is_in_range = |file: &BlobFile| index < count_chunks(file.blob.size);
             if let Some(file) = held_file.filter(is_in_range).or(partial_file) {
-                context.emit_effect(Effect::SendChunk { link, file, index, requested_name });
+                send_chunk(context, link, file, index, requested_name, may_wait);
             } else if let Some(transfer) = transfer
                 .as_mut()
                 .filter(|transfer| may_wait && index < count_chunks(transfer.blob.size))

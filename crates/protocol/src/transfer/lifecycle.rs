@@ -6,6 +6,7 @@ use mergemesh_types::{BlobFile, BlobRef, MAX_BLOB_SIZE, PayloadId, StoredBlob};
 
 use super::{
     TransferView, Transfers,
+    exchange::send_chunk,
     route::Route,
     state::{FileOrigin, Naming, Phase, Priority, Transfer},
     tuning::{LEASE_PRIORITY, MAX_REPLICA_DISTANCE},
@@ -165,7 +166,7 @@ impl Transfers {
             transfer.waiting_peers.into_iter().filter(|_| transfer.blob == file.blob)
         {
             for (link, requested_name) in peers {
-                context.emit_effect(Effect::SendChunk { link, file, index, requested_name });
+                send_chunk(context, link, file, index, requested_name, true);
             }
         }
         let complete = transfer

@@ -534,6 +534,25 @@ fn a_subscriber_gets_the_chunks_of_its_stripes_unasked() {
 }
 
 #[test]
+fn only_the_imports_past_the_start_of_a_blob_let_other_chunks_pass() {
+    let (context, peers, mut blobs) =
+        (&mut create_context(), create_peers(&[FIRST_REMOTE_INDEX]), create_blobs());
+    let file = create_file(1, u64::from(SUBSCRIBED_CHUNK_COUNT) + 1);
+    _ = blobs.hold_file(context, file, true, None);
+    let (view, link) = (create_view(&peers, &blobs), LinkId(FIRST_REMOTE_INDEX));
+    let indexes = [SUBSCRIBED_CHUNK_COUNT - 1, SUBSCRIBED_CHUNK_COUNT];
+    for may_wait in [false, true] {
+        Transfers::default()
+            .handle_chunk_request(context, view, link, file.blob, &indexes, may_wait);
+    }
+    let deferrals = take_effects(context).into_iter().filter_map(|effect| match effect {
+        Effect::SendChunk { deadline, .. } => Some(deadline > context.now),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(deferrals), [false, false, false, true]);
+}
+
+#[test]
 fn a_node_is_slow_if_most_neighbors_are_complete_long_before_it() {
     for (present_count, complete_count, expected) in [(2, 2, true), (2, 1, false), (30, 2, false)] {
         let (context, peers, blobs) =

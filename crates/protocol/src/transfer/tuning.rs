@@ -99,6 +99,8 @@ pub const FAR_BACKUP_DISTANCE: u32 = 4;
 /// A subscriber gets this many chunks of an upload unasked, four of each stripe. It has requested the
 /// next ones before those have arrived.
 pub const SUBSCRIBED_CHUNK_COUNT: u32 = 4 * STRIPE_COUNT as u32;
+/// On a link, an imported chunk past those is passed by the chunks that are queued up to this much later.
+pub const IMPORT_DEFERRAL: Duration = Duration::from_secs(5);
 /// How long a chunk that was sent unasked waits for its offer and its file. It delays the link's
 /// other chunks meanwhile.
 pub const EARLY_CHUNK_TIMEOUT: Duration = Duration::from_millis(100);

@@ -7,22 +7,24 @@
 
 mod growing;
 mod packed;
+mod prefault;
 mod scan;
 #[cfg(test)]
 mod tests;
 mod unsynced;
 mod upload;
+mod writeback;
 
 use std::{
     fs::{self, File},
     io,
-    os::fd::AsRawFd,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use mergemesh_tensor::ChunkSink;
 use mergemesh_types::{BlobFile, BlobRef, Hash, MAX_BLOB_SIZE, StoredBlob, StoredForm};
+pub use prefault::PrefaultedPages;
 pub(crate) use unsynced::UnsyncedFiles;
 pub use upload::Upload;
 
@@ -38,6 +40,7 @@ pub struct BlobStore {
     reserve: Arc<Reserve>,
     pack: Arc<Pack>,
     unsynced: Arc<UnsyncedFiles>,
+    pub prefaulted: Arc<PrefaultedPages>,
 }
 
 #[derive(Debug, Default)]
@@ -107,7 +110,9 @@ impl BlobStore {
         }
         // The previous process may have been killed between a rename and this fsync.
         sync_directory(&directory)?;
-        Ok((Self { directory, reserve, pack: Arc::new(pack), unsynced: Arc::default() }, files))
+        let (unsynced, prefaulted) =
+            (Arc::default(), Arc::new(PrefaultedPages::new(directory.clone())));
+        Ok((Self { directory, reserve, pack: Arc::new(pack), unsynced, prefaulted }, files))
     }
 
     fn get_partial_path(&self, file_id: u64) -> PathBuf {
@@ -170,7 +175,9 @@ impl BlobStore {
     ) -> io::Result<()> {
         if self.is_packed(file) {
             return self.pack.stage_blob(file.file_id, chunk_hash, bytes);
-        } else if file.blob.is_growing() {
+        }
+        self.prefaulted.release_chunk_pages(index, bytes);
+        if file.blob.is_growing() {
             return self.write_growing_chunk(file.file_id, index, bytes, chunk_hash);
         }
         self.seal_growing_file(file)?;
@@ -245,11 +252,7 @@ impl BlobStore {
     /// call still reports any error, since this one waits for no result.
     pub fn start_writeback(&self, file: BlobFile) {
         if let Ok(handle) = self.open_file(file, false) {
-            let size = file.blob.size as i64;
-            // SAFETY: the descriptor is open, and the call reads no memory.
-            unsafe {
-                libc::sync_file_range(handle.as_raw_fd(), 0, size, libc::SYNC_FILE_RANGE_WRITE)
-            };
+            writeback::start_writeback(&handle, file.blob.size);
         }
     }
 
@@ -261,7 +264,8 @@ impl BlobStore {
         self.seal_growing_file(file)?;
         let first_descriptor = self.unsynced.remove_file(file.file_id);
         let handle = self.label_file(file)?;
-        let result = first_descriptor.as_ref().unwrap_or(&handle).sync_all();
+        let result =
+            writeback::sync_in_steps(first_descriptor.as_ref().unwrap_or(&handle), file.blob.size);
         result.inspect_err(|_| discard_cached_pages(&handle))?;
         let (partial_path, final_path) =
             (self.get_partial_path(file.file_id), self.get_final_path(file));

@@ -6,7 +6,7 @@ use mergemesh_tensor::ChunkSink;
 use mergemesh_types::{BlobFile, Hash, StoredBlob, UploadKey};
 use parking_lot::Mutex;
 
-use super::BlobStore;
+use super::{BlobStore, PrefaultedPages};
 use crate::{BlobReader, BlobWriter, TemporaryPath, pack::Pack};
 
 /// The file of a client's upload, whose hash is not known yet. Dropping it removes the file.
@@ -21,7 +21,7 @@ pub struct Upload {
 
 #[derive(Debug)]
 enum Destination {
-    File(BlobWriter),
+    File(BlobWriter, Arc<PrefaultedPages>),
     Pack(Arc<Pack>),
 }
 
@@ -42,7 +42,7 @@ impl Upload {
 
     /// Returns the file, and the guard that still removes it.
     pub fn finish(self, blob: StoredBlob) -> io::Result<(BlobFile, TemporaryPath)> {
-        if let Destination::File(writer) = &self.destination {
+        if let Destination::File(writer, _) = &self.destination {
             writer.write_trailer(&blob.hash)?;
         }
         Ok((BlobFile { blob, file_id: self.file_id }, self.path))
@@ -52,7 +52,10 @@ impl Upload {
 impl ChunkSink for Upload {
     fn write_chunk(&self, index: u32, bytes: &[u8], chunk_hash: &Hash) -> io::Result<()> {
         match &self.destination {
-            Destination::File(writer) => writer.write_chunk(index, bytes, chunk_hash)?,
+            Destination::File(writer, prefaulted) => {
+                prefaulted.release_chunk_pages(index, bytes);
+                writer.write_chunk(index, bytes, chunk_hash)?
+            }
             // The hash of a blob's only chunk is the blob's hash.
             Destination::Pack(pack) => return pack.stage_blob(self.file_id, chunk_hash, bytes),
         }
@@ -74,7 +77,10 @@ impl BlobStore {
         } else {
             let (writer, path) = self.allocate_partial_file(file_id, blob_size)?;
             self.unsynced.keep_descriptor(file_id, &writer.file);
-            (Destination::File(writer), path.with_descriptor(self.unsynced.clone(), file_id))
+            (
+                Destination::File(writer, self.prefaulted.clone()),
+                path.with_descriptor(self.unsynced.clone(), file_id),
+            )
         };
         Ok(Upload { destination, blob_size, path, file_id, written_chunks: Mutex::default() })
     }

@@ -14,7 +14,7 @@ const EARLY_CHUNK_POLL_INTERVAL: Duration = Duration::from_millis(2);
 #[derive(Default)]
 pub(super) struct BulkLane {
     /// The first chunk of each queue is in progress.
-    outgoing: VecDeque<(BlobFile, u32, BlobName)>,
+    outgoing: VecDeque<(BlobFile, u32, BlobName, Duration)>,
     incoming: VecDeque<Chunk>,
 }
 
@@ -44,6 +44,7 @@ impl World {
         file: BlobFile,
         index: u32,
         requested_name: BlobName,
+        deadline: Duration,
     ) {
         let content_hash =
             self.hosts[node].disk.files.get(&file.file_id).and_then(|file| file.content_hash);
@@ -59,17 +60,23 @@ impl World {
         {
             return;
         }
-        if end.bulk.outgoing.len() < CHUNK_QUEUE_SIZE {
-            end.bulk.outgoing.push_back((file, index, requested_name));
+        let outgoing = &mut end.bulk.outgoing;
+        let iter_queued = || outgoing.iter().skip(1);
+        if outgoing.len() >= CHUNK_QUEUE_SIZE
+            || iter_queued().any(|other| (other.0.file_id, other.1) == (file.file_id, index))
+        {
+            return;
         }
-        if end.bulk.outgoing.len() == 1 {
+        let later_count = iter_queued().rev().take_while(|other| other.3 > deadline).count();
+        outgoing.insert(outgoing.len() - later_count, (file, index, requested_name, deadline));
+        if outgoing.len() == 1 {
             self.schedule_work(node, Duration::ZERO, move |world| world.read_chunk(node, link));
         }
     }
 
     fn read_chunk(&mut self, node: usize, link: LinkId) {
         let next = self.get_link(node, link).and_then(|end| end.bulk.outgoing.front());
-        let Some(&(file, index, name)) = next else { return };
+        let Some(&(file, index, name, _)) = next else { return };
         let has_failed = self.draw_io_error(node) || !self.hosts[node].disk.seal_file(file);
         match self.hosts[node].disk.files.get(&file.file_id).filter(|_| !has_failed) {
             Some(state) => {

@@ -247,8 +247,8 @@ impl World {
             Effect::Dial { address } => self.dial_address(node, address),
             Effect::CloseLink { link } => self.close_link_gracefully(node, link),
             Effect::Send { link, message } => self.send_message(node, link, message),
-            Effect::SendChunk { link, file, index, requested_name } => {
-                self.queue_chunk(node, link, file, index, requested_name);
+            Effect::SendChunk { link, file, index, requested_name, deadline } => {
+                self.queue_chunk(node, link, file, index, requested_name, deadline);
             }
             Effect::StoreRecords(records) => self.queue_records(node, records),
             Effect::SaveMembers(members) => self.save_members(node, members),
