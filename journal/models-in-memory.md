@@ -25,8 +25,8 @@ already avoided these costs.
 
 ## Gain
 
-Sixteen eight-core machines played the same seven writes to the 4 GB model, once with each build. The new build also had the delay of
-[shared-merges.md](shared-merges.md#delaying-a-merge) switched off. Times are p50 / maximum.
+Sixteen eight-core machines played the same seven writes to the 4 GB model, once with each build.
+The links probed at 92 MB/s for the old build and at 133 MB/s for the new one. Times are p50 / maximum.
 
 | | `4cc0624` | In memory |
 |---|---|---|

@@ -63,11 +63,42 @@ A node now shares until its background pass has brought every stripe to the serv
 But the median isolated merge went from 2.2 s to 4.2 s, probably because a cold stripe cannot be interrupted for a request. Staying shared
 unless a rebuild is cheaper would avoid that, but would keep a node in the slower mode after one bad period. It was not measured.
 
-## Is the disk the limit at 4 GB?
+With the model in memory, both modes were forced in turn on 16 eight-core machines, for the same 13 writes. Local merges won: adapters took
+1.9 / 5.2 s against 2.6 / 9.9 s, and the retraction 0.95 s against 2.3 s. The far region's round trips made a shared merge last 1.3 to 1.7 s
+there. The link had probed at half the rate in the shared run. So such a node should stay local, and it had left that mode only because
+bursts and jobs of many writes inflated the median of its measured rates. Both modes are now judged by their fastest recent merge of one
+write, and a warm-up starts only a second after the cell's last request.
 
-Every version writes a file of 4 GB, and these disks write 175 to 400 MB/s, which matched the merge times of `lab-4gb`. So on 16
-other machines, every second node got dirty limits that hold two models. Those wrote 1.2 GB and the others 30 GB, but they were no
-faster, and no node reached the default limit. That run took 8.6 s for an adapter, so it did not reproduce the 19.9 s, and does not explain it.
+At 4 GB the limit was the model's file; see [models-in-memory.md](models-in-memory.md).
+
+## Delaying a merge
+
+In a burst on two cores, each member starts a job whenever one more payload is ready, so the members ask for different sets, and each
+owner computes all of them. That grew worse once adapters passed checkpoints. Sixteen two-core machines in four regions played three
+schedules of 13 writes in 75 s, most of them in bursts, with each setting in turn. Cells are p50 / maximum of all writes, in seconds.
+
+| A job waits while payloads arrive, for at most | Schedule 1 | Schedule 2 | Schedule 3 | CPU seconds for each write and node |
+|---|---|---|---|---|
+| Not at all | 17.4 / 26.4 | 16.1 / 25.4 | 21.4 / 33.4 | 3.4 to 3.6 |
+| Two merges, about 4 s | 14.6 / 17.3 | 16.6 / 22.2 | 15.4 / 29.3 | 3.1 to 3.4 |
+| Four merges, about 8 s | 14.8 / 17.3 | 16.0 / 27.2 | 10.7 / 24.7 | 2.9 to 3.2 |
+
+The first version waited only for a transfer whose extrapolated end was near. It gained little (maxima of 16.7 and 19.5 s against 18.9 and
+24.2 s, and 19.2 s with three times the limit), probably because an upload's size is unknown until its end.
+
+The limit is now a quarter of a local merge without sums, and at most 4 s. Unlike the last merge's duration, that does not grow with a
+wait for a failed peer. Local merges are not delayed, since a node's extra sets cost no other node anything.
+
+What remains is the processor. The last payload of a burst of 880 MB is verified after about 19 s, where the link needs 8 s.
+
+## Busy owners and late patches
+
+While 24 payloads of the 4 GB model arrived at once, one job took 93 s. Owners serve sessions in order, so to later requesters they were
+silent, and their replacements computed stripes without sums. An owner now reports every second that it is busy. The next preload of
+the 1 GB model on two cores still had a job of 78 s, so the many different sets cost more than the replacements did.
+
+In about a third of the merges that were inspected, the last patch came over a second after the others, as after a lost segment. The other
+owner is now asked after the mean time of a fetch. Neither change was timed by itself.
 
 ## Simulated at 600 nodes
 
@@ -93,7 +124,7 @@ A node also has its own stripes confirmed. Otherwise the one that computes wrong
 
 | Idea | Expected gain |
 |---|---|
-| Delay a job while the payload of a stored record still arrives | A burst of k writes costs each node about k merges, and 60 MB of patches for each. Fewer would shorten the last write of a burst and lengthen the first |
+| Take a slow machine out of the owners | In one cell, the same three of 16 machines gave the last hash of most merges in a burst |
 | Send the patch with the first hash | One round trip, in cells that span regions |
 | Keep an unchanged chunk of the old file | Most of the writing, for deltas of few tensors. Those pools measure a cheap local merge, and stay local |
 
