@@ -5,7 +5,10 @@ use std::time::Duration;
 use mergemesh_types::Hash;
 
 use super::Core;
-use crate::{Config, Event, Identity, LinkId, Message, Now, RestoredState, Summary};
+use crate::{
+    Config, Event, Identity, LinkId, Message, Now, RestoredState, Summary,
+    test_support::create_payload, wire::LeasedBlob,
+};
 
 fn create_identity(id_byte: u8, address: u64) -> Identity {
     let address = address.to_string().into();
@@ -15,6 +18,10 @@ fn create_identity(id_byte: u8, address: u64) -> Identity {
 /// Links node id 0 with `peers`, each a node id and whether it has caught up. The process
 /// stalls for `stall_time` after its first tick. Returns when its catch-up ends, up to 60 s.
 fn measure_catch_up(peers: &[(u8, bool)], stall_time: Duration) -> Option<Duration> {
+    run_catch_up(peers, stall_time).map(|(_, now)| now.elapsed)
+}
+
+fn run_catch_up(peers: &[(u8, bool)], stall_time: Duration) -> Option<(Core, Now)> {
     let (seeds, retention, mut now): (_, _, Now) = Default::default();
     let (identity, scrub_interval) = (create_identity(0, 0), Duration::MAX);
     let config = Config { identity, seeds, random_seed: 0, scrub_interval, retention };
@@ -33,7 +40,7 @@ fn measure_catch_up(peers: &[(u8, bool)], stall_time: Duration) -> Option<Durati
         }
         core.handle_event(now, Event::Timeout);
         if core.is_caught_up() {
-            return Some(now.elapsed);
+            return Some((core, now));
         }
         now.elapsed = core.poll_timeout().max(stall_time);
     }
@@ -52,4 +59,20 @@ fn a_stall_does_not_count_toward_the_cold_start_delay() {
 fn a_clone_that_has_caught_up_supplies_the_records_but_is_no_second_node() {
     assert!(measure_catch_up(&[(0, true), (1, false), (2, false)], Duration::ZERO).is_some());
     assert_eq!(measure_catch_up(&[(0, true), (1, true)], Duration::ZERO), None);
+}
+
+#[test]
+fn a_lease_leaves_no_transfer_if_its_renewal_names_more_blobs() {
+    let (mut core, now) = run_catch_up(&[(1, true), (2, true)], Duration::ZERO).unwrap();
+    let mut count_transfers = |message| {
+        core.handle_event(now, Event::Message { link: LinkId(1), message });
+        core.count_blobs().1
+    };
+    for blob_count in 1..=2 {
+        let create_blob =
+            |number| LeasedBlob { blob: create_payload(number), must_reverify: false };
+        let blobs = (0..blob_count).map(create_blob).collect();
+        assert_eq!(count_transfers(Message::Prepare { write_id: 1, poll_ms: 0, blobs }), 1);
+    }
+    assert_eq!(count_transfers(Message::Release { write_id: 1 }), 0);
 }

@@ -93,10 +93,13 @@ impl Core {
         if let Err(status) = self.leases.check_prepare(write_view!(self), blobs) {
             return self.end_lease(key, status);
         }
-        for leased in blobs {
-            self.transfers.fetch_leased_blob(&self.context, transfer_view!(self), leased.blob);
-        }
         self.leases.handle_prepare(&mut self.context, key, poll_ms, blobs);
+        // A renewal names more blobs if the write was planned again. Nothing would release those.
+        for blob in blobs.iter().map(|leased| leased.blob) {
+            if self.leases.is_in_lease(key, &blob.get_payload_id()) {
+                self.transfers.fetch_leased_blob(&self.context, transfer_view!(self), blob);
+            }
+        }
         self.advance_lease(key, true);
     }
 

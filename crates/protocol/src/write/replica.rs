@@ -117,6 +117,10 @@ impl Leases {
         self.leases.len()
     }
 
+    pub fn is_in_lease(&self, key: LeaseKey, payload_id: &PayloadId) -> bool {
+        self.leases.get(&key).is_some_and(|lease| lease.includes_blob(payload_id))
+    }
+
     pub fn includes_blob(&self, payload_id: &PayloadId) -> bool {
         self.leases.values().any(|lease| lease.includes_blob(payload_id))
     }

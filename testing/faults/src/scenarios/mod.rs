@@ -117,6 +117,14 @@ impl Setup {
         (workload.delta_size, workload.live_count) = (workload.delta_size.min(600_000), 100);
     }
 
+    /// Nodes keep a model of this size in memory, and overwrite it while readers have earlier versions.
+    fn use_large_model(&mut self) {
+        (self.cluster.node_count, self.cluster.region_count) = (5, 2);
+        let workload = &mut self.options.workload;
+        (workload.delta_size, workload.live_count) = (70_000_000, 3);
+        (workload.writes_per_minute, workload.reads_per_minute) = (20.0, 60.0);
+    }
+
     /// The other scenarios name a mask, and only some seeds give them a strategy that has one.
     fn use_default_mask(&mut self) {
         let recipe = &mut self.options.workload.recipe;
@@ -171,6 +179,8 @@ const HEAVY: Option<Load> = Some(Load::Heavy);
 pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("random-mix", mix::apply_random_faults, quick_load: HEAVY, configure: mix::configure_setup),
     define_scenario!("slots-random-mix", mix::apply_random_faults, configure: slots::configure_random_mix),
+    define_scenario!("large-random-mix", mix::apply_random_faults, loads: &[Load::Normal], configure: |setup| { setup.use_simulated_disks(); setup.use_large_model() }),
+    define_scenario!("large-shared-mix", shared(mix::apply_random_faults), loads: &[Load::Normal], configure: |setup| { setup.use_simulated_disks(); setup.use_large_model(); sharing::force_sharing(setup) }),
     define_scenario!("slow-clients", clients::flood_nodes, loads: &[Load::Normal], configure: clients::configure_setup),
     define_scenario!("partition-long", partitions::partition_for_long),
     define_scenario!("pause", processes::pause_nodes),

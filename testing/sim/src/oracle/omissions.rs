@@ -51,6 +51,13 @@ impl Observation {
     }
 }
 
+/// Iterates over the blobs that the process reports as unavailable, once for each pool.
+fn iter_alarms(process: &Process) -> impl Iterator<Item = PayloadId> {
+    (process.observation.ledger.iter_pools())
+        .flat_map(|(pool_id, _)| process.core.list_pool_problems(&pool_id))
+        .filter_map(|problem| problem.get_unavailable_id())
+}
+
 impl World {
     fn can_supply(&self, node: usize, hash: Hash) -> bool {
         let host = &self.hosts[node];
@@ -150,16 +157,17 @@ impl World {
     }
 
     /// Counts, for each running process, the blobs without an intact copy in which it has found damage,
-    /// their damaged chunks, and those that it has begun to omit. A second fault may damage another
+    /// their damaged chunks, and its alarms about them. A second fault may damage another
     /// chunk of a lost blob.
     pub fn count_discovered_losses(&self) -> usize {
-        let hashes = self.iter_processes().flat_map(|(_, Process { observation, .. })| {
+        let hashes = self.iter_processes().flat_map(|(_, process)| {
+            let observation = &process.observation;
             let chunk_hashes = observation.damaged_chunks.iter().map(|(hash, _)| hash);
-            let omitted_hashes = observation.omitted_payloads.values().flatten();
-            observation.unreadable_blobs.iter().chain(chunk_hashes).chain(omitted_hashes)
+            let hashes = observation.unreadable_blobs.iter().chain(chunk_hashes).copied();
+            hashes.chain(iter_alarms(process).map(|id| id.0))
         });
         hashes
-            .filter(|hash| !self.hosts.iter().any(|host| host.disk.has_intact_copy(**hash)))
+            .filter(|hash| !self.hosts.iter().any(|host| host.disk.has_intact_copy(*hash)))
             .count()
     }
 
@@ -267,9 +275,7 @@ impl World {
         let Some(process) = process.filter(|_| self.oracle.last_disturbance.is_none()) else {
             return;
         };
-        let pools = process.observation.ledger.iter_pools();
-        let payload_id = (pools.flat_map(|(pool_id, _)| process.core.list_pool_problems(&pool_id)))
-            .filter_map(|problem| problem.get_unavailable_id())
+        let payload_id = iter_alarms(process)
             .find(|id| self.list_nodes().any(|other| self.can_supply(other, id.0)));
         if let Some(payload_id) = payload_id {
             let message =

@@ -30,6 +30,11 @@ impl World {
         *end = (self.now + duration).max(*end);
     }
 
+    /// Returns when the work that began during the node's last slowdown has ended.
+    pub(super) fn get_slowdown_recovery_end(&self, node: usize) -> Duration {
+        self.oracle.slowdown_ends.get(&node).map_or(Duration::ZERO, |end| *end + RECOVERY_TIME)
+    }
+
     /// Only slowness excuses a delay. After errors, on a full disk or without a blob, a node must
     /// publish a version without the contribution, or withdraw the one that has it.
     pub(super) fn check_retraction_delay(&mut self, node: usize) {
@@ -43,8 +48,7 @@ impl World {
             keys.extend(ids.map(|id| (*pool_id, id)));
         }
         let (now, timeout) = (self.now, self.get_starvation_timeout() + TICK_INTERVAL);
-        let slowdown_end = self.oracle.slowdown_ends.get(&node);
-        let recovery_end = slowdown_end.map_or(Duration::ZERO, |end| *end + RECOVERY_TIME);
+        let recovery_end = self.get_slowdown_recovery_end(node);
         let Some(Process { observation, .. }) = self.get_process(node) else { return };
         let get_start =
             |key| (key, observation.served_retractions.get(&key).copied().unwrap_or(now));

@@ -30,12 +30,15 @@ impl World {
     pub(super) fn check_shared_merges(&mut self, node: usize) {
         let (now, is_healthy) = (self.now, self.is_node_healthy(node));
         let timeout = self.get_starvation_timeout();
+        let recovery_end = self.get_slowdown_recovery_end(node);
         let Some(Process { pools, observation, .. }) = self.get_process(node) else { return };
         let Some(start_time) = pools.values().filter_map(|it| it.sharing.get_start_time()).min()
         else {
             return;
         };
-        if is_healthy && now > start_time.max(observation.last_impairment) + timeout {
+        if is_healthy
+            && now > start_time.max(observation.last_impairment).max(recovery_end) + timeout
+        {
             let message = format!("node{node} has run a shared merge since {start_time:?}");
             self.report_violation(Check::SharedMergeEnds, message);
         }
