@@ -31,7 +31,8 @@ impl File {
 
     /// Returns the payload without which the file's content cannot be decoded.
     pub fn get_base_hash(&self) -> Option<Hash> {
-        Some(self.content?.get_base()?.hash)
+        // A file without a valid chunk has only its trailer.
+        Some(self.content.unwrap_or(self.describe_blob(self.initial_hash)).get_base()?.hash)
     }
 }
 

@@ -31,7 +31,7 @@ pub(crate) struct SlotLedger {
     pushes: BTreeMap<Hash, Vec<Arc<Push>>>,
     /// The contribution id and the former head of each deactivation after a replacement.
     kept_heads: BTreeSet<(Hash, Hash)>,
-    /// By contribution id, the records that repeat a complete batch, as a retry on another node does.
+    /// By contribution id, the records that repeat a complete batch or a `Keep`, as a retry on another node does.
     repeat_counts: BTreeMap<Hash, usize>,
 }
 
@@ -93,7 +93,11 @@ impl SlotLedger {
     }
 
     pub(super) fn apply_keep(&mut self, keep: Keep) {
-        self.kept_heads.extend(keep.heads.into_iter().map(|head| (keep.contribution_id, head)));
+        for head in keep.heads {
+            if !self.kept_heads.insert((keep.contribution_id, head)) {
+                *self.repeat_counts.entry(keep.contribution_id).or_default() += 1;
+            }
+        }
     }
 
     pub fn apply_part(&mut self, part: SlotBatchPart) {
