@@ -52,6 +52,24 @@ struct StripeReader {
 }
 
 impl StripeReader {
+    /// The push's connection outlives the failure of another one, so the client receives the error.
+    /// That must be one that it retries, since the payload is not at fault.
+    async fn read_body(
+        &mut self,
+        index: usize,
+        max_size: usize,
+    ) -> Result<Option<Bytes>, BoxError> {
+        match self.bodies[index].read_bytes(max_size).await {
+            Err(error) if index > 0 => {
+                let offset = self.offset;
+                let message =
+                    format!("body {index} of the upload failed at offset {offset}: {error}");
+                Err(ApiError::new(ErrorCode::RequestTimeout, message).into())
+            }
+            result => Ok(result?),
+        }
+    }
+
     /// The upload ends with the first body that ends in its turn.
     async fn read_bytes(&mut self) -> Result<Option<Bytes>, BoxError> {
         let (index, max_size) = locate_stripe(self.offset);
@@ -59,12 +77,12 @@ impl StripeReader {
             let receiver = self.expected_bodies.next().expect("there is one for each index");
             self.bodies.push(receiver.await?);
         }
-        if let Some(bytes) = self.bodies[index].read_bytes(max_size).await? {
+        if let Some(bytes) = self.read_body(index, max_size).await? {
             self.offset += bytes.len() as u64;
             return Ok(Some(bytes));
         }
-        for (other_index, body) in self.bodies.iter_mut().enumerate() {
-            if other_index != index && body.read_bytes(1).await?.is_some() {
+        for other_index in 0..self.bodies.len() {
+            if other_index != index && self.read_body(other_index, 1).await?.is_some() {
                 let offset = self.offset;
                 let message = format!(
                     "body {index} ends the upload at offset {offset}, but body {other_index} has more bytes"
@@ -122,9 +140,12 @@ impl StripedUploads {
 
 #[cfg(test)]
 mod tests {
+    use std::io;
+
     use futures::future::join_all;
 
     use super::*;
+    use crate::{limits::Limits, upload::stream_upload};
 
     const UPLOAD_ID: Hash = Hash([1; 32]);
     const MIB: usize = 1 << 20;
@@ -164,6 +185,18 @@ mod tests {
         bodies[2].truncate(MIB / 2);
         let message = join_bodies(bodies).await.unwrap_err().to_string();
         assert!(message.contains("body 2 ends the upload at offset 6553600"), "{message}");
+    }
+
+    #[tokio::test]
+    async fn a_lost_connection_of_another_body_gives_an_error_that_clients_retry() {
+        let (uploads, team) = (StripedUploads::default(), Arc::from("team"));
+        let joined = uploads.join_bodies(&team, UPLOAD_ID, vec![0; 5 * MIB].into()).unwrap();
+        let pieces = [Ok(vec![0; 1000]), Err(io::Error::from(io::ErrorKind::ConnectionReset))];
+        let request =
+            uploads.add_body((team, UPLOAD_ID, 1), Body::from_stream(stream::iter(pieces)));
+        let upload = stream_upload(joined, Limits::default()).try_collect::<Vec<_>>();
+        let error = tokio::join!(upload, request).0.unwrap_err();
+        assert_eq!(error.code, ErrorCode::RequestTimeout, "{}", error.message);
     }
 
     #[tokio::test]
