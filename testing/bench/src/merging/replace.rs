@@ -14,10 +14,13 @@ use mergemesh_codec::{
     encode_payload,
 };
 use mergemesh_merge::{
-    Engine, EngineOptions, MemoryBudget, PayloadReader, Recipe, RecipeOptions, TieGroups,
+    AlignedBuffer, Density, ElementRange, Engine, EngineOptions, MemoryBudget, PayloadReader,
+    PayloadScan, Recipe, RecipeOptions, ScanSummary, TieGroups,
 };
 use mergemesh_store::{BlobReader, BlobWriter};
-use mergemesh_tensor::{ChunkSink, ChunkSource, Dtype, Layout, TensorSpec, chunk::hash_chunk};
+use mergemesh_tensor::{
+    ChunkSink, ChunkSource, Dtype, IngestError, Layout, TensorSpec, chunk::hash_chunk,
+};
 use mergemesh_types::{
     CHUNK_SIZE, Contribution, Hash, Weight, count_chunks, derive_contribution_id,
 };
@@ -158,6 +161,31 @@ impl PayloadSource for Delta {
     }
 }
 
+/// A payload with the summary of its verification, which a node has before the merge starts.
+struct VerifiedReader(Decoder, ScanSummary);
+
+impl PayloadReader for VerifiedReader {
+    fn start_scan<'a>(
+        &'a self,
+        buffer: &'a mut Vec<u8>,
+    ) -> Result<Box<dyn PayloadScan + 'a>, IngestError> {
+        self.0.start_scan(buffer)
+    }
+
+    fn read_elements<'a>(
+        &self,
+        ranges: &[ElementRange<'_>],
+        checksums: &[u64],
+        buffer: &'a mut AlignedBuffer,
+    ) -> io::Result<&'a mut [u8]> {
+        self.0.read_elements(ranges, checksums, buffer)
+    }
+
+    fn load_summary(&self) -> Option<ScanSummary> {
+        Some(self.1.clone())
+    }
+}
+
 fn store_blob(directory: &Path, bytes: &[u8]) -> Result<Arc<BlobReader>> {
     let size = bytes.len() as u64;
     let (writer, _path) = BlobWriter::create(&directory.join("payload"), size)?;
@@ -191,7 +219,9 @@ pub fn run_benchmark(arguments: &ReplaceArguments) -> Result<()> {
     let base = Base::open(base_hash, base_reader.clone())?;
     let encode_delta = |delta: Delta| -> Result<_> {
         let (base, thread_count, mut encoded) = (Some(base.clone()), arguments.threads, Vec::new());
-        let options = EncodeOptions { base, thread_count, ..EncodeOptions::default() };
+        let trim_density = Density::from_percent(20);
+        let options =
+            EncodeOptions { base, trim_density, thread_count, ..EncodeOptions::default() };
         encode_payload(&delta, Hash::default(), &options, &mut encoded)?;
         let reader = store_blob(directory.path(), &encoded)?;
         Ok((Arc::new(Container::read(&*reader)?), reader))
@@ -208,18 +238,22 @@ pub fn run_benchmark(arguments: &ReplaceArguments) -> Result<()> {
         let (container, reader) = files[kind].clone();
         Decoder::new(reader, container, Some(base.clone())).map_err(io::Error::other)
     };
-    // Each contribution names one of the two files by a hash of its own, so each is scanned as new.
+    // Each contribution names one of the two files by a hash of its own, so the engine takes each as new.
     let create_contribution = |kind: usize| {
         let mut payload_hash = Hash(rand::random());
         payload_hash.0[0] = kind as u8;
         let contribution_id = derive_contribution_id(&payload_hash, 0);
         Contribution { contribution_id, payload_hash, weight: Weight::ONE }
     };
+    let verify_file =
+        |kind| anyhow::Ok(open_decoder(kind)?.verify_payload(None, arguments.threads)?.summary);
+    let summaries = [verify_file(0)?, verify_file(1)?];
     let open_payload = |hash: &Hash| -> io::Result<Arc<dyn PayloadReader>> {
         if *hash == base_hash {
             return Ok(base_reader.clone());
         }
-        Ok(Arc::new(open_decoder(hash.0[0].into())?))
+        let kind = usize::from(hash.0[0]);
+        Ok(Arc::new(VerifiedReader(open_decoder(kind)?, summaries[kind].clone())))
     };
     let options = RecipeOptions {
         strategy: Some("ties".into()),
