@@ -1,8 +1,8 @@
 //! The one queue in which a node decodes whole payloads. It bounds how many decodings hold memory,
 //! serves teams in turn, and lets the merge of a retraction go first.
 //!
-//! Each class of work has its own permits and its own thread priority. Urgent work thus never waits
-//! for other work to end, and other work still gets every idle cycle and never starves.
+//! Each class of work has its own permits. Urgent work thus never waits for other decodings to end,
+//! and those never starve.
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
@@ -27,9 +27,13 @@ const MAX_SMALL_SIZE: u64 = 16 << 20;
 const BULK_NICENESS: i32 = 5;
 /// A file that still lacks chunks cannot be held sooner at the expense of transfers or other files.
 const ARRIVING_NICENESS: i32 = 10;
-/// Background decodings resume this long after a retraction's merge has paused them, even if
+/// Large decodings resume this long after a retraction's merge has paused them, even if
 /// retractions are merged without a pause.
 const MAX_RETRACTION_DELAY: Duration = Duration::from_secs(10);
+
+/// With fewer threads, a decoding beside a retraction's merge delays the whole fleet by seconds, so
+/// awaited decodings pause too. `journal/decode-queue.md` has the figures.
+const MIN_SHARED_THREAD_COUNT: usize = 4;
 
 /// On whose behalf a payload is decoded.
 #[derive(Clone, Copy)]
@@ -70,19 +74,20 @@ pub(crate) struct DecodeQueue {
     arriving: FairQueue<u64>,
     /// Each running merge of a retraction holds a receiver.
     retractions: watch::Sender<()>,
-    /// When background decodings resume at the latest.
+    /// When paused decodings resume at the latest.
     resume_time: Mutex<Instant>,
-}
-
-impl Default for DecodeQueue {
-    fn default() -> Self {
-        let [small, awaited, complete, arriving] = [2, 2, 2, 1].map(FairQueue::new);
-        let (retractions, resume_time) = (watch::Sender::new(()), Mutex::new(Instant::now()));
-        Self { small, awaited, complete, arriving, retractions, resume_time }
-    }
+    /// Whether an awaited decoding runs beside the merge of a retraction.
+    has_spare_threads: bool,
 }
 
 impl DecodeQueue {
+    pub fn new(thread_count: usize) -> Self {
+        let has_spare_threads = thread_count >= MIN_SHARED_THREAD_COUNT;
+        let [small, awaited, complete, arriving] = [2, 2, 2, 1].map(FairQueue::new);
+        let (retractions, resume_time) = (watch::Sender::new(()), Mutex::new(Instant::now()));
+        Self { small, awaited, complete, arriving, retractions, resume_time, has_spare_threads }
+    }
+
     /// Gives a retraction's merge priority over large decodings until the result is dropped.
     pub fn prioritize_retraction(&self) -> impl Send + use<> {
         let mut resume_time = self.resume_time.lock();
@@ -98,17 +103,17 @@ impl DecodeQueue {
             decoding;
         if payload_size <= MAX_SMALL_SIZE {
             return (self.small.wait_for_permit(&team_id).await, 0);
-        } else if is_awaited {
-            let permit = self.awaited.wait_for_permit(&team_id).await;
-            return (permit, if self.retractions.is_closed() { 0 } else { BULK_NICENESS });
         }
-        let (queue, niceness) = match is_complete {
-            true => (&self.complete, BULK_NICENESS),
-            false => (&self.arriving, ARRIVING_NICENESS),
+        let (queue, niceness) = match (is_awaited, is_complete) {
+            (true, _) => (&self.awaited, BULK_NICENESS),
+            (false, true) => (&self.complete, BULK_NICENESS),
+            (false, false) => (&self.arriving, ARRIVING_NICENESS),
         };
         let permit = queue.wait_for_permit(&team_id).await;
-        let resume_time = *self.resume_time.lock();
-        let _ = tokio::time::timeout_at(resume_time, self.retractions.closed()).await;
+        if !(is_awaited && self.has_spare_threads) {
+            let resume_time = *self.resume_time.lock();
+            let _ = tokio::time::timeout_at(resume_time, self.retractions.closed()).await;
+        }
         (permit, niceness)
     }
 
@@ -153,7 +158,7 @@ mod tests {
 
     /// Queues `decodings` that block, and requires that `passing` end meanwhile.
     async fn assert_decodings_pass(decodings: &[Decoding], passing: &[Decoding]) {
-        let queue = DecodeQueue::default();
+        let queue = DecodeQueue::new(8);
         let (senders, receivers): (Vec<_>, Vec<_>) =
             decodings.iter().map(|_| mpsc::channel::<()>()).unzip();
         let start_blocked = |(&decoding, receiver): (_, mpsc::Receiver<()>)| {
@@ -187,7 +192,7 @@ mod tests {
 
     #[tokio::test]
     async fn the_merge_of_a_retraction_pauses_background_decodings_and_outranks_awaited_ones() {
-        let (queue, (sender, receiver)) = (DecodeQueue::default(), mpsc::channel());
+        let (queue, (sender, receiver)) = (DecodeQueue::new(8), mpsc::channel());
         let get_niceness = || getpriority_process(None).unwrap();
         let retraction = queue.prioritize_retraction();
         let mut background =
@@ -202,12 +207,14 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_long_merge_delays_the_steps_of_a_verification_only_once() {
-        let (queue, start_time) = (DecodeQueue::default(), Instant::now());
-        let _retraction = queue.prioritize_retraction();
-        for _ in 0..3 {
-            let _overlapping_retraction = queue.prioritize_retraction();
-            queue.wait_for_turn(create_decoding(1)).await;
+        for (thread_count, decoding) in [(8, create_decoding(1)), (2, create_awaited_decoding(1))] {
+            let (queue, start_time) = (DecodeQueue::new(thread_count), Instant::now());
+            let _retraction = queue.prioritize_retraction();
+            for _ in 0..3 {
+                let _overlapping_retraction = queue.prioritize_retraction();
+                queue.wait_for_turn(decoding).await;
+            }
+            assert_eq!(start_time.elapsed(), MAX_RETRACTION_DELAY);
         }
-        assert_eq!(start_time.elapsed(), MAX_RETRACTION_DELAY);
     }
 }

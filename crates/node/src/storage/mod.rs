@@ -137,7 +137,7 @@ impl Storage {
             is_writing_back,
             metadata,
             thread_count,
-            decode_queue: DecodeQueue::default(),
+            decode_queue: DecodeQueue::new(thread_count),
             received_files: ReceivedFiles::default(),
         })
     }
