@@ -119,8 +119,12 @@ impl World {
 
     /// Notes an event that tells a process that a blob which it holds is unusable.
     pub(super) fn observe_loss(&mut self, node: usize, event: &Event) {
-        if let Event::FileUploaded { file, upload_key: Some(key), .. } = event {
-            self.oracle.sealed_uploads.insert(key.get_provisional_id().0, file.get_payload_id().0);
+        if let Event::FileUploaded { file, upload_key, .. } = event {
+            let hash = file.get_payload_id().0;
+            self.oracle.upload_times.insert(hash, self.now);
+            self.oracle
+                .sealed_uploads
+                .extend(upload_key.map(|key| (key.get_provisional_id().0, hash)));
         }
         let Some(Process { core, .. }) = self.hosts[node].process.as_deref() else { return };
         let hash = match event {
@@ -275,7 +279,11 @@ impl World {
         let Some(process) = process.filter(|_| self.oracle.last_disturbance.is_none()) else {
             return;
         };
-        let payload_id = iter_alarms(process)
+        // A payload that every node had evicted may just have been uploaded again.
+        let is_new = |id: &PayloadId| {
+            self.oracle.upload_times.get(&id.0).is_some_and(|time| self.now < *time + PAYLOAD_WAIT)
+        };
+        let payload_id = (iter_alarms(process).filter(|id| !is_new(id)))
             .find(|id| self.list_nodes().any(|other| self.can_supply(other, id.0)));
         if let Some(payload_id) = payload_id {
             let message =

@@ -125,6 +125,16 @@ impl World {
         }
     }
 
+    /// Returns whether a fault has destroyed the blob, or the base of a copy that is otherwise intact.
+    /// That may be the base of another pool with the same payload.
+    fn is_destroyed(&self, hash: Hash) -> bool {
+        let destroyed_blobs = &self.oracle.durability.destroyed_blobs;
+        let copies = self.hosts.iter().flat_map(|host| host.disk.iter_copies(hash));
+        let mut base_hashes =
+            copies.filter(|file| file.is_intact()).filter_map(File::get_base_hash);
+        destroyed_blobs.contains(&hash) || base_hashes.any(|base| destroyed_blobs.contains(&base))
+    }
+
     /// Fails unless every node serves every saved write, with one model per pool.
     pub fn check_convergence(&self) -> Result<(), String> {
         if let Some(request_id) = self.oracle.writes.pending.keys().next() {
@@ -135,9 +145,8 @@ impl World {
             let subject = write.subject;
             let blobs =
                 subject.list_blobs(ledger).map_err(|part| format!("{subject:?} lost {part}"))?;
-            let destroyed_blobs = &self.oracle.durability.destroyed_blobs;
             let is_lost =
-                |hash: &&Hash| state.lost_blobs.contains(hash) && !destroyed_blobs.contains(hash);
+                |hash: &&Hash| state.lost_blobs.contains(hash) && !self.is_destroyed(**hash);
             if let Some(hash) = blobs.iter().flatten().find(is_lost).filter(|_| !write.is_excused) {
                 return Err(format!("{subject:?} lost blob {hash:?}"));
             }
