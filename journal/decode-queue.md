@@ -27,3 +27,33 @@ The last column is from a build of the dev profile, on a machine at a load avera
 
 A retraction's merge still adds the contributions that became ready with it, and in the burst above that is most of its time. Leaving
 them to a second merge would make nodes aim at different sets, which shared merges need to avoid.
+
+## Bursts on two cores
+
+Every step of an early verification waited up to 10 s for a retraction's merge, while it held one of the two permits. Behind a merge of 50 s,
+acknowledgements thus took 23 to 32 s. Now a merge pauses decodings once, a step covers about 128 MB, and three classes have their own permits:
+what an acknowledgement waits for, complete files, and files that are still arriving. Ordering by size was not built: an adapter and a checkpoint
+have the same canonical size, and cost within a factor of two.
+
+The open question was whether an acknowledgement's decoding should pause at all. A burst of 3 adapters, 2 checkpoints and a retraction went to
+`lab-shared` with 8 slots on 16 two-core machines. Each row is one schedule on one build with a switch, and the rows span three states of the merge.
+A cell has the seconds with the old queue, which pauses, and then with the classes and no pause for acknowledgements.
+
+| Build, schedule | Median adapter acknowledged | Retraction served by all | Last push served by all |
+|---|---|---|---|
+| 1, a | 10.4, 7.8 | 8.4, 10.5 | 25.9, 27.9 |
+| 1, b | 11.3, 5.8 | 9.7, 10.7 | 25.0, 26.9 |
+| 2, a | 7.8, 6.5 | 3.5, 4.7 | 25.1, 26.5 |
+| 2, b | 9.8, 7.3 | 4.5, 5.7 | 25.8, 25.0 |
+| 3, a | 8.5, 8.9 | 3.7, 5.2 | 21.2, 25.3 |
+| 3, b | 9.5, 5.6 | 4.3, 7.1 | 19.0, 20.3 |
+
+The guess that earlier acknowledgements would shorten the time to fleet was wrong. They came 2.6 s sooner on average, but the retraction and the last push
+were each 1.6 s later. The cores are saturated, so an entry node that verifies is a slower owner and seeder for all others. A lower priority instead of
+the pause was within the noise of both (two runs: 26.3 and 23.9 s).
+
+So nodes with under 4 threads keep the pause, and larger ones don't. `08470ed` is the variant without any pause. The final combination, classes with
+the pause, was not measured by itself, and neither was a burst on 8 cores.
+
+Such a burst brings 520 MB to each node, and by the rates of one core its verification takes about 4 CPU seconds, of the 40 to 50 that two cores have until
+the end. Cheaper decoding could thus gain a tenth at most.

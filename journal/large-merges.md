@@ -30,6 +30,9 @@ process. "Before" divides the fastest of three runs of `mergemesh-bench update` 
 
 A lone retraction from 14 BF16 deltas of 500 MB (`dare_ties`, weight 5,000, one core, 512 MiB) was reported at 70 s, and took 9.7 s after this change.
 
+On an idle machine with AVX2, three later runs of `mergemesh-bench update --live-counts 40 --weights W` gave medians of at most 1.35 times those of
+weight 1 for 5,000, which was a retraction with `ties`, and at most 1.07 times for four weights from 5,000 to 48,211.
+
 | Option, not built | Why not |
 |---|---|
 | A second vectorized plane for the high bits | It doubles the traffic at any large weight, where a measured range costs nothing |

@@ -55,10 +55,7 @@ work's alone.
 
 The slowest node used to hold a checkpoint 0.6 s after its last chunk, and now holds it at once. In the last run the merge took 4 to 7 s
 of each write. One checkpoint was traced: its upload took 3.7 s, about 70 MB/s on links with a median of 128 MB/s, and the acknowledgement
-came 0.5 s later. So the upload is the slowest stage before the merge. Several connections for it were not built. They could gain at
-most 1.7 s, since the entry node also forwards and verifies on its 2 cores. The client also still waits for the slot's head, a round
-trip to the farthest region, before its first byte.
-
+came 0.5 s later. So the upload is the slowest stage before the merge. [upload-connections.md](upload-connections.md) continues from there.
 
 ## Choices
 
