@@ -74,15 +74,15 @@ impl Subscription {
 }
 
 /// A merge result that waits for the state machine's decision.
-pub(crate) struct Candidate {
+pub(crate) struct UnpublishedVersion {
     pub version: Arc<PublishedVersion>,
-    /// `None` if the candidate only replaces the file of the served version.
+    /// `None` if it only replaces the file of the served version.
     pub event: Option<VersionEvent>,
     pub output: MergeOutput,
 }
 
 pub(crate) struct PoolVersions {
-    pub candidate: Option<Candidate>,
+    pub unpublished: Option<UnpublishedVersion>,
     /// The last published version. It is served unless the pool is withdrawn.
     pub latest: Option<Arc<PublishedVersion>>,
     pub is_withdrawn: bool,
@@ -93,7 +93,7 @@ pub(crate) struct PoolVersions {
 impl Default for PoolVersions {
     fn default() -> Self {
         let events = broadcast::Sender::new(EVENT_BACKLOG);
-        Self { candidate: None, latest: None, is_withdrawn: false, events, base_layout: None }
+        Self { unpublished: None, latest: None, is_withdrawn: false, events, base_layout: None }
     }
 }
 
@@ -102,9 +102,9 @@ impl PoolVersions {
         self.latest.as_ref().filter(|_| !self.is_withdrawn)
     }
 
-    /// Serves the candidate, and returns the version that it replaces.
-    pub fn publish_candidate(&mut self) -> Option<Arc<PublishedVersion>> {
-        let Candidate { version, event, .. } = self.candidate.take()?;
+    /// Returns the version that it replaces.
+    pub fn serve_unpublished_version(&mut self) -> Option<Arc<PublishedVersion>> {
+        let UnpublishedVersion { version, event, .. } = self.unpublished.take()?;
         self.is_withdrawn = false;
         if let Some(event) = event {
             let _ = self.events.send(Arc::new(event));

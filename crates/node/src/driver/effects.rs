@@ -48,12 +48,12 @@ impl Driver {
             Effect::Merge(job) => {
                 self.update_reserve_target(state);
                 let pool = state.pools.entry(job.pool_id).or_default();
-                merger.start_merge(job, pool.latest.clone(), pool.candidate.take());
+                merger.start_merge(job, pool.latest.clone(), pool.unpublished.take());
             }
             Effect::CancelMerge { pool_id } => merger.cancel_merge(&pool_id),
             Effect::Publish { pool_id } => {
                 let Some(pool) = state.pools.get_mut(&pool_id) else { return };
-                if let Some(replaced) = pool.publish_candidate() {
+                if let Some(replaced) = pool.serve_unpublished_version() {
                     merger.drop_version(replaced);
                 }
                 if let Some(version) = pool.get_served() {

@@ -212,8 +212,8 @@ impl MergerHost for DriverHandle {
         self.call_driver(|driver| {
             let mut state = driver.lock_state();
             let Some(MergeReport { result, snapshot_job_number }) = take_report() else { return };
-            let result = result.map(|candidate| {
-                state.pools.entry(pool_id).or_default().candidate.insert(candidate).output
+            let result = result.map(|unpublished| {
+                state.pools.entry(pool_id).or_default().unpublished.insert(unpublished).output
             });
             state.handle_event(Event::MergeFinished { pool_id, result });
             if let Some(job_number) = snapshot_job_number {

@@ -13,7 +13,7 @@ use mergemesh_types::{Hash, PayloadId};
 use super::{Merger, PoolMerger, defects, describe_disk_failure, describe_failure};
 use crate::{
     blob::OpenBlob,
-    versions::{Candidate, PublishedVersion},
+    versions::{PublishedVersion, UnpublishedVersion},
 };
 
 impl Merger {
@@ -22,7 +22,7 @@ impl Merger {
         job: &MergeJob,
         pool: &PoolMerger,
         previous: Option<Arc<PublishedVersion>>,
-    ) -> Result<Candidate, MergeFailure> {
+    ) -> Result<UnpublishedVersion, MergeFailure> {
         let recipe = Recipe::from_bytes(&job.definition.recipe).map_err(|error| {
             describe_failure(error);
             MergeFailure::UnsupportedRecipe
@@ -70,7 +70,7 @@ impl Merger {
             previous.map(|previous| previous.contributions.clone()).unwrap_or_default();
         let event = (!is_repair).then(|| version.create_event(&previous_set));
         let output = MergeOutput { model_hash: version.get_model_hash(), ..output };
-        Ok(Candidate { version: Arc::new(version), event, output })
+        Ok(UnpublishedVersion { version: Arc::new(version), event, output })
     }
 
     /// Computes the whole model, except for the chunks that `reference` shares with it.

@@ -41,7 +41,7 @@ use crate::{
     storage::Storage,
     threads::Tasks,
     transport::Transport,
-    versions::{Candidate, PoolVersions, PublishedVersion},
+    versions::{PoolVersions, PublishedVersion, UnpublishedVersion},
 };
 
 /// Snapshots are limited by the disk. A second writer lets small ones pass a large one.
@@ -75,7 +75,7 @@ pub struct MergeCounters {
 }
 
 pub(crate) struct MergeReport {
-    pub result: Result<Candidate, MergeFailure>,
+    pub result: Result<UnpublishedVersion, MergeFailure>,
     /// The job's number, if no snapshot needs the payloads that left the set with it.
     pub snapshot_job_number: Option<u64>,
 }

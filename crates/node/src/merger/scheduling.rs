@@ -13,7 +13,7 @@ use mergemesh_types::Hash;
 use super::{MergeReport, Merger, PoolMerger, queue::Slot};
 use crate::{
     threads::spawn_thread,
-    versions::{Candidate, PublishedVersion},
+    versions::{PublishedVersion, UnpublishedVersion},
 };
 
 /// An update of a model up to this size takes tens of milliseconds, and is the last step of a write.
@@ -30,7 +30,7 @@ pub(super) struct MergeTask {
     pool: Arc<PoolMerger>,
     previous: Option<Arc<PublishedVersion>>,
     /// The last job's result, if it was not published. Dropping it may delete a large file.
-    discarded: Option<Candidate>,
+    discarded: Option<UnpublishedVersion>,
 }
 
 impl MergeTask {
@@ -56,7 +56,7 @@ impl Merger {
         self: &Arc<Self>,
         job: MergeJob,
         previous: Option<Arc<PublishedVersion>>,
-        discarded: Option<Candidate>,
+        discarded: Option<UnpublishedVersion>,
     ) {
         let pool = self
             .pools
@@ -128,7 +128,7 @@ impl Merger {
         self: &Arc<Self>,
         job: &MergeJob,
         pool: &Arc<PoolMerger>,
-        result: Result<Candidate, MergeFailure>,
+        result: Result<UnpublishedVersion, MergeFailure>,
     ) {
         let mut result = Some(result);
         self.host.finish_merge(job.pool_id, &mut || {
