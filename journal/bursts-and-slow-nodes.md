@@ -18,7 +18,7 @@ in the busiest 2 s, on ten machines:
 | Messages and the state machine | 10% |
 | Merges and other short-lived threads | 9% |
 
-So the protocol can only move work from slow machines to fast ones. Nodes received 1.002 times the minimum before and after.
+So the protocol could seemingly only move work from slow machines to fast ones; [a later profile](page-faults-in-bursts.md) found more. Nodes received 1.002 times the minimum before and after.
 
 ## Each change by itself
 

@@ -57,11 +57,15 @@ Deferring all wakeups removes the first convoy, but not the stall: in the run of
 of the samples. The prototype was also wrong. It sent version events after the unlock, two of them changed order, and
 `ordered-versions` caught that. It was not committed.
 
-The complete fix has two parts, and has not been built:
+The complete fix has two parts:
 
 - Under the state lock, only append to each component's queue, which keeps the order. Collect the wakers, and call them after
   the unlock, as `StateGuard` does for connections. That includes the version events.
 - Give storage a queue with a bounded count of threads, woken once per batch, instead of one `spawn_blocking` per effect.
+
+The first part is built, except that version events are still sent under the lock, which keeps their order. `DeferredWakeups` collects the
+other wakeups of the locking thread, `spawn_blocking` and new threads included, so no holder of the state lock sleeps on the blocking pool's
+mutex. The second part is not built, and the reproduction has not been repeated.
 
 Even then, a thread that gets 1% of a core is slow. No run of the release lost a write or served a wrong model; all their
 violations were of `prompt-refusal`, which is not told about the starvation.
