@@ -247,17 +247,20 @@ fn fails_if_its_own_stripes_are_unusable_too() {
     assert!(run_with_member(0, Behavior::Refusing, &BTreeSet::new()).outcome.is_none());
 }
 
+const GB: u64 = 1_000_000_000;
+/// A BF16 model whose sums fit in memory.
+const RESIDENT_SIZE: MergeSize = MergeSize {
+    model_size: GB,
+    element_count: GB / 2,
+    update_work: 15 * GB,
+    resident_work: 15 * GB,
+    rebuild_work: None,
+    cell_size: 16,
+};
+
 #[test]
 fn shares_only_while_that_is_faster() {
-    const GB: u64 = 1_000_000_000;
-    let resident = MergeSize {
-        model_size: GB,
-        element_count: GB / 2,
-        update_work: 15 * GB,
-        resident_work: 15 * GB,
-        rebuild_work: None,
-        cell_size: 16,
-    };
+    let resident = RESIDENT_SIZE;
     let direct = MergeSize { update_work: 120 * GB, ..resident };
     let restarted = MergeSize { rebuild_work: Some(160 * GB), ..resident };
     let choose_mode = |size| MergeCosts::default().choose_mode(Duration::ZERO, size, 8);
@@ -337,15 +340,7 @@ fn the_other_owner_sends_a_patch_long_before_it_counts_as_lost() {
 
 #[test]
 fn a_burst_of_slow_merges_does_not_end_the_local_mode() {
-    const GB: u64 = 1_000_000_000;
-    let size = MergeSize {
-        model_size: GB,
-        element_count: GB / 2,
-        update_work: 25 * GB,
-        resident_work: 15 * GB,
-        rebuild_work: None,
-        cell_size: 16,
-    };
+    let size = MergeSize { update_work: 25 * GB, ..RESIDENT_SIZE };
     let mut costs = MergeCosts::default();
     costs.record_work(size.update_work, Duration::from_millis(500));
     let modes = [(); SAMPLE_COUNT].map(|()| {
