@@ -168,7 +168,7 @@ impl Core {
                 let output = self.transfers.handle_file_unwritable(context, file);
                 self.route_transfer_output(output);
             }
-            Event::FileUnreadable(file) => self.handle_file_unreadable(file),
+            Event::FileUnreadable(file) => self.handle_read_failure(file),
             Event::FileChecked { file, is_valid } => {
                 let output = self.transfers.handle_file_checked(context, file, is_valid);
                 self.route_transfer_output(output);

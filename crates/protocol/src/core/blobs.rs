@@ -90,6 +90,15 @@ impl Core {
         self.release_blobs([file.get_payload_id()]);
     }
 
+    /// A merge or an owner of stripes stops at its first bad file. Without a scrub, the timeouts of
+    /// several lost payloads would add up.
+    pub(super) fn handle_read_failure(&mut self, file: BlobFile) {
+        if self.blobs.get_file(&file.get_payload_id()) == Some(file) {
+            self.blobs.start_scrub_pass(self.context.now);
+        }
+        self.handle_file_unreadable(file);
+    }
+
     pub(super) fn handle_file_unreadable(&mut self, file: BlobFile) {
         let file = self.transfers.resolve_file(file);
         self.demote_file(file);

@@ -132,9 +132,7 @@ impl Core {
             Some(PublishOutput::DeferralEnded) => self.store_deferred_records(),
             Some(PublishOutput::BlobUnreadable(payload_id)) => {
                 if let Some(file) = self.blobs.get_file(&payload_id) {
-                    self.handle_file_unreadable(file);
-                    // A merge stops at its first bad file, so the waits for several would add up.
-                    self.blobs.start_scrub_pass(self.context.now);
+                    self.handle_read_failure(file);
                 }
             }
             None => {}

@@ -6,8 +6,9 @@ use mergemesh_types::Hash;
 
 use super::Core;
 use crate::{
-    Config, Event, Identity, LinkId, Message, Now, RestoredState, Summary,
-    test_support::create_payload, wire::LeasedBlob,
+    Config, Effect, Event, Identity, LinkId, Message, Now, RestoredState, Summary,
+    test_support::{create_file, create_payload},
+    wire::LeasedBlob,
 };
 
 fn create_identity(id_byte: u8, address: u64) -> Identity {
@@ -23,7 +24,7 @@ fn measure_catch_up(peers: &[(u8, bool)], stall_time: Duration) -> Option<Durati
 
 fn run_catch_up(peers: &[(u8, bool)], stall_time: Duration) -> Option<(Core, Now)> {
     let (seeds, retention, mut now): (_, _, Now) = Default::default();
-    let (identity, scrub_interval) = (create_identity(0, 0), Duration::MAX);
+    let (identity, scrub_interval) = (create_identity(0, 0), Duration::from_secs(3600));
     let config = Config { identity, seeds, random_seed: 0, scrub_interval, retention };
     let mut core = Core::new(config, RestoredState::default(), now);
     for (index, (id_byte, _)) in (1..).zip(peers) {
@@ -75,4 +76,26 @@ fn a_lease_leaves_no_transfer_if_its_renewal_names_more_blobs() {
         assert_eq!(count_transfers(Message::Prepare { write_id: 1, poll_ms: 0, blobs }), 1);
     }
     assert_eq!(count_transfers(Message::Release { write_id: 1 }), 0);
+}
+
+#[test]
+fn a_failed_read_of_a_held_file_starts_a_scrub_of_the_others() {
+    let (mut core, mut now) = run_catch_up(&[(1, true), (2, true)], Duration::ZERO).unwrap();
+    let files = [1, 2].map(|number| create_file(number, 1));
+    let mut is_scrubbed_after = |events: Vec<Event>| {
+        core.handle_events(now, events);
+        now.elapsed += Duration::from_millis(450);
+        core.handle_event(now, Event::Timeout);
+        let effects = Vec::from_iter(std::iter::from_fn(|| core.poll_effect()));
+        effects.iter().any(|effect| matches!(effect, Effect::ScrubFile(file) if *file == files[1]))
+    };
+    assert!(!is_scrubbed_after(Vec::new()));
+    let blobs =
+        files.map(|file| LeasedBlob { blob: file.blob.get_payload(), must_reverify: false });
+    let message = Message::Prepare { write_id: 1, poll_ms: 0, blobs: blobs.into() };
+    let uploads =
+        files.map(|file| Event::FileUploaded { file, is_durable: true, upload_key: None });
+    let lease = Event::Message { link: LinkId(1), message };
+    assert!(!is_scrubbed_after([lease].into_iter().chain(uploads).collect()));
+    assert!(is_scrubbed_after(vec![Event::FileUnreadable(files[0])]));
 }
