@@ -82,7 +82,17 @@ With 40 live and 8 threads, in one run of 3 rounds:
 | Replace an adapter, a checkpoint | 3.5, 4.7 | 2.9, 2.5 |
 
 A replacement misses twice the floor by its scan, about 1.3 CPU s, which decodes the new delta once more to find its
-thresholds. That can move to the payload's verification, before the record arrives.
+thresholds. That has since moved to the payload's verification. `f9a5c8e` gives the benchmark those thresholds too, and ran in turn with its parent
+on an idle machine with AVX2, with 20 live and 8 threads. CPU seconds, as the median and range of 3 runs:
+
+| Write | With the scan | Without | Floor | Times the floor |
+|---|---|---|---|---|
+| Replace an adapter | 5.5 (5.3 to 5.6) | 4.5 (4.4 to 4.6) | 2.0 | 2.2 |
+| Replace a checkpoint | 6.7 (6.6 to 6.7) | 5.3 (5.2 to 5.3) | 2.9 | 1.8 |
+| Retract an adapter | 3.4 (3.4 to 3.5) | 3.5 (3.4 to 3.5) | 1.5 | 2.3 |
+| Retract a checkpoint | 3.6 (3.4 to 3.7) | 3.6 (3.6 to 3.7) | 1.9 | 1.9 |
+
+So checkpoints are within twice the floor, and adapters are not.
 
 Each change by itself, with 7 live, as the CPU seconds of each alternating run:
 
