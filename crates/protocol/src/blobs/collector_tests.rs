@@ -30,9 +30,11 @@ impl BlobUsers for &Users {
         self.get(&get_number(payload_id)) == Some(&hold)
     }
 
-    /// Each blob with an alternate copy also has a transfer, which has no file.
+    /// Each blob with the hold `Dependent` or `Retention` also has a transfer, which has no file.
     fn get_transferred_blob(&self, payload_id: &PayloadId) -> Option<StoredBlob> {
-        self.list_alternate_copies().into_iter().find(|blob| blob.get_payload_id() == *payload_id)
+        let number = get_number(payload_id);
+        matches!(self.get(&number), Some(Hold::Dependent | Hold::Retention))
+            .then(|| StoredBlob::for_payload(create_payload(number)))
     }
 
     fn get_last_progress(&self, _: &PayloadId) -> Option<Duration> {
@@ -272,6 +274,18 @@ fn a_missing_winner_may_take_the_space_of_all_its_predecessors_but_the_newest() 
     assert_eq!(fixture.collect_after(PERIOD), NOTHING);
     assert_eq!(fixture.evict_blobs(3, true), NOTHING);
     assert_eq!(fixture.evict_blobs(2, true), [3, 2]);
+}
+
+#[test]
+fn the_newest_predecessor_stays_during_its_repair_beside_the_newest_held_one() {
+    let mut fixture = Fixture::new(u64::MAX);
+    fixture.push_payloads(&[3, 2, 1]);
+    fixture.select_payload(4);
+    assert_eq!(fixture.collect_after(PERIOD), NOTHING);
+    assert!(fixture.blobs.demote_file(create_file(1, 1)));
+    fixture.users.insert(1, Hold::Retention);
+    assert_eq!(fixture.evict_blobs(2, true), NOTHING);
+    assert_eq!(fixture.evict_blobs(1, true), [3]);
 }
 
 #[test]

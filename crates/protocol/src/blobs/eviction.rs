@@ -19,7 +19,7 @@ struct Selection {
     size: u64,
 }
 
-/// The held, retained payloads of the slots whose winner this node lacks.
+/// The retained payloads of the slots whose winner this node lacks.
 struct Predecessors {
     /// A retraction may return a slot to any of them, so they go after all other unpinned blobs.
     /// They must go at all, or a disk that is full of one slot's history could never take its winner.
@@ -119,15 +119,23 @@ impl Collector {
     fn list_predecessors(&self, view: &CollectorView<impl BlobUsers>) -> Predecessors {
         let (mut all_ids, mut newest) = (BTreeSet::new(), BTreeMap::new());
         for (payload_id, _) in self.retention.iter_in_eviction_order() {
-            let slots = view.list_waiting_slots(&payload_id).into_iter();
-            for (pool_id, membership) in slots.filter(|_| view.blobs.is_held(&payload_id)) {
+            let is_held = view.blobs.is_held(&payload_id);
+            for (pool_id, membership) in view.list_waiting_slots(&payload_id) {
                 all_ids.insert(payload_id);
                 let candidate = (membership.order, payload_id);
-                let entry = newest.entry((pool_id, membership.slot)).or_insert(candidate);
+                let entry = newest.entry((pool_id, membership.slot, is_held)).or_insert(candidate);
                 *entry = candidate.max(*entry);
             }
         }
-        Predecessors { all_ids, newest_ids: newest.into_values().map(|(_, id)| id).collect() }
+        // A file under repair may be intact, and wait only for its base. It stays beside the newest
+        // held one, unless it is older.
+        let newest_ids = (newest.iter())
+            .filter(|((pool_id, slot, _), candidate)| {
+                newest.get(&(*pool_id, slot.clone(), true)) <= Some(candidate)
+            })
+            .map(|(_, (_, payload_id))| *payload_id)
+            .collect();
+        Predecessors { all_ids, newest_ids }
     }
 
     fn select_for_space(

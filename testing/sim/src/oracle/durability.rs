@@ -338,9 +338,11 @@ impl World {
         }
         let ledger = &self.hosts[node].disk.log.ledger;
         for write in &mut self.oracle.durability.saved_writes {
-            write
-                .replicas
-                .retain(|replica| *replica != node || !write.subject.needs_blob(ledger, hash));
+            if write.replicas.contains(&node) && write.subject.needs_blob(ledger, hash) {
+                write.replicas.retain(|replica| *replica != node);
+                // Another pool's write may keep the blob for now, and be retracted later.
+                write.is_excused |= write.replicas.is_empty();
+            }
         }
         // While a replica must still keep the blob, this eviction is no excuse for its loss.
         let mut saved_writes = self.oracle.durability.saved_writes.iter();

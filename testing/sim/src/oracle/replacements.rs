@@ -32,6 +32,17 @@ impl World {
             .max()
     }
 
+    /// Returns whether the node has the payload, or lacks only the pool's base to decode it. No version
+    /// exists without that base, and its repair may need the space of a replaced payload.
+    fn has_payload_file(&self, node: usize, ledger: &Ledger, tag: Tag) -> bool {
+        let disk = &self.hosts[node].disk;
+        let base_hash = ledger.get_base(&tag.pool_id).map(|base| base.hash);
+        self.is_blob_present(node, tag.payload_hash)
+            || disk.iter_copies(tag.payload_hash).any(|file| {
+                file.is_intact() && disk.is_verified(file) && file.get_base_hash() == base_hash
+            })
+    }
+
     /// Returns whether each slot of a replaced contribution has a later one that the node holds.
     fn has_later_predecessors(&self, node: usize, ledger: &Ledger, tag: Tag) -> bool {
         let Some(slots) = ledger.get_slots(&tag.pool_id) else { return false };
@@ -45,7 +56,7 @@ impl World {
         };
         let saved = ledger.iter_replaced(tag.pool_id).chain(ledger.iter_required(tag.pool_id));
         let present: Vec<_> =
-            saved.filter(|other| self.is_blob_present(node, other.payload_hash)).collect();
+            saved.filter(|other| self.has_payload_file(node, ledger, *other)).collect();
         slots.list_replacements(tag.get_contribution_id()).iter().all(|write| {
             let own_order = get_last_order(tag, &write.content.slot);
             present.iter().any(|other| get_last_order(*other, &write.content.slot) > own_order)
@@ -61,7 +72,7 @@ impl World {
         needs_space: bool,
     ) -> Result<(), &'static str> {
         let (ledger, id) = (&process.observation.ledger, tag.get_contribution_id());
-        let is_missing = |successor: Tag| !self.is_blob_present(node, successor.payload_hash);
+        let is_missing = |successor: Tag| !self.has_payload_file(node, ledger, successor);
         let pool = process.pools.get(&tag.pool_id);
         let served = pool.and_then(|pool| pool.get_served());
         if ledger.get_lifecycle(&tag.pool_id).has_unknown_record {
