@@ -415,15 +415,44 @@ merge of 2 ms by 18 s, and a change that had to wait for the running job by twic
 | Shorter timeouts | Not built: replacements without sums overload a cell that merges a large model |
 | The node computes the missing stripes itself once a local merge would have ended, after at least 2 s | Chosen. A merge takes at most twice as long as a local one. Without the 36 s, 2 of 3,000 seeds failed |
 | Also: cancelled jobs count against that wait (31001886), and the node's own result replaces a patch in flight (31002425) | 2,000 of 2,000 seeds with `--sharing` passed |
+| Also: failed jobs count against it (30000016 with `--sharing`, and 35003740) | Both pass |
 
 `NoStarvation`, `PromptRetraction` and `SharedMergeEnds` now have the limit of local merges: 5 s and six merges.
 
-### Changes to the oracle
+### Failures of further seeds
 
-| Change | Reason |
-|---|---|
-| New: without a fault, no node may call a blob unavailable that another node holds | [A saturated fleet did](unavailable-payloads.md#queued-at-other-nodes) |
-| Looser: idle traffic is measured again if a node begins to omit a lost payload during the measurement | Seed 30000187 with `--sharing`: the scrub found the loss after convergence, and the patches of the version 20 s later counted as idle traffic |
+| Seed | Cause in the product | Fix |
+|---|---|---|
+| 33006841 | A pool started between a rollback and one of its adds. Its first version had the rollback's deactivations and that slot's earlier value, a set that the pool never had | The missing contribution is required, like a live one |
+| 34000122 | After one read error, a replica counted a repair's file that it had failed to create against the retained size, and evicted its intact copy of a replaced payload | Only files count |
+| 35004777 | A write that was planned again renewed its lease with more blobs, whose transfers nothing released | A replica fetches only the blobs of its lease |
+| 38003206 | A shared merge demoted an unreadable file before the core saw the failure, so no scrub began, and lost payloads were found one per 20 s | Any failed read of a held file starts a scrub pass |
+| 39000693 | With a damaged base and a full disk, a node evicted a slot's newest replaced payload, which waited for that base, before it held the successor | It stays, beside the newest held one |
+
+| Seed | Change to the oracle | Direction |
+|---|---|---|
+| | Without a fault, no node may call a blob unavailable that another has held for 20 s. [A saturated fleet did](unavailable-payloads.md#queued-at-other-nodes). Its first forms also rejected evicted and newly uploaded blobs (31000007, 37001815) | New |
+| 30000187 with `--sharing`, 35008351 | Idle traffic is measured again if an alarm begins during the measurement. The scrub had found a loss after convergence, and the patches of the version 20 s later counted as idle traffic | Looser |
+| 35003965, 35008291 | A shared merge may outlast the node's own slowdown by 20 s, as a retraction may. It had 18 s before | Looser by 2 s |
+| 36003037 | A repeated `Keep` is a record that a deletion may not have observed | Looser |
+| 36009205 | An encoded file without a valid chunk has a base too, which the node keeps | Looser |
+| 37005047 | A fault that destroys a base also destroys a payload whose intact copies all need it, even if it is another pool's base | Looser |
+| 38009953 | A write whose last replica has evicted its payload by the rules is excused, even if another pool keeps the same payload until a later purge | Looser |
+| 39000693 | For an eviction, a successor counts as held if it lacks only the pool's base | Looser |
+
+Nobody but their author has reviewed these changes to the oracle.
+
+| First seed | Commit | Passed |
+|---|---|---|
+| 31,000,000 | 9284560 | 2,989 of 3,000 |
+| 33,000,000 | d141ede | 9,999 of 10,000 |
+| 35,000,000 | b9d9d00 | 9,995 of 10,000 |
+| 36,000,000 | ecb5138 | 9,998 of 10,000 |
+| 37,000,000 | 50ff30d | 9,998 of 10,000 |
+| 38,000,000 | 15cb403 | 9,998 of 10,000 |
+| 39,000,000 | fe14ba6 | 9,999 of 10,000 |
+
+Each failing seed passed after its fix.
 
 ## Tests that fail on the previous release
 
