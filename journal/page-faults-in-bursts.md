@@ -144,6 +144,20 @@ A retraction's time is its merge, which shares two cores with the tunnel. It no 
 
 Each build had one run in which acknowledgements took seconds at an unchanged CPU time. The 24 nodes share one virtual disk, which suggests its fsyncs.
 
+### One slow link
+
+Five local nodes take 50 writes a minute of 21 MB. After 17 s, a packet filter drops one node's traffic above 2 MB/s for 25 s. Three alternating runs, in seconds:
+
+| On the other four nodes | `e6447fa` | `cdc02a8` |
+|---|---|---|
+| Acknowledgement of a push before the limit, p50 | 0.16, 0.07, 0.06 | 0.10, 0.07, 0.06 |
+| With the limit, p50 of 10 | 0.52, 0.59, 0.51 | 0.06, 0.06, 0.06 |
+| With the limit, maximum | 0.89, 0.59, 1.09 | 1.05, 0.58, 0.32 |
+
+The slow node itself recovers later than it did. After a limit of 60 s, three runs each on a busy machine converged in 0.8 to 1.9 s with `e6447fa`, 5.7 to 7.8 s
+with `4cc0624`, and 8.4 to 13.9 s with the new build, always to the acknowledged set. The cause was not found. Nodes now keep the system's congestion
+control, here BBR, where `e6447fa` selected CUBIC as root, and that is the first thing to check.
+
 ## Not built
 
 - **Relaying between regions.** A small source region could send one copy, and let a large one serve the others. That is the next limit of `mixed`.
