@@ -2,6 +2,7 @@
 //! and size. A chunk can thus be verified alone, also in a file that is incomplete. The trailer of an
 //! encoded blob starts with its payload and its base.
 
+mod copy;
 mod defects;
 mod memory;
 mod reuse;

@@ -3,7 +3,7 @@
 //! They neither evict intact pages nor fill the cache with cold ones.
 
 use std::{
-    fs::File,
+    fs::{File, OpenOptions},
     io,
     ops::Range,
     os::{
@@ -19,17 +19,28 @@ use rustix::fs::{Advice, fadvise};
 const BLOCK_SIZE: usize = 4096;
 const COMPARISON_SIZE: usize = 1 << 20;
 
+/// Opens `file` again with `O_DIRECT`, whatever its name is now.
+pub(crate) fn reopen_direct(file: &File, options: &mut OpenOptions) -> io::Result<File> {
+    options.custom_flags(libc::O_DIRECT).open(format!("/proc/self/fd/{}", file.as_raw_fd()))
+}
+
+/// Returns `size` bytes of `buffer` whose address suits `O_DIRECT`.
+pub(crate) fn get_aligned_slice(buffer: &mut Vec<u8>, size: usize) -> &mut [u8] {
+    buffer.resize(size + BLOCK_SIZE, 0);
+    let padding = buffer.as_ptr().align_offset(BLOCK_SIZE);
+    &mut buffer[padding..][..size]
+}
+
 pub(crate) struct DirectReader {
     file: File,
     buffer: Vec<u8>,
 }
 
 impl DirectReader {
-    /// Opens `file` again, whatever its name is now. Returns `None` without support for `O_DIRECT`.
+    /// Returns `None` without support for `O_DIRECT`.
     pub fn open(file: &File) -> Option<Self> {
         static WARNING: Once = Once::new();
-        let path = format!("/proc/self/fd/{}", file.as_raw_fd());
-        let result = File::options().read(true).custom_flags(libc::O_DIRECT).open(path);
+        let result = reopen_direct(file, File::options().read(true));
         let log_error = |error: &io::Error| {
             WARNING.call_once(|| tracing::warn!(%error, "cannot open a file with O_DIRECT; the scrub reads the page cache"));
         };
@@ -40,9 +51,7 @@ impl DirectReader {
         let skipped_size = range.start as usize % BLOCK_SIZE;
         let needed_size = skipped_size + (range.end - range.start) as usize;
         let aligned_size = needed_size.next_multiple_of(BLOCK_SIZE);
-        self.buffer.resize(aligned_size + BLOCK_SIZE, 0);
-        let padding = self.buffer.as_ptr().align_offset(BLOCK_SIZE);
-        let blocks = &mut self.buffer[padding..][..aligned_size];
+        let blocks = get_aligned_slice(&mut self.buffer, aligned_size);
         let mut read_size = 0;
         while read_size < needed_size {
             let offset = range.start - skipped_size as u64 + read_size as u64;

@@ -58,13 +58,23 @@ impl Storage {
                 self.verify_model(model).map(|()| StagedBlob { file, path, is_durable: false })
             }
             Err(error) if is_disk_full(&error) => Err(error),
-            Err(_) => self.stage_copy(blob, model.get_reader()),
+            Err(_) => self.copy_model(model),
         };
         result.inspect_err(|error| {
             if error.kind() == io::ErrorKind::InvalidData {
                 model.report_read_error(&*self.host, error);
             }
         })
+    }
+
+    fn copy_model(self: &Arc<Self>, model: &OpenBlob) -> io::Result<StagedBlob> {
+        let Some(reader) = model.get_model_reader() else {
+            return self.stage_copy(model.get_blob(), model.get_reader());
+        };
+        let upload = self.create_upload(reader.get_size())?;
+        upload.copy_blob(reader)?;
+        let (file, path) = upload.finish(reader.get_blob())?;
+        Ok(StagedBlob { file, path, is_durable: false })
     }
 
     fn verify_model(&self, model: &OpenBlob) -> io::Result<()> {

@@ -2,7 +2,7 @@
 
 use std::{fs, io, path::Path, sync::Arc};
 
-use mergemesh_tensor::ChunkSink;
+use mergemesh_tensor::{ChunkSink, ChunkSource};
 use mergemesh_types::{BlobFile, Hash, StoredBlob, UploadKey};
 use parking_lot::Mutex;
 
@@ -38,6 +38,16 @@ impl Upload {
     /// Returns the index and hash of each chunk written since the last call.
     pub fn take_written_chunks(&self) -> Vec<(u32, Hash)> {
         std::mem::take(&mut self.written_chunks.lock())
+    }
+
+    /// Writes all chunks of `source`, which has the upload's size, past the page cache.
+    pub fn copy_blob(&self, source: &BlobReader) -> io::Result<()> {
+        match &self.destination {
+            Destination::File(writer, _) => writer.copy_blob(source),
+            Destination::Pack(_) => {
+                self.write_chunk(0, source.read_chunk(0, &mut Vec::new())?, &source.get_blob().hash)
+            }
+        }
     }
 
     /// Returns the file, and the guard that still removes it.
