@@ -22,6 +22,8 @@ pub struct MergeSize {
     pub resident_work: u64,
     /// Of a local merge without sums, if that is the state of this node.
     pub rebuild_work: Option<u64>,
+    /// Whether the node serves a version of the pool. After a start it does not.
+    pub has_model: bool,
     pub cell_size: usize,
 }
 
@@ -95,13 +97,16 @@ impl MergeCosts {
             .map_or_else(|| estimate_shared_time(own_work, patch_size), |time| time.as_secs_f64());
         let local_time = size.update_work as f64 * rate;
         let factor = if self.is_sharing { 1.0 / SWITCH_FACTOR } else { SWITCH_FACTOR };
-        self.is_sharing = size.cell_size > 2 * OWNER_COUNT && local_time > factor * shared_time;
+        let is_cell_large = size.cell_size > 2 * OWNER_COUNT;
+        self.is_sharing = is_cell_large && local_time > factor * shared_time;
 
         // Without a model, patches are against the base, and about three times as large.
         let is_rebuild_slower = |work: u64| {
             let patch_size = (3.0 * patch_size).min(size.model_size as f64);
             let shared_time = estimate_shared_time(own_share * work as f64, patch_size);
-            work as f64 * rate > SWITCH_FACTOR * shared_time
+            // The first sums fill new memory, which takes several times as long as `rate` predicts.
+            let builds_first_sums = !size.has_model && work > size.resident_work;
+            is_cell_large && builds_first_sums || work as f64 * rate > SWITCH_FACTOR * shared_time
         };
         if self.is_sharing {
             MergeMode::Shared

@@ -255,6 +255,7 @@ const RESIDENT_SIZE: MergeSize = MergeSize {
     update_work: 15 * GB,
     resident_work: 15 * GB,
     rebuild_work: None,
+    has_model: true,
     cell_size: 16,
 };
 
@@ -275,6 +276,18 @@ fn shares_only_while_that_is_faster() {
     (0..4).for_each(|_| costs.record_shared_merge(Duration::ZERO, Duration::from_secs(20)));
     assert_eq!(costs.choose_mode(Duration::ZERO, resident, 8), MergeMode::Local);
     assert_eq!(costs.choose_mode(Duration::from_secs(3600), resident, 8), MergeMode::Shared);
+}
+
+#[test]
+fn a_node_without_a_model_takes_its_first_version_from_its_cell_if_that_needs_sums() {
+    let choose_mode = |size| MergeCosts::default().choose_mode(Duration::ZERO, size, 8);
+    let serving = MergeSize { rebuild_work: Some(60 * GB), ..RESIDENT_SIZE };
+    let restarted = MergeSize { has_model: false, ..serving };
+    let without_sums = MergeSize { rebuild_work: Some(restarted.resident_work), ..restarted };
+    assert_eq!(choose_mode(serving), MergeMode::Local);
+    assert_eq!(choose_mode(restarted), MergeMode::SharedOnce);
+    assert_eq!(choose_mode(MergeSize { cell_size: 4, ..restarted }), MergeMode::Local);
+    assert_eq!(choose_mode(without_sums), MergeMode::Local);
 }
 
 #[test]

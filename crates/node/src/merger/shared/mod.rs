@@ -43,8 +43,9 @@ pub(super) struct SharingState {
 
 impl SharingState {
     /// Returns whether a local merge would first have to build sums, which holds back every write.
-    fn lacks_sums(&self, stripe_count: u32, served: Option<&Hash>, has_snapshot: bool) -> bool {
-        let Some(served) = served else { return !has_snapshot };
+    /// A snapshot does not count: it may hold only some sums, and loading it fills the same memory.
+    fn lacks_sums(&self, stripe_count: u32, served: Option<&Hash>) -> bool {
+        let Some(served) = served else { return true };
         self.was_shared
             && (0..stripe_count).any(|index| self.summed_digests.get(&index) != Some(served))
     }
@@ -94,16 +95,16 @@ impl Merger {
         let cell = self.host.find_cell(self.transport.get_identity())?;
         let work = engine.estimate_work(job.contributions.len());
         let tensors = engine.get_model_layout().get_tensors();
-        let has_snapshot = engine.has_snapshot();
         let mut sharing = pool.sharing.lock();
         let stripe_count = StripeLayout::new(model_size).count_stripes();
-        let lacks_sums = sharing.lacks_sums(stripe_count, served_digest, has_snapshot);
+        let lacks_sums = sharing.lacks_sums(stripe_count, served_digest);
         let size = MergeSize {
             model_size,
             element_count: tensors.iter().map(|tensor| tensor.count_elements()).sum(),
             update_work: work.update,
             resident_work: work.resident_update,
             rebuild_work: lacks_sums.then_some(work.rebuild),
+            has_model: served_digest.is_some(),
             cell_size: cell.get_members().len(),
         };
         let mode = sharing.costs.choose_mode(self.start.elapsed(), size, self.thread_count);
@@ -122,19 +123,18 @@ mod tests {
     fn a_node_that_shared_lacks_sums_until_every_stripe_describes_the_served_set() {
         let [old, new] = [b"old", b"new"].map(|name| Hash::hash_bytes(name));
         let mut state = SharingState::default();
-        assert!(state.lacks_sums(3, None, false));
-        assert!(!state.lacks_sums(3, None, true));
-        assert!(!state.lacks_sums(3, Some(&old), false));
+        assert!(state.lacks_sums(3, None));
+        assert!(!state.lacks_sums(3, Some(&old)));
 
         assert_eq!(state.start_shared_merge(&[0], true), None);
         state.summed_digests.extend([(0, new), (1, new), (2, old)]);
-        assert!(state.lacks_sums(3, Some(&new), false));
+        assert!(state.lacks_sums(3, Some(&new)));
         state.summed_digests.insert(2, new);
-        assert!(!state.lacks_sums(3, Some(&new), false));
+        assert!(!state.lacks_sums(3, Some(&new)));
 
         assert_eq!(state.start_shared_merge(&[0], false), Some(vec![0]));
-        assert!(state.lacks_sums(3, Some(&new), false));
+        assert!(state.lacks_sums(3, Some(&new)));
         state.start_local_merge();
-        assert!(!state.lacks_sums(3, Some(&new), false));
+        assert!(!state.lacks_sums(3, Some(&new)));
     }
 }

@@ -144,6 +144,9 @@ impl Merger {
         };
         if let Some(kept_stripes) = kept_stripes {
             engine.retain_sums(kept_stripes.into_iter().flat_map(|index| layout.get_chunks(index)));
+        } else {
+            // Only a local merge keeps a snapshot independent of retracted payloads.
+            engine.delete_snapshot();
         }
         let base = (engine.open_base_model(&|hash| self.open_payload(hash)))
             .map_err(|error| self.convert_error(engine.get_recipe(), error))?;
