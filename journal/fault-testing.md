@@ -440,7 +440,7 @@ merge of 2 ms by 18 s, and a change that had to wait for the running job by twic
 | 38009953 | A write whose last replica has evicted its payload by the rules is excused, even if another pool keeps the same payload until a later purge | Looser |
 | 39000693 | For an eviction, a successor counts as held if it lacks only the pool's base | Looser |
 
-Nobody but their author has reviewed these changes to the oracle.
+A second reviewer found that none of these changes to the oracle hides a fault of the product.
 
 | First seed | Commit | Passed |
 |---|---|---|
@@ -452,7 +452,10 @@ Nobody but their author has reviewed these changes to the oracle.
 | 38,000,000 | 15cb403 | 9,998 of 10,000 |
 | 39,000,000 | fe14ba6 | 9,999 of 10,000 |
 
-Each failing seed passed after its fix.
+Each failing seed passed after its fix. At f520058, all 45 case scripts of issue 20 exit 0.
+
+Open: seed 40002122. A retraction returns a slot to a value from before a published rollback, which then counts as
+pending again. Later rollbacks of other slots wait until that slot's winner arrives or is unavailable.
 
 ## Tests that fail on the previous release
 
