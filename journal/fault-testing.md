@@ -452,7 +452,10 @@ A second reviewer found that none of these changes to the oracle hides a fault o
 | 38,000,000 | 15cb403 | 9,998 of 10,000 |
 | 39,000,000 | fe14ba6 | 9,999 of 10,000 |
 
-Each failing seed passed after its fix. At f520058, all 45 case scripts of issue 20 exit 0.
+Open: seed 41001151. A partition began during a shared merge, which took 3.2 s instead of the expected 2 s. A push that
+waited for it and for the next one missed the limit of 5.2 s. The cause of the extra 1.2 s is unknown.
+
+Each failing seed of these batches passed after its fix. At f520058, all 45 case scripts of issue 20 exit 0.
 
 Open: seed 40002122. A retraction returns a slot to a value from before a published rollback, which then counts as
 pending again. Later rollbacks of other slots wait until that slot's winner arrives or is unavailable.
