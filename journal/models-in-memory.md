@@ -43,3 +43,30 @@ What remains of the merge is the link: 260 MB of patches at 90 to 130 MB/s.
 
 A promotion can no longer link the served file, and copies it. The two files take a quarter of the memory that the page cache had.
 A pool that is idle keeps its served model in memory, so a later pool may find no room and use the disk.
+
+## The copy of a promotion
+
+With the copy, a promotion of 1 GB on sixteen eight-core machines took 5.2 s instead of 1.2 s, while a synced write took 0.5 s.
+The entry node and then the replicas each filled 1 GB of new page cache, and hashed every chunk twice.
+
+The copy now writes with `O_DIRECT` from four reused buffers of 4 MiB, and takes the hashes that its reads have verified. It falls back
+to ordinary writes where the file system refuses that. The fsync before the acknowledgement is unchanged.
+
+| One loaded machine, 1 GB, every run | Page cache | `O_DIRECT` |
+|---|---|---|
+| `dd` with an fsync | 3.2, 1.5 and 3.0 s | 1.4, 2.0 and 1.3 s |
+| A promotion on three nodes that share the disk | 1.7 and 1.5 s | 2.2 and 2.7 s |
+| CPU seconds of the three nodes during it | 4.2 and 4.3 | 2.0 and 4.2 |
+
+That machine did not reproduce the slow promotion, and there the change costs time. The entry node now waits for its disk before the
+replicas start, so a promotion takes two synced writes. It gains where new pages are slower than the disk, and loses on a slow or shared
+disk. Overlapping the copies needs a message before the write, and was not built.
+
+## A restart builds its sums later
+
+In the same run, a killed node took 33 s to rejoin. It merged locally: 29 s for 12 GB of sums in new memory, where the default rate
+predicts under 5 s. With an empty disk, the same node got that version from its cell in 3 s, without a fallback, so the limit on the wait
+for peers stayed as it is. The likely difference is a snapshot of the sums that exceeded `--merge-memory`, since any snapshot counted as having sums.
+
+A snapshot no longer counts. In a cell of more than 4, a first version that needs sums is shared whatever the estimate says, and that
+merge deletes the snapshot. A set that needs no sums fills no new memory, so the estimate still decides for it.
