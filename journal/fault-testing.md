@@ -385,7 +385,7 @@ did not count as damage yet. Two more failed `NoLeak`:
 ## Seventh independent review
 
 A model that wrote none of the earlier code read the sixth reviewer's corrections, the commits after them, and promises 3, 20, 25 and 54
-beside those of `e6447fa`. Its own changes, in the sections after this table, have had no independent review.
+beside those of `e6447fa`. [The eighth review](#eighth-independent-review) judges its own changes.
 
 | Change | Verdict |
 |---|---|
@@ -440,8 +440,6 @@ merge of 2 ms by 18 s, and a change that had to wait for the running job by twic
 | 38009953 | A write whose last replica has evicted its payload by the rules is excused, even if another pool keeps the same payload until a later purge | Looser |
 | 39000693 | For an eviction, a successor counts as held if it lacks only the pool's base | Looser |
 
-A second reviewer found that none of these changes to the oracle hides a fault of the product.
-
 | First seed | Commit | Passed |
 |---|---|---|
 | 31,000,000 | 9284560 | 2,989 of 3,000 |
@@ -455,10 +453,39 @@ A second reviewer found that none of these changes to the oracle hides a fault o
 Open: seed 41001151. A partition began during a shared merge, which took 3.2 s instead of the expected 2 s. A push that
 waited for it and for the next one missed the limit of 5.2 s. The cause of the extra 1.2 s is unknown.
 
-Each failing seed of these batches passed after its fix. At f520058, all 45 case scripts of issue 20 exit 0.
+Each failing seed of these batches passed after its fix.
 
 Open: seed 40002122. A retraction returns a slot to a value from before a published rollback, which then counts as
 pending again. Later rollbacks of other slots wait until that slot's winner arrives or is unavailable.
+
+## Eighth independent review
+
+A model that wrote none of the product or its checks read every change to a check since `4cc0624`. None hides a fault of the product.
+
+| Change | Verdict |
+|---|---|
+| No 36 s for shared merges; the corrupt model excuses only with sharing; a stopped pool keeps no payloads; an unpin's replicas need the base | Stricter |
+| No alarm without a fault | New. It fails when nodes send no queue reports |
+| An unpin may get `BaseUnavailable` | Looser, and follows from promise 3. Without a fault it still needs a destroyed base |
+| Idle traffic is measured again after a new alarm | Looser, but only for a blob without any intact copy, and the next measurement has the same limit |
+| A shared merge may outlast the node's own slowdown | 2 s looser after a slowdown, and 18 s stricter otherwise |
+| Seeds 36003037, 36009205, 37005047, 38009953 and 39000693 | Looser, each for one record or blob, and within the limits of promises 2 and 54. `SafeEviction` still judges each eviction |
+| An adapter may lack a module in single layers | Looser, as PEFT is. The layers are reported, and two new cases keep the refusal of a named module |
+| A snapshot no longer counts as sums; the tests of the decode queue | They follow changed policies, and no promise depends on them |
+| The harness leaves out a lost machine | Looser: a machine that the product had frozen would look the same. A published run must state `lost_nodes`. A node that is not listed as down still fails `complete-history` |
+| Setup needs 90% of the nodes; replica ids come from clients too | As strict: the checks still cover every node |
+| 100 followers; mapped files count as memory; the faster of two writes is a pull's baseline; a lost machine's fault phase ends after 30 s | Stricter |
+
+It also recorded clients under faults and rolling upgrades from `e6447fa` and `4cc0624`, and compared each model with `e6447fa`'s offline merge. Directed runs covered
+models in memory, memory limits, broken upload connections, and XFS shut down without a log flush. No acknowledged write was lost, and no model was wrong.
+
+| Finding | Outcome |
+|---|---|
+| A squashed commit had reverted three others, with their tests | Restored. No test can notice that |
+| A push failed with `invalid_payload` when one of its other connections was reset | Fixed: clients retry it |
+| A payload that is arriving delays another push's shared merge by up to 4 s | By design, but promise 25 does not list it |
+| Over a link of 12 Mbit/s between two regions, 33 and 39 MB took 180 and 256 s instead of about 25 s. The link carried the same chunks several times | **Open**, against promises 36 and 39. Both earlier commits were no faster, and also raised a false alarm |
+| A retention period can end between a pin's request and its record. The pin then has its model, and shows `payloads_missing` | **Open**. One recorded run with a period of 4 s failed for it |
 
 ## Tests that fail on the previous release
 
