@@ -428,6 +428,7 @@ merge of 2 ms by 18 s, and a change that had to wait for the running job by twic
 | 35004777 | A write that was planned again renewed its lease with more blobs, whose transfers nothing released | A replica fetches only the blobs of its lease |
 | 38003206 | A shared merge demoted an unreadable file before the core saw the failure, so no scrub began, and lost payloads were found one per 20 s | Any failed read of a held file starts a scrub pass |
 | 39000693 | With a damaged base and a full disk, a node evicted a slot's newest replaced payload, which waited for that base, before it held the successor | It stays, beside the newest held one |
+| 40002122 | A retraction returned a slot to a value from before a published rollback, which then counted as pending again, and delayed later rollbacks of other slots | The slot remembers its greatest published order |
 
 | Seed | Change to the oracle | Direction |
 |---|---|---|

@@ -49,6 +49,9 @@ pub(super) struct Slots {
 #[derive(Clone, Default)]
 struct UnsettledSlot {
     published: Value,
+    /// The greatest order that was published before `published`. A retraction can return the slot to
+    /// an earlier value, which does not make a published rollback pending again.
+    max_previous_order: SlotOrder,
     next: Value,
     /// A plain push that a write has replaced, although its move to the slot has not arrived.
     predecessor: Option<Value>,
@@ -210,7 +213,10 @@ impl Slots {
         self.awaited_ids.clear();
         let job_values = std::mem::take(&mut self.job_values);
         for (key, value) in &job_values {
-            self.unsettled.entry(key.clone()).and_modify(|slot| slot.published = *value);
+            self.unsettled.entry(key.clone()).and_modify(|slot| {
+                slot.max_previous_order = slot.max_previous_order.max(slot.published.order);
+                slot.published = *value;
+            });
             self.record_empty_value(key, *value);
         }
         // A blocker that only a first version has ends here.
@@ -318,7 +324,8 @@ impl Slots {
                     state: value.get_id().map(|id| view.get_state(&id, start_time)),
                     is_required: value.get_id().is_some_and(|id| self.is_required(&id))
                         && !Defect::DropBeforeFetch.is_active(),
-                    is_pending_rollback: *is_rollback && value.order > slot.published.order,
+                    is_pending_rollback: *is_rollback
+                        && value.order > slot.published.order.max(slot.max_previous_order),
                 }
             }));
         let input = SlotInput {

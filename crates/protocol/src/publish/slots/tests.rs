@@ -63,6 +63,8 @@ struct ModelSlot {
     writes: Vec<(Option<u8>, bool)>,
     /// The number of writes that a version has covered.
     published_count: usize,
+    /// The greatest `published_count` since the start.
+    max_count: usize,
     /// The index of the write at which the slot was last served empty.
     first_index: usize,
     served: Option<u8>,
@@ -89,7 +91,7 @@ impl Model {
     /// Returns the index of the write that the slot shows.
     fn find_write(&self, slot: &ModelSlot, has_rollbacks: bool) -> Option<usize> {
         let is_due =
-            |index: usize| has_rollbacks || !slot.writes[index].1 || index < slot.published_count;
+            |index: usize| has_rollbacks || !slot.writes[index].1 || index < slot.max_count;
         let winner = slot.writes.len().checked_sub(1)?;
         if is_due(winner) && matches!(self.get_state(slot, winner), Some(Retracted | Unavailable)) {
             return Some(winner);
@@ -100,7 +102,7 @@ impl Model {
     }
 
     fn blocks_rollback(&self, slot: &ModelSlot) -> bool {
-        let index = (slot.published_count..slot.writes.len()).rfind(|&index| slot.writes[index].1);
+        let index = (slot.max_count..slot.writes.len()).rfind(|&index| slot.writes[index].1);
         self.find_write(slot, true) < index
     }
 
@@ -137,6 +139,7 @@ impl Model {
             self.is_permitted(slot, index, shown).then_some(())?;
             (slot.served, slot.required) = (shown, shown);
             slot.published_count = index.map_or(slot.published_count, |index| index + 1);
+            slot.max_count = slot.max_count.max(slot.published_count);
             if shown.is_none() {
                 slot.first_index = slot.first_index.max(slot.published_count.saturating_sub(1));
             }
@@ -162,6 +165,7 @@ impl Model {
                     (if slot.required.is_some() { 0 } else { count }, count - 1)
                 }
             };
+            slot.max_count = slot.published_count;
         }
         (self.slots, self.is_starting) = (slots, true);
     }
@@ -388,6 +392,15 @@ fn a_second_rollback_is_not_published_without_the_first() {
     let rollbacks = [true, false].map(|keeps_second_slot| Event::RollBack { keeps_second_slot });
     assert_eq!(node.run_events(&rollbacks), Some(vec![2, 3]));
     assert_eq!(node.run_events(&[set_state(0, Held)]), Some(vec![1]));
+}
+
+#[test]
+fn a_published_rollback_delays_no_later_one_after_its_contribution_is_retracted() {
+    let mut node = Node::new();
+    node.run_events(&[PUSH, set_state(0, Held), Event::RollBack { keeps_second_slot: true }]);
+    assert_eq!(node.run_events(&[PUSH, set_state(1, Retracted)]), Some(vec![2, 3]));
+    node.write_slots(&[(1, None)], true);
+    assert_eq!(node.check_version(&[]).map(Vec::from_iter), Some(vec![3]));
 }
 
 #[test]
