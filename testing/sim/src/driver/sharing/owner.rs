@@ -35,6 +35,8 @@ pub(super) struct Owner {
     /// Stripes whose sums are built while there is no request.
     warm_up: Option<(Rc<MergeJob>, Vec<u32>)>,
     pub is_running: bool,
+    /// Identifies its current wait for a payload, which a new request ends.
+    wait_id: Option<u64>,
     /// When the waiting sessions were last told that the owner is busy.
     report_time: Duration,
     /// By stripe, the set of its sums. Other stripes have those of the last local merge, if any.
@@ -123,7 +125,8 @@ impl World {
 
     fn wake_owner(&mut self, node: usize, pool_id: Hash) {
         let Some(pool) = self.get_pool(node, &pool_id) else { return };
-        if !std::mem::replace(&mut pool.sharing.owner.is_running, true) {
+        let owner = &mut pool.sharing.owner;
+        if !std::mem::replace(&mut owner.is_running, true) | owner.wait_id.take().is_some() {
             let instance_id = pool.instance_id;
             self.run_owner(node, pool_id, instance_id);
         }
@@ -204,8 +207,24 @@ impl World {
             owner.is_running = false;
             owner.cache.retain(|_, stripe| now < stripe.time + STRIPE_LIFETIME);
         } else {
-            self.schedule_work(node, PAYLOAD_POLL_INTERVAL, proceed);
+            self.wait_for_payload(node, pool_id, proceed);
         }
+    }
+
+    fn wait_for_payload(
+        &mut self,
+        node: usize,
+        pool_id: Hash,
+        proceed: impl FnOnce(&mut Self) + 'static,
+    ) {
+        let wait_id = self.allocate_id();
+        self.get_owner(node, &pool_id).map(|owner| owner.wait_id.replace(wait_id));
+        self.schedule_work(node, PAYLOAD_POLL_INTERVAL, move |world| {
+            let owner = world.get_owner(node, &pool_id);
+            if owner.and_then(|owner| owner.wait_id.take_if(|id| *id == wait_id)).is_some() {
+                proceed(world);
+            }
+        });
     }
 
     /// Advances a stripe's sums to the set of `job`.
