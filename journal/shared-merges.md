@@ -86,8 +86,9 @@ schedules of 13 writes in 75 s, most of them in bursts, with each setting in tur
 The first version waited only for a transfer whose extrapolated end was near. It gained little (maxima of 16.7 and 19.5 s against 18.9 and
 24.2 s, and 19.2 s with three times the limit), probably because an upload's size is unknown until its end.
 
-The limit is now a quarter of a local merge without sums, and at most 4 s. Unlike the last merge's duration, that does not grow with a
-wait for a failed peer. Local merges are not delayed, since a node's extra sets cost no other node anything.
+Commit `5ccd313` waits for a quarter of a local merge without sums, at most 4 s, and only after a shared merge. **It was reverted.** Promise 25 says
+that a missing payload delays no other push, and with that commit one slow upload delays every other push by 4 s for as long as it lasts.
+A design that keeps the promise would let the members of a cell agree on their next set, or pace merges regardless of transfers. Neither was built.
 
 What remains is the processor. The last payload of a burst of 880 MB is verified after about 19 s, where the link needs 8 s.
 

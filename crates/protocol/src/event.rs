@@ -176,8 +176,6 @@ pub struct MergeOutput {
     pub model_hash: Hash,
     /// Whether peers computed a part of the model, in a shared merge.
     pub is_copy: bool,
-    /// How long the next job may wait for payloads that are arriving, so that they share it.
-    pub max_next_delay: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,9 +1,6 @@
 //! One merge job, from its set to a version that can be published.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Instant};
 
 use mergemesh_merge::{Engine, MergeError, Recipe};
 use mergemesh_protocol::{MergeFailure, MergeJob, MergeOutput};
@@ -118,7 +115,6 @@ impl Merger {
             set_digest: merged.set_digest,
             model_hash: merged.model.hash,
             is_copy: false,
-            max_next_delay: Duration::ZERO,
         })
     }
 

@@ -190,12 +190,7 @@ mod tests {
             (Divergence::default(), &mut Context::new(0, Now::default()));
         let hash = Hash::default();
         divergence.record_version(
-            MergeOutput {
-                set_digest: hash,
-                model_hash: hash,
-                is_copy: false,
-                max_next_delay: Duration::ZERO,
-            },
+            MergeOutput { set_digest: hash, model_hash: hash, is_copy: false },
             false,
         );
         for (index, &(agrees, is_copy)) in reports.iter().enumerate() {

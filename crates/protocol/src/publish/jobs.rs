@@ -16,10 +16,6 @@ pub(super) struct Jobs {
     failure: Option<(MergeFailure, u32)>,
     /// The duration of the last job that succeeded.
     merge_time: Duration,
-    /// How long the next job may wait for payloads that are arriving.
-    max_delay: Duration,
-    /// When that job became due.
-    due_time: Option<Duration>,
     /// The duration of the jobs that were discarded since the last publication.
     wasted_time: Duration,
     /// The same, with the jobs that failed.
@@ -101,20 +97,10 @@ impl Jobs {
             && !(self.is_protected && is_storing_released_records)
     }
 
-    pub fn set_max_delay(&mut self, max_delay: Duration) {
-        self.max_delay = max_delay;
-    }
-
-    /// Returns whether the job that is due may still wait. A repetition or a rebuild never does.
-    pub fn poll_delay(&mut self, now: Duration) -> bool {
-        now < *self.due_time.get_or_insert(now) + self.max_delay
-            && !(self.must_merge || self.must_rebuild)
-    }
-
     /// Returns whether the job is a rebuild.
     pub fn start_job(&mut self, now: Duration) -> bool {
         let is_rebuild = std::mem::take(&mut self.must_rebuild);
-        (self.must_merge, self.due_time) = (false, None);
+        self.must_merge = false;
         self.running = Some(RunningJob {
             start_time: now,
             is_rebuild,

@@ -5,9 +5,6 @@
 //! their bytes. A replacement or a deactivation is no retraction: it cancels no job, and is never
 //! deferred.
 //!
-//! After a shared merge, the next job waits briefly while payloads arrive. The members of a cell would
-//! otherwise each ask for another set, and the owners would compute all of them.
-//!
 //! A job whose set has a contribution that has since been retracted is cancelled. If retractions
 //! arrived faster than merges finish, nothing would ever be published. So once cancelled jobs have
 //! wasted enough time, retractions that would invalidate the next merge are stored only after it.

@@ -216,12 +216,6 @@ impl Publisher {
         {
             return false;
         }
-        if !self.ready.has_removal()
-            && self.jobs.poll_delay(context.now)
-            && view.node.transfers.is_receiving(context.now)
-        {
-            return false;
-        }
         let pool = view.node.pools.get_pool(&pool_id);
         let Some(definition) = pool.and_then(Pool::get_definition) else { return false };
         let (must_rebuild, has_removal) =
@@ -249,10 +243,7 @@ impl Publisher {
     ) -> Option<PublishOutput> {
         let job = self.jobs.end_job(context.now, result.is_ok())?;
         match result {
-            Ok(output) => {
-                self.jobs.set_max_delay(output.max_next_delay);
-                self.divergence.record_version(output, job.is_rebuild);
-            }
+            Ok(output) => self.divergence.record_version(output, job.is_rebuild),
             Err(MergeFailure::Cancelled) => {}
             Err(failure) => return self.handle_merge_failure(context, failure),
         }

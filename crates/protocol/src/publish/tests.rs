@@ -1,4 +1,4 @@
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use mergemesh_crdt::{Change, Operation, Record, derive_rollback_id, split_batch};
 use mergemesh_types::{Hash, PayloadId};
@@ -21,12 +21,8 @@ use crate::{
     wire::Availability,
 };
 
-const OUTPUT: MergeOutput = MergeOutput {
-    set_digest: Hash([1; 32]),
-    model_hash: Hash([2; 32]),
-    is_copy: false,
-    max_next_delay: Duration::ZERO,
-};
+const OUTPUT: MergeOutput =
+    MergeOutput { set_digest: Hash([1; 32]), model_hash: Hash([2; 32]), is_copy: false };
 
 macro_rules! get_view {
     ($node:ident) => {
@@ -347,29 +343,6 @@ fn a_job_gets_the_time_of_the_failed_jobs_since_the_last_version() {
         node.finish_merge(result);
         advance_time(&mut node.context, 1000);
     }
-}
-
-#[test]
-fn after_a_shared_merge_a_job_without_a_retraction_waits_briefly_for_arriving_payloads() {
-    let mut node = Node::new(&[]);
-    let output = MergeOutput { max_next_delay: Duration::from_secs(2), ..OUTPUT };
-    let run_merge =
-        |node: &mut Node| node.start_merge().inspect(|_| assert!(node.finish_merge(Ok(output))));
-    for number in 1..=2 {
-        node.push_payload(number);
-        assert!(run_merge(&mut node).is_some());
-    }
-    node.transfers.restore_file(&mut node.context, create_file(9, 1));
-    for number in 3..=4 {
-        node.push_payload(number);
-        assert_eq!(run_merge(&mut node), None);
-        advance_time(&mut node.context, 1000);
-    }
-    assert_eq!(run_merge(&mut node), Some(vec![1, 2, 3, 4]));
-    node.apply_record(&node.create_retraction(1));
-    assert_eq!(node.publish_version(), Some(vec![2, 3, 4]));
-    node.push_payload(5);
-    assert_eq!(node.publish_version(), Some(vec![2, 3, 4, 5]));
 }
 
 #[test]

@@ -16,9 +16,9 @@ use super::{
     Cell, StripeLayout, StripeReply, StripeRequest,
     stripe::{Candidate, Content, Fetch, Stripe, StripeResult},
     tuning::{
-        DELAY_SHARE, FETCH_TIMEOUT, MAX_ASKED_COUNT, MAX_DELAY, MAX_FETCH_SIZE,
-        MAX_MEMBER_FETCH_SIZE, MAX_SUSPECT_COUNT, MIN_FALLBACK_DELAY, MIN_HEDGE_DELAY,
-        MIN_LATE_DELAY, OPEN_TIMEOUT, OWNER_COUNT, STALL_TIMEOUT,
+        FETCH_TIMEOUT, MAX_ASKED_COUNT, MAX_FETCH_SIZE, MAX_MEMBER_FETCH_SIZE, MAX_SUSPECT_COUNT,
+        MIN_FALLBACK_DELAY, MIN_HEDGE_DELAY, MIN_LATE_DELAY, OPEN_TIMEOUT, OWNER_COUNT,
+        STALL_TIMEOUT,
     },
 };
 
@@ -56,8 +56,6 @@ pub struct ShareOutcome {
     pub late: BTreeSet<Arc<str>>,
     /// The outvoted and the late members, for the next merge.
     pub suspects: BTreeSet<Arc<str>>,
-    /// How long the next job may wait for payloads that are arriving.
-    pub max_next_delay: Duration,
 }
 
 /// Members are identified by their index in the [`Cell`]. The node sends requests to itself too.
@@ -69,7 +67,6 @@ pub struct SharedMerge {
     start_time: Duration,
     /// From this time on, the node computes the missing stripes itself, even if peers still answer.
     deadline: Duration,
-    max_next_delay: Duration,
     /// When half of the requests had been answered.
     median_time: Option<Duration>,
     /// When a peer last sent a hash or a patch, or reported that it is busy.
@@ -103,7 +100,6 @@ impl SharedMerge {
             stripes: rankings.into_iter().map(Stripe::new).collect(),
             start_time: now,
             deadline: Duration::MAX,
-            max_next_delay: Duration::ZERO,
             median_time: None,
             progress_time: now,
             patch_time: now,
@@ -117,7 +113,6 @@ impl SharedMerge {
     pub fn limit_wait(mut self, local_time: Duration, discarded_time: Duration) -> Self {
         self.deadline =
             self.start_time + local_time.max(MIN_FALLBACK_DELAY).saturating_sub(discarded_time);
-        self.max_next_delay = local_time.mul_f64(DELAY_SHARE).min(MAX_DELAY);
         self
     }
 
@@ -228,8 +223,7 @@ impl SharedMerge {
 
     /// Returns the outcome once every stripe is in the model file.
     pub fn get_outcome(&self, now: Duration) -> Option<ShareOutcome> {
-        let mut outcome =
-            ShareOutcome { max_next_delay: self.max_next_delay, ..ShareOutcome::default() };
+        let mut outcome = ShareOutcome::default();
         for (stripe_index, stripe) in (0..).zip(&self.stripes) {
             let Content::Accepted(hash) = stripe.content else { return None };
             *match stripe.get_hash(self.own_index) == Some(hash) {

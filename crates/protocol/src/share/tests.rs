@@ -7,7 +7,7 @@ use std::{
 use mergemesh_types::Hash;
 
 use super::{
-    tuning::{FETCH_TIMEOUT, MAX_DELAY, MIN_LATE_DELAY, SAMPLE_COUNT, STALL_TIMEOUT},
+    tuning::{FETCH_TIMEOUT, MIN_LATE_DELAY, SAMPLE_COUNT, STALL_TIMEOUT},
     *,
 };
 use crate::Identity;
@@ -192,7 +192,6 @@ fn two_members_compute_each_stripe_and_one_sends_it() {
     let expected = ShareOutcome {
         computed_size: MODEL_SIZE / 8,
         received_size: MODEL_SIZE / 8 * 7,
-        max_next_delay: MAX_DELAY,
         ..ShareOutcome::default()
     };
     assert_eq!(run.outcome, Some(expected));

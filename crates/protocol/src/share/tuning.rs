@@ -39,11 +39,6 @@ pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The node waits this long for its peers even if a local merge is faster. It covers new connections,
 /// the requests and the patches over a round trip of 200 ms.
 pub const MIN_FALLBACK_DELAY: Duration = Duration::from_secs(2);
-/// The next job waits for arriving payloads for this share of a local merge without sums. That is
-/// twice what an owner computes for a set that it has no sums for.
-pub const DELAY_SHARE: f64 = 0.25;
-/// Bounds that wait. Twice as much gained nothing more; see `journal/shared-merges.md`.
-pub const MAX_DELAY: Duration = Duration::from_secs(4);
 /// Bounds the memory of patches that are in flight or wait for a thread.
 pub const MAX_FETCH_SIZE: u64 = 64 << 20;
 /// Beyond this, a stripe's patch is requested from its other owner, so a slow link gets fewer.

@@ -52,7 +52,6 @@ use std::time::Duration;
 use mergemesh_types::{BlobFile, BlobRef, PayloadId, StoredBlob, count_chunks};
 
 pub(crate) use self::files::{TransferOutput, has_every_chunk};
-use self::tuning::MAX_CHUNK_GAP;
 pub use self::tuning::{EARLY_CHUNK_TIMEOUT, MAX_SPACE_WAIT, UNAVAILABLE_TIMEOUT};
 use self::{
     alarm::QueueMonitor,
@@ -107,15 +106,6 @@ impl Transfers {
     /// Returns whether this node receives payloads more slowly than its neighbors.
     pub fn is_lagging(&self) -> bool {
         self.pace.is_lagging()
-    }
-
-    /// Returns whether chunks of some blob are arriving, or one is being verified.
-    pub fn is_receiving(&self, now: Duration) -> bool {
-        self.table.iter().any(|transfer| {
-            transfer.phase == Phase::Verifying
-                || !transfer.present.is_empty()
-                    && now < transfer.supply.last_progress + MAX_CHUNK_GAP
-        })
     }
 
     pub fn iter_payload_ids(&self) -> impl ExactSizeIterator<Item = PayloadId> {

@@ -160,5 +160,3 @@ pub const MIN_SPACE_WAIT: Duration = Duration::from_millis(500);
 /// Covers the failure of a lower-ranked write and the deletion of its file, and still leaves time
 /// to answer within 5 s.
 pub const MAX_SPACE_WAIT: Duration = Duration::from_secs(3);
-/// A transfer whose last chunk is older than this does not count as arriving.
-pub const MAX_CHUNK_GAP: Duration = Duration::from_millis(500);

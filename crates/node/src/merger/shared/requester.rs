@@ -174,19 +174,14 @@ impl Merger {
             // Others were faster, but the next merge needs this node's sums.
             sessions.own.start_warm_up(own_stripes);
         }
-        let (is_copy, max_next_delay) = (outcome.received_size > 0, outcome.max_next_delay);
+        let is_copy = outcome.received_size > 0;
         if reference.is_some() {
             let now = self.start.elapsed();
             pool.sharing.lock().costs.record_shared_merge(now, now - start);
         }
         self.record_outcome(pool, outcome);
         let set_digest = engine.compute_set_digest(&job.contributions);
-        Ok(MergeOutput {
-            set_digest,
-            model_hash: combine_chunk_hashes(&chunk_hashes),
-            is_copy,
-            max_next_delay,
-        })
+        Ok(MergeOutput { set_digest, model_hash: combine_chunk_hashes(&chunk_hashes), is_copy })
     }
 
     /// Returns the hashes of the model's chunks.
@@ -255,15 +250,8 @@ impl Merger {
     }
 
     fn record_outcome(&self, pool: &PoolMerger, outcome: ShareOutcome) {
-        let ShareOutcome {
-            computed_size,
-            received_size,
-            fallback_size,
-            outvoted,
-            late,
-            suspects,
-            ..
-        } = outcome;
+        let ShareOutcome { computed_size, received_size, fallback_size, outvoted, late, suspects } =
+            outcome;
         tracing::debug!(pool_id = %pool.pool_id, computed_size, received_size, fallback_size, ?suspects, "finished a shared merge");
         pool.sharing.lock().suspects = suspects;
         for address in &outvoted {
