@@ -451,13 +451,10 @@ merge of 2 ms by 18 s, and a change that had to wait for the running job by twic
 | 38,000,000 | 15cb403 | 9,998 of 10,000 |
 | 39,000,000 | fe14ba6 | 9,999 of 10,000 |
 
-Open: seed 41001151. A partition began during a shared merge, which took 3.2 s instead of the expected 2 s. A push that
-waited for it and for the next one missed the limit of 5.2 s. The cause of the extra 1.2 s is unknown.
+Seed 41001151 was an error of the simulation. A fallback computes one stripe at a time, and the simulated owner slept 25 ms before each of
+48, although a request wakes the real thread at once. A request now ends that wait.
 
 Each failing seed of these batches passed after its fix.
-
-Open: seed 40002122. A retraction returns a slot to a value from before a published rollback, which then counts as
-pending again. Later rollbacks of other slots wait until that slot's winner arrives or is unavailable.
 
 ## Eighth independent review
 
@@ -484,7 +481,7 @@ models in memory, memory limits, broken upload connections, and XFS shut down wi
 |---|---|
 | A squashed commit had reverted three others, with their tests | Restored. No test can notice that |
 | A push failed with `invalid_payload` when one of its other connections was reset | Fixed: clients retry it |
-| A payload that is arriving delays another push's shared merge by up to 4 s | By design, but promise 25 does not list it |
+| A payload that is arriving delays another push's shared merge by up to 4 s | Against promise 25, so that delay was reverted |
 | Over a link of 12 Mbit/s between two regions, 33 and 39 MB took 180 and 256 s instead of about 25 s. The link carried the same chunks several times | **Open**, against promises 36 and 39. Both earlier commits were no faster, and also raised a false alarm |
 | A retention period can end between a pin's request and its record. The pin then has its model, and shows `payloads_missing` | **Open**. One recorded run with a period of 4 s failed for it |
 
