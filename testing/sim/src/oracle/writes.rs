@@ -431,7 +431,11 @@ impl World {
             }
             (WriteError::OutcomeUnknown { .. }, _) => self.report.unknown_outcome_count += 1,
             (WriteError::PayloadsGone(gone), _) if self.is_fault_free_since(write.start_time) => {
-                let is_held = |hash| self.hosts.iter().any(|host| host.disk.has_intact_copy(hash));
+                // Another client may have uploaded the same bytes after the search for them.
+                let is_held = |hash| {
+                    self.hosts.iter().any(|host| host.disk.has_intact_copy(hash))
+                        && self.oracle.upload_times.get(&hash) < Some(&write.start_time)
+                };
                 if gone.0.iter().any(|(hash, _)| is_held(hash.0)) {
                     self.report_violation(Check::CorrectResponse, message);
                 }

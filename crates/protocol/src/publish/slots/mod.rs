@@ -336,8 +336,10 @@ impl Slots {
         };
         let decision = select_value(input);
         let reached = decision.index.map_or(slot.published, |index| history[index].0);
-        let next =
-            Value { selection: reached.selection.filter(|_| decision.is_included), ..reached };
+        // An empty slot does not return to the order of an earlier deactivation, or the
+        // contributions after that could appear once it has been served empty.
+        let empty = Value { order: reached.order.max(slot.published.order), selection: None };
+        let next = if decision.is_included { reached } else { empty };
 
         let get_id = |index: usize| history[index].0.get_id();
         let awaited_index = match decision.blocker {

@@ -138,7 +138,8 @@ impl Model {
             let shown = shown.filter(|number| self.states[number] == Held);
             self.is_permitted(slot, index, shown).then_some(())?;
             (slot.served, slot.required) = (shown, shown);
-            slot.published_count = index.map_or(slot.published_count, |index| index + 1);
+            let min_count = if shown.is_some() { 0 } else { slot.published_count };
+            slot.published_count = index.map_or(0, |index| index + 1).max(min_count);
             slot.max_count = slot.max_count.max(slot.published_count);
             if shown.is_none() {
                 slot.first_index = slot.first_index.max(slot.published_count.saturating_sub(1));
@@ -401,6 +402,16 @@ fn a_published_rollback_delays_no_later_one_after_its_contribution_is_retracted(
     assert_eq!(node.run_events(&[PUSH, set_state(1, Retracted)]), Some(vec![2, 3]));
     node.write_slots(&[(1, None)], true);
     assert_eq!(node.check_version(&[]).map(Vec::from_iter), Some(vec![3]));
+}
+
+#[test]
+fn a_slot_that_was_served_empty_shows_no_contribution_from_before_that() {
+    let mut node = Node::new();
+    let history = [PUSH, Event::Deactivate { slot: 0 }, PUSH, PUSH, set_state(0, Held), PUSH];
+    node.run_events(&history);
+    let empty = node.run_events(&[set_state(1, Retracted)]);
+    assert!(empty.is_some());
+    assert_eq!(node.run_events(&[set_state(2, Held)]), empty);
 }
 
 #[test]
