@@ -450,11 +450,27 @@ merge of 2 ms by 18 s, and a change that had to wait for the running job by twic
 | 37,000,000 | 50ff30d | 9,998 of 10,000 |
 | 38,000,000 | 15cb403 | 9,998 of 10,000 |
 | 39,000,000 | fe14ba6 | 9,999 of 10,000 |
+| 50,000,000 | 4b872e4 | 9,998 of 10,000 |
+| 51,000,000, with `--sharing` | 4b872e4 | 10,000 of 10,000 |
+| 52,000,000 | 88cb4d5 | 9,996 of 10,000 |
+| 53,000,000, with `--sharing` | 88cb4d5 | 9,999 of 10,000 |
 
 Seed 41001151 was an error of the simulation. A fallback computes one stripe at a time, and the simulated owner slept 25 ms before each of
 48, although a request wakes the real thread at once. A request now ends that wait.
 
-Each failing seed of these batches passed after its fix.
+In seed 50003605, a slot that was served empty took the order of an earlier deactivation, so a contribution from between the two could appear
+afterwards. The product and the test's model are fixed. In 50000574, the oracle counted bytes that another client had uploaded during a restore's search. It no longer does,
+which is looser. That change and the two fixes before it have had no independent review.
+
+Each failing seed of the batches before 88cb4d5 passed after its fix. These five are **open**. The first three also fail on f520058 with the fix for seed 40002122.
+
+| Seed | Violation | What the trace shows |
+|---|---|---|
+| 52000452 | `ThreeReplicas` | A repeated restore is acknowledged as a duplicate after another had skipped an expired payload, and a replica lacks that payload |
+| 52007058 | `NoSlotGap` | After a heal, a served contribution is selected twice in one slot, concurrently with others. The next version shows a concurrent value instead |
+| 52009077 | `SafeEviction` | A 100-byte file that a promotion had leased is deleted 25 s after a restart |
+| 52009110 | `SlotOrder` | A slot shows an earlier value although the oracle sees a later one that it could show |
+| 53008734 | `SafeEviction` | A blob is deleted 1.7 s after a restart, before its period has ended |
 
 ## Eighth independent review
 
