@@ -468,8 +468,8 @@ Each failing seed of the batches before 88cb4d5 passed after its fix. These five
 |---|---|---|
 | 52000452 | `ThreeReplicas` | A repeated restore is acknowledged as a duplicate after another had skipped an expired payload, and a replica lacks that payload |
 | 52007058 | `NoSlotGap` | After a heal, a served contribution is selected twice in one slot, concurrently with others. The next version shows a concurrent value instead |
-| 52009077 | `SafeEviction` | A 100-byte file that a promotion had leased is deleted 25 s after a restart |
-| 52009110 | `SlotOrder` | A slot shows an earlier value although the oracle sees a later one that it could show |
+| 52009077 | `SafeEviction` | A channel's model is deleted together with several other files, 25 s after a restart |
+| 52009110 | `SlotOrder` | A slot shows an earlier value instead of being empty. The node seems to have the winner's retraction, but not yet its add |
 | 53008734 | `SafeEviction` | A blob is deleted 1.7 s after a restart, before its period has ended |
 
 ## Eighth independent review
