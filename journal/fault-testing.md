@@ -472,6 +472,14 @@ Each failing seed of the batches before 88cb4d5 passed after its fix. These five
 | 52009110 | `SlotOrder` | A slot shows an earlier value instead of being empty. The node seems to have the winner's retraction, but not yet its add |
 | 53008734 | `SafeEviction` | A blob is deleted 1.7 s after a restart, before its period has ended |
 
+The full fault suite passed 159 of 161 cases at 88cb4d5.
+
+- `shared-stopped-owners` failed its precondition, and again in 5 of 14 further runs: `late_owners_total` did not rise. After a cancelled
+  job, a node replaced a paused owner at the shortened deadline without counting it. The metric now counts it, and 12 of 12 runs pass.
+  Such an owner does not become a suspect, so the next merge waits for it again. This change has had no independent review.
+- `slot-eviction.heavy.1` is **open**. For 60 s, a node served an evicted version by digest, with the right hash, instead of `version_gone`.
+  The load pulls old versions, so the version cache may have held the model. That is not verified.
+
 ## Eighth independent review
 
 A model that wrote none of the product or its checks read every change to a check since `4cc0624`. None hides a fault of the product.

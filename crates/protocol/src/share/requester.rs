@@ -54,7 +54,7 @@ pub struct ShareOutcome {
     pub outvoted: BTreeSet<Arc<str>>,
     /// The addresses of the members that were late or unreachable.
     pub late: BTreeSet<Arc<str>>,
-    /// The outvoted and the late members, for the next merge.
+    /// The outvoted members, and the late ones that had enough time, for the next merge.
     pub suspects: BTreeSet<Arc<str>>,
 }
 
@@ -237,11 +237,13 @@ impl SharedMerge {
                     is_confirmed && candidate.result.is_some_and(|result| result.hash != hash);
                 let address = || self.members[candidate.member].address.clone();
                 outcome.outvoted.extend(is_outvoted.then(address));
-                let is_overdue = now > self.deadline.max(self.start_time + MIN_FALLBACK_DELAY);
-                let is_late =
-                    candidate.result.is_none() && (is_overdue || self.is_late(now, candidate));
-                outcome.late.extend(is_late.then(address));
-                outcome.suspects.extend((is_outvoted || is_late).then(address));
+                let is_late_by = |deadline| {
+                    candidate.result.is_none() && (now > deadline || self.is_late(now, candidate))
+                };
+                outcome.late.extend(is_late_by(self.deadline).then(address));
+                // Discarded jobs can leave a deadline that is too short for a healthy member.
+                let is_slow = is_late_by(self.deadline.max(self.start_time + MIN_FALLBACK_DELAY));
+                outcome.suspects.extend((is_outvoted || is_slow).then(address));
             }
         }
         // If more are late, the cause is the cell's load, which replacements would only add to.

@@ -103,7 +103,7 @@ struct Run {
 }
 
 fn run_merge(behaviors: &[Behavior], suspects: &BTreeSet<Arc<str>>) -> Run {
-    run_limited_merge(behaviors, suspects, 10 * STALL_TIMEOUT)
+    run_limited_merge(behaviors, suspects, 10 * STALL_TIMEOUT, Duration::ZERO)
 }
 
 /// Member 0 is the requester. Every reply takes one tick.
@@ -111,6 +111,7 @@ fn run_limited_merge(
     behaviors: &[Behavior],
     suspects: &BTreeSet<Arc<str>>,
     local_time: Duration,
+    discarded_time: Duration,
 ) -> Run {
     let fleet = create_fleet(&[behaviors.len()]);
     let (cell, layout) = (Cell::new(&fleet[0], fleet.iter()), StripeLayout::new(MODEL_SIZE));
@@ -120,7 +121,7 @@ fn run_limited_merge(
     let get_hash =
         |member: usize, is_wrong: bool| Hash([if is_wrong { member as u8 + 1 } else { 0 }; 32]);
     let mut merge = SharedMerge::new(&cell, layout, suspects, Duration::ZERO)
-        .limit_wait(local_time, Duration::ZERO);
+        .limit_wait(local_time, discarded_time);
     let mut file = vec![None; layout.count_stripes() as usize];
     let mut run =
         Run { outcome: None, duration: Duration::ZERO, computed_count: 0, fetched_count: 0 };
@@ -304,7 +305,7 @@ fn a_node_that_is_outvoted_in_a_fallback_takes_the_bytes_of_its_peers() {
 fn a_node_waits_for_its_peers_no_longer_than_a_local_merge_takes() {
     let mut behaviors = [Behavior::Correct; 16];
     behaviors[3] = Behavior::Stalled;
-    let run = run_limited_merge(&behaviors, &BTreeSet::new(), TICK);
+    let run = run_limited_merge(&behaviors, &BTreeSet::new(), TICK, Duration::ZERO);
     let outcome = run.outcome.unwrap();
     assert!(run.duration < MIN_LATE_DELAY, "{:?}", run.duration);
     assert!(outcome.fallback_size > 0 && outcome.received_size > MODEL_SIZE / 2, "{outcome:?}");
@@ -335,10 +336,20 @@ fn discarded_jobs_count_against_the_wait_for_peers() {
 }
 
 #[test]
+fn an_owner_that_misses_a_shortened_deadline_is_late_but_not_suspect() {
+    let mut behaviors = [Behavior::Correct; 16];
+    behaviors[3] = Behavior::Stalled;
+    let run = run_limited_merge(&behaviors, &BTreeSet::new(), TICK, Duration::from_secs(1));
+    let outcome = run.outcome.unwrap();
+    assert!(outcome.fallback_size > 0 && outcome.suspects.is_empty(), "{outcome:?}");
+    assert_eq!(outcome.late, ["host3:1".into()].into());
+}
+
+#[test]
 fn a_busy_owner_is_not_replaced_before_a_local_merge_would_have_ended() {
     let mut behaviors = [Behavior::Correct; 16];
     behaviors[3] = Behavior::Busy;
-    let run = run_limited_merge(&behaviors, &BTreeSet::new(), 2 * STALL_TIMEOUT);
+    let run = run_limited_merge(&behaviors, &BTreeSet::new(), 2 * STALL_TIMEOUT, Duration::ZERO);
     assert!((2 * STALL_TIMEOUT..3 * STALL_TIMEOUT).contains(&run.duration), "{:?}", run.duration);
     assert!(run.outcome.unwrap().fallback_size > 0);
 }
