@@ -71,7 +71,7 @@ fn check_archived_directory(format_version: u32, merge_flags: &str) -> TestClust
 
     let cluster = TestCluster::start_in(directory);
     let format = fs::read_to_string(cluster.get_path("data/node-0/format")).unwrap();
-    assert_eq!(format, "mergemesh data directory, format 3\n");
+    assert_eq!(format, "mergemesh data directory, format 4\n");
     assert_eq!(cluster.get_json(0, "/v1/status")["node_id"], node_id.to_string());
     for expected in &responses {
         // Each node has its own log.

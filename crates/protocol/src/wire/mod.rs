@@ -15,10 +15,10 @@ pub use self::{
 };
 
 /// The highest wire version that this release speaks.
-pub const PROTOCOL_VERSION: u32 = 4;
+pub const PROTOCOL_VERSION: u32 = 5;
 
 /// The lowest wire version that this release speaks. Earlier versions have other messages.
-pub const MIN_PROTOCOL_VERSION: u32 = 4;
+pub const MIN_PROTOCOL_VERSION: u32 = 5;
 
 /// The largest encoded message that a node accepts. It bounds the buffer of each link.
 pub const MAX_MESSAGE_SIZE: usize = 4 << 20;

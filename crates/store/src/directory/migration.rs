@@ -22,7 +22,7 @@ use crate::is_disk_full;
 type Step = fn(&DataDirectory) -> io::Result<Vec<(&'static str, Vec<u8>)>>;
 
 /// The step at index `i` migrates format `i + 1`. To change the format, append one.
-const STEPS: &[Step] = &[add_wire_versions, keep_all_files];
+const STEPS: &[Step] = &[add_wire_versions, keep_all_files, keep_all_files];
 
 pub const FORMAT_VERSION: u32 = STEPS.len() as u32 + 1;
 
@@ -39,7 +39,7 @@ fn add_wire_versions(directory: &DataDirectory) -> io::Result<Vec<(&'static str,
     Ok(vec![("members", append_checksum(&bytes))])
 }
 
-/// Format 3 only adds record kinds and file contents, which a release of format 2 must not open.
+/// Formats 3 and 4 only add record kinds and file contents, which an earlier release must not open.
 fn keep_all_files(_: &DataDirectory) -> io::Result<Vec<(&'static str, Vec<u8>)>> {
     Ok(Vec::new())
 }
