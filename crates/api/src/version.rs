@@ -9,6 +9,8 @@ pub const MODEL_HASH_HEADER: &str = "x-model-hash";
 /// The first few of a version's contributions that have been retracted, comma-separated.
 pub const RETRACTED_HEADER: &str = "x-retracted";
 pub const RETRACTED_COUNT_HEADER: &str = "x-retracted-count";
+/// Makes a node synchronize its records with its peers before it handles the request.
+pub const SYNCHRONIZE_HEADER: &str = "x-synchronize";
 /// Names the delta encodings that a request accepts (RFC 3229).
 pub const ACCEPTED_DELTA_HEADER: &str = "a-im";
 /// Names the delta encoding of a response with status 226.

@@ -11,6 +11,7 @@ use mergemesh_api::{
     Principal, RevocationParameters, Role, TokenClaims, format_time, get_unix_time_ms,
 };
 use mergemesh_auth::{ClusterKey, TokenAuthority, read_unverified_claims};
+use mergemesh_client::Freshness;
 use serde_json::json;
 
 use crate::{
@@ -143,7 +144,8 @@ fn describe_revoked_tokens(parameters: RevocationParameters) -> String {
 }
 
 async fn list_revocations(options: ClientOptions, output: Output) -> Result<()> {
-    let list = create_client(options)?.list_revocations().await?;
+    let list =
+        create_client(options)?.with_freshness(Freshness::Preferred).list_revocations().await?;
     let mut rows = vec![["TIME", "BY", "REVOKED"].map(String::from).to_vec()];
     rows.extend(list.revocations.iter().cloned().map(|entry| {
         let (token_id, team, issued_before) = (entry.token_id, entry.team, entry.issued_before);

@@ -10,6 +10,7 @@ mod download;
 mod endpoint;
 mod error;
 mod failover;
+mod freshness;
 mod governance;
 mod operations;
 mod output;
@@ -33,6 +34,7 @@ pub use download::{DownloadedModel, ModelRequest, StagedModel};
 use endpoint::Endpoint;
 pub use error::ClientError;
 pub use failover::is_transient;
+pub use freshness::Freshness;
 pub use output::{hash_file, replace_file};
 pub use partial::StagedFile;
 pub use upload::Upload;
@@ -77,6 +79,8 @@ pub struct Client {
     /// The index of the endpoint that answered last, which the next call tries first.
     preferred_index: Arc<AtomicUsize>,
     retry_timeout: Duration,
+    freshness: Freshness,
+    synchronized_urls: freshness::SynchronizedUrls,
 }
 
 impl Client {
@@ -87,6 +91,8 @@ impl Client {
             endpoints: endpoints.into(),
             preferred_index: Arc::default(),
             retry_timeout: config.retry_timeout,
+            freshness: Freshness::default(),
+            synchronized_urls: Arc::default(),
         })
     }
 }

@@ -68,7 +68,7 @@ impl Client {
         &self,
         segments: &[&str],
     ) -> Result<T, ClientError> {
-        self.call_json(Operation::Read, Method::GET, segments, NO_QUERY, None).await
+        self.read_json(segments, NO_QUERY).await
     }
 
     pub async fn get_status(&self) -> Result<NodeStatus, ClientError> {
@@ -97,7 +97,7 @@ impl Client {
     /// Returns the deleted pools that are not purged.
     pub async fn list_deleted_pools(&self) -> Result<PoolList, ClientError> {
         let parameters = PoolListParameters { deleted: true };
-        self.call_json(Operation::Read, Method::GET, &["pools"], &parameters, None).await
+        self.read_json(&["pools"], &parameters).await
     }
 
     /// Deletes only the generation and the revision of `pool`, however late an attempt arrives.
@@ -180,7 +180,7 @@ impl Client {
         parameters: &PageParameters,
     ) -> Result<ContributionPage, ClientError> {
         let segments = ["pools", &pool.to_string(), "contributions"];
-        self.call_json(Operation::Read, Method::GET, &segments, parameters, None).await
+        self.read_json(&segments, parameters).await
     }
 
     /// Returns the entries of every page, ordered by id.
@@ -210,7 +210,7 @@ impl Client {
         version: &VersionParameters,
     ) -> Result<Manifest, ClientError> {
         let segments = ["pools", &pool.to_string(), "manifest"];
-        self.call_json(Operation::Read, Method::GET, &segments, version, None).await
+        self.read_json(&segments, version).await
     }
 
     /// Returns one node's published versions, starting with the one that it serves. The stream

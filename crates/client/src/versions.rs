@@ -9,7 +9,7 @@ use mergemesh_api::{
 };
 use reqwest::Method;
 
-use crate::{Client, ClientError, failover::Operation};
+use crate::{Client, ClientError, Freshness, failover::Operation};
 
 impl Client {
     /// The version is resolved to its digest before the first attempt, so retries pin the same one.
@@ -26,8 +26,9 @@ impl Client {
             VersionSelector::Digest(_)
         ) {
             let version = VersionParameters { version: parameters.version, ..Default::default() };
+            let client = self.with_freshness(Freshness::Required);
             parameters.version =
-                Some(self.get_manifest(pool, &version).await?.set_digest.to_string());
+                Some(client.get_manifest(pool, &version).await?.set_digest.to_string());
         }
         let segments = ["pools", &pool.to_string(), "pins", name];
         self.call_json(Operation::IdempotentWrite, Method::PUT, &segments, &parameters, None).await
@@ -60,7 +61,7 @@ impl Client {
         parameters: &LogParameters,
     ) -> Result<VersionPage, ClientError> {
         let segments = ["pools", &pool.to_string(), "log"];
-        self.call_json(Operation::Read, Method::GET, &segments, parameters, None).await
+        self.read_json(&segments, parameters).await
     }
 
     pub async fn diff_versions(
@@ -69,7 +70,7 @@ impl Client {
         parameters: &DiffParameters,
     ) -> Result<VersionDiff, ClientError> {
         let segments = ["pools", &pool.to_string(), "diff"];
-        self.call_json(Operation::Read, Method::GET, &segments, parameters, None).await
+        self.read_json(&segments, parameters).await
     }
 
     /// Repeats the wait until it is complete or `timeout` has passed, and returns the last result.

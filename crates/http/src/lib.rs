@@ -19,6 +19,7 @@ mod routes;
 mod sendfile;
 mod state;
 mod striping;
+mod synchronization;
 mod tls;
 mod upload;
 mod write_timeout;

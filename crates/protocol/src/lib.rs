@@ -57,6 +57,7 @@ pub use self::{
     event::{DecodeFailure, Event, MergeFailure, MergeOutput},
     query::MAX_QUERY_TIMEOUT,
     readiness::{NotReady, PoolProblem},
+    records::RefreshOutcome,
     share::{
         BUSY_INTERVAL, Cell, MAX_STRIPE_FRAME_SIZE, MIN_SHARED_MODEL_SIZE, MergeCosts, MergeMode,
         MergeSize, OPEN_TIMEOUT, ShareOutcome, SharedMerge, StripeLayout, StripePatch, StripeReply,

@@ -4,6 +4,7 @@ mod base_copy;
 mod channels;
 mod contributions;
 mod fleet;
+mod freshness;
 pub mod lockfile;
 mod norm;
 mod parent;
@@ -99,7 +100,7 @@ pub async fn run_command(
     options: ClientOptions,
     output: Output,
 ) -> Result<()> {
-    let client = &create_client(options)?;
+    let client = &create_client(options)?.with_freshness(freshness::select_freshness(&command));
     match command {
         ClientCommand::Pool(command) => pool::run_command(client, command, output).await,
         ClientCommand::Push(arguments) => {

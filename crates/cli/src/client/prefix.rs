@@ -7,7 +7,7 @@ use mergemesh_api::{
     ApiError, ChannelEntry, ErrorCode, LogParameters, PageParameters, PinState, PoolAddress,
     PoolSummary, quote_text,
 };
-use mergemesh_client::Client;
+use mergemesh_client::{Client, Freshness};
 use mergemesh_types::Hash;
 
 use crate::output::join_values;
@@ -15,12 +15,35 @@ use crate::output::join_values;
 /// A shorter prefix is more likely a mistake than a choice.
 const MIN_PREFIX_LENGTH: usize = 4;
 
+/// A shorter prefix may well match a contribution whose record a full disk has refused.
+const MIN_UNCONFIRMED_PREFIX_LENGTH: usize = 12;
+
 const MAX_LISTED_MATCHES: usize = 5;
+
+/// Runs `look_up`, and again at a node that has synchronized with its peers if a prefix has no match.
+async fn look_up_prefix<T>(
+    client: &Client,
+    look_up: impl AsyncFn(&Client) -> Result<T>,
+) -> Result<T> {
+    let result = look_up(client).await;
+    let error = result.as_ref().err().and_then(|error| error.downcast_ref::<ApiError>());
+    match error.map(|error| error.code) {
+        Some(ErrorCode::PoolNotFound | ErrorCode::NotObserved | ErrorCode::VersionNotFound) => {
+            look_up(&client.with_freshness(Freshness::Required)).await
+        }
+        _ => result,
+    }
+}
 
 /// Parses a pool's address, in which the recipe hash may be a prefix.
 pub async fn resolve_pool(client: &Client, text: &str) -> Result<PoolAddress> {
     match text.parse() {
-        Err(_) if text.contains('@') => expand_address(text, &client.list_pools().await?.pools),
+        Err(_) if text.contains('@') => {
+            look_up_prefix(client, async |client| {
+                expand_address(text, &client.list_pools().await?.pools)
+            })
+            .await
+        }
         result => Ok(result?),
     }
 }
@@ -61,12 +84,21 @@ pub async fn resolve_contribution(client: &Client, pool: &PoolAddress, text: &st
     if let Ok(contribution_id) = text.parse() {
         return Ok(contribution_id);
     }
+    let client = &match client.get_freshness() {
+        Freshness::RequiredUnlessDiskFull if text.len() < MIN_UNCONFIRMED_PREFIX_LENGTH => {
+            client.with_freshness(Freshness::Required)
+        }
+        _ => client.clone(),
+    };
     // Listings are in id order, so the matches are at the start of the page.
     let page =
         PageParameters { cursor: compute_prefix_cursor(text), limit: Some(MAX_LISTED_MATCHES) };
-    let entries = client.get_contribution_page(pool, &page).await?.contributions;
-    let ids = entries.iter().map(|entry| entry.contribution_id);
-    Ok(find_unique_match("contribution id", text, ids, ErrorCode::NotObserved)?)
+    look_up_prefix(client, async |client| {
+        let entries = client.get_contribution_page(pool, &page).await?.contributions;
+        let ids = entries.iter().map(|entry| entry.contribution_id);
+        Ok(find_unique_match("contribution id", text, ids, ErrorCode::NotObserved)?)
+    })
+    .await
 }
 
 /// Expands a prefix of a digest that is pinned or in the node's history. A name prevails.
@@ -76,6 +108,10 @@ pub async fn resolve_version(client: &Client, pool: &PoolAddress, text: String) 
     {
         return Ok(text);
     }
+    look_up_prefix(client, async |client| expand_digest(client, pool, text.clone()).await).await
+}
+
+async fn expand_digest(client: &Client, pool: &PoolAddress, text: String) -> Result<String> {
     let mut pins = client.list_pins(pool).await?.pins;
     pins.retain(|pin| pin.state != PinState::Unpinned);
     let channels = client.list_channels(pool).await?.channels;

@@ -8,7 +8,7 @@ use mergemesh_api::{
     ApiError, DiffParameters, ErrorCode, LogParameters, PinParameters, PinState, PoolAddress,
     UnpinParameters, VersionParameters, VersionSelector,
 };
-use mergemesh_client::Client;
+use mergemesh_client::{Client, Freshness};
 use mergemesh_types::Hash;
 
 use super::{
@@ -147,6 +147,8 @@ pub async fn resolve_digest(
         return Ok(channel.set_digest);
     }
     let parameters = VersionParameters { version: Some(version), ..Default::default() };
+    // Only a request that synchronizes waits until `latest` has the earlier writes.
+    let client = client.with_freshness(Freshness::Required);
     Ok(client.get_manifest(pool, &parameters).await?.set_digest)
 }
 

@@ -26,6 +26,7 @@ mod retention;
 mod rights;
 mod shutdown;
 mod slots;
+mod stale_nodes;
 mod support;
 mod teams;
 mod tokens;

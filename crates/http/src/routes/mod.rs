@@ -23,7 +23,7 @@ use std::sync::Arc;
 use axum::{
     Json, Router,
     http::{Method, StatusCode, Uri},
-    middleware::from_fn_with_state,
+    middleware::{from_fn, from_fn_with_state},
     routing::get,
 };
 pub(crate) use fleet::FleetCache;
@@ -34,6 +34,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use crate::{
     admission::admit_request, authentication::authenticate_request, error::HttpError,
     middleware::observe_request, openapi::complete_document, state::ServerState,
+    synchronization::synchronize_request,
 };
 
 fn define_routes() -> OpenApiRouter<Arc<ServerState>> {
@@ -110,6 +111,7 @@ pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
     Router::from(define_routes())
         .fallback(reject_path)
         .method_not_allowed_fallback(reject_method)
+        .layer(from_fn(synchronize_request))
         .layer(from_fn_with_state(state.clone(), admit_request))
         .layer(from_fn_with_state(state.clone(), authenticate_request))
         .layer(from_fn_with_state(state.clone(), observe_request))

@@ -47,8 +47,11 @@ pub async fn list_pools(
     state: RequestState,
     QueryParameters(PoolListParameters { deleted }): QueryParameters<PoolListParameters>,
 ) -> HttpResult<Json<PoolList>> {
-    let pools =
-        if deleted { state.node.list_deleted_pools().await? } else { state.node.list_pools() };
+    let pools = if deleted {
+        state.node.list_deleted_pools().await?
+    } else {
+        state.node.list_current_pools()?
+    };
     Ok(Json(PoolList { pools }))
 }
 

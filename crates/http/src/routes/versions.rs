@@ -1,11 +1,12 @@
 use axum::{
     Extension, Json,
-    http::{header::IF_RANGE, request::Parts},
+    http::{HeaderMap, header::IF_RANGE, request::Parts},
     response::{AppendHeaders, IntoResponse, IntoResponseParts, Response},
 };
 use mergemesh_api::{
     MODEL_HASH_HEADER, Manifest, Principal, RETRACTED_COUNT_HEADER, RETRACTED_HEADER,
-    RecipeParameters, Role, SET_DIGEST_HEADER, VersionInfo, VersionParameters, parse_hash,
+    RecipeParameters, Role, SET_DIGEST_HEADER, SYNCHRONIZE_HEADER, VersionInfo, VersionParameters,
+    VersionSelector, parse_hash,
 };
 use mergemesh_node::{Access, VersionDescription};
 
@@ -58,7 +59,13 @@ pub async fn get_manifest(
     state: RequestState,
     PoolPath { pool }: PoolPath,
     QueryParameters(parameters): QueryParameters<VersionParameters>,
+    headers: HeaderMap,
 ) -> HttpResult<Response> {
+    if headers.contains_key(SYNCHRONIZE_HEADER)
+        && VersionSelector::parse(parameters.version.as_deref())? == VersionSelector::Latest
+    {
+        state.node.wait_for_stored_writes(&pool).await?;
+    }
     let version = state.node.describe_version(&pool, &parameters).await?;
     let permit = state.acquire_permit(&state.listing_limit)?;
     Ok(create_json_response(&version.create_manifest(), permit))

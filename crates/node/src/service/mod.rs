@@ -3,6 +3,7 @@
 mod blobs;
 mod channels;
 mod contributions;
+mod evidence;
 mod fleet;
 mod limits;
 mod node;
@@ -80,7 +81,7 @@ impl Node {
     }
 
     /// Runs `look_up`, and again after a refresh if it finds nothing, since the client may have
-    /// just written through another node.
+    /// just written through another node. Without the peers' answers it fails with `catching_up`.
     async fn look_up_with_refresh<T>(
         &self,
         look_up: impl Fn(&Core) -> Result<T, ApiError>,
@@ -94,7 +95,7 @@ impl Node {
         }) {
             return result;
         }
-        self.0.driver.refresh_records().await;
+        self.synchronize_records().await?;
         look_up(&self.read_state().core)
     }
 

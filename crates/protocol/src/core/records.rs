@@ -1,11 +1,13 @@
 //! Routes records to the disk and onward, and what waits for anti-entropy.
 
+use std::collections::BTreeSet;
+
 use mergemesh_crdt::{Pools, Record};
 use mergemesh_types::{Contribution, Hash};
 
 use super::Core;
 use crate::{
-    Effect, LinkId, RequestId,
+    Effect, LinkId, REPLICA_COUNT, RefreshOutcome, RequestId,
     peers::MemberFilter,
     records::{CatchUpOutput, IsPresent, RefreshPurpose, SessionStatus, Urgency},
 };
@@ -131,9 +133,27 @@ impl Core {
         self.peers.get_links().get_last_probe_number()
     }
 
-    /// Counts the peers that have answered a refresh which started after `previous_probe_number`.
-    pub fn count_refresh_answers(&self, previous_probe_number: u64) -> usize {
-        self.anti_entropy.count_answers(self.peers.get_links(), previous_probe_number)
+    /// Returns the outcome of the refreshes that started after `previous_probe_number`.
+    pub fn get_refresh_outcome(&self, previous_probe_number: u64) -> RefreshOutcome {
+        let answered_ids = self.anti_entropy.list_answered_ids(&self.peers, previous_probe_number);
+        let has_enough_answers =
+            answered_ids.len() + 1 >= REPLICA_COUNT || self.covers_every_write(&answered_ids);
+        RefreshOutcome {
+            answer_count: answered_ids.len(),
+            is_conclusive: has_enough_answers
+                && may_accept_writes!(self)
+                && !self
+                    .anti_entropy
+                    .is_behind_answer(self.peers.get_links(), previous_probe_number),
+            lacks_space: self.records.get_backlog().lacks_space(),
+        }
+    }
+
+    /// Returns whether each acknowledged write has a replica among this node and `answered_ids`.
+    /// That needs a peer, since a node that is cut off does not learn of new members.
+    pub fn covers_every_write(&self, answered_ids: &BTreeSet<Hash>) -> bool {
+        answered_ids.iter().any(|node_id| *node_id != self.peers.get_identity().node_id)
+            && self.peers.get_membership().count_silent_nodes(answered_ids) < REPLICA_COUNT
     }
 
     fn advance_refreshes(&mut self) {

@@ -43,6 +43,10 @@ impl Link {
         self.is_remote_region
     }
 
+    pub fn get_answered_probe(&self) -> u64 {
+        self.answered_probe
+    }
+
     pub fn is_peer_caught_up(&self) -> bool {
         self.is_peer_caught_up
     }

@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use mergemesh_types::Hash;
 use rand::Rng;
 
 use super::{
@@ -272,6 +273,14 @@ impl Membership {
     pub fn count_members(&self) -> usize {
         let live = self.iter_members().filter(|(_, _, is_live)| *is_live);
         live.map(|(_, identity, _)| identity.node_id).collect::<BTreeSet<_>>().len()
+    }
+
+    /// Counts the other node ids that are not in `answered_ids`, whether they are marked down or not.
+    pub fn count_silent_nodes(&self, answered_ids: &BTreeSet<Hash>) -> usize {
+        let node_ids = self.iter_members().map(|(_, identity, _)| identity.node_id);
+        let silent =
+            node_ids.filter(|id| *id != self.identity.node_id && !answered_ids.contains(id));
+        silent.collect::<BTreeSet<_>>().len()
     }
 
     /// Iterates over (key, identity, whether live), this node included.

@@ -18,6 +18,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use mergemesh_crdt::{Change, Pools, Record, RecordRoot, RecordSet, Revocations};
 
+pub use self::refresh::RefreshOutcome;
 pub(crate) use self::{
     anti_entropy::{AntiEntropy, SessionStatus},
     backlog::{IsPresent, Urgency},

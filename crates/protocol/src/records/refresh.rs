@@ -1,7 +1,9 @@
 //! The wait for the records that the linked peers have now, before this node tells a client that
 //! something does not exist, or plans a write from its own view.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
+
+use mergemesh_types::Hash;
 
 use super::{
     anti_entropy::AntiEntropy,
@@ -10,7 +12,10 @@ use super::{
         REFRESH_TIMEOUT,
     },
 };
-use crate::{REPLICA_COUNT, RequestId, peers::Links};
+use crate::{
+    REPLICA_COUNT, RequestId,
+    peers::{Links, Peers},
+};
 
 #[derive(Default)]
 pub(crate) struct Refreshes {
@@ -40,9 +45,38 @@ pub(crate) struct FinishedRefresh {
     pub answer_count: usize,
 }
 
+/// What the peers' answers to a refresh show.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RefreshOutcome {
+    /// The other node ids whose records this node has stored.
+    pub answer_count: usize,
+    /// Whether the stored records may stand for those of the reachable fleet.
+    pub is_conclusive: bool,
+    /// Whether this node has received records for which its disk has no space.
+    pub lacks_space: bool,
+}
+
 impl AntiEntropy {
+    /// Returns the other node ids whose records, as of a probe after `previous_probe_number`, are stored.
+    pub fn list_answered_ids(&self, peers: &Peers, previous_probe_number: u64) -> BTreeSet<Hash> {
+        let links = peers.get_links().iter();
+        let answered =
+            links.filter(|(id, _)| self.get_coverage(**id).probe_number > previous_probe_number);
+        let node_ids = answered.map(|(_, link)| link.get_peer().node_id);
+        node_ids.filter(|node_id| *node_id != peers.get_identity().node_id).collect()
+    }
+
+    /// Returns whether a peer has answered a probe after `previous_probe_number` with records that
+    /// this node may still lack.
+    pub fn is_behind_answer(&self, links: &Links, previous_probe_number: u64) -> bool {
+        links.iter().any(|(id, link)| {
+            link.get_answered_probe() > previous_probe_number
+                && self.get_coverage(*id).probe_number <= previous_probe_number
+        })
+    }
+
     /// Counts the peers whose records, as of a probe after `previous_probe_number`, are stored.
-    pub fn count_answers(&self, links: &Links, previous_probe_number: u64) -> usize {
+    fn count_answers(&self, links: &Links, previous_probe_number: u64) -> usize {
         let coverages = links.iter().map(|(link, _)| self.get_coverage(*link));
         coverages.filter(|coverage| coverage.probe_number > previous_probe_number).count()
     }

@@ -205,11 +205,11 @@ impl Node {
         &self,
         pool_id: Hash,
         set_digest: Hash,
-    ) -> Option<PinnedVersion> {
+    ) -> Result<Option<PinnedVersion>, ApiError> {
         if self.find_pin(pool_id, set_digest).is_none() {
-            self.0.driver.refresh_records().await;
+            self.synchronize_records().await?;
         }
-        self.find_pin(pool_id, set_digest)
+        Ok(self.find_pin(pool_id, set_digest))
     }
 
     pub(crate) async fn wait_for_pinned_blob(
@@ -263,7 +263,7 @@ impl Node {
         pool_id: Hash,
         set_digest: Hash,
     ) -> Result<Option<VersionDescription>, ApiError> {
-        let Some(pin) = self.find_pin_with_refresh(pool_id, set_digest).await else {
+        let Some(pin) = self.find_pin_with_refresh(pool_id, set_digest).await? else {
             return Ok(None);
         };
         self.wait_for_pinned_blob(&pin, pin.manifest.hash).await?;

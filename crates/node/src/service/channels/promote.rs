@@ -109,7 +109,7 @@ impl Node {
         let mut guard = create_guard(head, request_id.as_deref());
         let pool_id = self.resolve_pool(address).await?;
         // An earlier attempt, or the head that `previous` refers to, may be on other nodes only.
-        self.0.driver.refresh_records().await;
+        self.refresh_heads().await?;
         let repeated = guard.request_id.and_then(|write_id| {
             self.find_promoted(pool_id, name, |channel| {
                 channel.find_promotion(&principal.team, write_id)

@@ -104,9 +104,13 @@ impl Node {
         address: &PoolAddress,
         version: Option<String>,
     ) -> Result<VersionParameters, ApiError> {
-        if let VersionSelector::Name(name) = VersionSelector::parse(version.as_deref())? {
+        let selector = VersionSelector::parse(version.as_deref())?;
+        if selector == VersionSelector::Latest {
+            self.refresh_heads().await?;
+            self.wait_for_stored_writes(address).await?;
+        } else if let VersionSelector::Name(name) = selector {
             let pool_id = self.resolve_pool(address).await?;
-            self.0.driver.refresh_records().await;
+            self.refresh_heads().await?;
             if let Ok(channel) = find_channel(&self.read_state().core, pool_id, name) {
                 return Ok(VersionParameters::for_digest(
                     channel.get_head().1.current.version.set_digest,

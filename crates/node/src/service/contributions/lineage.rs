@@ -278,7 +278,7 @@ impl Node {
     ) -> Result<(), ApiError> {
         let Some(parent) = parameters.parent else { return Ok(()) };
         if parameters.slot.is_some() || parameters.replaces.is_some() {
-            self.0.driver.refresh_records().await;
+            self.refresh_heads().await?;
         }
         let replaced = self.read_set(address, &pool_id, |set| {
             let slot =

@@ -9,7 +9,7 @@ use mergemesh_api::{
 };
 use mergemesh_crdt::{OrSet, SlotKey, SlotName, Status};
 use mergemesh_protocol::{
-    Action, ActionKind, REPLICA_COUNT, SlotAck, SlotGuard, WriteAck, WriteError, WriteRequest,
+    Action, ActionKind, SlotAck, SlotGuard, WriteAck, WriteError, WriteRequest,
 };
 use mergemesh_tensor::{Ingest, IngestError, IngestLimits};
 use mergemesh_types::{Hash, Norm, Weight, count_chunks};
@@ -21,9 +21,6 @@ use crate::{
         writes::{create_requester, wait_for_result},
     },
 };
-
-/// Slow peers get as long as for a write, and the refusal still comes within 5 s.
-const HEAD_REFRESH_ATTEMPTS: usize = 2;
 
 pub(crate) fn create_guard(head: Option<Hash>, request_id: Option<&str>) -> SlotGuard {
     SlotGuard { head, request_id: request_id.map(|text| Hash::hash_bytes(text.as_bytes())) }
@@ -95,21 +92,6 @@ impl Node {
         pool.map(|pool| read(&pool.contributions)).ok_or_else(|| describe_missing_pool(address))
     }
 
-    /// Refreshes the records before a client reads heads. An isolated node refuses, since its heads
-    /// may be stale, and the client's write would then fail or skip slots at every other node.
-    pub(crate) async fn refresh_heads(&self) -> Result<(), ApiError> {
-        let probe_number = self.read_state().core.get_last_probe_number();
-        let mut available_count = 1;
-        for _ in 0..HEAD_REFRESH_ATTEMPTS {
-            self.0.driver.refresh_records().await;
-            available_count = 1 + self.read_state().core.count_refresh_answers(probe_number);
-            if available_count >= REPLICA_COUNT {
-                return Ok(());
-            }
-        }
-        Err(convert_write_error(WriteError::Refused { available_count }))
-    }
-
     /// Asks the peers first, since the client may have just written through another node.
     pub async fn get_head(
         &self,
@@ -125,6 +107,8 @@ impl Node {
         let pool_id = self.resolve_pool(address).await?;
         if !parameters.local {
             self.refresh_heads().await?;
+        } else if let Some(contribution_id) = parameters.contribution {
+            self.get_contribution(address, contribution_id).await?;
         }
         let head = self.read_set(address, &pool_id, |set| match parameters.contribution {
             Some(contribution_id) if set.get_tag(&contribution_id).is_none() => {
@@ -152,7 +136,7 @@ impl Node {
     ) -> Result<Option<Norm>, ApiError> {
         if self.read_set(address, &pool_id, |set| set.get_saved_by_id(&contribution_id))?.is_none()
         {
-            self.0.driver.refresh_records().await;
+            self.synchronize_records().await?;
         }
         let unchecked = self.read_set(address, &pool_id, |set| {
             let saved = set.get_saved_by_id(&contribution_id);

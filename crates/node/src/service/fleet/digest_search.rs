@@ -30,6 +30,11 @@ impl Node {
         if let Some(set_digest) = self.find_local_digest(pool_id, prefix).await {
             return Ok(set_digest);
         }
+        // The version may have been pinned through another node, and a pin outlasts the histories.
+        self.synchronize_records().await?;
+        if let Some(set_digest) = self.find_local_digest(pool_id, prefix).await {
+            return Ok(set_digest);
+        }
         let version = format!("{:016x}", prefix.swap_bytes());
         let question = Question::FindDigest { pool_id, prefix };
         self.search_histories(&question, &version, |result| {

@@ -43,7 +43,7 @@ enum Question {
         pool_id: Hash,
         prefix: u64,
     },
-    /// Answered by a node whose records don't contradict the condition.
+    /// Whether the node's records don't contradict the condition.
     MayServe {
         pool_id: Hash,
         condition: Condition,
@@ -90,7 +90,7 @@ impl Node {
                 encode_value(&self.answer_serves(pool_id, condition, timeout).await)
             }
             Question::MayServe { pool_id, condition } => {
-                self.answer_may_serve(pool_id, condition).then(Vec::new)?
+                encode_value(&self.answer_may_serve(pool_id, condition))
             }
             Question::HasManifest { pool_id, set_digest } => {
                 self.has_manifest(pool_id, set_digest).await.then(Vec::new)?

@@ -7,7 +7,7 @@ use mergemesh_api::{
     WaitScope,
 };
 use mergemesh_crdt::Status;
-use mergemesh_protocol::{Identity, QueryScope, REPLICA_COUNT};
+use mergemesh_protocol::{Identity, QueryScope};
 use mergemesh_types::Hash;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -67,6 +67,22 @@ impl Node {
         }
     }
 
+    /// Like [`Self::wait_for_condition`], but gives `not_observed` only if the peers confirm it.
+    async fn wait_with_evidence(
+        &self,
+        pool_id: Hash,
+        condition: Condition,
+        deadline: Instant,
+    ) -> Result<Arc<PublishedVersion>, ApiError> {
+        match self.wait_for_condition(pool_id, condition, deadline).await {
+            Err(error) if error.code == ErrorCode::NotObserved => {
+                self.synchronize_records().await?;
+                self.check_condition(pool_id, condition)
+            }
+            result => result,
+        }
+    }
+
     fn is_retracted(&self, pool_id: Hash, contribution_id: Hash) -> bool {
         let state = self.read_state();
         let pool = state.core.get_pools().get_pool(&pool_id);
@@ -85,7 +101,7 @@ impl Node {
     }
 
     /// Returns `conflict` if no acknowledged write can satisfy `condition`: no node that answers has
-    /// one, and fewer nodes are down than a write needs.
+    /// one, and fewer nodes are silent than a write needs.
     async fn check_contradiction(
         &self,
         pool_id: Hash,
@@ -93,10 +109,9 @@ impl Node {
     ) -> Result<(), ApiError> {
         let Some(reason) = self.find_contradiction(pool_id, condition) else { return Ok(()) };
         let question = Question::MayServe { pool_id, condition };
-        let result = self.query_fleet(QueryScope::AnyNode, &question, ANSWER_TIMEOUT).await;
-        let down_count =
-            self.read_state().core.iter_members().filter(|(_, is_live)| !is_live).count();
-        if result.rows.is_empty() && !result.is_partial && down_count < REPLICA_COUNT {
+        let result = self.query_fleet(QueryScope::EveryNode, &question, ANSWER_TIMEOUT).await;
+        let (answered_ids, answers): (_, Vec<bool>) = decode_rows::<bool>(&result).unzip();
+        if !answers.contains(&true) && self.read_state().core.covers_every_write(&answered_ids) {
             return Err(ApiError::new(ErrorCode::Conflict, reason));
         }
         Ok(())
@@ -114,7 +129,7 @@ impl Node {
             self.check_contradiction(pool_id, condition).await
         };
         tokio::select! {
-            result = self.wait_for_condition(pool_id, condition, deadline) => result,
+            result = self.wait_with_evidence(pool_id, condition, deadline) => result,
             Err(error) = check_later => Err(error),
         }
     }
@@ -150,7 +165,7 @@ impl Node {
         let pool_id = self.resolve_pool(address).await?;
         // A client may wait for a removal that it has yet to make.
         let result = match excludes {
-            Some(_) => self.wait_for_condition(pool_id, condition, deadline).await,
+            Some(_) => self.wait_with_evidence(pool_id, condition, deadline).await,
             None => self.wait_unless_contradicted(pool_id, condition, deadline).await,
         };
         let is_served = match result {

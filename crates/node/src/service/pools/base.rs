@@ -114,8 +114,8 @@ impl Node {
         })
     }
 
-    /// Returns the pool's files. Without a record of them it asks the peers first, since a client
-    /// that has just stored them through another node would cache their absence.
+    /// Returns the pool's files. Their absence needs the peers' confirmation, since a client would
+    /// cache it, or delete its copies.
     async fn find_files(&self, address: &PoolAddress) -> Result<Option<PoolFiles>, ApiError> {
         let pool_id = self.resolve_pool(address).await?;
         let get_files = || {
@@ -123,7 +123,7 @@ impl Node {
             Some(state.core.get_pools().get_pool(&pool_id)?.get_files()?.1.clone())
         };
         if get_files().is_none() {
-            self.0.driver.refresh_records().await;
+            self.synchronize_records().await?;
         }
         Ok(get_files())
     }

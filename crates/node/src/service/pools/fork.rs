@@ -72,7 +72,7 @@ impl Node {
         parameters: ForkParameters,
     ) -> Result<ForkResponse, ApiError> {
         if parameters.generation.is_none() {
-            self.0.driver.refresh_records().await;
+            self.refresh_heads().await?;
         }
         let (plan, request) = self.prepare_fork(address, parameters).await?;
         let result =

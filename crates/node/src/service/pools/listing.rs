@@ -81,6 +81,12 @@ impl Node {
         list_summaries(&self.read_state().core, |pool| !pool.is_deleted())
     }
 
+    /// Like [`Self::list_pools`], but fails while the disk may be old.
+    pub fn list_current_pools(&self) -> Result<Vec<PoolSummary>, ApiError> {
+        check_caught_up(&self.read_state().core)?;
+        Ok(self.list_pools())
+    }
+
     /// Asks the peers first, since the client may have just deleted a pool through another node.
     pub async fn list_deleted_pools(&self) -> Result<Vec<PoolSummary>, ApiError> {
         check_caught_up(&self.read_state().core)?;

@@ -100,7 +100,7 @@ impl Node {
             describe_action(&pool.contributions).check_policy(pool, &create_requester(principal))
         };
         if check_action().is_err() {
-            self.0.driver.refresh_records().await;
+            self.refresh_heads().await?;
             check_action().map_err(|error| convert_write_error(error.into()))?;
         }
         Ok(())

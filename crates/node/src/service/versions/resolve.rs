@@ -263,7 +263,7 @@ impl Node {
                 return Ok(ResolvedVersion { description, model: result? });
             }
         }
-        let Some(pin) = self.find_pin_with_refresh(pool_id, set_digest).await else {
+        let Some(pin) = self.find_pin_with_refresh(pool_id, set_digest).await? else {
             return Err(match &description.retracted[..] {
                 [] => ApiError::new(
                     ErrorCode::CatchingUp,

@@ -1,0 +1,22 @@
+//! How current the reads of each command must be.
+
+use mergemesh_client::Freshness;
+
+use super::{ClientCommand, pool::PoolCommand, versions::VersionCommand};
+
+/// Commands that are not listed here write, and so choose a target.
+pub fn select_freshness(command: &ClientCommand) -> Freshness {
+    use ClientCommand::*;
+    match command {
+        Pull(_) | Watch { .. } | Status { .. } => Freshness::Local,
+        Version(VersionCommand::Log { .. } | VersionCommand::Diff { .. }) => Freshness::Local,
+        Pool(PoolCommand::List { .. } | PoolCommand::Show { .. })
+        | Version(VersionCommand::Pins { .. })
+        | Channels { .. }
+        | List { .. } => Freshness::Preferred,
+        Retract { .. }
+        | Pool(PoolCommand::Delete { .. })
+        | Version(VersionCommand::Unpin { .. }) => Freshness::RequiredUnlessDiskFull,
+        _ => Freshness::Required,
+    }
+}
