@@ -315,14 +315,15 @@ impl Core {
                 self.release_blobs(released);
             }
 
-            Message::Prepare { write_id, poll_ms, blobs } => {
-                self.handle_prepare((link, write_id), poll_ms, &blobs)
+            Message::Prepare { write_id, poll_ms, blobs, guard } => {
+                self.handle_prepare((link, write_id), poll_ms, &blobs, guard)
             }
             Message::Commit { write_id, poll_ms, records } => {
                 self.handle_commit((link, write_id), poll_ms, records)
             }
             Message::Release { write_id } => self.remove_lease((link, write_id)),
-            Message::ReplicaStatus { write_id, poll_ms, status } => {
+            Message::ReplicaStatus { write_id, poll_ms, status, unobserved_records } => {
+                self.receive_unobserved_records(link, write_id, unobserved_records);
                 self.handle_replica_status(link, write_id, poll_ms, status)
             }
 

@@ -214,6 +214,14 @@ fn policies_team_writes_and_forks_keep_every_promise_under_partitions_and_restar
 }
 
 #[test]
+fn a_node_with_slow_fsyncs_commits_no_stale_write() {
+    (0..24).into_par_iter().for_each(|seed| {
+        let scenario = create_governance_scenario(seed, vec![Fault::SlowDisk, Fault::Pause]);
+        run_scenario(scenario, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    });
+}
+
+#[test]
 fn the_oracle_reports_each_deliberate_defect_of_governance() {
     let cases = [
         (Defect::IgnorePolicy, Check::PolicyIsEnforced),

@@ -34,9 +34,10 @@ use crate::driver::State;
 fn convert_write_error(error: WriteError) -> ApiError {
     let code = match error {
         WriteError::CatchingUp => ErrorCode::CatchingUp,
-        WriteError::Refused { .. } | WriteError::BaseUnavailable | WriteError::RequiresUpgrade => {
-            ErrorCode::Refused
-        }
+        WriteError::Refused { .. }
+        | WriteError::RecordNotStored
+        | WriteError::BaseUnavailable
+        | WriteError::RequiresUpgrade => ErrorCode::Refused,
         WriteError::DiskFull { .. } => ErrorCode::DiskFull,
         WriteError::OutcomeUnknown { .. } => ErrorCode::OutcomeUnknown,
         WriteError::PoolNotFound | WriteError::Pool(PoolError::Purged) => ErrorCode::PoolNotFound,

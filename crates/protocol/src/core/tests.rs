@@ -73,7 +73,8 @@ fn a_lease_leaves_no_transfer_if_its_renewal_names_more_blobs() {
         let create_blob =
             |number| LeasedBlob { blob: create_payload(number), must_reverify: false };
         let blobs = (0..blob_count).map(create_blob).collect();
-        assert_eq!(count_transfers(Message::Prepare { write_id: 1, poll_ms: 0, blobs }), 1);
+        let guard = Default::default();
+        assert_eq!(count_transfers(Message::Prepare { write_id: 1, poll_ms: 0, blobs, guard }), 1);
     }
     assert_eq!(count_transfers(Message::Release { write_id: 1 }), 0);
 }
@@ -92,7 +93,12 @@ fn a_failed_read_of_a_held_file_starts_a_scrub_of_the_others() {
     assert!(!is_scrubbed_after(Vec::new()));
     let blobs =
         files.map(|file| LeasedBlob { blob: file.blob.get_payload(), must_reverify: false });
-    let message = Message::Prepare { write_id: 1, poll_ms: 0, blobs: blobs.into() };
+    let message = Message::Prepare {
+        write_id: 1,
+        poll_ms: 0,
+        blobs: blobs.into(),
+        guard: Default::default(),
+    };
     let uploads =
         files.map(|file| Event::FileUploaded { file, is_durable: true, upload_key: None });
     let lease = Event::Message { link: LinkId(1), message };

@@ -8,7 +8,7 @@ use crate::{
     Effect, LinkId, RequestId,
     context::Context,
     records::RefreshPurpose,
-    wire::{LeasedBlob, ReplicaStatus},
+    wire::{Guard, LeasedBlob, ReplicaStatus},
     write::{CommitOutcome, FinishedWrite, LeaseKey, WriteOutput, select_intended_replicas},
 };
 
@@ -52,6 +52,18 @@ impl Core {
         self.route_write_output(write_id, output);
     }
 
+    pub(super) fn receive_unobserved_records(
+        &mut self,
+        link: LinkId,
+        write_id: RequestId,
+        records: Vec<Record>,
+    ) {
+        if !records.is_empty() {
+            self.coordinator.add_reported_records(write_id, &records);
+            self.receive_broadcast(link, records);
+        }
+    }
+
     pub(super) fn handle_replica_status(
         &mut self,
         link: LinkId,
@@ -89,11 +101,18 @@ impl Core {
         }
     }
 
-    pub(super) fn handle_prepare(&mut self, key: LeaseKey, poll_ms: u64, blobs: &[LeasedBlob]) {
+    pub(super) fn handle_prepare(
+        &mut self,
+        key: LeaseKey,
+        poll_ms: u64,
+        blobs: &[LeasedBlob],
+        guard: Guard,
+    ) {
         if let Err(status) = self.leases.check_prepare(write_view!(self), blobs) {
             return self.end_lease(key, status);
         }
         self.leases.handle_prepare(&mut self.context, key, poll_ms, blobs);
+        self.leases.set_guard(key, guard);
         // A renewal names more blobs if the write was planned again. Nothing would release those.
         for blob in blobs.iter().map(|leased| leased.blob) {
             if self.leases.is_in_lease(key, &blob.get_payload_id()) {

@@ -70,6 +70,10 @@ impl Backlog {
         self.records.contains_key(id)
     }
 
+    pub(super) fn iter_records(&self) -> impl Iterator<Item = &Record> {
+        self.records.values()
+    }
+
     pub fn lacks_space(&self) -> bool {
         self.is_disk_full && !self.is_empty()
     }

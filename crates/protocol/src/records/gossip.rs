@@ -4,7 +4,7 @@
 //! affects the node's state only after it is stored. If storing fails, it joins the
 //! [backlog](super::backlog).
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use mergemesh_crdt::{Operation, Record};
 use mergemesh_types::Hash;
@@ -15,7 +15,7 @@ use crate::{Effect, context::Context};
 #[derive(Default)]
 pub(crate) struct Gossip {
     /// Records that are being stored, or are deferred.
-    unstored_ids: HashSet<Hash>,
+    unstored: HashMap<Hash, Record>,
     /// Records that wait for a merge to publish; see `Publishers::must_defer`.
     deferred: Vec<Record>,
     /// Deferred records that are now being stored.
@@ -27,7 +27,11 @@ pub(crate) struct Gossip {
 
 impl Gossip {
     pub fn is_storing(&self, id: &Hash) -> bool {
-        self.unstored_ids.contains(id)
+        self.unstored.contains_key(id)
+    }
+
+    pub(super) fn iter_unstored(&self) -> impl Iterator<Item = &Record> {
+        self.unstored.values()
     }
 
     pub fn has_deferred_records(&self) -> bool {
@@ -48,7 +52,7 @@ impl Gossip {
     }
 
     pub(super) fn is_storing_released_records(&mut self) -> bool {
-        self.released.retain(|record| self.unstored_ids.contains(record.get_id()));
+        self.released.retain(|record| self.unstored.contains_key(record.get_id()));
         !self.released.is_empty()
     }
 
@@ -57,7 +61,7 @@ impl Gossip {
     }
 
     pub(super) fn is_full(&self) -> bool {
-        self.unstored_ids.len() >= MAX_UNSTORED_RECORDS
+        self.unstored.len() >= MAX_UNSTORED_RECORDS
     }
 
     pub(super) fn store_records(
@@ -66,7 +70,7 @@ impl Gossip {
         mut records: Vec<Record>,
         must_defer: impl Fn(&Record) -> bool,
     ) {
-        records.retain(|record| self.unstored_ids.insert(*record.get_id()));
+        records.retain(|record| self.unstored.insert(*record.get_id(), record.clone()).is_none());
         self.deferred.extend(records.extract_if(.., |record| must_defer(record)));
         if !records.is_empty() {
             context.emit_effect(Effect::StoreRecords(records));
@@ -86,7 +90,7 @@ impl Gossip {
     }
 
     pub(super) fn finish_storing(&mut self, id: &Hash, is_synced: bool) {
-        self.unstored_ids.remove(id);
+        self.unstored.remove(id);
         if is_synced {
             self.synced_ids.insert(shorten_id(id));
         }

@@ -62,6 +62,11 @@ impl Records {
     pub fn get_backlog(&self) -> &Backlog {
         &self.backlog
     }
+
+    /// Iterates in no fixed order over the records that are being stored, or are in the backlog.
+    pub fn iter_unstored(&self) -> impl Iterator<Item = &Record> {
+        self.gossip.iter_unstored().chain(self.backlog.iter_records())
+    }
 }
 
 impl Records {

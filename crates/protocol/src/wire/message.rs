@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     blob::{Availability, LeasedBlob, Offer, StripeSet},
+    guard::Guard,
     member::Member,
     query::{QueryId, QueryRequest, QueryResult},
 };
@@ -110,6 +111,7 @@ pub enum Message {
         /// The coordinator's time, which only it interprets.
         poll_ms: u64,
         blobs: Vec<LeasedBlob>,
+        guard: Guard,
     },
     /// Phase two: store `records` durably.
     Commit {
@@ -125,6 +127,8 @@ pub enum Message {
         /// That of the last `Prepare` or `Commit`, so that a delayed answer is not taken for a new one.
         poll_ms: u64,
         status: ReplicaStatus,
+        /// In phase one, the replica's records on the guard's topics that the guard does not list.
+        unobserved_records: Vec<Record>,
     },
 
     /// Asks for a [`Message::Have`] about these payloads. In this and the following messages, the id

@@ -1,6 +1,7 @@
 //! What nodes send each other, and the values on which they must agree.
 
 mod blob;
+mod guard;
 mod member;
 mod message;
 mod query;
@@ -9,6 +10,7 @@ mod tests;
 
 pub use self::{
     blob::{Availability, LeasedBlob, Offer, OfferState, ReplicaKeys, StripeSet, compute_team_id},
+    guard::{Guard, Topic},
     member::{Identity, Member, hash_address},
     message::{Message, ReplicaStatus, Summary, VersionReport},
     query::{QueryId, QueryRequest, QueryResult, QueryRow, QueryScope},

@@ -10,8 +10,13 @@ fn keeps_the_position_of_each_message_in_the_encoding() {
         (Message::Probe { number: 300 }, vec![1, 0xac, 2]),
         (Message::Release { write_id: 5 }, vec![11, 5]),
         (
-            Message::ReplicaStatus { write_id: 5, poll_ms: 6, status: ReplicaStatus::DiskFull },
-            vec![12, 5, 6, 5],
+            Message::ReplicaStatus {
+                write_id: 5,
+                poll_ms: 6,
+                status: ReplicaStatus::DiskFull,
+                unobserved_records: Vec::new(),
+            },
+            vec![12, 5, 6, 5, 0],
         ),
         (Message::SyncRejected { step: 7 }, vec![21, 7]),
     ];

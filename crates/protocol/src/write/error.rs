@@ -30,6 +30,10 @@ pub enum WriteError {
         "only {committed_count} of {REPLICA_COUNT} nodes confirmed the write, so it may or may not take effect; retry it"
     )]
     OutcomeUnknown { committed_count: usize },
+    #[error(
+        "this node has not stored a record that the write depends on, since its disk is slow or failing; nothing was changed"
+    )]
+    RecordNotStored,
     #[error("the pool does not exist")]
     PoolNotFound,
     #[error("a pool of this name exists with another recipe, {recipe_hash}")]

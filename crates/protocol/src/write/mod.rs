@@ -2,6 +2,7 @@
 //!
 //! 1. Prepare: three distinct nodes hold the write's blobs verified and fsynced, under a lease that
 //!    protects them from deletion. No record exists yet, so a failure here leaves no trace.
+//!    They also return the records that the plan has not observed, and the write is planned again.
 //! 2. Commit: those nodes fsync the records, which then spread by gossip. A failure here is retried
 //!    on other nodes, and otherwise leaves the outcome unknown.
 //!
@@ -10,6 +11,7 @@
 
 mod coordinator;
 mod error;
+mod guard;
 mod plan;
 mod policy;
 mod replica;

@@ -10,7 +10,7 @@ use mergemesh_types::PayloadId;
 
 use super::{
     WriteView,
-    tuning::{LEASE_TIMEOUT, MAX_LEASES, VERIFICATION_VALIDITY},
+    tuning::{LEASE_TIMEOUT, MAX_BULK_RECORD_SIZE, MAX_LEASES, VERIFICATION_VALIDITY},
 };
 use crate::{
     LinkId, Message, RequestId,
@@ -18,7 +18,7 @@ use crate::{
     context::Context,
     peers::Links,
     records::Records,
-    wire::{LeasedBlob, ReplicaStatus},
+    wire::{Guard, LeasedBlob, ReplicaStatus},
 };
 
 /// The coordinator's link, and its id for the write.
@@ -37,6 +37,7 @@ struct Lease {
     expiry: Duration,
     poll_ms: u64,
     is_prepared: bool,
+    guard: Guard,
     /// The records of phase two, once it has started.
     records: Option<Vec<Record>>,
 }
@@ -226,9 +227,16 @@ impl Leases {
             expiry,
             poll_ms,
             is_prepared: false,
+            guard: Guard::default(),
             records: None,
         });
         (lease.expiry, lease.poll_ms) = (expiry, poll_ms);
+    }
+
+    pub fn set_guard(&mut self, key: LeaseKey, guard: Guard) {
+        if let Some(lease) = self.leases.get_mut(&key) {
+            lease.guard = guard;
+        }
     }
 
     pub fn handle_commit(
@@ -273,9 +281,17 @@ impl Leases {
         let status = lease.update_status(view);
         if matches!(status, ReplicaStatus::Committed | ReplicaStatus::Failed) {
             return self.end_lease(context, view.links, key, status);
-        } else if is_polled || was_prepared != lease.is_prepared {
-            self.send_status(context, view.links, key, status);
+        } else if !is_polled && was_prepared == lease.is_prepared {
+            return ReleasedBlobs::default();
         }
+        // The coordinator reads its own node's records itself.
+        let is_guarded = lease.is_prepared && lease.records.is_none() && key.0 != LinkId::LOCAL;
+        let unobserved = is_guarded.then(|| lease.guard.list_unobserved_records(view.records));
+        let unobserved = unobserved.unwrap_or_default();
+        if unobserved.iter().map(|it| it.as_bytes().len()).sum::<usize>() > MAX_BULK_RECORD_SIZE {
+            return self.end_lease(context, view.links, key, ReplicaStatus::Failed);
+        }
+        self.send_status(context, view.links, key, status, unobserved);
         ReleasedBlobs::default()
     }
 
@@ -285,12 +301,13 @@ impl Leases {
         links: &Links,
         key: LeaseKey,
         status: ReplicaStatus,
+        unobserved_records: Vec<Record>,
     ) {
         let poll_ms = self.leases.get(&key).map_or(0, |lease| lease.poll_ms);
         links.send_message(
             context,
             key.0,
-            Message::ReplicaStatus { write_id: key.1, poll_ms, status },
+            Message::ReplicaStatus { write_id: key.1, poll_ms, status, unobserved_records },
         );
     }
 
@@ -302,7 +319,7 @@ impl Leases {
         key: LeaseKey,
         status: ReplicaStatus,
     ) -> ReleasedBlobs {
-        self.send_status(context, links, key, status);
+        self.send_status(context, links, key, status, Vec::new());
         self.remove_lease(key)
     }
 

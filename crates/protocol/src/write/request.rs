@@ -129,6 +129,7 @@ pub enum WriteRequest {
         pin: Pin,
         /// Whether the client named the digest, so that a retry means the same version.
         is_digest_explicit: bool,
+        requester: Requester,
     },
     Promote(Box<PromoteRequest>),
     RetractTeam(TeamRequest),
@@ -202,6 +203,30 @@ impl PromoteRequest {
 }
 
 impl WriteRequest {
+    /// Returns the id of the pool that the request reads. A creation and a revocation have none.
+    pub fn get_pool_id(&self) -> Option<Hash> {
+        match self {
+            Self::CreatePool { .. } | Self::Revoke(_) => None,
+            Self::Promote(request) => Some(request.pool_id),
+            Self::SetFiles(PoolFiles { pool_id, .. })
+            | Self::SoftDeletePool { pool_id, .. }
+            | Self::PurgePool { pool_id, .. }
+            | Self::RestorePool { pool_id, .. }
+            | Self::Push { pool_id, .. }
+            | Self::SlotPush(SlotPush { pool_id, .. })
+            | Self::Activate { pool_id, .. }
+            | Self::Deactivate { pool_id, .. }
+            | Self::Rollback { pool_id, .. }
+            | Self::Retract { pool_id, .. }
+            | Self::Pin { pin: Pin { pool_id, .. }, .. }
+            | Self::RetractTeam(TeamRequest { pool_id, .. })
+            | Self::DeactivateTeam(TeamRequest { pool_id, .. })
+            | Self::Fork(ForkRequest { source_id: pool_id, .. })
+            | Self::SetPolicy { pool_id, .. }
+            | Self::Unpin { pool_id, .. } => Some(*pool_id),
+        }
+    }
+
     /// Returns the team id of a push, and 0 for any other write, whose uploads need no decoding.
     pub(super) fn compute_pusher_id(&self) -> u64 {
         match self {
@@ -257,6 +282,7 @@ impl WriteRequest {
                 | Self::Unpin { revision: None, .. }
                 | Self::SetFiles(_)
                 | Self::SoftDeletePool { .. }
+                | Self::PurgePool { .. }
                 | Self::RestorePool { .. }
         )
     }

@@ -25,6 +25,9 @@ use crate::{
 };
 
 use super::select_intended_replicas;
+
+mod guards;
+
 const WRITE_ID: RequestId = 7;
 
 /// What a write reads, on a node that knows one pool.

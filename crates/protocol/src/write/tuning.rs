@@ -18,6 +18,9 @@ pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 /// A replica that waits for its merge or its decode queue makes progress, unless that takes this
 /// long and is hung.
 pub const MAX_QUEUE_TIME: Duration = Duration::from_secs(600);
+/// A prepared write waits this long for its node to store the records that it has not observed. It
+/// covers several fsyncs of a slow disk, and the client then tries another node.
+pub const UNOBSERVED_RECORD_TIMEOUT: Duration = Duration::from_secs(10);
 
 // Refusals
 
@@ -79,5 +82,7 @@ pub const MAX_CHANNELS_PER_POOL: usize = 300;
 pub const GONE_TIMEOUT: Duration = Duration::from_secs(7);
 /// A `Prepare` lists each blob in at most 39 bytes, and must fit in one message.
 pub const MAX_RECALLED_BLOBS: usize = 100_000;
+/// The blobs and the guard of a `Prepare`, without its other fields.
+pub const MAX_PREPARE_SIZE: usize = crate::MAX_MESSAGE_SIZE - 256;
 /// Keeps the error for a large pool readable.
 pub const MAX_NAMED_OWNERS: usize = 20;

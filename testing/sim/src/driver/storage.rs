@@ -77,6 +77,7 @@ impl World {
     pub(super) fn queue_records(&mut self, node: usize, records: Vec<Record>) {
         self.observe_records(node, &records);
         let Some(process) = self.get_process(node) else { return };
+        process.observation.received_records.extend_from_slice(&records);
         match &mut process.record_queue {
             Some(queue) => queue.extend(records),
             None => {

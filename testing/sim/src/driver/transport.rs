@@ -133,6 +133,7 @@ impl World {
     pub(super) fn send_message(&mut self, node: usize, link: LinkId, mut message: Message) {
         let Some(peer) = self.get_link(node, link).map(|end| end.peer) else { return };
         self.observe_message(node, &message);
+        self.observe_replica_answer(node, peer, link, &message);
         if self.faults.uninformed_node == Some(peer)
             && matches!(
                 message,

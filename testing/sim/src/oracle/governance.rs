@@ -27,6 +27,7 @@ pub(super) fn get_limited_requester(request: &WriteRequest) -> Option<&Requester
         | WriteRequest::SlotPush(SlotPush { requester, .. })
         | WriteRequest::Activate { requester, .. }
         | WriteRequest::Deactivate { requester, .. }
+        | WriteRequest::Pin { requester, .. }
         | WriteRequest::DeactivateTeam(TeamRequest { requester, .. }) => requester,
         WriteRequest::Promote(request) => &request.requester,
         _ => return None,
@@ -93,6 +94,30 @@ fn count_live_slots(ledger: &Ledger, pool_id: Hash, slot: &SlotKey, id: Hash) ->
     (live.len(), !live.contains(slot) && !is_moved)
 }
 
+/// Fails unless the pool's policy lets the request's team write.
+pub(super) fn check_team(
+    ledger: &Ledger,
+    request: &WriteRequest,
+    pool_id: &Hash,
+) -> Result<(), Failure> {
+    let Some((Requester { team, .. }, policy)) =
+        get_limited_requester(request).zip(get_policy(ledger, pool_id))
+    else {
+        return Ok(());
+    };
+    let promoters = policy.promoters.as_ref().filter(|teams| match request {
+        WriteRequest::Pin { .. } => teams.contains(team),
+        _ => matches!(request, WriteRequest::Promote(_)),
+    });
+    if policy.freeze || policy.block.contains(team) {
+        Err((Check::PolicyIsEnforced, "the team may only retract"))
+    } else if promoters.or(policy.writers.as_ref()).is_some_and(|teams| !teams.contains(team)) {
+        Err((Check::PolicyIsEnforced, "the policy does not list the team"))
+    } else {
+        Ok(())
+    }
+}
+
 /// Checks a new record against the policy that its entry node had.
 pub(super) fn check_policy(
     ledger: &Ledger,
@@ -100,13 +125,10 @@ pub(super) fn check_policy(
     operation: &Operation,
 ) -> Result<(), Failure> {
     let pool_id = operation.get_pool_id().unwrap_or_default();
-    let Some((Requester { team, .. }, policy)) =
-        get_limited_requester(request).zip(get_policy(ledger, &pool_id))
-    else {
+    let Some(policy) = get_limited_requester(request).and(get_policy(ledger, &pool_id)) else {
         return Ok(());
     };
-    let promoters =
-        policy.promoters.as_ref().filter(|_| matches!(request, WriteRequest::Promote(_)));
+    check_team(ledger, request, &pool_id)?;
     let (weight, selection) = match operation {
         Operation::Add(add) => {
             let id = derive_contribution_id(&add.payload.hash, add.revision);
@@ -129,11 +151,7 @@ pub(super) fn check_policy(
         let (live_count, is_added) = count_live_slots(ledger, pool_id, slot, *id);
         is_added && live_count >= limit as usize
     };
-    let reason = if policy.freeze || policy.block.contains(team) {
-        "the team may only retract"
-    } else if promoters.or(policy.writers.as_ref()).is_some_and(|teams| !teams.contains(team)) {
-        "the policy does not list the team"
-    } else if policy.require_stage && selection.is_some() {
+    let reason = if policy.require_stage && selection.is_some() {
         "only an admin may activate"
     } else if weight
         .zip(policy.max_weight)

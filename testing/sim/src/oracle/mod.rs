@@ -7,6 +7,7 @@ mod channels;
 mod deletions;
 mod durability;
 mod governance;
+mod guards;
 mod ledger;
 mod omissions;
 mod pinned_payloads;
@@ -129,6 +130,8 @@ pub(crate) struct Oracle {
 pub(crate) struct Observation {
     /// The records that the process has read at its start or stored since.
     pub ledger: Ledger,
+    /// Those records, and the ones that it has tried to store.
+    pub received_records: Vec<Record>,
     /// The end of the last pause or fault of this node.
     last_impairment: Duration,
     catch_up_time: Option<Duration>,
@@ -185,6 +188,7 @@ impl Oracle {
 impl World {
     pub fn observe_start(&self, records: &[Record]) -> Observation {
         let mut observation = Observation { last_impairment: self.now, ..Observation::default() };
+        observation.received_records = records.to_vec();
         for record in records {
             observation.ledger.apply_record(record);
         }
@@ -219,6 +223,7 @@ impl World {
 
     pub fn observe_event(&mut self, node: usize, event: &Event) {
         self.observe_loss(node, event);
+        self.observe_answer_arrival(event);
         if let Event::RecordsStored(records) = event {
             records.iter().for_each(|record| self.observe_stored_record(node, record));
         }

@@ -13,6 +13,7 @@ use super::{
     deletions::StartState,
     durability::Subject,
     governance::{check_policy, get_limited_requester, is_governance_origin},
+    guards::ReplicaRecords,
     ledger::{PinTag, Tag, hash_tokens},
     slot_writes::is_batch_origin,
 };
@@ -40,7 +41,8 @@ struct QuorumLoss {
 }
 
 pub(super) struct PendingWrite {
-    attempt: Attempt,
+    pub attempt: Attempt,
+    pub replica_records: ReplicaRecords,
     start_time: Duration,
     start_state: StartState,
     quorum_loss: Option<QuorumLoss>,
@@ -139,6 +141,7 @@ impl World {
         let write = PendingWrite {
             start_state: self.read_start_state(attempt.node, &attempt.request),
             attempt,
+            replica_records: ReplicaRecords::default(),
             start_time: self.now,
             quorum_loss: None,
             is_refusal_overdue: false,
@@ -172,6 +175,7 @@ impl World {
         }
         if let Some(operation) = operation {
             self.check_new_operation(node, &origins, &operation);
+            self.check_guard(node, &origins, &operation);
         }
         self.oracle.writes.unconfirmed_records.push((record.clone(), origins));
     }
@@ -388,6 +392,7 @@ impl World {
         match (error, request) {
             (
                 WriteError::Refused { .. }
+                | WriteError::RecordNotStored
                 | WriteError::DiskFull { .. }
                 | WriteError::OutcomeUnknown { .. }
                 | WriteError::CatchingUp,

@@ -5,7 +5,7 @@ use mergemesh_protocol::WriteRequest;
 use mergemesh_types::{BlobRef, Hash};
 use rand::{RngExt, seq::IndexedRandom};
 
-use super::SMALL_PAYLOAD_SIZE;
+use super::{ADMIN_TEAM, SMALL_PAYLOAD_SIZE, create_requester};
 use crate::{driver::Version, world::World};
 
 /// Few names and tokens, so that concurrent requests collide.
@@ -24,7 +24,11 @@ impl World {
             (2, Some(pin)) => {
                 self.send_with_duplicates(create_unpin(pin.clone()));
                 let pin = Pin { revision: pin.revision + 1, ..pin };
-                Some(WriteRequest::Pin { pin, is_digest_explicit: true })
+                Some(WriteRequest::Pin {
+                    pin,
+                    is_digest_explicit: true,
+                    requester: create_requester(ADMIN_TEAM),
+                })
             }
             (3..5, _) => Some(self.draw_files(pool_id)),
             (5, _) => Some(self.draw_revocation()),
@@ -65,6 +69,7 @@ impl World {
         let version = self.hosts[node].process.as_ref()?.pools.get(&pool_id)?.get_served()?.clone();
         let PinnedVersion { set_digest, model, manifest } =
             self.describe_version(node, pool_id, &version)?;
+        let requester = create_requester(self.draw_team());
         let pin = Pin {
             pool_id,
             name: format!("pin{}", self.rng.random_range(0..NAME_COUNT)),
@@ -72,9 +77,9 @@ impl World {
             revision: 0,
             model,
             manifest,
-            team: "team0".to_owned(),
+            team: requester.team.clone(),
         };
-        Some(WriteRequest::Pin { pin, is_digest_explicit: self.draw_bool(0.8) })
+        Some(WriteRequest::Pin { pin, is_digest_explicit: self.draw_bool(0.8), requester })
     }
 
     fn draw_unpin(&mut self, pin: Pin) -> WriteRequest {

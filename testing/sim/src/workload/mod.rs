@@ -149,9 +149,17 @@ impl World {
         let node = self.draw_node();
         self.schedule_task(delay, move |world| {
             if retry_count > RETRY_COUNT || !world.workload.has_ended {
+                let node = world.draw_lagging_node().unwrap_or(node);
                 world.send_request(node, request, retry_count);
             }
         });
+    }
+
+    /// Sometimes returns a node whose fsyncs are slow, so that its stored records are stale.
+    fn draw_lagging_node(&mut self) -> Option<usize> {
+        let is_lagging = |node: &usize| !self.faults.get_condition(*node).disk_delay.is_zero();
+        let node = self.list_nodes().find(is_lagging)?;
+        self.draw_bool(0.3).then_some(node)
     }
 
     fn schedule_request(&mut self) {

@@ -15,8 +15,11 @@ use crate::{
     Node, OpenBlob, ResolvedVersion, VersionDescription,
     driver::{StateCondition, WriteResult},
     service::{
-        Access, channels::reads::find_channel, channels::rollback_states::RollbackStates,
-        upload::convert_disk_error, writes::wait_for_ack,
+        Access,
+        channels::reads::find_channel,
+        channels::rollback_states::RollbackStates,
+        upload::convert_disk_error,
+        writes::{create_requester, wait_for_ack},
     },
     storage::StagedBlob,
     storage::read_contributions,
@@ -121,9 +124,9 @@ impl Node {
         let (revision, team) = (parameters.revision.unwrap_or(0), principal.team.clone());
         let pin =
             Pin { pool_id, name: name.to_owned(), set_digest, revision, manifest, model, team };
-        let result =
-            self.start_staged_write(uploads, WriteRequest::Pin { pin, is_digest_explicit });
-        let ack = wait_for_ack(result).await?;
+        let requester = create_requester(principal);
+        let request = WriteRequest::Pin { pin, is_digest_explicit, requester };
+        let ack = wait_for_ack(self.start_staged_write(uploads, request)).await?;
         Ok(PinCreated {
             name: name.to_owned(),
             set_digest,

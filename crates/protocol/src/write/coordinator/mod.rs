@@ -4,6 +4,7 @@ mod deadline;
 mod defects;
 mod phases;
 mod selection;
+mod validation;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,11 +12,14 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_crdt::SlotKey;
+use mergemesh_crdt::Record;
 use mergemesh_types::{BlobRef, Hash, PayloadId};
 
-use self::deadline::Deadline;
 pub(crate) use self::selection::select_intended_replicas;
+use self::{
+    deadline::Deadline,
+    validation::{PendingCommits, RefreshState, Validation},
+};
 use super::{
     WriteView,
     error::WriteError,
@@ -70,6 +74,7 @@ struct Write {
     replicas: Vec<Replica>,
     /// The replicas that have failed because their disks are full.
     full_node_ids: BTreeSet<Hash>,
+    validation: Validation,
     deadline: Deadline,
     /// When three nodes had committed, in whichever regions.
     quorum_time: Option<Duration>,
@@ -118,6 +123,7 @@ impl Write {
             plan: Plan::default(),
             replicas: Vec::new(),
             full_node_ids: BTreeSet::new(),
+            validation: Validation::default(),
             deadline: Deadline::new(now, last_quorum_time),
             quorum_time: None,
             next_dial: now,
@@ -207,6 +213,11 @@ impl Coordinator {
         write_id: RequestId,
         answer_count: usize,
     ) -> Option<WriteOutput> {
+        let validation = &mut self.writes.get_mut(&write_id)?.validation;
+        if validation.refresh == RefreshState::Running {
+            validation.refresh = RefreshState::Finished;
+            return self.advance_write(context, view, write_id);
+        }
         let write = self.writes.remove(&write_id)?;
         let plan = Planner::new(view.records, context.unix_ms).plan_write(&write.request);
         let plan = plan.map_err(|error| {
@@ -251,10 +262,21 @@ impl Coordinator {
         write.is_some_and(|write| write.record_status(now, link, poll_ms, status))
     }
 
-    /// Lists the slots that writes in phase two add to those which a policy counts.
-    fn list_pending_slots(&self) -> Vec<(Hash, SlotKey)> {
-        let committing = self.writes.values().filter(|write| write.phase == Phase::Committing);
-        committing.filter_map(|write| write.plan.limited_slot.clone()).collect()
+    /// Notes the records that a replica of the write has returned.
+    pub fn add_reported_records(&mut self, write_id: RequestId, records: &[Record]) {
+        if let Some(write) = self.writes.get_mut(&write_id) {
+            write.validation.reported_ids.extend(records.iter().map(Record::get_id));
+        }
+    }
+
+    /// This node's own replica may lag behind the others, and so lack the records of phase two.
+    fn list_pending_commits(&self) -> PendingCommits {
+        let mut commits = PendingCommits::default();
+        for write in self.writes.values().filter(|write| write.phase == Phase::Committing) {
+            commits.records.extend_from_slice(&write.plan.records);
+            commits.slots.extend(write.plan.limited_slot.clone());
+        }
+        commits
     }
 
     /// Ends the write or its phase if that is due, and replaces replicas that are slow.
@@ -264,11 +286,16 @@ impl Coordinator {
         view: WriteView,
         write_id: RequestId,
     ) -> Option<WriteOutput> {
-        let is_limited = self.writes.get(&write_id)?.plan.limited_slot.is_some();
-        let pending_slots = if is_limited { self.list_pending_slots() } else { Vec::new() };
+        let commits = match self.writes.get(&write_id)?.phase {
+            Phase::Preparing => self.list_pending_commits(),
+            Phase::Refreshing | Phase::Committing => PendingCommits::default(),
+        };
         let write = self.writes.get_mut(&write_id)?;
-        if let Some(result) = write.check_result(context, view, &pending_slots) {
+        if let Some(result) = write.check_result(context, view, &commits) {
             return Some(self.writes.remove(&write_id)?.finish_write(context, view.links, result));
+        } else if write.validation.refresh == RefreshState::Due {
+            write.validation.refresh = RefreshState::Running;
+            return Some(WriteOutput::NeedsRefresh);
         }
         (write.phase != Phase::Refreshing)
             .then(|| WriteOutput::Running { dial: write.add_replicas(context, view) })

@@ -2,10 +2,9 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use mergemesh_crdt::SlotKey;
 use mergemesh_types::Hash;
 
-use super::{Phase, Replica, Write};
+use super::{Phase, Replica, Write, validation::PendingCommits};
 use crate::{
     Identity, LinkId, Message, REPLICA_COUNT, RequestId,
     context::Context,
@@ -13,9 +12,9 @@ use crate::{
     wire::ReplicaStatus,
     write::{
         WriteView,
-        error::{SlotError, WriteError},
-        plan::{Plan, Planner},
-        request::{WriteAck, WriteRequest},
+        error::WriteError,
+        plan::Plan,
+        request::WriteAck,
         tuning::{
             GONE_TIMEOUT, MAX_QUEUE_TIME, POLL_INTERVAL, PROGRESS_TIMEOUT, QUORUM_TIMEOUT,
             REPLACEMENT_TIMEOUT,
@@ -61,7 +60,7 @@ impl Write {
         &mut self,
         context: &mut Context,
         view: WriteView,
-        pending_slots: &[(Hash, SlotKey)],
+        commits: &PendingCommits,
     ) -> Option<Result<WriteAck, WriteError>> {
         self.deadline.record_check(context.now);
         let (mut node_ids, spans_regions) = self.list_finished_nodes();
@@ -79,28 +78,15 @@ impl Write {
                 let slots = Box::new(std::mem::take(&mut self.plan.slots));
                 return Some(Ok(WriteAck { replicas, subject_id, revision, is_duplicate, slots }));
             }
-            // Records that arrived during phase one may refuse the write, or make it a duplicate.
-            self.plan = match Planner::new(view.records, context.unix_ms).plan_write(&self.request)
-            {
-                // A slot or a channel must not name a blob that no replica has leased.
-                Ok(plan)
-                    if (plan.slots.changed_count > 0 && !plan.is_duplicate
-                        || matches!(self.request, WriteRequest::Promote(_)))
-                        && !plan.recalled.is_subset(&self.plan.recalled) =>
-                {
-                    return Some(Err(SlotError::PayloadsChanged.into()));
+            match self.validate_plan(context, view, commits) {
+                Ok(true) => {
+                    self.phase = Phase::Committing;
+                    self.deadline.record_quorum(context.now, context.now);
+                    return None;
                 }
-                Ok(plan) => plan,
+                Ok(false) => {}
                 Err(error) => return Some(Err(error)),
-            };
-            if let Err(error) =
-                self.plan.check_pending_slots(view.records.get_pools(), pending_slots)
-            {
-                return Some(Err(error.into()));
             }
-            self.phase = Phase::Committing;
-            self.deadline.record_quorum(context.now, context.now);
-            return None;
         }
         self.deadline.record_quorum(
             self.find_quorum_time(context.now, |replica| replica.answered_poll),
@@ -266,7 +252,8 @@ pub(super) fn send_prepare(
 ) {
     context.retain_link(link);
     let poll_ms = context.now.as_millis() as u64;
-    let message = Message::Prepare { write_id, poll_ms, blobs: plan.blobs.clone() };
+    let (blobs, guard) = (plan.blobs.clone(), plan.guard.clone());
+    let message = Message::Prepare { write_id, poll_ms, blobs, guard };
     view.links.send_message(context, link, message);
     // Answering the replica's `Want` in advance saves a round trip.
     let uploads = plan.blobs.iter().filter(|leased| leased.must_reverify && link != LinkId::LOCAL);

@@ -13,6 +13,7 @@ mod recall;
 mod slots;
 #[cfg(test)]
 mod tests;
+mod topics;
 
 use mergemesh_crdt::{Add, Operation, Pools, Record, SlotKey};
 use mergemesh_types::{BlobRef, Hash, Weight};
@@ -22,7 +23,10 @@ use super::{
     error::WriteError,
     request::{SlotAck, WriteRequest},
 };
-use crate::{records::Records, wire::LeasedBlob};
+use crate::{
+    records::Records,
+    wire::{Guard, LeasedBlob},
+};
 
 #[derive(Clone, Default)]
 pub(super) struct Plan {
@@ -34,6 +38,8 @@ pub(super) struct Plan {
     /// The write's records, and those that it depends on, so that each replica is whole by itself.
     /// An existing record is reused, so retries do not grow the record set.
     pub records: Vec<Record>,
+    /// What the plan has observed. It is empty in phase two.
+    pub guard: Guard,
     pub subject_id: Hash,
     pub revision: u32,
     pub is_duplicate: bool,
@@ -121,7 +127,7 @@ impl<'a> Planner<'a> {
                 .plan_slots(*pool_id, |planner| {
                     planner.plan_rollback(contributions, heads, *request_id)
                 })?,
-            WriteRequest::Pin { pin, is_digest_explicit } => {
+            WriteRequest::Pin { pin, is_digest_explicit, .. } => {
                 self.plan_pin(pin, *is_digest_explicit)?
             }
             WriteRequest::Promote(request) => self.plan_promotion(request)?,
@@ -150,6 +156,7 @@ impl<'a> Planner<'a> {
                 .into_iter()
                 .map(|blob| LeasedBlob { blob, must_reverify: true }),
         );
+        plan.guard = self.create_guard(request, &plan);
         Ok(plan)
     }
 

@@ -24,7 +24,7 @@ impl Plan {
 }
 
 /// Returns the pool, the requester and the kind of a request that a policy may refuse.
-fn classify_request(request: &WriteRequest) -> Option<(Hash, &Requester, ActionKind)> {
+pub(super) fn classify_request(request: &WriteRequest) -> Option<(Hash, &Requester, ActionKind)> {
     let (pool_id, requester, kind) = match request {
         WriteRequest::SlotPush(push) if push.is_staged => {
             (&push.pool_id, &push.requester, ActionKind::Staging)
@@ -43,6 +43,7 @@ fn classify_request(request: &WriteRequest) -> Option<(Hash, &Requester, ActionK
         WriteRequest::Promote(request) => {
             (&request.pool_id, &request.requester, ActionKind::Promotion)
         }
+        WriteRequest::Pin { pin, requester, .. } => (&pin.pool_id, requester, ActionKind::Pin),
         _ => return None,
     };
     Some((*pool_id, requester, kind))

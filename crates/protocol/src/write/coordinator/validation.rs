@@ -1,0 +1,141 @@
+//! Decides whether a prepared write may commit, by planning it again with the records that its
+//! entry node and its replicas have.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use mergemesh_crdt::{Record, SlotKey};
+use mergemesh_types::Hash;
+
+use super::Write;
+use crate::{
+    REPLICA_COUNT,
+    context::Context,
+    wire::Guard,
+    write::{
+        WriteView,
+        error::{SlotError, WriteError},
+        plan::Planner,
+        request::WriteRequest,
+        tuning::{QUORUM_TIMEOUT, UNOBSERVED_RECORD_TIMEOUT},
+    },
+};
+
+/// What this node's writes in phase two are about to add.
+#[derive(Default)]
+pub(super) struct PendingCommits {
+    pub records: Vec<Record>,
+    /// The pool ids and the slots that a policy counts.
+    pub slots: Vec<(Hash, SlotKey)>,
+}
+
+#[derive(Default)]
+pub(super) struct Validation {
+    /// The ids of the records that replicas have returned.
+    pub reported_ids: BTreeSet<Hash>,
+    /// An answer to an earlier poll does not cover every topic of the guard.
+    min_poll_time: Duration,
+    /// When the write first waited for a record.
+    wait_start: Option<Duration>,
+    pub refresh: RefreshState,
+}
+
+/// A replica returns only the records that decide a topic. An error that its other records may
+/// end, such as those of an earlier attempt, needs a refresh.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum RefreshState {
+    #[default]
+    Unneeded,
+    Due,
+    Running,
+    Finished,
+}
+
+impl Write {
+    /// An answer that has waited in a socket says nothing about the records that have arrived since.
+    fn has_current_quorum(&self, now: Duration) -> bool {
+        let min_time = self.validation.min_poll_time.max(now.saturating_sub(QUORUM_TIMEOUT));
+        let current = (self.replicas.iter()).filter(|replica| {
+            self.has_finished_phase(replica) && replica.answered_poll >= Some(min_time)
+        });
+        current.map(|replica| replica.node_id).collect::<BTreeSet<_>>().len() >= REPLICA_COUNT
+    }
+
+    /// Lists the ids of the records that may change the plan, and that the planner cannot read yet.
+    fn list_awaited_ids(&self, view: WriteView, commits: &PendingCommits) -> Vec<Hash> {
+        let (records, guard) = (view.records, &self.plan.guard);
+        let is_unread = |id: &Hash| {
+            records.get_stored().get_record(id).is_none() && !records.get_gossip().is_deferred(id)
+        };
+        let own = (records.iter_unstored().chain(&commits.records))
+            .filter(|record| is_unread(record.get_id()))
+            .filter(|record| guard.is_affected_by(records.get_pools(), record));
+        let reported = self.validation.reported_ids.iter().filter(|id| is_unread(id));
+        own.map(Record::get_id).chain(reported).copied().collect()
+    }
+
+    /// Returns whether the plan may be committed now.
+    pub(super) fn validate_plan(
+        &mut self,
+        context: &Context,
+        view: WriteView,
+        commits: &PendingCommits,
+    ) -> Result<bool, WriteError> {
+        if self.validation.refresh == RefreshState::Running || !self.has_current_quorum(context.now)
+        {
+            return Ok(false);
+        }
+        if !self.wait_for_records(context.now, view, commits)? {
+            return Ok(false);
+        }
+        // Records that arrived during phase one may refuse the write, or make it a duplicate.
+        let plan = match Planner::new(view.records, context.unix_ms).plan_write(&self.request) {
+            Err(error)
+                if error.may_be_stale()
+                    && !self.validation.reported_ids.is_empty()
+                    && self.validation.refresh == RefreshState::Unneeded =>
+            {
+                self.validation.refresh = RefreshState::Due;
+                return Ok(false);
+            }
+            result => result?,
+        };
+        let (old, new) = (&self.plan.guard, &plan.guard);
+        if old.pool_id != new.pool_id || !new.topics.is_subset(&old.topics) {
+            // Polls have a resolution of 1 ms.
+            self.validation.min_poll_time = context.now + Duration::from_millis(1);
+            self.plan.guard = plan.guard;
+            return Ok(false);
+        }
+        // A slot or a channel must not name a blob that no replica has leased.
+        if (plan.slots.changed_count > 0 && !plan.is_duplicate
+            || matches!(self.request, WriteRequest::Promote(_)))
+            && !plan.recalled.is_subset(&self.plan.recalled)
+        {
+            return Err(SlotError::PayloadsChanged.into());
+        }
+        plan.check_pending_slots(view.records.get_pools(), &commits.slots)?;
+        self.plan = plan;
+        self.plan.guard = Guard::default();
+        Ok(true)
+    }
+
+    /// Returns whether the wait has ended.
+    fn wait_for_records(
+        &mut self,
+        now: Duration,
+        view: WriteView,
+        commits: &PendingCommits,
+    ) -> Result<bool, WriteError> {
+        let awaited_ids = self.list_awaited_ids(view, commits);
+        if awaited_ids.is_empty() {
+            return Ok(true);
+        }
+        let wait_start = *self.validation.wait_start.get_or_insert(now);
+        if now > wait_start + UNOBSERVED_RECORD_TIMEOUT
+            || awaited_ids.iter().any(|id| view.records.get_backlog().contains(id))
+        {
+            return Err(WriteError::RecordNotStored);
+        }
+        Ok(false)
+    }
+}
