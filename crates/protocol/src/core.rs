@@ -10,6 +10,8 @@ mod encodings;
 mod peers;
 mod publish;
 mod records;
+#[cfg(test)]
+mod staleness_tests;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -99,6 +101,7 @@ impl Core {
         let is_busy = self.coordinator.count_writes() > 0
             || !self.catch_up.is_complete()
             || self.refreshes.is_busy()
+            || self.records.get_slow_stores().is_busy()
             || self.queries.is_busy()
             || self.transfers.is_busy()
             || self.blobs.is_recovering()

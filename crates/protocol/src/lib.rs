@@ -67,7 +67,7 @@ pub use self::{
     wire::{
         Identity, LinkId, MAX_MESSAGE_SIZE, MIN_PROTOCOL_VERSION, Member, Message,
         PROTOCOL_VERSION, QueryId, QueryRequest, QueryResult, QueryRow, QueryScope, REPLICA_COUNT,
-        ReplicaStatus, Summary, VersionReport, compute_team_id,
+        ReplicaStatus, StartReport, Summary, VersionReport, compute_team_id,
     },
     write::{
         Action, ActionKind, BlobOwner, ChannelError, ForkRequest, GONE_TIMEOUT, GoneBlobs,

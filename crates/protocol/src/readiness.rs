@@ -8,6 +8,12 @@ pub enum NotReady {
     #[error("this node has not caught up with 2 other nodes since it started")]
     CatchingUp,
     #[error(
+        "this node has not caught up, since it has heard from only {heard_count} of the {known_count} \
+         nodes that it knows, and none of them has caught up; if the others are gone for good, \
+         restart one node with --whole-fleet-start"
+    )]
+    NoMajority { heard_count: usize, known_count: usize },
+    #[error(
         "this node waits for its peers to be upgraded: {outdated_count} answer with an older wire \
          version, and {current_count} speak this node's"
     )]
@@ -24,6 +30,10 @@ pub enum NotReady {
         "writing the record log fails, so this node cannot store {record_count} records that it has received"
     )]
     RecordLogFailing { record_count: usize },
+    #[error(
+        "the disk does not respond, so this node cannot store the records that it has received"
+    )]
+    RecordLogStalled,
     #[error("the disk is full, so this node cannot write the next model of a pool")]
     NoSpaceForModel,
 }

@@ -111,7 +111,7 @@ pub fn measure_control_plane(
 
 impl World {
     /// Stores the same `record_count` records on the first `node_count` disks.
-    fn store_retractions(&mut self, record_count: usize, node_count: usize) {
+    pub(crate) fn store_retractions(&mut self, record_count: usize, node_count: usize) {
         let (pool_id, payload_hash) = (Hash(self.rng.random()), Hash(self.rng.random()));
         // One payload keeps the derived state small, so that 1,000 nodes fit in memory.
         let create_record = |index: usize| {

@@ -13,11 +13,13 @@
 //! | `run`, `fleet`, `fuzz` | Complete runs: with faults, for measurements, and with arbitrary messages |
 //! | `shared_fleet` | Shared merges of a large model under bursts |
 //! | `seed_recovery` | All seeds return with empty or old disks |
+//! | `cold_start` | Nodes start while no node that has caught up is reachable, or only one |
 //! | `control_plane`, `meter` | The cost of membership and anti-entropy, phase by phase |
 //!
 //! Hash maps are used for lookups only. Iterating over one would make a seed unrepeatable.
 
 mod clients;
+mod cold_start;
 mod control_plane;
 mod disk;
 mod driver;
@@ -35,6 +37,7 @@ mod upload;
 mod workload;
 mod world;
 
+pub use cold_start::{ColdStartSettings, measure_cold_start, measure_survivor_recovery};
 pub use control_plane::{ControlPlaneSettings, Phase, measure_control_plane};
 pub use faults::Fault;
 pub use fleet::{FleetReport, FleetSettings, measure_fleet};

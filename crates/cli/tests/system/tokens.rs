@@ -118,6 +118,7 @@ fn serves_only_diagnostics_to_an_earlier_token_until_it_has_caught_up() {
     let get_payload_status =
         || build_request(&url, &payload_path, &new_token).send().unwrap().status().as_u16();
     wait_until_equal(get_payload_status, 200);
+    assert_error(build_request(&url, "/v1/pools", &new_token), 503, "catching_up", "caught up");
     drop(process);
 
     let seed = get_text(&cluster.description["nodes"][1]["listen"]);

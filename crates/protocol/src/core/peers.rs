@@ -31,7 +31,10 @@ impl Core {
     }
 
     fn create_summary(&self, probe_number: u64) -> Message {
+        let record_count = self.records.get_stored().get_count();
+        let report = self.catch_up.create_start_report(self.context.now, &self.peers, record_count);
         Message::Summary(Summary {
+            start_report: report.map(Box::new),
             probe_number,
             record_root: self.records.get_stored().get_root(),
             member_root: self.peers.get_membership().get_root(),
@@ -59,6 +62,9 @@ impl Core {
             // Waiting for a heartbeat at each hop could outlast the peers' cold start.
             self.broadcast_summary();
         }
+        if let Some(report) = &summary.start_report {
+            self.catch_up.merge_start_report(report, now);
+        }
         self.peers.compare_member_roots(&mut self.context, link, summary.member_root);
         self.publishers.compare_versions(&mut self.context, &address, &summary.versions);
         self.anti_entropy.compare_record_roots(&self.context, &self.records, link, summary);
@@ -74,7 +80,8 @@ impl Core {
         }
         let is_lagging = self.transfers.is_lagging();
         let has_new_delegate = self.peers.update_delegate(is_lagging, self.context.now);
-        if self.peers.poll_heartbeat(self.context.now) || has_new_delegate {
+        let has_new_report = self.catch_up.poll_start_report(self.context.now);
+        if self.peers.poll_heartbeat(self.context.now) || has_new_delegate || has_new_report {
             self.broadcast_summary();
         }
         self.catch_up.discount_stall(tick_delay, self.context.now);

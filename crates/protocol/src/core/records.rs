@@ -81,11 +81,16 @@ impl Core {
     }
 
     pub(super) fn block_pools_with_unstored_removals(&mut self) {
-        let pool_ids = self.records.get_backlog().list_blocked_pools(&self.get_urgency());
+        let backlogs = [self.records.get_backlog(), self.records.get_slow_stores().get_overdue()];
+        let pool_ids = backlogs
+            .iter()
+            .flat_map(|backlog| backlog.list_blocked_pools(&self.get_urgency()))
+            .collect();
         self.publishers.set_unstored_removals(&mut self.context, &pool_ids);
     }
 
     pub(super) fn tick_backlog(&mut self) {
+        self.records.check_slow_stores(self.context.now);
         if self.records.get_backlog().is_retry_due(self.context.now) {
             self.retry_backlog();
         }
@@ -186,6 +191,7 @@ impl Core {
                 self.peers.dial_random_member(&mut self.context, &filter)
             }
             Some(CatchUpOutput::Completed) => {
+                self.peers.start_expiring_members();
                 self.broadcast_summary();
                 self.start_existing_pools();
                 self.start_recovery();

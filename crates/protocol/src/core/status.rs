@@ -50,9 +50,9 @@ impl Core {
     pub fn check_readiness(&self) -> Result<(), NotReady> {
         self.records.get_backlog().check_readiness()?;
         self.peers.check_versions(self.is_caught_up())?;
-        if !self.is_caught_up() {
-            Err(NotReady::CatchingUp)
-        } else if !self.publishers.has_published_initial_pools() {
+        self.records.get_slow_stores().check_readiness()?;
+        self.catch_up.check_readiness(self.context.now, &self.peers)?;
+        if !self.publishers.has_published_initial_pools() {
             Err(NotReady::PublishingFirstVersions)
         } else if self.publishers.lacks_space(publish_view!(self)) {
             Err(NotReady::NoSpaceForModel)

@@ -42,6 +42,7 @@ pub(crate) struct Membership {
     /// Grows whenever the set of live members changes.
     pub(super) view_number: u64,
     saved_view_number: u64,
+    may_expire_members: bool,
     next_flush: Duration,
     next_refutation: Duration,
     next_repair: Duration,
@@ -59,6 +60,7 @@ impl Membership {
             refuted_incarnation: None,
             view_number: 1,
             saved_view_number: 1,
+            may_expire_members: false,
             next_flush: now.elapsed,
             next_refutation: now.elapsed,
             next_repair: now.elapsed,
@@ -98,7 +100,7 @@ impl Membership {
         let is_skewed = |time: u64| time.abs_diff(now.unix_ms) > MAX_MARK_SKEW_MS;
         if current.is_some() && member.down_at_ms.is_some_and(is_skewed) {
             Arc::make_mut(&mut member).down_at_ms = Some(now.unix_ms);
-        } else if member.is_expired(now.unix_ms) {
+        } else if self.may_expire_members && member.is_expired(now.unix_ms) {
             return;
         }
         let was_live = current.is_some_and(|current| current.is_live);
@@ -256,13 +258,18 @@ impl Membership {
         }
     }
 
+    pub(super) fn start_expiring_members(&mut self) {
+        // Only a save removes members.
+        (self.may_expire_members, self.saved_view_number) = (true, 0);
+    }
+
     fn save_members(&mut self, context: &mut Context) {
         self.next_save = context.now + MEMBER_SAVE_INTERVAL;
         self.saved_view_number = self.view_number;
         let entries = self.directory.iter_entries();
         let (expired, members): (Vec<_>, Vec<_>) = entries
             .map(|(_, entry)| entry.member.clone())
-            .partition(|member| member.is_expired(context.unix_ms));
+            .partition(|member| self.may_expire_members && member.is_expired(context.unix_ms));
         for member in expired {
             self.directory.remove_member(hash_address(&member.identity.address));
         }

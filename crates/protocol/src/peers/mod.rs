@@ -95,6 +95,10 @@ impl Peers {
         self.survey.may_be_outnumbered(&self.membership)
     }
 
+    pub fn describe_outdated_peers(&self) -> Option<NotReady> {
+        self.survey.describe_outdated_peers(&self.membership)
+    }
+
     pub fn check_versions(&self, is_caught_up: bool) -> Result<(), NotReady> {
         self.survey.check_peer_versions(&self.membership, is_caught_up)
     }
@@ -115,6 +119,11 @@ impl Peers {
             survey: VersionSurvey::default(),
             delegate_key: None,
         }
+    }
+
+    /// Lets members that are down expire. Before the catch-up, that would let time alone make a majority.
+    pub fn start_expiring_members(&mut self) {
+        self.membership.start_expiring_members();
     }
 
     /// Returns whether the link is accepted.

@@ -23,7 +23,7 @@ use super::{
     tuning::{
         DOWN_MEMBER_PROBE_INTERVAL, FIRST_MARK_DELAY, MARK_DELAY_PER_MEMBER, MAX_BACKOFF,
         MAX_FLEET_PROBES, MAX_OUTBOUND_LINKS, MAX_REMOTE_REGIONS, MAX_SEED_PROBES, MIN_BACKOFF,
-        MIN_LINKS_BETWEEN_REGIONS, MIN_REMOTE_LINKS, MIN_REPEATED_MARK_DELAY,
+        MIN_KEPT_LINKS, MIN_LINKS_BETWEEN_REGIONS, MIN_REMOTE_LINKS, MIN_REPEATED_MARK_DELAY,
         OVERLAY_UPDATE_INTERVAL, RING_COUNT, SEED_PROBE_INTERVAL_PER_MEMBER, SEED_PROBE_INTERVALS,
     },
 };
@@ -73,6 +73,7 @@ pub(crate) enum MemberFilter {
     Live,
     LiveOutsideRegion(Arc<str>),
     LiveExceptNodeIds(BTreeSet<Hash>),
+    NodeIds(BTreeSet<Hash>),
     Down,
 }
 
@@ -82,6 +83,7 @@ impl MemberFilter {
             Self::Live => is_live,
             Self::LiveOutsideRegion(region) => is_live && identity.region != *region,
             Self::LiveExceptNodeIds(node_ids) => is_live && !node_ids.contains(&identity.node_id),
+            Self::NodeIds(node_ids) => node_ids.contains(&identity.node_id),
             Self::Down => !is_live,
         }
     }
@@ -354,7 +356,9 @@ impl Overlay {
                     .open
                     .iter()
                     .any(|(other_id, other)| other_id != *id && other.peer.address == *address);
-            let is_replaced = is_complete || context.now > link.retained_until + MAX_BACKOFF;
+            let is_replaced = is_complete
+                || links.open.len() > MIN_KEPT_LINKS
+                    && context.now > link.retained_until + MAX_BACKOFF;
             link.is_dialer
                 && context.now >= link.retained_until
                 && (is_duplicate || is_replaced && !self.neighbors.contains(address))

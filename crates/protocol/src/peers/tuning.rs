@@ -66,6 +66,9 @@ pub const MAX_REMOTE_REGIONS: usize = 8;
 /// Dials in progress and links to former neighbors included. It is about three times the most
 /// neighbors, which leaves room for probes.
 pub const MAX_OUTBOUND_LINKS: usize = 32;
+/// A node with this few links keeps them all until its neighbors answer. After the loss of most
+/// members, they may be its only links to the survivors.
+pub const MIN_KEPT_LINKS: usize = 4;
 /// Selecting neighbors visits every member, so the changes of a mass join share one pass.
 pub const OVERLAY_UPDATE_INTERVAL: Duration = Duration::from_millis(200);
 /// Bounds the time from the end of a partition to the first link across it.

@@ -90,6 +90,13 @@ impl VersionSurvey {
         Ok(())
     }
 
+    /// Returns the counts of both groups, if any peer is outdated.
+    pub fn describe_outdated_peers(&self, membership: &Membership) -> Option<NotReady> {
+        let outdated_count = self.count_outdated_peers();
+        let current_count = self.count_current_peers(membership);
+        (outdated_count > 0).then_some(NotReady::PeersOutdated { outdated_count, current_count })
+    }
+
     /// Returns the members to dial now, most urgent first.
     pub fn start_round(
         &mut self,

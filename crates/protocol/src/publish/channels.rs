@@ -1,8 +1,8 @@
 //! The version that this node serves for each channel.
 //!
 //! A node serves a channel's old version until it holds a newer one, however often the channel moves
-//! meanwhile, and never goes back. After a start it begins with the newest version that its disk has.
-//! A node that has none fetches the current one, and serves no earlier one meanwhile.
+//! meanwhile, and never goes back. After a start it begins with the newest pinned version that its disk
+//! has, since an earlier one may be from a backup. A node that has none fetches the current one, and serves no earlier one meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,10 +27,7 @@ struct PoolChannels {
     pinned_ids: BTreeSet<PayloadId>,
 }
 
-/// Returns the newest held version of `channel` from `min_sequence` on.
-///
-/// At a start there is no `min_sequence`. The last served version may then be one that the channel no
-/// longer pins, so every promotion is a candidate.
+/// Returns the newest held version that `channel` pins, from `min_sequence` on. A start has none.
 fn select_version(
     channel: &Channel,
     min_sequence: Option<u64>,
@@ -43,12 +40,7 @@ fn select_version(
     let is_permitted = |candidate: &&ChannelVersion| {
         **candidate == head.current || Some(candidate.sequence) >= min_sequence
     };
-    let pinned = head.iter_versions().filter(is_permitted).find(has_files);
-    let find_unpinned = || {
-        let versions = channel.iter_promotions().map(|(_, promotion)| &promotion.current);
-        versions.filter(has_files).max_by_key(|candidate| candidate.sequence)
-    };
-    pinned.or_else(|| min_sequence.is_none().then(find_unpinned)?).copied()
+    head.iter_versions().filter(is_permitted).find(has_files).copied()
 }
 
 impl PoolChannels {
@@ -212,8 +204,8 @@ mod tests {
     }
 
     #[test]
-    fn serves_the_newest_version_on_its_disk_after_a_start() {
-        for move_count in [1, 5] {
+    fn serves_only_a_pinned_version_from_its_disk_after_a_start() {
+        for (move_count, expected) in [(1, Some(1)), (2, Some(1)), (3, None), (5, None)] {
             let mut fixture = Fixture::new();
             fixture.promote_version(1);
             fixture.hold_version(1);
@@ -222,7 +214,7 @@ mod tests {
             fixture.update_pool();
             assert_eq!(
                 (fixture.get_served(), fixture.hold_version(1 + move_count)),
-                (Some(1), Some(1 + move_count))
+                (expected, Some(1 + move_count))
             );
         }
     }

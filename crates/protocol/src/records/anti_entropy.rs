@@ -40,7 +40,7 @@ pub(crate) struct AntiEntropy {
 pub(crate) enum SessionStatus {
     Running,
     Ended,
-    /// Each record of the peer is stored or in the backlog. The session is retried later.
+    /// Each record of the peer is stored, in the backlog or at a disk that hangs. The session is retried later.
     BlockedByBacklog,
 }
 
@@ -237,11 +237,15 @@ impl AntiEntropy {
             return SessionStatus::Running;
         }
         // A deferred record waits for a merge, which must not hold up sessions and refreshes. Nor
-        // may the backlog keep a session from the retractions that would free the disk.
+        // may the backlog keep a session from the retractions that would free the disk, or a disk
+        // that hangs from those that must stop a pool.
+        let is_stalled = records.slow_stores.is_stalled();
+        let is_at_stalled_disk = |id: &Hash| is_stalled && records.gossip.is_storing(id);
         let is_unstored = |id: &Hash| {
             records.stored.get_record(id).is_none()
                 && !records.gossip.is_deferred(id)
                 && !records.backlog.contains(id)
+                && !is_at_stalled_disk(id)
         };
         session.received_ids.retain(is_unstored);
         if session.received_ids.iter().any(|id| !records.gossip.is_storing(id)) {
@@ -272,7 +276,7 @@ impl AntiEntropy {
             (session.search, session.query) = (Search::Query, query);
         }
         if session.query.is_empty() && session.missing_ids.is_empty() {
-            if !records.backlog.is_empty() {
+            if !records.backlog.is_empty() || is_stalled {
                 self.abort_session(link, context.now);
                 return SessionStatus::BlockedByBacklog;
             }

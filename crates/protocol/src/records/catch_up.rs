@@ -6,11 +6,14 @@ use mergemesh_types::Hash;
 
 use super::{
     anti_entropy::AntiEntropy,
-    tuning::{COLD_START_DELAY, MAX_CAUGHT_UP_AGE, NEW_FLEET_DELAY, SILENT_PEER_TIMEOUT},
+    cold_start::ColdStart,
+    tuning::{
+        COLD_START_DELAY, MAX_CAUGHT_UP_AGE, NEW_FLEET_DELAY, REPORT_HOP_AGE, SILENT_PEER_TIMEOUT,
+    },
 };
 use crate::{
-    REPLICA_COUNT,
-    peers::{HEARTBEAT_INTERVAL, MemberFilter, Peers},
+    NotReady, REPLICA_COUNT, StartReport,
+    peers::{HEARTBEAT_INTERVAL, Link, MemberFilter, Peers},
 };
 
 #[derive(Default)]
@@ -23,8 +26,10 @@ pub(crate) struct CatchUp {
     /// When `synced_nodes` became large enough.
     quorum_time: Option<Duration>,
     next_dial: Duration,
+    was_last_dial_heard: bool,
     /// Until when the last report of a node that has caught up is valid.
     caught_up_report_expiry: Duration,
+    cold_start: ColdStart,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -34,6 +39,12 @@ pub(crate) enum CatchUpOutput {
     Completed,
 }
 
+/// Lists the peers that have not caught up, so that they can find each other.
+fn list_starting_ids<'a>(links: impl Iterator<Item = &'a Link>) -> Vec<u64> {
+    let starting = links.filter(|link| !link.is_peer_caught_up());
+    starting.map(|link| link.get_peer().node_id.get_prefix()).collect()
+}
+
 impl CatchUp {
     pub fn is_complete(&self) -> bool {
         self.is_complete
@@ -41,6 +52,33 @@ impl CatchUp {
 
     pub fn declare_whole_fleet_start(&mut self) {
         self.is_whole_fleet_start = true;
+    }
+
+    /// Returns whether this node has heard of no node that has caught up, itself included.
+    fn is_cold_start(&self, now: Duration) -> bool {
+        !self.is_complete && now >= self.caught_up_report_expiry
+    }
+
+    /// Fails while a cold start has heard from too few nodes to rely on their disks.
+    fn check_majority(&self, now: Duration, peers: &Peers) -> Result<(), NotReady> {
+        if self.is_whole_fleet_start
+            || self.has_synced_with_caught_up_node
+            || !self.is_cold_start(now)
+        {
+            return Ok(());
+        }
+        self.cold_start.check_majority(peers.get_membership())
+    }
+
+    pub fn check_readiness(&self, now: Duration, peers: &Peers) -> Result<(), NotReady> {
+        if self.is_complete {
+            return Ok(());
+        } else if self.synced_nodes.len() >= REPLICA_COUNT - 1 {
+            let result = self.check_majority(now, peers);
+            // An upgrade may still bring the majority, and its script waits for this cause.
+            result.map_err(|cause| peers.describe_outdated_peers().unwrap_or(cause))?;
+        }
+        Err(NotReady::CatchingUp)
     }
 
     pub fn handle_tick(
@@ -66,7 +104,17 @@ impl CatchUp {
             self.next_dial = now + HEARTBEAT_INTERVAL;
             let mut known_ids = self.synced_nodes.clone();
             known_ids.insert(peers.get_identity().node_id);
-            Some(CatchUpOutput::Dial(MemberFilter::LiveExceptNodeIds(known_ids)))
+            // After the loss of a large fleet, almost every other member is dead.
+            let member_ids = peers.get_membership().iter_members().map(|member| member.1.node_id);
+            let heard_ids = BTreeSet::from_iter(member_ids.filter(|node_id| {
+                self.cold_start.has_heard_node(*node_id) && !known_ids.contains(node_id)
+            }));
+            // A node that was heard may have stopped since, so every second dial is to any member.
+            self.was_last_dial_heard = !self.was_last_dial_heard && !heard_ids.is_empty();
+            Some(CatchUpOutput::Dial(match self.was_last_dial_heard {
+                true => MemberFilter::NodeIds(heard_ids),
+                false => MemberFilter::LiveExceptNodeIds(known_ids),
+            }))
         } else {
             None
         }
@@ -75,7 +123,9 @@ impl CatchUp {
     /// Notes the peers whose records are stored, and returns whether that is every linked one.
     fn record_synced_links(&mut self, peers: &Peers, anti_entropy: &AntiEntropy) -> bool {
         let mut are_all_links_synced = true;
+        self.cold_start.add_heard_node(peers.get_identity().node_id);
         for (id, link) in peers.get_links().iter() {
+            self.cold_start.add_heard_node(link.get_peer().node_id);
             let coverage = anti_entropy.get_coverage(*id);
             if coverage.probe_number == 0 || link.is_peer_caught_up() && !coverage.was_caught_up {
                 are_all_links_synced = false;
@@ -99,8 +149,11 @@ impl CatchUp {
         record_count: usize,
         are_all_links_synced: bool,
     ) -> bool {
-        if peers.may_be_outnumbered() {
-            // The wait starts again, since the last nodes to be upgraded bring the latest records.
+        // In a running fleet, some node is always ahead, and the caught-up peer is evidence enough.
+        let is_behind = !self.has_synced_with_caught_up_node
+            && self.cold_start.get_max_record_count(now) > record_count as u64;
+        if peers.may_be_outnumbered() || is_behind || self.check_majority(now, peers).is_err() {
+            // The wait starts again, since the last nodes to arrive may bring the latest records.
             self.quorum_time = None;
             return false;
         }
@@ -111,7 +164,7 @@ impl CatchUp {
             return has_timed_out || has_asked_all && peers.has_link_to_every_region();
         }
         // No peer has caught up. If some node has, its state reaches this one through them.
-        let is_cold_start = now >= self.caught_up_report_expiry;
+        let is_cold_start = self.is_cold_start(now);
         if !self.is_whole_fleet_start {
             return is_cold_start && has_timed_out && wait >= COLD_START_DELAY;
         }
@@ -134,12 +187,41 @@ impl CatchUp {
     /// Returns whether this is the first valid report of a node that has caught up.
     pub fn record_caught_up_age(&mut self, age_ms: Option<u32>, now: Duration) -> bool {
         let had_report = self.is_complete || !self.caught_up_report_expiry.is_zero();
-        // Each hop adds to the age, so that a report cannot circulate forever.
-        let age = age_ms.map(|age| Duration::from_millis(age.into()) + HEARTBEAT_INTERVAL / 4);
+        let age = age_ms.map(|age| Duration::from_millis(age.into()) + REPORT_HOP_AGE);
         if let Some(validity) = age.and_then(|age| MAX_CAUGHT_UP_AGE.checked_sub(age)) {
             self.caught_up_report_expiry = self.caught_up_report_expiry.max(now + validity);
         }
         !had_report && !self.caught_up_report_expiry.is_zero()
+    }
+
+    pub fn merge_start_report(&mut self, report: &StartReport, now: Duration) {
+        if !self.is_complete {
+            self.cold_start.merge_report(report, now);
+        }
+    }
+
+    pub fn create_start_report(
+        &self,
+        now: Duration,
+        peers: &Peers,
+        record_count: usize,
+    ) -> Option<StartReport> {
+        let links = peers.get_links().iter().map(|(_, link)| link);
+        if self.is_cold_start(now) {
+            let mut report = self.cold_start.create_report(record_count as u64, now);
+            // These nodes need no majority, and the others then follow them.
+            if self.is_whole_fleet_start {
+                report.running_ids = list_starting_ids(links);
+            }
+            return Some(report);
+        }
+        let running_ids = list_starting_ids(links);
+        (!running_ids.is_empty()).then(|| StartReport { running_ids, ..StartReport::default() })
+    }
+
+    /// Returns whether the peers need a changed [`StartReport`] before the next heartbeat.
+    pub fn poll_start_report(&mut self, now: Duration) -> bool {
+        self.is_cold_start(now) && self.cold_start.poll_broadcast(now)
     }
 
     /// A process that was stalled for `duration` has not accepted the fleet's dials in that time.

@@ -6,9 +6,11 @@
 mod anti_entropy;
 mod backlog;
 mod catch_up;
+mod cold_start;
 mod gossip;
 mod refresh;
 mod response;
+mod slow_stores;
 mod sort_keys;
 #[cfg(test)]
 mod tests;
@@ -26,7 +28,7 @@ pub(crate) use self::{
     gossip::decode_removal,
     refresh::{RefreshPurpose, Refreshes},
 };
-use self::{backlog::Backlog, gossip::Gossip, tuning::RECENT_ROOT_COUNT};
+use self::{backlog::Backlog, gossip::Gossip, slow_stores::SlowStores, tuning::RECENT_ROOT_COUNT};
 use crate::{LinkId, Message, context::Context, peers::Links};
 
 #[derive(Default)]
@@ -38,6 +40,7 @@ pub(crate) struct Records {
     recent_roots: VecDeque<u64>,
     gossip: Gossip,
     backlog: Backlog,
+    slow_stores: SlowStores,
 }
 
 /// What other components may read.
@@ -66,6 +69,10 @@ impl Records {
     /// Iterates in no fixed order over the records that are being stored, or are in the backlog.
     pub fn iter_unstored(&self) -> impl Iterator<Item = &Record> {
         self.gossip.iter_unstored().chain(self.backlog.iter_records())
+    }
+
+    pub fn get_slow_stores(&self) -> &SlowStores {
+        &self.slow_stores
     }
 }
 
@@ -144,6 +151,7 @@ impl Records {
         records: Vec<Record>,
         must_defer: impl Fn(&Pools, &Record) -> bool,
     ) {
+        self.slow_stores.start_stores(context.now, &self.gossip, &records);
         self.gossip.store_records(context, records, |record| must_defer(&self.pools, record));
     }
 
@@ -182,6 +190,10 @@ impl Records {
     /// Returns whether the backlog had any of `records`, so that the disk works again.
     pub fn remove_from_backlog(&mut self, records: &[Record]) -> bool {
         self.backlog.remove_records(records)
+    }
+
+    pub fn check_slow_stores(&mut self, now: Duration) {
+        self.slow_stores.handle_tick(now, &self.gossip);
     }
 
     pub fn schedule_backlog_retry(&mut self, now: Duration) {

@@ -11,6 +11,11 @@ pub const MAX_UNSTORED_RECORDS: usize = 16_384;
 pub const BACKLOG_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// Small enough for the space that a few retractions free.
 pub const BACKLOG_RETRY_RECORD_COUNT: usize = 256;
+/// A record that the disk has neither stored nor refused for this long stops the pool from which it
+/// removes something, as a refusal does. With the publisher's own delay, that takes under 2 s.
+pub const SLOW_STORE_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this long the node is not ready. A busy disk takes a few seconds for an fsync.
+pub const STALLED_STORE_TIMEOUT: Duration = Duration::from_secs(5);
 
 // Anti-entropy
 
@@ -57,6 +62,12 @@ pub const COLD_START_DELAY: Duration = Duration::from_secs(6);
 pub const NEW_FLEET_DELAY: Duration = Duration::from_millis(500);
 /// An older report of a node that has caught up is ignored, since that node may be gone.
 pub const MAX_CAUGHT_UP_AGE: Duration = Duration::from_secs(10);
+/// Each hop adds this to the age of a report, so that it cannot circulate forever.
+pub const REPORT_HOP_AGE: Duration = Duration::from_millis(500);
+/// Heartbeats renew a report of a record count across the overlay of 1,000 nodes in this time.
+pub const MAX_RECORD_COUNT_AGE: Duration = Duration::from_secs(20);
+/// A changed report crosses that overlay well within [`COLD_START_DELAY`].
+pub const START_REPORT_INTERVAL: Duration = Duration::from_millis(400);
 /// A silent peer delays a client this long. It covers a short session between regions.
 pub const REFRESH_TIMEOUT: Duration = Duration::from_millis(1500);
 /// For a write that lacks a quorum of answers. Its refusal is still due within 5 s.

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::RequestId;
 
-/// A constant-size description of a node's state. It doubles as the heartbeat.
+/// A description of a node's state, of constant size in a running fleet. It doubles as the heartbeat.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
     /// The [`Message::Probe`] that this answers, or 0.
@@ -29,6 +29,18 @@ pub struct Summary {
     pub versions: Vec<VersionReport>,
     /// If the sender is slow, the member key of the neighbor that imports its stripes.
     pub delegate_key: Option<u64>,
+    /// Present while the sender or one of its peers has not caught up.
+    pub start_report: Option<Box<StartReport>>,
+}
+
+/// What a node that is catching up needs to know of the nodes beyond its links.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StartReport {
+    /// Prefixes of the node ids that the sender has heard from, directly or not.
+    pub running_ids: Vec<u64>,
+    /// The highest record count that the sender has heard of, and the age of that report.
+    pub max_record_count: u64,
+    pub count_age_ms: u32,
 }
 
 /// A version that a node has merged, by the prefixes of its hashes.

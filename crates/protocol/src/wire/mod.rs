@@ -12,7 +12,7 @@ pub use self::{
     blob::{Availability, LeasedBlob, Offer, OfferState, ReplicaKeys, StripeSet, compute_team_id},
     guard::{Guard, Topic},
     member::{Identity, Member, hash_address},
-    message::{Message, ReplicaStatus, Summary, VersionReport},
+    message::{Message, ReplicaStatus, StartReport, Summary, VersionReport},
     query::{QueryId, QueryRequest, QueryResult, QueryRow, QueryScope},
 };
 

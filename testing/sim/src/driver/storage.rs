@@ -76,8 +76,10 @@ impl World {
 
     pub(super) fn queue_records(&mut self, node: usize, records: Vec<Record>) {
         self.observe_records(node, &records);
+        let now = self.now;
         let Some(process) = self.get_process(node) else { return };
         process.observation.received_records.extend_from_slice(&records);
+        process.observation.record_queued_records(&records, now);
         match &mut process.record_queue {
             Some(queue) => queue.extend(records),
             None => {

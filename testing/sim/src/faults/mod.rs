@@ -22,6 +22,8 @@ use crate::{
 };
 
 const MAX_CLOCK_ERROR_MS: f64 = 30.0 * 24.0 * 3600e3;
+/// A fleet that can start by itself has done so by then.
+const OPERATOR_DELAY: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum Fault {
@@ -170,6 +172,7 @@ impl World {
             self.resume_process(node);
             self.start_process(node);
         }
+        self.schedule_task(OPERATOR_DELAY, Self::declare_start_of_shrunken_fleet);
     }
 
     /// Schedules a later step of a fault, unless all faults have ended by then.

@@ -168,6 +168,8 @@ pub(crate) struct Observation {
     served_channels: BTreeMap<(Hash, Hash), ChannelVersion>,
     /// By id, the records that the process has received and failed to store.
     unstored_records: BTreeMap<Hash, Record>,
+    /// The new records that the disk has not answered, with the time at which it got each.
+    queued_records: BTreeMap<Hash, (Duration, Record)>,
     /// Whether the disk was full for a record, and not all of those records have been stored since.
     lacks_record_space: bool,
     /// The ids of the files that the process has created and not yet found complete.
@@ -251,6 +253,7 @@ impl World {
     fn observe_stored_record(&mut self, node: usize, record: &Record) {
         let Some(Process { observation, .. }) = self.get_process(node) else { return };
         observation.unstored_records.remove(record.get_id());
+        observation.queued_records.remove(record.get_id());
         observation.lacks_record_space &= !observation.unstored_records.is_empty();
         let list_pool_ids =
             |ledger: &Ledger| BTreeSet::from_iter(ledger.iter_pools().map(|it| it.0));

@@ -1,5 +1,7 @@
 //! A node that cannot store records or write models is not ready.
 
+use std::time::Duration;
+
 use mergemesh_crdt::{Operation, Record};
 use mergemesh_types::{Hash, derive_contribution_id};
 
@@ -8,9 +10,17 @@ use crate::{Check, world::World};
 
 /// Fewer failures in a row may be a shortage of space that a deletion is about to end.
 const MAX_FULL_DISK_MERGES: u32 = 3;
+/// A node may stop a pool for a removal that its disk has not answered for this long.
+const MIN_STALL_TIME: Duration = Duration::from_millis(1750);
 
 impl Observation {
+    pub fn record_queued_records(&mut self, records: &[Record], now: Duration) {
+        let new = records.iter().filter(|record| !self.ledger.has_record(record));
+        self.queued_records.extend(new.map(|record| (*record.get_id(), (now, record.clone()))));
+    }
+
     pub(super) fn record_storage_failure(&mut self, records: &[Record]) {
+        records.iter().for_each(|record| _ = self.queued_records.remove(record.get_id()));
         let missing = records.iter().filter(|record| !self.ledger.has_record(record));
         self.unstored_records.extend(missing.map(|record| (*record.get_id(), record.clone())));
     }
@@ -27,21 +37,25 @@ impl Observation {
         })
     }
 
-    /// Returns whether the node has failed to store a record that may remove something from the pool.
-    pub(super) fn has_unstored_removal(&self, pool_id: Hash) -> bool {
-        self.unstored_records.values().any(|record| match record.decode_operation() {
-            Some(Operation::Retract { pool_id: id, .. } | Operation::PurgePool { pool_id: id }) => {
-                id == pool_id
+    /// Returns whether the disk has refused, or is late with, a record that may remove something from the pool.
+    pub(super) fn has_unstored_removal(&self, pool_id: Hash, now: Duration) -> bool {
+        let late = self.queued_records.values().filter(|(time, _)| now >= *time + MIN_STALL_TIME);
+        self.unstored_records.values().chain(late.map(|(_, record)| record)).any(|record| {
+            match record.decode_operation() {
+                Some(
+                    Operation::Retract { pool_id: id, .. } | Operation::PurgePool { pool_id: id },
+                ) => id == pool_id,
+                Some(Operation::SoftDeletePool(deletion)) => deletion.pool_id == pool_id,
+                // It shows that an admin has retracted the tag.
+                Some(Operation::RestrictResubmission { pool_id: id, payload_hash, revision }) => {
+                    id == pool_id
+                        && !self.ledger.is_removed(&Tag { pool_id, payload_hash, revision })
+                }
+                Some(other) => {
+                    other.into_add().is_some_and(|add| add.pool_id == pool_id && add.revision > 0)
+                }
+                None => true,
             }
-            Some(Operation::SoftDeletePool(deletion)) => deletion.pool_id == pool_id,
-            // It shows that an admin has retracted the tag.
-            Some(Operation::RestrictResubmission { pool_id: id, payload_hash, revision }) => {
-                id == pool_id && !self.ledger.is_removed(&Tag { pool_id, payload_hash, revision })
-            }
-            Some(other) => {
-                other.into_add().is_some_and(|add| add.pool_id == pool_id && add.revision > 0)
-            }
-            None => true,
         })
     }
 }

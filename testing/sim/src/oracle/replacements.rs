@@ -106,7 +106,7 @@ impl World {
             && (pool.snapshot_job > 0 || !is_expired)
             && self.is_node_healthy(node)
             && process.core.get_stop_cause(&pool_id).is_none()
-            && !observation.has_unstored_removal(pool_id)
+            && !observation.has_unstored_removal(pool_id, self.now)
             && observation.losses.keys().all(|hash| process.get_file(*hash).is_some())
     }
 }

@@ -74,6 +74,9 @@ impl World {
         for (pool_id, _) in observation.ledger.iter_pools().collect::<Vec<_>>() {
             self.observe_pool_start(node, pool_id);
         }
+        if let Some(message) = self.find_dropped_channel_version(node) {
+            self.report_violation(Check::ChannelResolves, message);
+        }
         if let Some(message) = self.find_missed_write(node) {
             self.report_violation(Check::CatchUpBeforeServing, message);
         }
@@ -99,6 +102,20 @@ impl World {
         observation.initial_tags.retain(|tag| tag.pool_id != pool_id);
         observation.initial_tags.extend(live);
         missing.into_iter().for_each(|tag| self.record_initial_loss(node, tag));
+    }
+
+    /// The disk may be a backup, so a channel starts only with a version that it still pins.
+    fn find_dropped_channel_version(&self, node: usize) -> Option<String> {
+        let Process { core, observation, .. } = self.hosts[node].process.as_deref()?;
+        observation.ledger.iter_pools().find_map(|(pool_id, _)| {
+            observation.ledger.iter_channels(&pool_id).find_map(|(_, channel)| {
+                let head = channel.get_head().1;
+                let served = core.get_served_channel(&pool_id, &head.name)?;
+                let is_dropped = head.iter_versions().all(|pinned| *pinned != served);
+                is_dropped
+                    .then(|| format!("node{node} starts {} at the dropped {served:?}", head.name))
+            })
+        })
     }
 
     /// A node that has caught up may lack a write from before its start only if the nodes that

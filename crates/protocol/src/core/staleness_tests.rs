@@ -1,0 +1,162 @@
+//! A node that may lack records does not act as if it had them.
+
+use std::{sync::Arc, time::Duration};
+
+use mergemesh_types::Hash;
+
+use super::Core;
+use crate::{
+    Config, Effect, Event, Identity, LinkId, Member, MergeOutput, Message, NotReady, Now,
+    RestoredState, Summary, WriteError, WriteRequest,
+    test_support::{
+        create_add_record, create_file, create_identity, create_payload, create_pool_record,
+        create_retraction_record,
+    },
+};
+
+struct Fixture {
+    core: Core,
+    now: Now,
+    peers: Vec<u64>,
+}
+
+impl Fixture {
+    /// Starts node 0, and lets it catch up with the nodes `peers`, which have the links of those numbers.
+    fn new(restored: RestoredState, peers: &[u64]) -> Self {
+        let (seeds, retention, now) = Default::default();
+        let (identity, scrub_interval) = (create_identity(0), Duration::from_secs(3600));
+        let config = Config { identity, seeds, random_seed: 0, scrub_interval, retention };
+        let mut fixture = Self { core: Core::new(config, restored, now), now, peers: peers.into() };
+        for &index in peers {
+            fixture.open_link(index, create_identity(index));
+        }
+        while !fixture.core.is_caught_up() {
+            assert!(fixture.now.elapsed < Duration::from_secs(10));
+            fixture.run_for(Duration::from_millis(50));
+        }
+        fixture
+    }
+
+    fn open_link(&mut self, index: u64, peer: Identity) {
+        let member = Arc::new(Member::new(peer.clone(), 1));
+        let event = Event::LinkOpened { link: LinkId(index), peer, dialed_address: None };
+        self.core.handle_event(self.now, event);
+        self.receive_message(index, Message::Members(vec![member]));
+    }
+
+    fn receive_message(&mut self, index: u64, message: Message) {
+        self.core.handle_event(self.now, Event::Message { link: LinkId(index), message });
+    }
+
+    fn receive_summary(&mut self, index: u64, probe_number: u64, record_root: Hash) {
+        let summary =
+            Summary { probe_number, record_root, is_caught_up: true, ..Summary::default() };
+        self.receive_message(index, Message::Summary(summary));
+    }
+
+    /// The disk answers nothing meanwhile. Returns the effects, including earlier ones.
+    fn run_for(&mut self, duration: Duration) -> Vec<Effect> {
+        let end = self.now.elapsed + duration;
+        while self.core.poll_timeout() <= end {
+            self.now.elapsed = self.core.poll_timeout();
+            for index in self.peers.clone() {
+                self.receive_summary(index, 1, Hash::default());
+            }
+            self.core.handle_event(self.now, Event::Timeout);
+        }
+        self.now.elapsed = end;
+        std::iter::from_fn(|| self.core.poll_effect()).collect()
+    }
+
+    /// Returns whether a refresh is conclusive, if each of `answers` is a link and its record root.
+    fn is_refresh_conclusive(&mut self, answers: &[(u64, Hash)]) -> bool {
+        let previous_number = self.core.get_last_probe_number();
+        self.core.handle_event(self.now, Event::Refresh { request_id: 1 });
+        for &(index, root) in answers {
+            self.receive_summary(index, self.core.get_last_probe_number(), root);
+        }
+        self.core.get_refresh_outcome(previous_number).is_conclusive
+    }
+}
+
+#[test]
+fn a_refresh_is_conclusive_only_with_enough_distinct_nodes_and_their_records() {
+    let mut fixture = Fixture::new(RestoredState::default(), &[1, 2, 3, 4]);
+    let [first, second] = [1, 2].map(|index| (index, Hash::default()));
+    assert!(!fixture.is_refresh_conclusive(&[first]));
+    assert!(fixture.is_refresh_conclusive(&[first, second]));
+    fixture.open_link(5, create_identity(1));
+    assert!(!fixture.is_refresh_conclusive(&[first, (5, Hash::default())]));
+    assert!(!fixture.is_refresh_conclusive(&[first, second, (3, Hash([1; 32]))]));
+
+    // Of 4 nodes, any 2 include a replica of each write.
+    let mut fixture = Fixture::new(RestoredState::default(), &[1, 2, 3]);
+    assert!(fixture.is_refresh_conclusive(&[first]));
+    assert!(!Fixture::new(RestoredState::default(), &[1, 2]).is_refresh_conclusive(&[]));
+}
+
+#[test]
+fn a_node_that_has_moved_is_not_silent() {
+    let create_moved_member = |index: u64| {
+        let identity =
+            Identity { address: format!("old-{index}").into(), ..create_identity(index) };
+        Arc::new(Member { down_at_ms: Some(0), ..Member::new(identity, 0) })
+    };
+    let members = (1..5).map(create_moved_member).collect();
+    let fixture =
+        Fixture::new(RestoredState { members, ..RestoredState::default() }, &[1, 2, 3, 4]);
+    let list_ids = |count| (1..=count).map(|index| create_identity(index).node_id).collect();
+    assert_eq!(
+        [1, 2].map(|count| fixture.core.covers_every_write(&list_ids(count))),
+        [false, true]
+    );
+}
+
+#[test]
+fn a_node_that_is_outnumbered_by_outdated_peers_takes_no_part_in_writes() {
+    let mut fixture = Fixture::new(RestoredState::default(), &[1, 2]);
+    let answers = [1, 2].map(|index| (index, Hash::default()));
+    assert!(fixture.is_refresh_conclusive(&answers));
+    for index in 3..7 {
+        let address = create_identity(index).address;
+        fixture.core.handle_event(fixture.now, Event::PeerOutdated { address });
+    }
+    assert!(!fixture.is_refresh_conclusive(&answers));
+    let request =
+        WriteRequest::CreatePool { name: "p".into(), recipe: Vec::new(), base: create_payload(1) };
+    let write = Event::Write { request_id: 2, request, upload_time: Duration::ZERO };
+    fixture.core.handle_event(fixture.now, write);
+    let effects = fixture.run_for(Duration::ZERO);
+    let is_refusal = |effect: &Effect| {
+        matches!(effect, Effect::WriteFinished { result: Err(WriteError::CatchingUp), .. })
+    };
+    assert!(effects.iter().any(is_refusal), "{effects:?}");
+}
+
+#[test]
+fn a_disk_that_hangs_stops_the_pool_of_a_retraction_and_then_the_readiness() {
+    let (pool_id, creation) = create_pool_record(create_payload(1));
+    let restored = RestoredState {
+        records: vec![creation, create_add_record(pool_id, create_payload(2))],
+        durable_files: vec![create_file(1, 1), create_file(2, 1)],
+        ..RestoredState::default()
+    };
+    let mut fixture = Fixture::new(restored, &[1, 2]);
+    let output =
+        MergeOutput { set_digest: Hash([1; 32]), model_hash: Hash([2; 32]), is_copy: false };
+    fixture.core.handle_event(fixture.now, Event::MergeFinished { pool_id, result: Ok(output) });
+    let is_withdrawal = |effect: &Effect| matches!(effect, Effect::Withdraw { .. });
+    assert_eq!(fixture.core.check_readiness(), Ok(()));
+
+    let retraction = create_retraction_record(pool_id, create_payload(2));
+    fixture.receive_message(1, Message::Records(vec![retraction.clone()]));
+    assert!(!fixture.run_for(Duration::from_millis(1500)).iter().any(is_withdrawal));
+    assert!(fixture.run_for(Duration::from_millis(500)).iter().any(is_withdrawal));
+    fixture.run_for(Duration::from_secs(4));
+    assert_eq!(fixture.core.check_readiness(), Err(NotReady::RecordLogStalled));
+
+    fixture.core.handle_event(fixture.now, Event::RecordsStored(vec![retraction]));
+    let effects = fixture.run_for(Duration::from_millis(100));
+    assert!(effects.iter().any(|effect| matches!(effect, Effect::Merge(_))), "{effects:?}");
+    assert_eq!(fixture.core.check_readiness(), Ok(()));
+}

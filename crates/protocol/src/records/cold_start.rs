@@ -1,0 +1,79 @@
+//! What starting nodes tell each other while none of them has caught up: which nodes run, and how many
+//! records the best informed one has.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use mergemesh_types::Hash;
+
+use super::tuning::{MAX_RECORD_COUNT_AGE, REPORT_HOP_AGE, START_REPORT_INTERVAL};
+use crate::{NotReady, StartReport, peers::Membership};
+
+#[derive(Default)]
+pub(super) struct ColdStart {
+    /// Prefixes of the node ids that this process has heard from, directly or not.
+    heard_ids: BTreeSet<u64>,
+    /// The highest record count that a peer has reported, and until when that report is valid.
+    max_record_count: u64,
+    count_expiry: Duration,
+    has_changed: bool,
+    next_broadcast: Duration,
+}
+
+impl ColdStart {
+    pub fn add_heard_node(&mut self, node_id: Hash) {
+        self.has_changed |= self.heard_ids.insert(node_id.get_prefix());
+    }
+
+    pub fn has_heard_node(&self, node_id: Hash) -> bool {
+        self.heard_ids.contains(&node_id.get_prefix())
+    }
+
+    pub fn merge_report(&mut self, report: &StartReport, now: Duration) {
+        for prefix in &report.running_ids {
+            self.has_changed |= self.heard_ids.insert(*prefix);
+        }
+        let age = Duration::from_millis(report.count_age_ms.into()) + REPORT_HOP_AGE;
+        let Some(validity) = MAX_RECORD_COUNT_AGE.checked_sub(age) else { return };
+        let (count, expiry) = (self.get_max_record_count(now), self.count_expiry);
+        if (report.max_record_count, now + validity) > (count, expiry) {
+            self.has_changed |= report.max_record_count > count;
+            (self.max_record_count, self.count_expiry) = (report.max_record_count, now + validity);
+        }
+    }
+
+    /// A report expires, since its node may have lost those records for good.
+    pub fn get_max_record_count(&self, now: Duration) -> u64 {
+        if now < self.count_expiry { self.max_record_count } else { 0 }
+    }
+
+    pub fn create_report(&self, record_count: u64, now: Duration) -> StartReport {
+        let max_record_count = self.get_max_record_count(now).max(record_count);
+        let age = match max_record_count > record_count {
+            true => MAX_RECORD_COUNT_AGE.saturating_sub(self.count_expiry - now),
+            false => Duration::ZERO,
+        };
+        let running_ids = self.heard_ids.iter().copied().collect();
+        StartReport { running_ids, max_record_count, count_age_ms: age.as_millis() as u32 }
+    }
+
+    /// Returns whether a changed report is due, and if so delays the next one.
+    pub fn poll_broadcast(&mut self, now: Duration) -> bool {
+        let is_due = self.has_changed && now >= self.next_broadcast;
+        if is_due {
+            (self.has_changed, self.next_broadcast) = (false, now + START_REPORT_INTERVAL);
+        }
+        is_due
+    }
+
+    /// Fails unless more than half of the directory's nodes run. Those that are marked down count too,
+    /// since a partition marks the other side down.
+    pub fn check_majority(&self, membership: &Membership) -> Result<(), NotReady> {
+        let node_ids =
+            BTreeSet::from_iter(membership.iter_members().map(|member| member.1.node_id));
+        let heard_count = node_ids.iter().filter(|node_id| self.has_heard_node(**node_id)).count();
+        if heard_count * 2 <= node_ids.len() {
+            return Err(NotReady::NoMajority { heard_count, known_count: node_ids.len() });
+        }
+        Ok(())
+    }
+}

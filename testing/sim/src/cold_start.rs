@@ -1,0 +1,134 @@
+//! Nodes that remember a whole fleet start while none of it runs, or only one survivor.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use mergemesh_protocol::{Member, REPLICA_COUNT, WriteRequest};
+use mergemesh_types::{BlobRef, Hash};
+
+use crate::{
+    Check, Scenario, Violation,
+    world::{START_UNIX_MS, World},
+};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+/// Shorter than a tick, so that no catch-up is overlooked.
+const CHECK_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Debug)]
+pub struct ColdStartSettings {
+    pub node_count: usize,
+    /// The first nodes start, and the others stay down.
+    pub started_count: usize,
+    /// The records that only the first 3 nodes have.
+    pub record_count: usize,
+    pub sync_time: Duration,
+    /// How far the wall clocks advance once the others are marked down.
+    pub clock_jump: Duration,
+    /// Whether node 0 is declared a start of the whole fleet.
+    pub is_declared: bool,
+    pub seed: u64,
+}
+
+/// Fails if a node catches up without every record. Returns the time until all started nodes have
+/// caught up, or `None` if none has.
+pub fn measure_cold_start(settings: &ColdStartSettings) -> Result<Option<Duration>, Violation> {
+    let scenario = Scenario {
+        sync_time: settings.sync_time,
+        ..Scenario::create_scale_test(settings.seed, settings.node_count)
+    };
+    World::new(scenario, None).catch_panic(|world| {
+        world.store_retractions(settings.record_count, REPLICA_COUNT);
+        world.store_members(settings.node_count);
+        for node in 0..settings.started_count {
+            // A host's first start is declared.
+            world.hosts[node].start_count = (node > 0 || !settings.is_declared).into();
+            world.start_process(node);
+        }
+        let clock_jump_ms = settings.clock_jump.as_millis() as i64;
+        world.schedule_task(TIMEOUT / 2, move |world| {
+            world.hosts.iter_mut().for_each(|host| host.clock_offset_ms += clock_jump_ms);
+        });
+        world.wait_for_catch_ups(settings.record_count)
+    })
+}
+
+/// Starts a fleet, and destroys all nodes but the seed. Returns the time until two new nodes have caught
+/// up, and fails if the survivor then refuses a write.
+pub fn measure_survivor_recovery(node_count: usize, seed: u64) -> Result<Duration, Violation> {
+    let scenario = Scenario::create_scale_test(seed, node_count + REPLICA_COUNT - 1);
+    World::new(scenario, None).catch_panic(|world| {
+        world.store_members(node_count);
+        (0..node_count).for_each(|node| world.start_process(node));
+        world.wait_until(Check::Convergence, TIMEOUT, World::check_readiness)?;
+        for node in 1..node_count {
+            world.stop_process(node, true);
+            world.hosts[node].is_destroyed = true;
+        }
+        world.run_for(Duration::from_secs(10))?;
+        let start = world.now;
+        for node in node_count..world.hosts.len() {
+            world.hosts[node].start_count = 1;
+            world.start_process(node);
+        }
+        world.wait_for_catch_ups(0)?;
+        let duration = world.now - start;
+        // Links outside the overlay would have closed by then.
+        world.run_for(Duration::from_secs(10))?;
+        let base = BlobRef { hash: Hash([1; 32]), size: 1000 };
+        let request =
+            WriteRequest::CreatePool { name: "new".into(), recipe: base.hash.0.to_vec(), base };
+        world.send_request(0, request, 0);
+        world.wait_until(Check::NoStall, Duration::from_secs(5), |world| {
+            let is_acknowledged = !world.workload.pool_ids.is_empty();
+            is_acknowledged.then_some(()).ok_or_else(|| "the write is not acknowledged".to_owned())
+        })?;
+        Ok(duration)
+    })
+}
+
+impl World {
+    /// Lists the first `node_count` hosts as members on each of their disks.
+    fn store_members(&mut self, node_count: usize) {
+        let hosts = &mut self.hosts[..node_count];
+        let create_member = |identity| Arc::new(Member::new(identity, START_UNIX_MS - 1));
+        let members: Arc<[_]> =
+            hosts.iter().map(|host| create_member(host.get_identity())).collect();
+        hosts.iter_mut().for_each(|host| host.disk.members = members.clone());
+    }
+
+    fn wait_for_catch_ups(&mut self, record_count: usize) -> Result<Option<Duration>, Violation> {
+        let start = self.now;
+        loop {
+            self.advance_time(CHECK_INTERVAL)?;
+            let cores = || self.iter_processes().map(|(node, process)| (node, &process.core));
+            let caught_up = Vec::from_iter(cores().filter(|(_, core)| core.is_caught_up()));
+            let stale =
+                caught_up.iter().find(|(_, core)| core.get_records().get_count() < record_count);
+            let (check, message) = if let Some((node, _)) = stale {
+                (Check::CatchUpBeforeServing, format!("node{node} caught up without every record"))
+            } else if caught_up.len() == cores().count() {
+                return Ok(Some(self.now - start));
+            } else if self.now < start + TIMEOUT {
+                continue;
+            } else if caught_up.is_empty() {
+                return Ok(None);
+            } else {
+                (Check::NoStall, format!("only {} nodes caught up in {TIMEOUT:?}", caught_up.len()))
+            };
+            return Err(Violation { check, time: self.now, message });
+        }
+    }
+
+    /// Acts as the operator whom `/readyz` tells that most of the known nodes are gone for good.
+    pub(crate) fn declare_start_of_shrunken_fleet(&mut self) {
+        let (destroyed, remaining): (Vec<_>, Vec<_>) =
+            self.hosts.iter().partition(|host| host.is_destroyed);
+        let node_ids = BTreeSet::from_iter(remaining.iter().map(|host| host.disk.node_id));
+        if destroyed.len() >= node_ids.len()
+            && !self.iter_processes().any(|(_, process)| process.core.is_caught_up())
+            && let Some(process) = self.get_process(0)
+        {
+            process.core.declare_whole_fleet_start();
+        }
+    }
+}
