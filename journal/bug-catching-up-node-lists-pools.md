@@ -4,5 +4,5 @@
 - **Symptom:** With a token that was newer than the process, `pool list` showed a purged pool and lacked a new one.
 - **Cause:** `list_pools` did not check the catch-up, and relied on the check of the token.
 - **Fix:** It gives `catching_up`.
-- **Test:** `serves_only_diagnostics_to_an_earlier_token_until_it_has_caught_up` in `crates/cli/tests/system/tokens.rs`, and `testing/cases/bugs/catching_up_node_lists_pools.py`.
+- **Test:** `serves_only_diagnostics_until_it_has_caught_up` in `crates/cli/tests/system/tokens.rs`, and `testing/cases/bugs/catching_up_node_lists_pools.py`.
 - **Cost:** None.

@@ -46,8 +46,8 @@ pub(crate) async fn authenticate_request(
     })?;
     let claims = state.token_authority.verify_token(header.token())?;
     let is_caught_up = state.node.check_revocation(&claims)?;
-    // The disk cannot have lost the revocation of a token that is newer than this process.
-    if !is_caught_up && claims.issued_at_ms <= state.start_time_ms && !is_diagnostic(&request) {
+    // The disk may have lost a revocation. A token's age rules that out only if its issuer's clock was right.
+    if !is_caught_up && !is_diagnostic(&request) {
         let message = "this node has not caught up with 2 other nodes since it started";
         return Err(HttpError::new(ErrorCode::CatchingUp, message));
     }

@@ -23,7 +23,6 @@ pub(crate) type SharedState = State<Arc<ServerState>>;
 pub(crate) struct ServerState {
     pub node: Node,
     pub token_authority: TokenAuthority,
-    pub start_time_ms: u64,
     pub limits: Limits,
     pub request_limit: FairLimit,
     pub download_limit: FairLimit,
@@ -54,7 +53,6 @@ impl ServerState {
         Self {
             node,
             token_authority,
-            start_time_ms: mergemesh_api::get_unix_time_ms(),
             limits,
             request_limit: FairLimit::new(limits.get_max_requests(), "concurrent requests"),
             download_limit: FairLimit::new(limits.max_downloads, "concurrent downloads"),

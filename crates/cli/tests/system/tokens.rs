@@ -92,7 +92,7 @@ fn ends_event_streams_and_uploads_when_their_token_becomes_invalid() {
 }
 
 #[test]
-fn serves_only_diagnostics_to_an_earlier_token_until_it_has_caught_up() {
+fn serves_only_diagnostics_until_it_has_caught_up() {
     let mut cluster = TestCluster::start_with_pool();
     let pool = cluster.get_json(0, "/v1/pools/chat");
     let payload_path = format!("/v1/payloads/{}", get_text(&pool["recipe"]["base_payload_hash"]));
@@ -114,11 +114,11 @@ fn serves_only_diagnostics_to_an_earlier_token_until_it_has_caught_up() {
         assert_error(build_request(&url, path, &token), 503, "catching_up", "caught up");
     }
     assert_eq!(send_request(build_request(&url, "/v1/status", &token)).1["ready"], false);
+    // It looks the same as a revoked token from a machine with a fast clock.
     let new_token = cluster.create_token("recovery", "admin");
-    let get_payload_status =
-        || build_request(&url, &payload_path, &new_token).send().unwrap().status().as_u16();
-    wait_until_equal(get_payload_status, 200);
-    assert_error(build_request(&url, "/v1/pools", &new_token), 503, "catching_up", "caught up");
+    for path in ["/v1/pools", &payload_path] {
+        assert_error(build_request(&url, path, &new_token), 503, "catching_up", "caught up");
+    }
     drop(process);
 
     let seed = get_text(&cluster.description["nodes"][1]["listen"]);
