@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Runs scripts from bugs/ on real nodes, and compares each result with expected_failures.txt.
 
-Without names it runs the scripts of the open bugs, except those that are marked `manual`.
+Without names it runs the scripts of the open bugs, except those that are marked `manual`, and those of
+regressions.txt.
 """
 
 import argparse
@@ -18,10 +19,9 @@ TIMEOUT_SECONDS = 600
 STATUS_NAMES = {0: "pass", 1: "bug"}
 
 
-def read_expected_failures() -> dict[str, str]:
-    """Returns the mode of each open bug's script."""
-    lines = (CASES_DIRECTORY / "expected_failures.txt").read_text().splitlines()
-    return dict(line.split() for line in lines if line and not line.startswith("#"))
+def read_list(file_name: str) -> list[str]:
+    lines = (CASES_DIRECTORY / file_name).read_text().splitlines()
+    return [line for line in lines if line and not line.startswith("#")]
 
 
 def run_script(name: str, arguments: argparse.Namespace) -> int:
@@ -60,12 +60,13 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def main() -> None:
-    arguments, modes = parse_arguments(), read_expected_failures()
+    arguments, regression_names = parse_arguments(), read_list("regressions.txt")
+    modes = dict(line.split() for line in read_list("expected_failures.txt"))
     all_names = sorted(path.stem for path in (CASES_DIRECTORY / "bugs").glob("*.py"))
-    if unknown_names := sorted({*arguments.names, *modes} - {*all_names}):
+    if unknown_names := sorted({*arguments.names, *modes, *regression_names} - {*all_names}):
         sys.exit(f"bugs/ has no script for {', '.join(unknown_names)}")
     open_names = [name for name, mode in modes.items() if mode != "manual"]
-    names = all_names if arguments.all else arguments.names or open_names
+    names = all_names if arguments.all else arguments.names or open_names + regression_names
     arguments.log_directory.mkdir(parents=True, exist_ok=True)
     with ThreadPoolExecutor(arguments.jobs) as executor:
         outcomes = list(executor.map(lambda name: check_script(name, modes.get(name), arguments), names))

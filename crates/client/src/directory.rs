@@ -94,6 +94,7 @@ impl LockedDirectory {
 
     /// Applies all `changes` at once. `model_name` is the name of the weights' file.
     pub fn apply_changes(&self, mut changes: Vec<FileChange>, model_name: &str) -> io::Result<()> {
+        changes.iter().try_for_each(|(name, _)| self.check_parents(name))?;
         // No loader accepts the directory before it has the model file.
         let is_model = |(name, _): &FileChange| name == Path::new(model_name);
         changes.sort_by_key(is_model);
@@ -117,6 +118,17 @@ impl LockedDirectory {
         }
         let result = self.switch_links(&names);
         result.and(self.resolve_links())
+    }
+
+    /// Behind a linked subdirectory, the relative links of a switch would dangle, and its files may be
+    /// those of another model.
+    fn check_parents(&self, name: &Path) -> io::Result<()> {
+        let mut parents = name.ancestors().skip(1).filter(|parent| *parent != Path::new(""));
+        parents.find(|parent| self.path.join(parent).is_symlink()).map_or(Ok(()), |parent| {
+            Err(io::Error::other(format!(
+                "{name:?} must change, but {parent:?} is a symbolic link; replace it with a directory"
+            )))
+        })
     }
 
     fn apply_in_order(&self, changes: Vec<FileChange>) -> io::Result<()> {

@@ -50,12 +50,12 @@ pub(crate) fn stream_upload(
     .boxed()
 }
 
-/// Returns `None` for an empty body. `subject` names the request in errors.
-pub(crate) async fn read_json_body<T: DeserializeOwned>(
+/// Buffers a body, so the caller must hold a permit. `subject` names the request in errors.
+pub(crate) async fn read_body(
     body: Body,
     limits: Limits,
     subject: &str,
-) -> Result<Option<T>, ApiError> {
+) -> Result<Vec<u8>, ApiError> {
     let (mut chunks, mut bytes) = (stream_upload(body, limits), Vec::new());
     while let Some(chunk) = chunks.try_next().await? {
         bytes.extend_from_slice(&chunk);
@@ -64,6 +64,16 @@ pub(crate) async fn read_json_body<T: DeserializeOwned>(
             return Err(ApiError::new(ErrorCode::TooLarge, message));
         }
     }
+    Ok(bytes)
+}
+
+/// Does what [`read_body`] does, and returns `None` for an empty body.
+pub(crate) async fn read_json_body<T: DeserializeOwned>(
+    body: Body,
+    limits: Limits,
+    subject: &str,
+) -> Result<Option<T>, ApiError> {
+    let bytes = read_body(body, limits, subject).await?;
     (!bytes.is_empty()).then(|| serde_json::from_slice(&bytes)).transpose().map_err(|error| {
         ApiError::new(ErrorCode::InvalidParameter, format!("invalid body of {subject}: {error}"))
     })

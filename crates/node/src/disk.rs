@@ -1,15 +1,18 @@
 //! The stores in the data directory, which the components share.
 
-use std::{collections::BTreeMap, fs, sync::Arc};
+use std::{collections::BTreeMap, fs, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use mergemesh_protocol::RestoredState;
 use mergemesh_store::{BlobStore, DataDirectory, RecordLog, Reserve, VersionLog, get_free_size};
 use mergemesh_types::{ContributionSet, Hash};
 
+use crate::threads::run_and_wait;
+
 pub(crate) const MEMBERS_FILE: &str = "members";
 pub(crate) const RETENTION_FILE: &str = "retention";
 pub(crate) const HISTORY_DIRECTORY: &str = "history";
+const SUBDIRECTORY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) struct Disk {
     pub directory: DataDirectory,
@@ -18,6 +21,17 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
+    /// Without a subdirectory, no payload could be fetched again and no model merged again.
+    pub async fn maintain_subdirectories(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(SUBDIRECTORY_CHECK_INTERVAL).await;
+            let disk = self.clone();
+            if let Err(error) = run_and_wait(move || disk.directory.create_subdirectories()).await {
+                tracing::warn!(%error, "cannot create a missing subdirectory of the data directory");
+            }
+        }
+    }
+
     /// Returns the total size of the files in the subdirectory `name`. It blocks.
     pub fn read_directory_size(&self, name: &str) -> u64 {
         let entries = fs::read_dir(self.directory.get_path(name)).into_iter().flatten().flatten();

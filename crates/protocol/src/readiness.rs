@@ -22,6 +22,9 @@ pub enum NotReady {
     PublishingFirstVersions,
     #[error("this node is fetching or fsyncing the payloads that it lacked at its start")]
     Recovering,
+    /// The driver keeps the history, and adds this reason.
+    #[error("this node is copying the version history from its peers")]
+    CopyingHistory,
     #[error(
         "the disk is full, so this node cannot store {record_count} records that it has received"
     )]

@@ -9,6 +9,7 @@ use std::{
 
 use mergemesh_types::Hash;
 pub use migration::FORMAT_VERSION;
+use walkdir::WalkDir;
 
 const SUBDIRECTORIES: [&str; 3] = ["payloads", "models", "pools"];
 
@@ -49,11 +50,51 @@ pub(crate) fn discard_cached_pages(file: &File) {
     let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
 }
 
+/// Returns whether `path` still names `file`. A write to a file that was deleted or replaced succeeds,
+/// and so does its fsync, but the next start does not find it.
+pub(crate) fn is_file_at_path(file: &File, path: &Path) -> io::Result<bool> {
+    let (own, named) = (file.metadata()?, fs::metadata(path));
+    match named {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        named => named.map(|named| (named.dev(), named.ino()) == (own.dev(), own.ino())),
+    }
+}
+
+/// Makes everything in `root` durable, since a restored backup may be in the page cache only. `syncfs`
+/// would also wait for the writes of every other program on the file system.
+fn sync_tree(root: &Path) {
+    let entries = WalkDir::new(root).follow_links(true).into_iter().flatten();
+    for entry in entries.filter(|entry| entry.file_type().is_file() || entry.file_type().is_dir()) {
+        let sync_entry = |file: File| file.sync_all().inspect_err(|_| discard_cached_pages(&file));
+        // Every file is verified before it is relied on, and that then reads the device.
+        if let Err(error) = File::open(entry.path()).and_then(sync_entry) {
+            tracing::warn!(%error, path = %entry.path().display(), "cannot fsync a stored file");
+        }
+    }
+}
+
+/// Keeps the directory itself, which a full XFS file system refuses to create again.
+fn clear_directory(path: &Path) -> io::Result<()> {
+    WalkDir::new(path).min_depth(1).contents_first(true).into_iter().try_for_each(|entry| {
+        let entry = entry?;
+        let remove = if entry.file_type().is_dir() { fs::remove_dir } else { fs::remove_file };
+        remove(entry.path())
+    })
+}
+
 /// Replaces the file at `path` durably and atomically.
 pub(crate) fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    replace_file_with(path, |mut file| file.write_all(bytes))
+}
+
+/// Does what [`replace_file`] does, with the content that `write` gives to an empty file.
+pub(crate) fn replace_file_with(
+    path: &Path,
+    write: impl FnOnce(&File) -> io::Result<()>,
+) -> io::Result<()> {
     let temporary_path = path.with_extension("new");
-    let result = File::create(&temporary_path).and_then(|mut file| {
-        file.write_all(bytes)?;
+    let result = File::create(&temporary_path).and_then(|file| {
+        write(&file)?;
         file.sync_all()?;
         fs::rename(&temporary_path, path)
     });
@@ -70,7 +111,7 @@ pub(crate) fn read_optional_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
     }
 }
 
-fn ignore_missing_file(result: io::Result<()>) -> io::Result<()> {
+pub(crate) fn ignore_missing_file(result: io::Result<()>) -> io::Result<()> {
     result
         .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
@@ -95,13 +136,23 @@ impl DataDirectory {
             None => directory.initialize_format()?,
         }
         directory.node_id = directory.load_node_id()?;
+        directory.create_subdirectories()?;
         // Models are recomputed, since a node catches up before it serves one.
-        ignore_missing_file(fs::remove_dir_all(directory.get_path("models")))?;
-        for name in SUBDIRECTORIES {
-            fs::create_dir_all(directory.get_path(name))?;
-        }
+        clear_directory(&directory.get_path("models"))?;
+        sync_tree(&directory.path);
+        sync_ancestors(&directory.path)?;
         sync_directory(&directory.path)?;
         Ok(directory)
+    }
+
+    /// Creates those that are missing, also after an operator has deleted one under a running node.
+    pub fn create_subdirectories(&self) -> io::Result<()> {
+        for path in SUBDIRECTORIES.map(|name| self.get_path(name)).iter().filter(|it| !it.exists())
+        {
+            fs::create_dir(path)?;
+            sync_directory(&self.path)?;
+        }
+        Ok(())
     }
 
     fn initialize_format(&self) -> io::Result<()> {
@@ -112,8 +163,6 @@ impl DataDirectory {
                  directory; use an empty or new directory"
             )));
         }
-        // This comes first, so that a start after a kill repeats it.
-        sync_ancestors(&self.path)?;
         self.write_format(FORMAT_VERSION)
     }
 
@@ -179,5 +228,16 @@ mod tests {
         fs::write(root.path().join("format"), "mergemesh data directory, format 99\n").unwrap();
         assert!(get_open_error(root.path()).contains("format 99"));
         assert!(root.path().join("models").exists());
+    }
+
+    #[test]
+    fn deletes_the_models_but_not_their_directory() {
+        let root = tempfile::tempdir().unwrap();
+        let models_path = DataDirectory::open(root.path()).unwrap().get_path("models");
+        fs::write(models_path.join("model"), "model").unwrap();
+        let models_directory = File::open(&models_path).unwrap();
+        DataDirectory::open(root.path()).unwrap();
+        assert_eq!(fs::read_dir(&models_path).unwrap().count(), 0);
+        assert!(is_file_at_path(&models_directory, &models_path).unwrap());
     }
 }

@@ -10,14 +10,17 @@ use std::{
     io,
     os::unix::fs::FileExt,
     path::PathBuf,
-    sync::{Arc, OnceLock},
+    sync::Arc,
 };
 
 use mergemesh_types::{BlobFile, BlobRef, Hash, StoredBlob};
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
 
-use crate::{directory::sync_directory, evict_stale_pages};
+use crate::{
+    directory::{is_file_at_path, replace_file_with, sync_directory},
+    evict_stale_pages,
+};
 
 const SLOT_SIZE: usize = 4096;
 /// The blob's hash and size.
@@ -35,7 +38,7 @@ const MAX_STAGED_COUNT: usize = 4096;
 pub(crate) struct Pack {
     path: PathBuf,
     /// Created with the first segment.
-    file: OnceLock<File>,
+    file: Mutex<Option<Arc<File>>>,
     /// Never held during I/O.
     state: Mutex<State>,
     /// Held during writes and fsyncs, so that an fsync's error reaches the blobs that it affects.
@@ -87,7 +90,7 @@ fn release_segment(file: &File, segment: u32) {
 impl Pack {
     /// Returns the pack and its intact blobs, which are durable. It erases all other slots.
     pub fn open(path: PathBuf) -> io::Result<(Self, Vec<BlobFile>)> {
-        let (mut state, mut blobs, cell) = (State::default(), Vec::new(), OnceLock::new());
+        let (mut state, mut blobs, cell) = (State::default(), Vec::new(), Mutex::default());
         if path.try_exists()? {
             let file = File::options().read(true).write(true).open(&path)?;
             let file_size = file.metadata()?.len();
@@ -104,14 +107,37 @@ impl Pack {
                 }
             }
             file.sync_data()?;
-            cell.get_or_init(|| file);
+            *cell.lock() = Some(Arc::new(file));
         }
         let (write_lock, slot_lock) = Default::default();
         Ok((Self { path, file: cell, state: Mutex::new(state), write_lock, slot_lock }, blobs))
     }
 
-    fn get_file(&self) -> io::Result<&File> {
-        Ok(self.file.get().ok_or(io::ErrorKind::NotFound)?)
+    fn get_file(&self) -> io::Result<Arc<File>> {
+        Ok(self.file.lock().clone().ok_or(io::ErrorKind::NotFound)?)
+    }
+
+    /// Writes the pack to its path again if another program has deleted or replaced it there. The
+    /// open descriptor still has every blob. The caller holds `write_lock`.
+    fn restore_missing_file(&self) -> io::Result<()> {
+        let file = self.get_file()?;
+        if is_file_at_path(&file, &self.path)? {
+            return Ok(());
+        }
+        tracing::warn!("the file of the small payloads was deleted or replaced; writing it again");
+        let _guard = self.slot_lock.lock();
+        let (segments, mut bytes) = (self.state.lock().segments.clone(), vec![0; SEGMENT_SIZE]);
+        replace_file_with(&self.path, |new_file| {
+            segments.iter().try_for_each(|segment| {
+                let offset = get_offset(list_slots(*segment).start);
+                // A slot that cannot be read is found to be corrupt, and is fetched again.
+                let _ = file.read_exact_at(&mut bytes, offset).inspect_err(|_| bytes.fill(0));
+                new_file.write_all_at(&bytes, offset)
+            })
+        })?;
+        let new_file = File::options().read(true).write(true).open(&self.path)?;
+        *self.file.lock() = Some(Arc::new(new_file));
+        Ok(())
     }
 
     pub fn contains(&self, file_id: u64) -> bool {
@@ -150,11 +176,11 @@ impl Pack {
             }
             (0..).zip(&state.segments).take_while(|(index, used)| index == *used).count() as u32
         };
-        if self.file.get().is_none() {
+        if self.file.lock().is_none() {
             let mut options = File::options();
             let file = options.read(true).write(true).create(true).open(&self.path)?;
             self.path.parent().map_or(Ok(()), sync_directory)?;
-            self.file.get_or_init(|| file);
+            *self.file.lock() = Some(Arc::new(file));
         }
         let slots = list_slots(segment);
         self.get_file()?.write_all_at(&vec![0; SEGMENT_SIZE], get_offset(slots.start))?;
@@ -221,12 +247,18 @@ impl Pack {
         Ok(blob.1.to_vec())
     }
 
-    /// Makes [`Self::read_blob`] see any damage of the blob's slot on the disk.
-    pub fn evict_stale_slot(&self, file_id: u64) {
-        let slot = self.state.lock().slots.get(&file_id).copied();
-        if let Some((slot, file)) = slot.zip(self.file.get()) {
-            evict_stale_pages(file, get_offset(slot)..get_offset(slot + 1));
+    /// Makes [`Self::read_blob`] see any damage of the blob's slot on the disk. Fails if the next
+    /// start would not find the pack.
+    pub fn evict_stale_slot(&self, file_id: u64) -> io::Result<()> {
+        if !is_file_at_path(&*self.get_file()?, &self.path)? {
+            let _guard = self.write_lock.lock();
+            self.restore_missing_file()?;
         }
+        let slot = self.state.lock().slots.get(&file_id).copied();
+        if let Some(slot) = slot {
+            evict_stale_pages(&*self.get_file()?, get_offset(slot)..get_offset(slot + 1));
+        }
+        Ok(())
     }
 
     /// Returns whether the blob was in the pack. Its bytes stay on the disk until the next commit.
@@ -252,9 +284,10 @@ impl Pack {
         drop(slot_guard);
         let file = self.get_file()?;
         let empty_segments = self.state.lock().free_erased_slots(&deleted_slots);
-        empty_segments.into_iter().for_each(|segment| release_segment(file, segment));
+        empty_segments.into_iter().for_each(|segment| release_segment(&file, segment));
         if !blobs.is_empty() {
             file.sync_data()?;
+            self.restore_missing_file()?;
         }
         let mut state = self.state.lock();
         for (file_id, _, content) in blobs {
@@ -421,5 +454,19 @@ mod tests {
         let allocated_size = fs::metadata(&pack.path).unwrap().blocks() as usize * 512;
         assert!(allocated_size <= MAX_FREE_SLOT_COUNT * SLOT_SIZE + SEGMENT_SIZE);
         assert_eq!(list_stored_blobs(&pack), [last.blob]);
+    }
+
+    #[test]
+    fn a_commit_and_a_scrub_write_a_deleted_pack_again() {
+        let directory = tempfile::tempdir().unwrap();
+        let (pack, _) = Pack::open(directory.path().join("packed")).unwrap();
+        let blobs = [0, 1].map(|file_id| stage_blob(&pack, file_id).blob);
+        pack.commit_blobs(&[0]).unwrap();
+        fs::remove_file(&pack.path).unwrap();
+        pack.commit_blobs(&[1]).unwrap();
+        assert_eq!(list_stored_blobs(&pack), blobs);
+        fs::remove_file(&pack.path).unwrap();
+        pack.evict_stale_slot(0).unwrap();
+        assert_eq!(list_stored_blobs(&pack), blobs);
     }
 }

@@ -15,7 +15,7 @@ use mergemesh_crdt::{MAX_RECORD_SIZE, Record};
 
 use crate::{
     Purpose, Reserve,
-    directory::{discard_cached_pages, read_optional_file, replace_file},
+    directory::{discard_cached_pages, is_file_at_path, read_optional_file, replace_file},
 };
 
 /// Invalid UTF-8, so no text inside a record can imitate a frame.
@@ -134,7 +134,13 @@ impl RecordLog {
             reserve.allocate_space(purpose, zeros.len() as u64, write_zeros)?;
             self.file_size += zeros.len() as u64;
         }
-        if let Err(error) = file.write_all_at(&bytes, self.end).and_then(|()| file.sync_data()) {
+        let write_frames = || {
+            file.write_all_at(&bytes, self.end)?;
+            file.sync_data()?;
+            let describe_absence = || io::Error::other("the record log was deleted or replaced");
+            is_file_at_path(file, &self.path)?.then_some(()).ok_or_else(describe_absence)
+        };
+        if let Err(error) = write_frames() {
             self.file = None;
             return Err(error);
         }
@@ -246,6 +252,17 @@ mod tests {
         assert!(!log.verify());
         log.rewrite(&records, &reserve).unwrap();
         assert!(log.verify());
+        assert_eq!(RecordLog::open(&log.path).unwrap().1, records);
+    }
+
+    #[test]
+    fn an_append_to_a_deleted_log_fails_until_a_rewrite() {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut log, records, reserve) = create_log(directory.path(), 2);
+        fs::remove_file(&log.path).unwrap();
+        assert!(log.append(&records[1..], &reserve).is_err() && log.has_failed());
+        log.rewrite(&records[..1], &reserve).unwrap();
+        log.append(&records[1..], &reserve).unwrap();
         assert_eq!(RecordLog::open(&log.path).unwrap().1, records);
     }
 }

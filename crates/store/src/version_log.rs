@@ -1,23 +1,28 @@
 //! One pool's history of manifests, as differences. Each segment starts with a whole set, so the
-//! oldest can be deleted, and damage loses only the rest of one segment. Nothing is fsynced.
+//! oldest can be deleted, and damage loses only the rest of one segment.
+
+mod exchange;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io,
     os::unix::fs::FileExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use mergemesh_types::{Contribution, ContributionSet, Hash, SetDifference};
+use rustix::fs::{FallocateFlags, fallocate};
 use serde::{Deserialize, Serialize};
 
-use crate::directory::read_optional_file;
+use crate::directory::{ignore_missing_file, read_optional_file};
 
 const MAX_SEGMENT_COUNT: usize = 16;
 const VERSIONS_PER_SEGMENT: usize = 4096;
 /// A segment also ends once it has this many bytes.
 const MAX_SEGMENT_SIZE: u64 = 8 << 20;
+/// Room for about 100 versions.
+const PREALLOCATED_SIZE: u64 = 24 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Publication {
@@ -51,6 +56,25 @@ pub struct VersionLog {
     open_size: Option<u64>,
     last_sequence: u64,
     last_set: ContributionSet,
+    unconfirmed: Option<WrittenVersion>,
+    unsynced_paths: BTreeSet<PathBuf>,
+}
+
+struct WrittenVersion {
+    publication: Publication,
+    contributions: ContributionSet,
+    segment: u64,
+    /// The range of its frame in the segment.
+    offset: u64,
+    end: u64,
+}
+
+/// Fsyncs those of `paths` that are in `root` and have not been deleted.
+pub fn sync_paths(root: &Path, paths: BTreeSet<PathBuf>) -> io::Result<()> {
+    let mut paths = paths.iter().filter(|path| path.starts_with(root));
+    paths.try_for_each(|path| {
+        ignore_missing_file(File::open(path).and_then(|file| file.sync_data()))
+    })
 }
 
 fn encode_frame(frame: &Frame) -> Vec<u8> {
@@ -94,6 +118,8 @@ impl VersionLog {
             open_size: None,
             last_sequence: 0,
             last_set: ContributionSet::default(),
+            unconfirmed: None,
+            unsynced_paths: BTreeSet::new(),
         };
         if let Some(&segment) = log.segments.keys().next_back() {
             let (frames, intact_size) = log.read_segment(segment)?;
@@ -120,7 +146,10 @@ impl VersionLog {
 
     /// Returns the frames before the first damaged one, and the file's size if none is damaged.
     fn read_segment(&mut self, segment: u64) -> io::Result<(Vec<Frame>, Option<u64>)> {
-        let bytes = read_optional_file(&self.get_segment_path(segment))?.unwrap_or_default();
+        let mut bytes = read_optional_file(&self.get_segment_path(segment))?.unwrap_or_default();
+        if let Some(version) = self.unconfirmed.as_ref().filter(|it| it.segment == segment) {
+            bytes.truncate(version.offset as usize);
+        }
         let mut rest = &bytes[..];
         let frames: Vec<_> = std::iter::from_fn(|| decode_frame(&mut rest)).collect();
         let prefixes = frames.iter().map(|frame| frame.entry.publication.set_digest.get_prefix());
@@ -132,11 +161,23 @@ impl VersionLog {
         Ok((frames, intact_size))
     }
 
-    /// After an error, the next difference covers this one too.
+    /// Writes a version and confirms it.
     pub fn append(
         &mut self,
         publication: Publication,
         contributions: ContributionSet,
+    ) -> io::Result<()> {
+        self.write_version(publication, contributions, |_, write| write())?;
+        self.confirm_version(publication.sequence)
+    }
+
+    /// Writes a version after the confirmed ones, in place of any other unconfirmed one. Only the next
+    /// process reads it before its confirmation. `allocate` runs the write, which adds that many bytes.
+    pub fn write_version(
+        &mut self,
+        publication: Publication,
+        contributions: ContributionSet,
+        allocate: impl FnOnce(u64, &mut dyn FnMut() -> io::Result<()>) -> io::Result<()>,
     ) -> io::Result<()> {
         let SetDifference { added, removed } = self.last_set.compute_difference(&contributions);
         let entry = LogEntry {
@@ -145,31 +186,67 @@ impl VersionLog {
             added_count: added.len() as u64,
             removed_count: removed.len() as u64,
         };
-        let open_segment =
-            self.segments.last_key_value().zip(self.open_size).filter(|((_, prefixes), size)| {
-                *size < MAX_SEGMENT_SIZE
+        let open_segment = self.segments.last_key_value().zip(self.open_size).filter(
+            |((segment, prefixes), size)| {
+                // Nothing could read a frame after a gap, as in a file that was deleted.
+                fs::metadata(self.get_segment_path(**segment)).is_ok_and(|file| file.len() >= *size)
+                    && *size < MAX_SEGMENT_SIZE
                     && prefixes.as_ref().is_some_and(|list| list.len() < VERSIONS_PER_SEGMENT)
-            });
+            },
+        );
         let (segment, offset, frame) = match open_segment {
             Some(((segment, _), size)) => {
                 let removed = removed.iter().map(|entry| entry.contribution_id).collect();
                 (*segment, size, Frame { entry, removed, added })
             }
             None => {
-                fs::create_dir_all(&self.directory)?;
                 let frame = Frame { entry, removed: Vec::new(), added: contributions.to_vec() };
                 (publication.sequence, 0, frame)
             }
         };
         let (path, bytes) = (self.get_segment_path(segment), encode_frame(&frame));
-        let file = File::options().write(true).create(true).truncate(offset == 0).open(&path)?;
-        if let Err(error) = file.write_all_at(&bytes, offset) {
-            let _ = if offset == 0 { fs::remove_file(path) } else { file.set_len(offset) };
+        let (end, replaced) = (offset + bytes.len() as u64, self.unconfirmed.take());
+        let mut write = || {
+            fs::create_dir_all(&self.directory)?;
+            let file = File::options().write(true).create(true).truncate(false).open(&path)?;
+            file.write_all_at(&bytes, offset)?;
+            if replaced.is_some() || offset == 0 {
+                file.set_len(end)?;
+            }
+            // A retraction's version then needs no new block, which a full disk may not return.
+            let _ = fallocate(&file, FallocateFlags::KEEP_SIZE, end, PREALLOCATED_SIZE);
+            Ok(())
+        };
+        if let Err(error) = allocate(bytes.len() as u64, &mut write) {
+            let truncate = || File::options().write(true).open(&path)?.set_len(offset);
+            let _ = if offset == 0 { fs::remove_file(&path) } else { truncate() };
             return Err(error);
         }
+        // The directories of a new segment may be new too.
+        let name_count = if offset == 0 { usize::MAX } else { 1 };
+        self.unsynced_paths.extend(path.ancestors().take(name_count).map(Path::to_owned));
+        self.unconfirmed =
+            Some(WrittenVersion { publication, contributions, segment, offset, end });
+        Ok(())
+    }
+
+    /// Returns what [`sync_paths`] needs to make the versions durable that were written since the last
+    /// call. That can then run without access to the log.
+    pub fn take_unsynced_paths(&mut self) -> BTreeSet<PathBuf> {
+        std::mem::take(&mut self.unsynced_paths)
+    }
+
+    /// Adds the written version to the log, if it has `sequence`.
+    pub fn confirm_version(&mut self, sequence: u64) -> io::Result<()> {
+        let version = self.unconfirmed.take_if(|version| version.publication.sequence == sequence);
+        let Some(WrittenVersion { publication, contributions, segment, offset, end }) = version
+        else {
+            return Ok(());
+        };
         let prefixes = self.segments.entry(segment).or_default().get_or_insert_default();
         prefixes.push(publication.set_digest.get_prefix());
-        self.open_size = Some(offset + bytes.len() as u64);
+        // A read may have found damage in the segment since the write.
+        self.open_size = Some(end).filter(|_| offset == 0 || self.open_size == Some(offset));
         (self.last_sequence, self.last_set) = (publication.sequence, contributions);
         while self.segments.len() > MAX_SEGMENT_COUNT
             && let Some((oldest, _)) = self.segments.pop_first()
@@ -330,5 +407,49 @@ mod tests {
         assert_eq!(log.get_last_sequence(), 19);
         append_versions(&mut log, 5);
         assert!((1..=24).all(|sequence| has_version(&mut open_log(), sequence)));
+    }
+
+    #[test]
+    fn an_unconfirmed_version_is_hidden_and_replaced_but_survives_a_restart() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_log = || VersionLog::open(directory.path().to_owned()).unwrap();
+        let mut log = open_log();
+        append_versions(&mut log, 2);
+        // The first frame is the longer one.
+        for content in [90, 3] {
+            let set_digest = create_digest(content);
+            let publication =
+                Publication { sequence: 3, unix_ms: 0, set_digest, model_hash: set_digest };
+            log.write_version(publication, create_set(content), |_, write| write()).unwrap();
+            assert_eq!(log.list_entries(u64::MAX, 10, |_| true).unwrap().len(), 2);
+            assert_eq!(open_log().get_last_set(), Some(&create_set(content)));
+        }
+        assert!(log.take_unsynced_paths().contains(&log.get_segment_path(1)));
+        log.confirm_version(3).unwrap();
+        append_versions(&mut log, 1);
+        assert!((1..=4).all(|sequence| has_version(&mut open_log(), sequence)));
+        assert!(!has_version(&mut log, 90));
+    }
+
+    #[test]
+    fn imports_the_selected_versions_that_are_not_known() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_log = |name| VersionLog::open(directory.path().join(name)).unwrap();
+        let (mut source, mut target) = (open_log("source"), open_log("target"));
+        append_versions(&mut source, 12);
+        let bytes = source.export_versions(1, |index| index % 2 == 0).unwrap();
+        target.import_versions(&bytes, &mut [create_digest(5).get_prefix()].into()).unwrap();
+        let found = (1..=12).filter(|sequence| has_version(&mut open_log("target"), *sequence));
+        assert_eq!(found.collect::<Vec<_>>(), [1, 3, 7, 9, 11]);
+    }
+
+    #[test]
+    fn starts_a_new_segment_after_a_deleted_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut log = VersionLog::open(directory.path().to_owned()).unwrap();
+        append_versions(&mut log, 2);
+        fs::remove_file(log.get_segment_path(1)).unwrap();
+        append_versions(&mut log, 1);
+        assert!(has_version(&mut VersionLog::open(directory.path().to_owned()).unwrap(), 3));
     }
 }

@@ -32,7 +32,7 @@ pub struct Parent {
 }
 
 /// Returns the set digest in the metadata of a model that a node has served.
-fn read_set_digest(path: &Path) -> Option<Hash> {
+pub(super) fn read_set_digest(path: &Path) -> Option<Hash> {
     let (mut file, mut size) = (File::open(path).ok()?, [0; 8]);
     file.read_exact(&mut size).ok()?;
     let json = BufReader::new(file.take(u64::from_le_bytes(size).min(MAX_HEADER_SIZE)));

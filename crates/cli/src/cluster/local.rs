@@ -131,7 +131,7 @@ impl LocalCluster {
         };
         let mut exits: FuturesUnordered<_> = self.nodes.iter_mut().map(wait_for_exit).collect();
         while let Some(description) = exits.next().await {
-            eprintln!("warning: {}", description?);
+            crate::output::print_warning(&description?);
         }
         Ok(())
     }

@@ -212,7 +212,9 @@ fn initialize_logging(settings: &NodeSettings) -> Result<()> {
     let level = settings.log_level.as_deref().unwrap_or("info");
     let filter = EnvFilter::try_new(level)
         .with_context(|| format!("invalid --log-level {}", quote_text(level)))?;
-    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    // The subscriber would report a failed write with `eprintln!`, which panics for the same cause.
+    let builder = tracing_subscriber::fmt().log_internal_errors(false);
+    let builder = builder.with_env_filter(filter).with_writer(io::stderr);
     match settings.log_format.unwrap_or_default() {
         LogFormat::Text => builder.with_ansi(io::stderr().is_terminal()).init(),
         LogFormat::Json => builder.json().flatten_event(true).init(),

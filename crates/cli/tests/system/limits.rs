@@ -226,3 +226,17 @@ fn incomplete_large_headers_block_no_other_teams_push() {
     wait_until_equal(add_upload, 429);
     assert_eq!(probe_limit(&other), 422);
 }
+
+#[test]
+fn counts_the_bodies_of_hub_requests_as_listings() {
+    let cluster = TestCluster::start_with_pool();
+    let request_line = "POST /api/models/mergemesh/chat/paths-info/main";
+    let mut requests = start_stalled_requests(&cluster, request_line, 1000, 128);
+    let probe_limit = || {
+        requests.extend(start_stalled_requests(&cluster, request_line, 1000, 1));
+        get_status_code(&cluster, request_line)
+    };
+    wait_until_equal(probe_limit, 429);
+    drop(requests);
+    wait_until_equal(|| get_status_code(&cluster, request_line), 200);
+}

@@ -11,6 +11,7 @@ mod downloads;
 mod encodings;
 mod follow;
 mod forks;
+mod history_copies;
 mod http_api;
 mod limits;
 mod many_pools;

@@ -98,3 +98,31 @@ fn rejects_unsafe_or_incomplete_settings() {
     }
     assert!(!directory.join("solo").exists());
 }
+
+#[test]
+fn a_node_whose_log_cannot_be_written_joins_and_stops_normally() {
+    let cluster = TestCluster::start();
+    let seed = get_text(&cluster.description["nodes"][0]["listen"]);
+    let arguments = format!("{NODE_COMMAND} --cluster-key-file data/cluster.key --seed {seed}");
+    let full_device = File::options().write(true).open("/dev/full").unwrap();
+    let mut command = build_command(cluster.directory.path(), &arguments);
+    let mut process = Process(command.stderr(full_device).spawn().unwrap());
+    let get_member_count = || {
+        assert_eq!(process.0.try_wait().unwrap(), None);
+        cluster.get_json(0, "/v1/status")["member_count"].as_u64()
+    };
+    wait_until_equal(get_member_count, Some(NODE_COUNT as u64 + 1));
+    assert!(process.stop(Signal::TERM).success());
+}
+
+#[test]
+fn a_running_node_recovers_from_the_deletion_of_its_subdirectories() {
+    let cluster = TestCluster::start_with_pool();
+    for name in ["history", "models"] {
+        fs::remove_dir_all(cluster.get_path(&format!("data/node-0/{name}"))).unwrap();
+    }
+    cluster.push_as_team("red", 2.0, "");
+    cluster.wait_for_contribution_count(1);
+    let set_digest = &cluster.get_json(0, "/v1/pools/chat/version")["set_digest"];
+    assert_eq!(cluster.get_json(0, "/v1/pools/chat/log")["versions"][0]["set_digest"], *set_digest);
+}

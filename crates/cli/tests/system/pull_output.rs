@@ -153,3 +153,34 @@ fn concurrent_pulls_into_one_directory_leave_one_whole_version() {
     }
     assert!(versions.contains(&read_visible_files(&cluster.get_path("shared"))));
 }
+
+#[test]
+fn pull_overwrites_no_file_that_it_did_not_write() {
+    let (cluster, [first, _]) = start_cluster();
+    let output = cluster.get_path("first");
+    for (name, content) in
+        [("model.safetensors", create_checkpoint(3.0)), ("config.json", b"{}".to_vec())]
+    {
+        fs::write(output.join(name), content).unwrap();
+        let expected = read_visible_files(&output);
+        let mut command = cluster.build_command("pull first --output first");
+        assert_command_fails(&mut command, &format!("loaded: {name};"));
+        assert!(read_visible_files(&output) == expected);
+        fs::write(output.join(name), &first[name]).unwrap();
+    }
+    // Earlier releases wrote no inventory.
+    fs::remove_file(output.join(".mergemesh-files.json")).unwrap();
+    cluster.run_json("pull first --output first");
+}
+
+#[test]
+fn pull_changes_nothing_behind_a_linked_subdirectory() {
+    let (cluster, [first, _]) = start_cluster();
+    let link_path = cluster.get_path("first/text_tokenizer");
+    fs::create_dir(cluster.get_path("elsewhere")).unwrap();
+    std::os::unix::fs::symlink(cluster.get_path("elsewhere"), link_path).unwrap();
+    let mut command = cluster.build_command("pull second --output first");
+    assert_command_fails(&mut command, "\"text_tokenizer\" is a symbolic link");
+    assert!(read_visible_files(&cluster.get_path("first")) == first);
+    assert!(read_visible_files(&cluster.get_path("elsewhere")).is_empty());
+}

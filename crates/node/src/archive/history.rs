@@ -1,7 +1,7 @@
-//! Appends publications to the pools' version logs, on a thread other than the publisher's.
+//! The pools' version logs. A merge writes its result there, and the publication confirms it.
 
 use std::{
-    collections::{HashMap, VecDeque, hash_map::Entry},
+    collections::{BTreeSet, HashMap, hash_map::Entry},
     fs, io,
     path::PathBuf,
     sync::Arc,
@@ -10,42 +10,41 @@ use std::{
 
 use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_quota::{Account, FairQueue};
-use mergemesh_store::{Publication, Purpose, Reserve, VersionLog};
-use mergemesh_types::{Contribution, ContributionSet, Hash};
+use mergemesh_store::{Publication, Purpose, Reserve, VersionLog, is_disk_full, sync_paths};
+use mergemesh_types::{ContributionSet, Hash};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::{Archive, VersionDescription};
 use crate::{threads::run_and_wait, versions::PublishedVersion};
 
-/// While the disk is stalled, older publications than these are left out of the history.
-const MAX_QUEUED_COUNT: usize = 64;
+/// A full XFS file system refuses even a small write unless it has room for its own metadata.
+const MIN_CLAIMED_SIZE: u64 = 256 << 10;
 
-/// Bounds a frame without its contributions.
-const FRAME_SIZE: usize = 256;
-
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum LogKind {
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(super) enum LogKind {
     Published,
     /// The sets that were derived for `with` and `without`. A client may promote one much later.
     Variants,
+    /// The versions of other nodes, which may have been replaced since.
+    Copies,
+}
+
+impl LogKind {
+    pub const ALL: [Self; 3] = [Self::Published, Self::Variants, Self::Copies];
 }
 
 /// By pool id and kind.
-type Logs = HashMap<(Hash, LogKind), VersionLog>;
+pub(super) type Logs = HashMap<(Hash, LogKind), VersionLog>;
 
 pub(crate) struct History {
     directory: PathBuf,
     reserve: Arc<Reserve>,
-    queue: Mutex<VecDeque<QueuedVersion>>,
+    /// The pool ids and sequence numbers of the publications that `logs` has not confirmed yet.
+    queue: Mutex<BTreeSet<(Hash, u64)>>,
     logs: Mutex<Logs>,
     /// Keeps readers from occupying threads while they wait for `logs`.
     readers: FairQueue,
-}
-
-struct QueuedVersion {
-    pool_id: Hash,
-    publication: Publication,
-    contributions: ContributionSet,
 }
 
 fn get_unix_ms() -> u64 {
@@ -58,7 +57,7 @@ impl History {
         Self { directory, reserve, queue: Mutex::default(), logs: Mutex::default(), readers }
     }
 
-    fn open_log<'a>(
+    pub(super) fn open_log<'a>(
         &self,
         logs: &'a mut Logs,
         pool_id: Hash,
@@ -68,38 +67,56 @@ impl History {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 let mut directory = self.directory.join(pool_id.to_string());
-                directory.extend((kind == LogKind::Variants).then_some("variants"));
+                directory.extend(match kind {
+                    LogKind::Published => None,
+                    LogKind::Variants => Some("variants"),
+                    LogKind::Copies => Some("copies"),
+                });
                 entry.insert(VersionLog::open(directory)?)
             }
         })
     }
 
-    fn append_version(
+    /// Makes a version durable without confirming it. `create_publication` gets the last sequence
+    /// number. It blocks.
+    fn store_version(
         &self,
-        log: &mut VersionLog,
-        publication: Publication,
+        (pool_id, kind): (Hash, LogKind),
         contributions: &ContributionSet,
+        create_publication: impl FnOnce(u64) -> Publication,
     ) -> io::Result<()> {
-        // The first frame of a segment lists the whole set.
-        let max_size = FRAME_SIZE + contributions.len() * size_of::<Contribution>();
-        let append = || log.append(publication, contributions.clone());
-        self.reserve.allocate_space(Purpose::Record, max_size as u64, append)
+        // Each published version follows a stored record, so the records' shares bound these frames.
+        let purpose = if kind == LogKind::Published { Purpose::Removal } else { Purpose::Record };
+        let paths = self.read_logs(|logs| {
+            let log = self.open_log(logs, pool_id, kind)?;
+            let publication = create_publication(log.get_last_sequence());
+            log.write_version(publication, contributions.clone(), |size, write| match write() {
+                Err(error) if is_disk_full(&error) => {
+                    self.reserve.allocate_space(purpose, size.max(MIN_CLAIMED_SIZE), write)
+                }
+                result => result,
+            })?;
+            if kind != LogKind::Published {
+                log.confirm_version(publication.sequence)?;
+            }
+            io::Result::Ok(log.take_unsynced_paths())
+        })?;
+        self.sync_paths(paths)
     }
 
-    /// Appends the queue first, so `read` sees every version that has been served. It blocks.
-    fn read_logs<T>(&self, read: impl FnOnce(&mut Logs) -> T) -> T {
+    /// It blocks.
+    pub(super) fn sync_paths(&self, paths: BTreeSet<PathBuf>) -> io::Result<()> {
+        sync_paths(self.directory.parent().unwrap_or(&self.directory), paths)
+    }
+
+    /// Confirms the queue first, so `read` sees every version that has been served. It blocks.
+    pub(super) fn read_logs<T>(&self, read: impl FnOnce(&mut Logs) -> T) -> T {
         let mut logs = self.logs.lock();
         let queue = std::mem::take(&mut *self.queue.lock());
-        for QueuedVersion { pool_id, publication, contributions } in queue {
-            let result = self.open_log(&mut logs, pool_id, LogKind::Published).and_then(|log| {
-                // A repaired model file is published again under its old sequence number.
-                if publication.sequence <= log.get_last_sequence() {
-                    return Ok(());
-                }
-                self.append_version(log, publication, &contributions)
-            });
-            if let Err(error) = result {
-                tracing::warn!(%error, "cannot append to the version history");
+        for (pool_id, sequence) in queue {
+            let log = logs.get_mut(&(pool_id, LogKind::Published));
+            if let Some(Err(error)) = log.map(|log| log.confirm_version(sequence)) {
+                tracing::warn!(%error, "cannot delete the oldest part of the version history");
             }
         }
         read(&mut logs)
@@ -114,37 +131,40 @@ impl History {
 }
 
 impl Archive {
-    /// Takes constant time, and does no I/O.
-    pub fn record_publication(self: &Arc<Self>, pool_id: Hash, version: &PublishedVersion) {
-        self.cache.set_served_digest(pool_id, version.set_digest);
+    /// Stores a merge's result before its publication, so that no client gets a version that a power
+    /// loss removes from the history. It blocks.
+    pub fn store_merged_version(
+        &self,
+        pool_id: Hash,
+        version: &PublishedVersion,
+    ) -> io::Result<()> {
         let publication = Publication {
             sequence: version.sequence,
             unix_ms: get_unix_ms(),
             set_digest: version.set_digest,
             model_hash: version.get_model_hash(),
         };
-        let mut queue = self.history.queue.lock();
-        if queue.is_empty() {
-            self.tasks.run_blocking(self, |archive| archive.flush_history());
-        } else if queue.len() == MAX_QUEUED_COUNT {
-            queue.pop_front();
-        }
-        let contributions = version.contributions.clone();
-        queue.push_back(QueuedVersion { pool_id, publication, contributions });
+        let key = (pool_id, LogKind::Published);
+        self.history.store_version(key, &version.contributions, |_| publication)
+    }
+
+    /// Takes constant time, and does no I/O.
+    pub fn record_publication(&self, pool_id: Hash, version: &PublishedVersion) {
+        self.cache.set_served_digest(pool_id, version.set_digest);
+        self.history.queue.lock().insert((pool_id, version.sequence));
     }
 
     /// It blocks.
-    pub(super) fn record_variant(&self, variant: &VersionDescription) {
+    pub(super) fn record_variant(&self, variant: &VersionDescription) -> io::Result<()> {
         let VersionDescription { pool_id, set_digest, model_hash, .. } = *variant;
-        let result = self.history.read_logs(|logs| {
-            let log = self.history.open_log(logs, pool_id, LogKind::Variants)?;
-            let (sequence, unix_ms) = (log.get_last_sequence() + 1, get_unix_ms());
-            let publication = Publication { sequence, unix_ms, set_digest, model_hash };
-            self.history.append_version(log, publication, &variant.contributions)
-        });
-        if let Err(error) = result {
-            tracing::warn!(%error, "cannot append to the history of variants");
-        }
+        let create_publication = |last_sequence| Publication {
+            sequence: last_sequence + 1,
+            unix_ms: get_unix_ms(),
+            set_digest,
+            model_hash,
+        };
+        let key = (pool_id, LogKind::Variants);
+        self.history.store_version(key, &variant.contributions, create_publication)
     }
 
     /// Calls `read` with the log of the pool's published versions.
@@ -160,25 +180,23 @@ impl Archive {
         .await
     }
 
-    /// Returns what `find` finds among the pool's published versions, or else among its variants.
+    /// Returns what `find` finds among the pool's published versions, or else among its variants and
+    /// the copies of other nodes' versions.
     pub async fn search_history<T: Send + 'static>(
         self: &Arc<Self>,
         account: &Account,
         pool_id: Hash,
         find: impl Fn(&mut VersionLog) -> io::Result<Option<T>> + Send + 'static,
     ) -> Option<T> {
-        let search = move |history: &History, logs: &mut Logs| match find(history.open_log(
-            logs,
-            pool_id,
-            LogKind::Published,
-        )?)? {
-            None => find(history.open_log(logs, pool_id, LogKind::Variants)?),
-            found => Ok(found),
+        let search = move |history: &History, logs: &mut Logs| {
+            let search_log =
+                |kind| history.open_log(logs, pool_id, kind).and_then(&find).transpose();
+            LogKind::ALL.into_iter().find_map(search_log).transpose()
         };
         self.run_reader(account, search).await.ok()?
     }
 
-    async fn run_reader<T: Send + 'static>(
+    pub(super) async fn run_reader<T: Send + 'static>(
         self: &Arc<Self>,
         account: &Account,
         read: impl FnOnce(&History, &mut Logs) -> io::Result<T> + Send + 'static,
@@ -192,11 +210,6 @@ impl Archive {
         result.await.map_err(|error| {
             ApiError::new(ErrorCode::Internal, format!("cannot read the version history: {error}"))
         })
-    }
-
-    /// Appends the queued versions. It blocks.
-    pub fn flush_history(&self) {
-        self.history.read_logs(|_| ());
     }
 
     /// Returns the last sequence number that an earlier process stored, or 0. It blocks.

@@ -4,6 +4,7 @@
 mod cache;
 mod derive;
 mod history;
+mod history_copies;
 mod patches;
 mod single_flight;
 
@@ -15,11 +16,11 @@ use mergemesh_quota::Account;
 use mergemesh_types::{ContributionSet, Hash};
 
 pub use self::patches::PatchChain;
-pub(crate) use self::patches::PatchRequest;
 use self::{
     cache::VersionCache, derive::Deriver, history::History, patches::PatchCache,
     single_flight::SingleFlight,
 };
+pub(crate) use self::{history_copies::SegmentKey, patches::PatchRequest};
 use crate::{
     blob::OpenBlob,
     config::NodeConfig,

@@ -155,7 +155,8 @@ pub(crate) struct ModelFile {
 }
 
 impl ModelFile {
-    /// For a corrupt file, whose chunks a later model would keep if their hashes are unchanged.
+    /// For a corrupt file, whose chunks a later model would keep if their hashes are unchanged, and
+    /// for one that has readers in the blob store.
     pub fn forbid_reuse(&self) {
         *self.spare.lock() = Weak::new();
     }
@@ -190,6 +191,8 @@ impl OpenBlob {
         let Origin::Model { reader, file, .. } = &self.0.origin else {
             return Err(io::ErrorKind::Unsupported.into());
         };
+        // A download of the pin may outlast the second name.
+        file.forbid_reuse();
         // A revocation marks the model before it takes this lock, and counts the names afterwards.
         let file = file.file.lock();
         let path = file.as_ref().and_then(|file| file.get_path()).filter(|_| !self.is_corrupt());

@@ -1,6 +1,7 @@
 //! Implements the interface that each component declares for what it needs from the rest of the node.
 
 use std::{
+    io,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -240,6 +241,11 @@ impl MergerHost for DriverHandle {
 
     fn read_last_sequence(&self, pool_id: Hash) -> u64 {
         self.call_driver(|driver| driver.components.archive.read_last_sequence(pool_id))
+    }
+
+    fn store_merged_version(&self, pool_id: Hash, version: &PublishedVersion) -> io::Result<()> {
+        let driver = self.0.upgrade().ok_or(io::ErrorKind::Interrupted)?;
+        driver.components.archive.store_merged_version(pool_id, version)
     }
 
     fn get_served_version(&self, pool_id: &Hash) -> Option<Arc<PublishedVersion>> {

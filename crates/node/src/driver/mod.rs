@@ -46,7 +46,7 @@ use crate::{
     prefault::prefault_while_idle,
     space::Space,
     storage::Storage,
-    threads::{DeferredWakeups, Tasks, run_and_wait, run_wakeup},
+    threads::{DeferredWakeups, Tasks, run_wakeup},
     transport::{self, LinkHandle, Transport},
     versions::PoolVersions,
 };
@@ -293,6 +293,7 @@ impl Driver {
         let Components { disk, tasks, transport, space, merger, .. } = &self.components;
         tasks.spawn_task(self.clone().run_timer());
         tasks.spawn_task(space.clone().maintain_reserve());
+        tasks.spawn_task(disk.clone().maintain_subdirectories());
         tasks.spawn_task(merger.clone().scrub_models(scrub_interval));
         tasks.spawn_task(self.clone().maintain_pool_files(scrub_interval));
         tasks.spawn_task(transport::accept_links(transport.clone(), listener));
@@ -342,10 +343,8 @@ impl Driver {
     }
 
     pub async fn shut_down(&self) {
-        let Components { tasks, storage, merger, archive, .. } = &self.components;
+        let Components { tasks, storage, merger, .. } = &self.components;
         tasks.shut_down().await;
-        let archive = archive.clone();
-        run_and_wait(move || archive.flush_history()).await;
         let mut state = self.lock_state();
         merger.clear_pools();
         state.pools.clear();

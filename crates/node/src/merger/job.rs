@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Instant};
 
 use mergemesh_merge::{Engine, MergeError, Recipe};
 use mergemesh_protocol::{MergeFailure, MergeJob, MergeOutput};
-use mergemesh_store::BlobWriter;
+use mergemesh_store::{BlobWriter, is_disk_full};
 use mergemesh_types::{Hash, PayloadId};
 
 use super::{Merger, PoolMerger, defects, describe_disk_failure, describe_failure};
@@ -63,6 +63,9 @@ impl Merger {
             contributions: job.contributions.clone(),
             model: OpenBlob::for_model(reader, job.pool_id, model_file),
         };
+        if !is_repair {
+            self.host.store_merged_version(job.pool_id, &version).map_err(describe_disk_failure)?;
+        }
         let previous_set =
             previous.map(|previous| previous.contributions.clone()).unwrap_or_default();
         let event = (!is_repair).then(|| version.create_event(&previous_set));
@@ -130,6 +133,7 @@ impl Merger {
             {
                 MergeFailure::InvalidPayload(PayloadId(*payload_hash))
             }
+            MergeError::Sink(cause) if is_disk_full(cause) => MergeFailure::DiskFull,
             _ => MergeFailure::Other,
         };
         describe_failure(error);

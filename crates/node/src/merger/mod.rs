@@ -87,6 +87,8 @@ pub(crate) trait MergerHost: EventSink {
     fn sync_held_blobs(&self) -> bool;
     /// Returns the last sequence number in the pool's history, or 0. It blocks.
     fn read_last_sequence(&self, pool_id: Hash) -> u64;
+    /// Makes the entry of a version in the pool's history durable. It blocks.
+    fn store_merged_version(&self, pool_id: Hash, version: &PublishedVersion) -> io::Result<()>;
     fn get_served_version(&self, pool_id: &Hash) -> Option<Arc<PublishedVersion>>;
     fn is_contribution_obsolete(&self, pool_id: &Hash, contribution_id: &Hash) -> bool;
     /// Returns the cell of this node, which is `own`.

@@ -9,7 +9,7 @@ use mergemesh_store::DataDirectory;
 
 use super::{
     channels::reads::RetractionCache, contributions::lineage::DownloadedVersions,
-    limits::ServiceLimits,
+    fleet::HistoryCopyState, limits::ServiceLimits,
 };
 use crate::{
     config::NodeConfig,
@@ -28,6 +28,7 @@ pub(super) struct NodeContext {
     pub components: Components,
     pub channel_retractions: RetractionCache,
     pub downloaded_versions: DownloadedVersions,
+    pub history_copy: HistoryCopyState,
 }
 
 /// A handle to a running node, and the account that its use of the node's limits counts for.
@@ -69,6 +70,7 @@ impl Node {
             components,
             channel_retractions: RetractionCache::default(),
             downloaded_versions: DownloadedVersions::default(),
+            history_copy: HistoryCopyState::default(),
         });
         let weak_context = Arc::downgrade(&context);
         context.driver.set_query_handler(Box::new(move |query_id, question| {
@@ -83,7 +85,9 @@ impl Node {
         )?;
         context.driver.start_tasks(listener, &config);
         context.components.tasks.spawn_task(context.components.archive.clone().expire_patches());
-        Ok(Self(context, Account::default()))
+        let node = Self(context, Account::default());
+        node.0.components.tasks.spawn_task(node.clone().copy_initial_history());
+        Ok(node)
     }
 
     pub fn clone_for_account(&self, account: Account) -> Self {
@@ -115,6 +119,7 @@ impl Node {
 
     /// Closes all links and event streams. Acknowledged writes are durable already.
     pub async fn shutdown(&self) {
+        self.hand_over_history().await;
         self.0.driver.shut_down().await;
     }
 }

@@ -192,12 +192,12 @@ impl Blobs {
         self.get_held(file).into_iter().for_each(|held| held.verified_at = None);
     }
 
-    /// Verifies the held file again. It stays available meanwhile.
+    /// Verifies the held file again, on the device. It stays available meanwhile.
     pub fn scan_blob(&mut self, context: &mut Context, payload_id: &PayloadId) {
         if let Some(held) = self.held.get_mut(payload_id)
             && !std::mem::replace(&mut held.is_scanning, true)
         {
-            context.emit_effect(Effect::ScanFile(held.file));
+            context.emit_effect(Effect::ScrubFile(held.file));
         }
     }
 

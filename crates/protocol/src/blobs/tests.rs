@@ -69,7 +69,7 @@ fn a_restored_file_counts_for_a_write_only_after_a_scan() {
     let (context, mut blobs, file) = (&mut create_context(), create_blobs(), create_file(1, 1));
     blobs.restore_file(file);
     blobs.verify_and_sync_blob(context, &file.get_payload_id(), Duration::ZERO);
-    assert_effects!(context, [Effect::ScanFile(_)]);
+    assert_effects!(context, [Effect::ScrubFile(_)]);
     assert!(!blobs.is_verified_and_durable(&file.get_payload_id(), Duration::ZERO));
     assert_eq!(blobs.handle_file_scanned(context, file, true, true), ScanOutcome::Verified);
     assert!(blobs.is_verified_and_durable(&file.get_payload_id(), Duration::ZERO));

@@ -23,6 +23,10 @@ impl Core {
         self.context.counters
     }
 
+    pub fn iter_linked_peers(&self) -> impl Iterator<Item = &Identity> {
+        self.peers.get_links().iter().map(|(_, link)| link.get_peer())
+    }
+
     pub fn count_links(&self) -> usize {
         self.peers.get_links().iter().len()
     }

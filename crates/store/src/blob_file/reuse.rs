@@ -1,14 +1,11 @@
 //! Takes a blob's unchanged chunks from the file that it overwrites, or from an earlier blob.
 
-use std::{
-    io,
-    os::unix::fs::{FileExt, MetadataExt},
-};
+use std::io;
 
 use mergemesh_tensor::ChunkSink;
-use mergemesh_types::{Hash, get_chunk_range};
+use mergemesh_types::Hash;
 
-use super::{BlobReader, BlobWriter, Content, append_chunk, get_hash_offset, read_chunk_hash};
+use super::{BlobReader, BlobWriter, Content, append_chunk, read_chunk_hash};
 
 impl BlobWriter {
     /// Makes chunk `index` the one with `chunk_hash`, or fails if neither this file nor `source`
@@ -27,23 +24,11 @@ impl BlobWriter {
         let (Content::File(file), true) = (&source.content, has_chunk) else {
             return Err(io::ErrorKind::NotFound.into());
         };
-        let range = get_chunk_range(self.blob_size, index);
-        // `copy_file_range` fails between file systems.
-        if self.file.metadata()?.dev() != file.metadata()?.dev() {
-            let mut bytes = Vec::new();
-            append_chunk(file, self.blob_size, index, &mut bytes)?;
-            return self.write_chunk(index, &bytes, chunk_hash);
-        }
-        let (mut source_offset, mut offset) = (range.start, range.start);
-        while offset < range.end {
-            // A file system with reflinks shares the blocks instead.
-            let size = (range.end - offset) as usize;
-            let (source_offset, offset) = (Some(&mut source_offset), Some(&mut offset));
-            if rustix::fs::copy_file_range(file, source_offset, &self.file, offset, size)? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
-        }
-        self.file.write_all_at(&chunk_hash.0, get_hash_offset(self.blob_size, index))
+        // `copy_file_range` would share the blocks on a file system with reflinks. Overwriting this
+        // file then needs free space, and a full disk overwrites it to serve a retraction.
+        let mut bytes = Vec::new();
+        append_chunk(file, self.blob_size, index, &mut bytes)?;
+        self.write_chunk(index, &bytes, chunk_hash)
     }
 }
 

@@ -16,6 +16,7 @@ mod upload;
 mod writeback;
 
 use std::{
+    collections::HashSet,
     fs::{self, File},
     io,
     path::{Path, PathBuf},
@@ -108,11 +109,18 @@ impl BlobStore {
                 }
             }
         }
-        // The previous process may have been killed between a rename and this fsync.
-        sync_directory(&directory)?;
         let (unsynced, prefaulted) =
             (Arc::default(), Arc::new(PrefaultedPages::new(directory.clone())));
-        Ok((Self { directory, reserve, pack: Arc::new(pack), unsynced, prefaulted }, files))
+        let store = Self { directory, reserve, pack: Arc::new(pack), unsynced, prefaulted };
+        // A backup that was copied twice has both names of a file. Each operation takes them for one
+        // file, so deleting the earlier copy later would delete the complete one too.
+        let durable_ids: HashSet<_> = files.durable.iter().map(|file| file.file_id).collect();
+        for file in files.partial.extract_if(.., |file| durable_ids.contains(&file.file_id)) {
+            fs::remove_file(store.get_partial_path(file.file_id))?;
+        }
+        // The previous process may have been killed between a rename and this fsync.
+        sync_directory(&store.directory)?;
+        Ok((store, files))
     }
 
     fn get_partial_path(&self, file_id: u64) -> PathBuf {

@@ -32,7 +32,9 @@ impl BlobStore {
     /// Does what [`Self::scan_file`] does, but reads the disk instead of the page cache.
     pub fn scrub_file(&self, file: BlobFile) -> Option<Vec<u32>> {
         if self.is_packed(file) {
-            self.pack.evict_stale_slot(file.file_id);
+            if self.pack.evict_stale_slot(file.file_id).is_err() {
+                return Some(Vec::new());
+            }
         } else if let Ok(handle) = self.open_file(file, false)
             && let Some(mut reader) = DirectReader::open(&handle)
         {

@@ -152,3 +152,15 @@ fn lists_a_truncated_file_as_damaged() {
         assert_eq!(open_store(directory.path()).1.damaged, [file]);
     }
 }
+
+#[test]
+fn keeps_only_the_complete_copy_of_a_file_that_has_both_names() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _) = open_store(directory.path());
+    let file = write_blob(&store, &[0, 1, 2]);
+    store.sync_file(file).unwrap();
+    write_blob(&store, &[0]);
+    let (store, files) = open_store(directory.path());
+    assert_eq!((files.durable, files.partial), (vec![file], vec![]));
+    store.open_reader(file).unwrap().verify().unwrap();
+}

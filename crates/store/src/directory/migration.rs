@@ -1,11 +1,13 @@
 //! The file `format`, and the migration of a directory that an earlier release wrote.
 //!
-//! Each step stages new files in `migration-N/`, replaces `format` with N, and then moves the staged
+//! Each step stages new files in `migration-N/`, changes `format` to N, and then moves the staged
 //! files into the directory. Until `format` changes, the directory is whole in the earlier format.
 //! Afterwards, the earlier release refuses it, and every start completes the move.
 
 use std::{
-    fs, io,
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
@@ -60,7 +62,14 @@ impl DataDirectory {
     }
 
     pub(super) fn write_format(&self, version: u32) -> io::Result<()> {
-        replace_file(&self.get_path("format"), format!("{FORMAT_PREFIX}{version}\n").as_bytes())
+        let (path, line) = (self.get_path("format"), format!("{FORMAT_PREFIX}{version}\n"));
+        match File::options().write(true).open(&path) {
+            // Only one digit changes, which is atomic, and needs no space on a full disk.
+            Ok(file) if version < 10 => {
+                file.write_all_at(line.as_bytes(), 0).and_then(|()| file.sync_all())
+            }
+            _ => replace_file(&path, line.as_bytes()),
+        }
     }
 
     /// Migrates from format `stored_version` to [`FORMAT_VERSION`].
@@ -91,8 +100,8 @@ impl DataDirectory {
         let staging_path = self.get_staging_path(version);
         // The earlier release may have run since an interrupted attempt staged its files.
         ignore_missing_file(fs::remove_dir_all(&staging_path))?;
-        fs::create_dir(&staging_path)?;
         for (name, bytes) in STEPS[version as usize - 2](self)? {
+            fs::create_dir_all(&staging_path)?;
             replace_file(&staging_path.join(name), &bytes)?;
         }
         sync_directory(&self.path)
@@ -103,7 +112,8 @@ impl DataDirectory {
         if !staging_path.try_exists()? {
             return Ok(());
         }
-        // An interrupted attempt may have renamed `format` without this fsync.
+        // An interrupted attempt may have changed `format` without an fsync.
+        self.write_format(version)?;
         sync_directory(&self.path)?;
         move_files(&staging_path, &self.path)?;
         sync_directory(&self.path)?;
@@ -164,5 +174,17 @@ mod tests {
             assert_eq!(members, Some(encode_members(expected_address, &[1])), "{operation_count}");
             assert!(!directory.get_staging_path(2).exists());
         }
+    }
+
+    #[test]
+    fn a_step_without_files_creates_no_file() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::open(root.path()).unwrap();
+        directory.write_format(2).unwrap();
+        let get_change_time = || fs::metadata(root.path()).unwrap().modified().unwrap();
+        File::open(root.path()).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        directory.migrate_format(2).unwrap();
+        assert_eq!(directory.read_format().unwrap(), Some(FORMAT_VERSION));
+        assert_eq!(get_change_time(), std::time::UNIX_EPOCH);
     }
 }

@@ -1,7 +1,8 @@
 //! Finds the files of an output directory that are no part of the pulled version.
 //!
-//! Such a file can change what a loader makes of the directory. `pull` deletes it if it wrote that
-//! file itself, and otherwise refuses the directory.
+//! Such a file has the name of one of the version's, or can change what a loader makes of the
+//! directory. `pull` replaces or deletes it if it wrote that file itself, and otherwise refuses the
+//! directory.
 
 use std::{collections::BTreeSet, fs, path::Path};
 
@@ -9,6 +10,8 @@ use anyhow::{Context, Result, ensure};
 use mergemesh_api::{is_valid_directory, validate_file_name};
 use mergemesh_client::{StagedFile, hash_file};
 use mergemesh_types::Hash;
+
+use crate::client::parent::read_set_digest;
 
 /// Lists the files that pulls have written into its directory, apart from the weights.
 const INVENTORY_NAME: &str = ".mergemesh-files.json";
@@ -76,36 +79,45 @@ fn list_files<'a>(root: &Path, names: impl Iterator<Item = &'a str>) -> Result<B
 }
 
 /// Returns the files to delete from `directory` for a version with the files of `expected`. Fails
-/// if another file would change what is loaded.
+/// if another file would be overwritten, or would change what is loaded.
 pub async fn find_stale_files(
     directory: &Path,
     model_name: &str,
     expected: &Inventory,
 ) -> Result<BTreeSet<String>> {
     let pulled = read_inventory(directory);
-    let is_expected = |name: &String| {
-        name == model_name || expected.iter().any(|(expected_name, _)| expected_name == name)
-    };
+    let has_name =
+        |inventory: &Inventory, name: &str| inventory.iter().any(|(other, _)| other == name);
     // An edited inventory must not lead out of the directory.
     let names =
         expected.iter().chain(&pulled).map(|(name, _)| name.as_str()).filter(|name| {
             name.rsplit_once('/').is_some_and(|(parent, _)| is_valid_directory(parent))
         });
     let (mut stale_names, mut foreign_names) = (BTreeSet::new(), Vec::new());
-    for name in list_files(directory, names)?.into_iter().filter(|name| !is_expected(name)) {
-        let is_pulled = pulled.iter().any(|(pulled_name, _)| *pulled_name == name)
-            && (hash_file(&directory.join(&name)).await)
-                .is_some_and(|file| pulled.contains(&(name.clone(), file.hash)));
+    for name in list_files(directory, names)? {
+        let path = directory.join(&name);
+        let is_expected = name == model_name || has_name(expected, &name);
+        let is_pulled = if name == model_name {
+            // `save_pretrained` does not carry the digest over from the model that it loaded.
+            read_set_digest(&path).is_some()
+        } else {
+            (is_expected || has_name(&pulled, &name))
+                && hash_file(&path).await.is_some_and(|file| {
+                    let entry = (name.clone(), file.hash);
+                    pulled.contains(&entry) || expected.contains(&entry)
+                })
+        };
         if is_pulled {
-            stale_names.insert(name);
-        } else if is_read_by_loaders(&name) {
+            stale_names.extend((!is_expected).then_some(name));
+        } else if is_expected || is_read_by_loaders(&name) {
             foreign_names.push(name);
         }
     }
     ensure!(
         foreign_names.is_empty(),
-        "--output {directory:?} has files that are no part of this model and would change what is \
-         loaded: {}; remove them, choose another directory, or pull only the weights with --output {:?}",
+        "--output {directory:?} has files that `pull` did not write, and that it would overwrite or \
+         that would change what is loaded: {}; remove them, choose another directory, or replace only \
+         the weights with --output {:?}",
         foreign_names.join(", "),
         directory.join(model_name)
     );

@@ -75,14 +75,15 @@ impl PullOutput {
         let directory = self.model_path.parent().filter(|parent| *parent != Path::new(""));
         let directory = directory.unwrap_or(Path::new("."));
         let lock = LockedDirectory::lock(directory).await.with_context(describe_failure)?;
-        let (mut pool_files, mut inventory, mut stale_names) = Default::default();
+        let (mut pool_files, mut inventory) = Default::default();
         let mut model_name = MODEL_FILE_NAME;
         if self.is_directory {
             pool_files = client.list_files(request.pool).await?;
             inventory =
                 Inventory::from_iter(pool_files.iter().map(|file| (file.name.clone(), file.hash)));
             model_name = fetch_model_name(client, request.pool, &pool_files, directory).await?;
-            stale_names = find_stale_files(directory, model_name, &inventory).await?;
+            // A refusal should not wait for the download.
+            find_stale_files(directory, model_name, &inventory).await?;
         }
         let model_path = self.model_path.with_file_name(model_name);
         let StagedModel { model, manifest, file } =
@@ -100,10 +101,12 @@ impl PullOutput {
                 let file = file.with_context(|| format!("cannot write {path:?}"))?;
                 changes.push((PathBuf::from(&name), Some(file)));
             }
-            stale_names.remove(&name);
             inventory.insert((name, hash));
         }
-        changes.extend(stale_names.into_iter().map(|name| (name.into(), None)));
+        if self.is_directory {
+            let stale_names = find_stale_files(directory, model_name, &inventory).await?;
+            changes.extend(stale_names.into_iter().map(|name| (name.into(), None)));
+        }
         changes.extend(file.map(|file| (model_name.into(), Some(file))));
         if self.is_directory {
             // After a crash, the files of either version must count as pulled.

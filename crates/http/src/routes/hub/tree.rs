@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use axum::{Json, body::Bytes, extract::RawQuery};
+use axum::{Json, body::Body, extract::RawQuery};
 use futures::{StreamExt, future};
 use mergemesh_api::{ApiError, ErrorCode, FileEntry};
 use mergemesh_node::OpenPoolFile;
@@ -11,7 +11,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::{HubError, HubPath, Snapshot, weights};
-use crate::{download::read_module, state::RequestState};
+use crate::{download::read_module, state::RequestState, upload::read_body};
 
 /// The bytes of a Git LFS pointer, without the digits of its file's size.
 const POINTER_SIZE: usize = 125;
@@ -124,8 +124,10 @@ pub async fn list_hub_files(
 pub async fn describe_hub_paths(
     state: RequestState,
     path: HubPath,
-    form: Bytes,
+    body: Body,
 ) -> Result<Json<Vec<HubFile>>, HubError> {
+    let _permit = state.acquire_permit(&state.listing_limit)?;
+    let form = read_body(body, state.limits, "a request for paths").await?;
     let fields = form_urlencoded::parse(&form).filter(|(name, _)| name == "paths");
     let names: BTreeSet<_> = fields.map(|(_, value)| value).collect();
     Ok(Json(describe_paths(&state, &path, |name| names.contains(name)).await?))

@@ -2,6 +2,7 @@
 
 mod condition;
 mod digest_search;
+mod history_copy;
 mod manifest;
 mod report;
 mod settled;
@@ -11,6 +12,7 @@ mod wait;
 use std::time::Duration;
 
 pub(crate) use condition::Condition;
+pub(crate) use history_copy::HistoryCopyState;
 use mergemesh_protocol::{
     Event, MAX_QUERY_TIMEOUT, QueryId, QueryRequest, QueryResult, QueryScope,
 };
@@ -48,6 +50,7 @@ enum Question {
         pool_id: Hash,
         condition: Condition,
     },
+    History(history_copy::HistoryQuestion),
 }
 
 fn encode_value(value: &impl Serialize) -> Vec<u8> {
@@ -92,6 +95,7 @@ impl Node {
             Question::MayServe { pool_id, condition } => {
                 encode_value(&self.answer_may_serve(pool_id, condition))
             }
+            Question::History(question) => self.answer_history_question(question).await?,
             Question::HasManifest { pool_id, set_digest } => {
                 self.has_manifest(pool_id, set_digest).await.then(Vec::new)?
             }

@@ -73,7 +73,7 @@ impl Node {
         };
         NodeReport {
             identity: self.0.identity.clone(),
-            ready: core.is_ready(),
+            ready: self.check_core_readiness(core).is_ok(),
             record_count: core.get_records().get_count() as u64,
             record_root: core.get_records().get_root(),
             divergence_alarm_count: core.get_counters().divergence_alarms,

@@ -24,7 +24,12 @@ pub(crate) fn describe_pool_problems(core: &Core, pool_id: &Hash) -> Vec<String>
 
 impl Node {
     pub fn check_readiness(&self) -> Result<(), NotReady> {
-        self.read_state().core.check_readiness()
+        self.check_core_readiness(&self.read_state().core)
+    }
+
+    pub(crate) fn check_core_readiness(&self, core: &Core) -> Result<(), NotReady> {
+        core.check_readiness()?;
+        self.0.history_copy.is_complete().then_some(()).ok_or(NotReady::CopyingHistory)
     }
 
     pub fn get_pool_metrics(&self) -> Vec<PoolMetrics> {

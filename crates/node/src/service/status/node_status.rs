@@ -35,7 +35,7 @@ impl Node {
         NodeStatus {
             node_id: self.0.identity.node_id,
             region: self.0.identity.region.to_string(),
-            ready: core.is_ready(),
+            ready: self.check_core_readiness(core).is_ok(),
             member_count: core.count_members() as u64,
             record_count: core.get_records().get_count() as u64,
             record_root: core.get_records().get_root(),

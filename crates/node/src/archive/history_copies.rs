@@ -1,0 +1,88 @@
+//! Reads and stores the parts of histories that nodes copy from each other.
+
+use std::{collections::HashSet, io, sync::Arc};
+
+use mergemesh_api::ApiError;
+use mergemesh_quota::Account;
+use mergemesh_store::Purpose;
+use mergemesh_types::Hash;
+use serde::{Deserialize, Serialize};
+
+use super::{Archive, history::LogKind};
+use crate::threads::run_and_wait;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct SegmentKey {
+    pub pool_id: Hash,
+    kind: LogKind,
+    first_sequence: u64,
+}
+
+/// Merges wait for the lock of the logs, so each operation here holds it for one segment.
+impl Archive {
+    /// Returns the segments of all logs of the pool, in ascending order.
+    pub async fn list_segments(
+        self: &Arc<Self>,
+        account: &Account,
+        pool_id: Hash,
+    ) -> Result<Vec<SegmentKey>, ApiError> {
+        self.run_reader(account, move |history, logs| {
+            let mut keys = Vec::new();
+            for kind in LogKind::ALL {
+                let create_key = |first_sequence| SegmentKey { pool_id, kind, first_sequence };
+                let log = history.open_log(logs, pool_id, kind)?;
+                keys.extend(log.list_segments().into_iter().map(create_key));
+            }
+            Ok(keys)
+        })
+        .await
+    }
+
+    pub async fn list_digest_prefixes(
+        self: &Arc<Self>,
+        account: &Account,
+        key: SegmentKey,
+    ) -> Result<Vec<u64>, ApiError> {
+        self.run_reader(account, move |history, logs| {
+            history.open_log(logs, key.pool_id, key.kind)?.list_prefixes(key.first_sequence)
+        })
+        .await
+    }
+
+    pub async fn export_versions(
+        self: &Arc<Self>,
+        account: &Account,
+        key: SegmentKey,
+        is_selected: impl Fn(usize) -> bool + Send + 'static,
+    ) -> Result<Vec<u8>, ApiError> {
+        self.run_reader(account, move |history, logs| {
+            let log = history.open_log(logs, key.pool_id, key.kind)?;
+            log.export_versions(key.first_sequence, is_selected)
+        })
+        .await
+    }
+
+    /// Stores the exported versions durably, and returns `known_prefixes` with theirs.
+    pub async fn import_versions(
+        self: &Arc<Self>,
+        pool_id: Hash,
+        bytes: Vec<u8>,
+        mut known_prefixes: HashSet<u64>,
+    ) -> io::Result<HashSet<u64>> {
+        let archive = self.clone();
+        run_and_wait(move || {
+            let paths = archive.history.read_logs(|logs| {
+                let log = archive.history.open_log(logs, pool_id, LogKind::Copies)?;
+                archive.disk.reserve.allocate_space(
+                    Purpose::Payload,
+                    bytes.len() as u64,
+                    || Ok(()),
+                )?;
+                log.import_versions(&bytes, &mut known_prefixes)?;
+                io::Result::Ok(log.take_unsynced_paths())
+            })?;
+            archive.history.sync_paths(paths).map(|()| known_prefixes)
+        })
+        .await
+    }
+}

@@ -1,0 +1,263 @@
+//! Keeps earlier versions known while nodes are replaced.
+//!
+//! A starting node copies the manifests that it lacks from some peers, and is not ready before that.
+//! Nodes coalesce writes differently, so one may be the only node that published a version. A stopping
+//! node therefore lets a peer copy its manifests.
+
+use std::{
+    collections::HashSet,
+    sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail};
+use mergemesh_protocol::{MAX_QUERY_TIMEOUT, QueryScope, REPLICA_COUNT};
+use mergemesh_quota::Account;
+use mergemesh_types::Hash;
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::{Question, decode_rows, encode_value};
+use crate::{Node, archive::SegmentKey, driver::StateCondition};
+
+/// The control connection carries a page, and records wait behind it.
+const MAX_PAGE_SIZE: usize = 1 << 20;
+const MAX_LISTED_PREFIX_COUNT: usize = 32_768;
+/// A peer at its rate limit refuses a query, and has room again after a few milliseconds.
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_ATTEMPT_COUNT: usize = 3;
+/// With the 11 s of the requests in progress, it is below `TimeoutStopSec` of the systemd unit.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub(crate) struct HistoryCopyState {
+    is_complete: AtomicBool,
+    is_stopping: AtomicBool,
+    /// One copy runs at a time, so that no manifest is stored twice.
+    lock: tokio::sync::Mutex<()>,
+}
+
+impl HistoryCopyState {
+    pub fn is_complete(&self) -> bool {
+        self.is_complete.load(Ordering::Relaxed)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum HistoryQuestion {
+    /// Answered with a [`SegmentPage`].
+    ListSegments { after: Option<SegmentKey> },
+    /// Answered with a part of the export of the entries whose bit is set.
+    ExportSegment { key: SegmentKey, selection: Vec<u8>, offset: usize },
+    /// Asks the receiver to copy from this peer. It answers whether it has everything now, and does
+    /// not answer if it is stopping too.
+    CopyFrom { node_id: Hash },
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct SegmentPage {
+    /// Each has the prefixes of its set digests.
+    segments: Vec<(SegmentKey, Vec<u64>)>,
+    has_more: bool,
+}
+
+impl Node {
+    /// The queries have their own rate limit, since no team has this name.
+    fn clone_for_history(&self) -> Self {
+        self.clone_for_account(Account { team: "version history".into(), ..Account::default() })
+    }
+
+    /// Returns the node ids of the linked peers, in random order.
+    fn list_peer_ids(&self) -> Vec<Hash> {
+        let node_ids: HashSet<_> =
+            self.read_state().core.iter_linked_peers().map(|peer| peer.node_id).collect();
+        let mut node_ids = Vec::from_iter(node_ids);
+        node_ids.shuffle(&mut rand::rng());
+        node_ids
+    }
+
+    /// Returns the ids of the pools whose history is kept, in ascending order.
+    fn list_unpurged_pool_ids(&self) -> Vec<Hash> {
+        let state = self.read_state();
+        let pools = state.core.get_pools();
+        let mut pool_ids =
+            Vec::from_iter(pools.iter_all().map(|(id, _)| *id).filter(|id| !pools.is_purged(id)));
+        pool_ids.sort_unstable();
+        pool_ids
+    }
+
+    /// Returns `None` if the peer is silent or gives no answer.
+    async fn ask_peer<T: DeserializeOwned>(
+        &self,
+        node_id: Hash,
+        question: HistoryQuestion,
+    ) -> Option<T> {
+        let question = Question::History(question);
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let scope = QueryScope::Route(vec![node_id]);
+            let result = self.query_fleet(scope, &question, MAX_QUERY_TIMEOUT).await;
+            if !result.rows.is_empty() || !result.is_partial {
+                return decode_rows(&result).next().map(|(_, value)| value);
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+        None
+    }
+
+    pub(super) async fn answer_history_question(
+        &self,
+        question: HistoryQuestion,
+    ) -> Option<Vec<u8>> {
+        let node = self.clone_for_history();
+        Some(match question {
+            HistoryQuestion::ListSegments { after } => {
+                encode_value(&node.read_segment_page(after).await.ok()?)
+            }
+            HistoryQuestion::ExportSegment { key, selection, offset } => {
+                let is_selected = move |index: usize| {
+                    selection.get(index / 8).is_some_and(|byte| byte >> (index % 8) & 1 == 1)
+                };
+                let archive = &node.0.components.archive;
+                let bytes =
+                    archive.export_versions(node.get_account(), key, is_selected).await.ok()?;
+                let rest = bytes.get(offset..)?;
+                encode_value(&&rest[..rest.len().min(MAX_PAGE_SIZE)])
+            }
+            HistoryQuestion::CopyFrom { node_id } => {
+                let is_stopping = node.0.history_copy.is_stopping.load(Ordering::Relaxed);
+                if is_stopping || !node.read_state().core.is_caught_up() {
+                    return None;
+                }
+                // A copy that is cut short keeps its progress, and the peer asks again.
+                let copy = tokio::time::timeout(MAX_QUERY_TIMEOUT / 2, node.copy_history(node_id));
+                encode_value(&copy.await.map_or(Ok(false), |result| result.map(|_| true)).ok()?)
+            }
+        })
+    }
+
+    async fn read_segment_page(&self, after: Option<SegmentKey>) -> Result<SegmentPage> {
+        let (archive, account) = (&self.0.components.archive, self.get_account());
+        let (mut page, mut prefix_count) = (SegmentPage::default(), 0);
+        let pool_ids = self.list_unpurged_pool_ids().into_iter();
+        for pool_id in pool_ids.filter(|id| after.is_none_or(|key| *id >= key.pool_id)) {
+            for key in archive.list_segments(account, pool_id).await? {
+                if prefix_count >= MAX_LISTED_PREFIX_COUNT {
+                    return Ok(SegmentPage { has_more: true, ..page });
+                } else if Some(key) > after {
+                    let prefixes = archive.list_digest_prefixes(account, key).await?;
+                    prefix_count += prefixes.len();
+                    page.segments.push((key, prefixes));
+                }
+            }
+        }
+        Ok(page)
+    }
+
+    /// Stores the manifests that only the peer has, and returns whether it has any history.
+    async fn copy_history(&self, node_id: Hash) -> Result<bool> {
+        let _guard = self.0.history_copy.lock.lock().await;
+        let (pool_ids, mut after) = (self.list_unpurged_pool_ids(), None);
+        loop {
+            let page = self.ask_peer(node_id, HistoryQuestion::ListSegments { after }).await;
+            let SegmentPage { segments, has_more } = page.context("it did not list its history")?;
+            for segments in segments.chunk_by(|left, right| left.0.pool_id == right.0.pool_id) {
+                if pool_ids.binary_search(&segments[0].0.pool_id).is_ok() {
+                    self.copy_segments(node_id, segments).await?;
+                }
+            }
+            after = segments.last().map(|(key, _)| *key).or(after);
+            if !has_more {
+                return Ok(after.is_some());
+            }
+        }
+    }
+
+    /// `segments` belong to one pool.
+    async fn copy_segments(
+        &self,
+        node_id: Hash,
+        segments: &[(SegmentKey, Vec<u64>)],
+    ) -> Result<()> {
+        let (archive, account) = (&self.0.components.archive, self.get_account());
+        let (pool_id, mut known_prefixes) = (segments[0].0.pool_id, HashSet::new());
+        for key in archive.list_segments(account, pool_id).await? {
+            known_prefixes.extend(archive.list_digest_prefixes(account, key).await?);
+        }
+        for (key, prefixes) in segments {
+            let select_missing = |prefixes: &[u64]| {
+                let bits = prefixes.iter().map(|prefix| u8::from(!known_prefixes.contains(prefix)));
+                bits.rev().fold(0, |byte, bit| byte << 1 | bit)
+            };
+            let selection: Vec<u8> = prefixes.chunks(8).map(select_missing).collect();
+            if selection.iter().any(|byte| *byte != 0) {
+                let bytes = self.download_export(node_id, *key, selection).await?;
+                known_prefixes = archive.import_versions(pool_id, bytes, known_prefixes).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn download_export(
+        &self,
+        node_id: Hash,
+        key: SegmentKey,
+        selection: Vec<u8>,
+    ) -> Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        loop {
+            let (selection, offset) = (selection.clone(), bytes.len());
+            let question = HistoryQuestion::ExportSegment { key, selection, offset };
+            let Some(page) = self.ask_peer::<Vec<u8>>(node_id, question).await else {
+                bail!("it did not send a segment of pool {}", key.pool_id);
+            };
+            bytes.extend(&page);
+            if page.len() < MAX_PAGE_SIZE {
+                return Ok(bytes);
+            }
+        }
+    }
+
+    pub(crate) async fn copy_initial_history(self) {
+        let node = self.clone_for_history();
+        node.0.driver.wait_until(StateCondition::CaughtUp).await;
+        let (has_pools, mut source_count) = (!node.list_unpurged_pool_ids().is_empty(), 0);
+        for node_id in node.list_peer_ids().into_iter().filter(|_| has_pools) {
+            match node.copy_history(node_id).await {
+                // A peer without a history may be as new as this node.
+                Ok(has_history) => source_count += usize::from(has_history),
+                Err(error) => {
+                    tracing::warn!(%error, %node_id, "cannot copy a peer's version history")
+                }
+            }
+            if source_count == REPLICA_COUNT {
+                break;
+            }
+        }
+        node.0.history_copy.is_complete.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns once a peer has every manifest of this node, or none can take them.
+    pub(crate) async fn hand_over_history(&self) {
+        self.0.history_copy.is_stopping.store(true, Ordering::Relaxed);
+        let node = self.clone_for_history();
+        let ask_peers = async {
+            for peer_id in node.list_peer_ids().into_iter().take(MAX_ATTEMPT_COUNT) {
+                let create_question =
+                    || HistoryQuestion::CopyFrom { node_id: node.0.identity.node_id };
+                while let Some(is_complete) = node.ask_peer(peer_id, create_question()).await {
+                    if is_complete {
+                        return true;
+                    }
+                }
+            }
+            false
+        };
+        if !node.list_unpurged_pool_ids().is_empty()
+            && tokio::time::timeout(HANDOVER_TIMEOUT, ask_peers).await != Ok(true)
+        {
+            tracing::warn!(
+                "no peer has copied the version history; it is only in the data directory"
+            );
+        }
+    }
+}
