@@ -21,6 +21,9 @@ use crate::{
     SlotWrite, slots::Slots,
 };
 
+/// Bounds the work for a record with an arbitrary revision.
+const SUPERSEDED_REVISION_COUNT: u32 = 8;
+
 /// One pool's observed-remove set. The element is a payload hash, and its tags are its revisions.
 /// A contribution that is not retracted is **saved**, and one that a slot also selects is **live**.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -30,6 +33,8 @@ pub struct OrSet {
     elements: HashMap<Hash, Element>,
     /// For each payload, the restriction of resubmission with the highest revision.
     restrictions: HashMap<Hash, Option<(u32, Record)>>,
+    /// The contribution ids of the [`SUPERSEDED_REVISION_COUNT`] revisions before each resubmission.
+    superseded_ids: BTreeSet<Hash>,
     slots: Slots,
     index: Index,
 }
@@ -109,7 +114,7 @@ impl Element {
 
 impl OrSet {
     pub(crate) fn apply_add(&mut self, record: &Record, add: &Add) -> ContributionChange {
-        self.update_payload(add.payload.hash, add.revision, |set| {
+        let mut change = self.update_payload(add.payload.hash, add.revision, |set| {
             defects::drop_earlier_retraction(set, record, add.payload.hash);
             let tag = set.insert_tag(add.payload.hash, add.revision);
             if !tag.add_records.contains(record) {
@@ -121,7 +126,14 @@ impl OrSet {
                 let element = set.elements.entry(add.payload.hash).or_default();
                 element.resubmitted_revision = element.resubmitted_revision.max(add.revision);
             }
-        })
+        });
+        for revision in add.revision.saturating_sub(SUPERSEDED_REVISION_COUNT)..add.revision {
+            let id = derive_contribution_id(&add.payload.hash, revision);
+            if self.superseded_ids.insert(id) && self.get_tag(&id).is_none() {
+                change.contribution_ids.insert(id);
+            }
+        }
+        change
     }
 
     pub(crate) fn apply_retraction(

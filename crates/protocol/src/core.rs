@@ -10,6 +10,7 @@ mod encodings;
 mod peers;
 mod publish;
 mod records;
+mod searches;
 #[cfg(test)]
 mod staleness_tests;
 mod status;
@@ -124,6 +125,7 @@ impl Core {
                 self.route_message(LinkId::LOCAL, message);
             }
         }
+        self.advance_searches();
         // Scheduling only here lets a batch of records or chunks share requests and merges.
         self.schedule_transfers();
         self.schedule_merges();

@@ -237,6 +237,39 @@ impl OrSet {
         self.slots.list_recent_writes(slot)
     }
 
+    /// Iterates over the last selection of each known contribution that a write outside
+    /// [`Self::list_recent_writes`] has selected, with the batch of that selection.
+    pub fn iter_older_selections(
+        &self,
+        slot: &SlotKey,
+    ) -> impl Iterator<Item = (Selection, BatchKey)> {
+        let tags = self.slots.iter_older_id_ranges(slot).flat_map(|range| self.tags.range(range));
+        tags.filter_map(move |(&contribution_id, _)| {
+            let write = self.slots.get_history(&contribution_id)?.get_last_write(slot)?;
+            let selection = Selection { contribution_id, weight: write.weight, order: write.order };
+            (write.action == SlotAction::Select).then(|| (selection, write.get_batch()))
+        })
+    }
+
+    /// Returns whether the contribution was made inactive after it had left `slot`.
+    pub fn is_kept_in_slot(&self, contribution_id: &Hash, slot: &SlotKey) -> bool {
+        let history = self.slots.get_history(contribution_id);
+        history.filter(|history| !history.keep_records.is_empty()).is_some_and(|history| {
+            let own_head = history.get_last_write(slot).map(|write| write.order.id);
+            let own_head = own_head.unwrap_or_else(|| slot.compute_initial_head());
+            history.is_kept(&own_head) && self.get_slot_head(slot) != own_head
+        })
+    }
+
+    /// Returns whether the contribution is retracted. A resubmission of its payload shows that too,
+    /// even if no record of the contribution itself has arrived.
+    pub fn is_retracted(&self, contribution_id: &Hash) -> bool {
+        match self.get_tag(contribution_id) {
+            Some(tag) => self.is_removed(&tag.payload_hash, tag.revision),
+            None => self.superseded_ids.contains(contribution_id),
+        }
+    }
+
     /// Returns the plain push that an implicit slot selects, or had selected before its first write.
     pub fn get_initial_selection(&self, slot: &SlotKey) -> Option<Selection> {
         let SlotName::Implicit(id) = &slot.name else { return None };

@@ -93,6 +93,11 @@ impl History {
         get_or_insert(&mut self.keep_records, compare, || record.clone());
     }
 
+    pub fn get_last_write(&self, slot: &SlotKey) -> Option<&LastWrite> {
+        let index = self.slots.binary_search_by(|entry| (*entry.0).cmp(slot)).ok()?;
+        self.slots[index].1.as_ref()
+    }
+
     pub fn get_replacement_time_ms(&self, head: &Hash) -> Option<u64> {
         let index = self.replaced_heads.binary_search_by(|entry| entry.0.cmp(head)).ok()?;
         Some(self.replaced_heads[index].1)

@@ -8,7 +8,8 @@ mod history;
 mod write;
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
+    ops::RangeInclusive,
     sync::Arc,
 };
 
@@ -22,8 +23,10 @@ use self::{batches::Batches, history::History};
 use crate::Record;
 
 /// How many of a slot's highest-ordered writes are indexed. A node that lacks the head's payload
-/// looks among them for one that it holds.
+/// looks among them first for one that it holds.
 const RECENT_WRITE_COUNT: usize = 64;
+
+type IdPrefix = [u8; 8];
 
 /// A write whose batch is complete.
 #[derive(Debug, PartialEq, Eq)]
@@ -46,6 +49,9 @@ pub(crate) struct Slots {
     /// In descending order: each slot's [`RECENT_WRITE_COUNT`] highest writes, of which the first is
     /// the head, and the highest one that emptied the slot.
     recent_writes: BTreeMap<Arc<SlotKey>, Vec<Arc<AppliedWrite>>>,
+    /// The contributions that each slot's other writes have selected. Every replacement adds one for
+    /// good, so only the prefixes of their ids are stored.
+    older_id_prefixes: BTreeMap<Arc<SlotKey>, BTreeSet<IdPrefix>>,
     /// By contribution id. A contribution that only a plain push has selected has no entry.
     /// A history is boxed, since up to half of the table is empty.
     histories: HashMap<Hash, Box<History>>,
@@ -65,18 +71,19 @@ impl AppliedWrite {
     }
 }
 
-fn insert_recent_write(writes: &mut Vec<Arc<AppliedWrite>>, applied: &Arc<AppliedWrite>) {
+/// Returns the write that is no longer among `writes`, or has not become one of them.
+fn insert_recent_write(
+    writes: &mut Vec<Arc<AppliedWrite>>,
+    applied: &Arc<AppliedWrite>,
+) -> Option<Arc<AppliedWrite>> {
     let index = writes.partition_point(|other| other.is_higher_than(Some(applied)));
     if applied.is_higher_than(writes.get(index)) {
         writes.reserve_exact(1);
         writes.insert(index, applied.clone());
     }
     let emptying_index = writes.iter().position(|write| write.get_selection().is_none());
-    let mut indexes = 0..;
-    writes.retain(|_| {
-        let index = indexes.next();
-        index < Some(RECENT_WRITE_COUNT) || index == emptying_index
-    });
+    let older_index = (RECENT_WRITE_COUNT..writes.len()).find(|it| Some(*it) != emptying_index)?;
+    Some(writes.remove(older_index))
 }
 
 impl Slots {
@@ -85,7 +92,12 @@ impl Slots {
         let write = &applied.write;
         let slot = (self.recent_writes.get_key_value(&write.slot))
             .map_or_else(|| Arc::new(write.slot.clone()), |(slot, _)| slot.clone());
-        insert_recent_write(self.recent_writes.entry(slot.clone()).or_default(), applied);
+        let older =
+            insert_recent_write(self.recent_writes.entry(slot.clone()).or_default(), applied);
+        if let Some(selection) = older.and_then(|older| older.get_selection()) {
+            let prefix = *selection.contribution_id.0.first_chunk().expect("a hash has 32 bytes");
+            self.older_id_prefixes.entry(slot.clone()).or_default().insert(prefix);
+        }
         self.histories
             .entry(write.contribution_id)
             .or_default()
@@ -106,6 +118,18 @@ impl Slots {
 
     pub fn list_recent_writes(&self, slot: &SlotKey) -> &[Arc<AppliedWrite>] {
         self.recent_writes.get(slot).map_or(&[], Vec::as_slice)
+    }
+
+    /// Iterates over ranges that contain the ids which the slot's older writes have selected.
+    pub fn iter_older_id_ranges(
+        &self,
+        slot: &SlotKey,
+    ) -> impl Iterator<Item = RangeInclusive<Hash>> {
+        let extend_prefix = |prefix: &IdPrefix, byte| {
+            Hash(std::array::from_fn(|index| prefix.get(index).copied().unwrap_or(byte)))
+        };
+        let prefixes = self.older_id_prefixes.get(slot).into_iter().flatten();
+        prefixes.map(move |prefix| extend_prefix(prefix, 0)..=extend_prefix(prefix, u8::MAX))
     }
 
     pub fn iter_heads(&self) -> impl Iterator<Item = &Arc<AppliedWrite>> {

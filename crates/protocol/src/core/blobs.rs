@@ -188,6 +188,7 @@ impl Core {
         for blob in blobs {
             self.collector.request_blob(self.context.now, blob.get_payload_id());
             self.transfers.fetch_leased_blob(&self.context, transfer_view!(self), blob);
+            self.transfers.record_read(self.context.now, &blob.get_payload_id());
         }
     }
 

@@ -206,9 +206,10 @@ impl Core {
         self.transfers.get_last_progress(payload_id).map(|time| self.context.now - time)
     }
 
-    /// Returns whether this node has asked for the blob in vain for [`GONE_TIMEOUT`].
+    /// Returns whether this node has asked for the blob in vain for [`GONE_TIMEOUT`], and a search in
+    /// that time has shown that no reachable node holds it.
     pub fn is_blob_gone(&self, payload_id: &PayloadId) -> bool {
-        self.transfers.is_idle(&self.blobs, self.context.now, payload_id, GONE_TIMEOUT)
+        self.transfers.is_gone(&self.blobs, self.context.now, payload_id, GONE_TIMEOUT)
     }
 
     /// Returns the number of blobs that are held, and the number being transferred.

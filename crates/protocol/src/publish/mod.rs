@@ -32,7 +32,7 @@ use std::{
 };
 
 use mergemesh_crdt::{AppliedWrite, ContributionChange, OrSet, Pool, Pools, Record};
-use mergemesh_types::{ContributionSet, Hash, PayloadId, derive_contribution_id};
+use mergemesh_types::{BlobRef, ContributionSet, Hash, PayloadId, derive_contribution_id};
 
 pub(crate) use self::channels::ServedChannels;
 use self::{publisher::Publisher, slots::PoolView, tuning::POOLS_PER_SUMMARY};
@@ -114,6 +114,13 @@ impl Publishers {
     pub fn is_waiting_for_payload(&self, pools: &Pools, payload_id: &PayloadId) -> bool {
         self.iter_with_sets(pools)
             .any(|(publisher, set)| publisher.is_waiting_for_payload(set, payload_id))
+    }
+
+    /// Lists the payloads that slots wait for although they are not their winners', each with whether it
+    /// is needed only because a winner is unavailable.
+    pub fn list_replaced_payloads(&self, pools: &Pools) -> Vec<(BlobRef, bool)> {
+        let publishers = self.iter_with_sets(pools);
+        publishers.flat_map(|(publisher, set)| publisher.iter_replaced_payloads(set)).collect()
     }
 
     /// Returns whether a published version, or the next one, has the payload.

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use mergemesh_crdt::{AppliedWrite, ContributionChange, OrSet, Pool, Status};
-use mergemesh_types::{ContributionSet, Hash, PayloadId, defects::Defect};
+use mergemesh_types::{BlobRef, ContributionSet, Hash, PayloadId, defects::Defect};
 
 use super::{
     PublishOutput, PublishView,
@@ -130,6 +130,14 @@ impl Publisher {
     pub fn is_waiting_for_payload(&self, set: &OrSet, payload_id: &PayloadId) -> bool {
         (set.get_saved(payload_id))
             .is_some_and(|saved| self.slots.is_fetching(set, &saved.contribution.contribution_id))
+    }
+
+    /// See [`super::Publishers::list_replaced_payloads`].
+    pub fn iter_replaced_payloads(&self, set: &OrSet) -> impl Iterator<Item = (BlobRef, bool)> {
+        let ids = self.slots.iter_fetched_replaced_ids().filter(|_| !self.requires_upgrade);
+        ids.filter_map(|(id, is_predecessor)| {
+            Some((set.get_saved_by_id(&id)?.get_payload(), is_predecessor))
+        })
     }
 
     /// Returns whether the published version, the running job or the ready set has the payload.

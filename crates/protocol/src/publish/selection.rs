@@ -8,14 +8,15 @@ use mergemesh_crdt::SlotOrder;
 /// What a node can do with a contribution.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum ContributionState {
+    /// It is retracted, or was deactivated after its replacement.
     Retracted,
     /// The node has verified its payload.
     Held,
-    /// The payload is missing, and its timeout has not passed.
+    /// The payload is missing, and may still arrive.
     Pending,
     /// Peers have the payload, but this node's disk has not accepted it within the timeout.
     RefusedByDisk,
-    /// No reachable node has supplied the payload within the timeout.
+    /// A complete search has shown that no reachable node holds the payload.
     Unavailable,
 }
 
@@ -36,7 +37,8 @@ pub(super) struct SlotValue {
 pub(super) struct SlotInput<'a> {
     /// In descending order, so the first is the winner.
     pub values: &'a [SlotValue],
-    /// The order at which the slot was last served empty. No earlier value returns.
+    /// The order at which the slot was last served empty. No earlier value returns, unless the winner
+    /// is unavailable: all nodes must then select the same one, whatever they have served.
     pub emptied_order: SlotOrder,
     pub last_version: LastVersion,
     /// Whether any slot can show neither its pending rollback nor a later write.
@@ -74,18 +76,48 @@ pub(super) struct SlotDecision {
     pub blocker: Option<Blocker>,
 }
 
+fn is_winner_unavailable(values: &[SlotValue]) -> bool {
+    values.first().is_some_and(|winner| winner.state == Some(ContributionState::Unavailable))
+}
+
+/// Returns the index of the value on which all nodes converge: the winner or, if that is unavailable,
+/// the latest value that is neither retracted nor known to be unavailable.
+fn find_target(values: &[SlotValue]) -> Option<usize> {
+    values.iter().enumerate().position(|(index, value)| match value.state {
+        Some(ContributionState::Unavailable) => false,
+        Some(ContributionState::Retracted) => index == 0,
+        _ => true,
+    })
+}
+
+/// Lists the indexes of the predecessors that the node fetches because the winner is unavailable.
+/// They precede `end_index`, the value that the slot shows.
+///
+/// The unavailable ones are listed too, since their holders may return. The number of the others grows
+/// with theirs, so the first predecessor is fetched alone and a long evicted history takes few searches.
+pub(super) fn list_fetched_predecessors(values: &[SlotValue], end_index: usize) -> Vec<usize> {
+    let has_state = |index: &usize, state| values[*index].state == Some(state);
+    let candidates = (0..end_index).filter(|index| !has_state(index, ContributionState::Retracted));
+    let unavailable =
+        candidates.clone().take_while(|it| has_state(it, ContributionState::Unavailable));
+    let fetched_count = unavailable.count().saturating_pow(2);
+    candidates.skip(1).take(fetched_count).collect()
+}
+
 /// Selects the slot's value in the next version.
 pub(super) fn select_value(input: SlotInput) -> SlotDecision {
     use ContributionState::{Held, Pending, RefusedByDisk, Retracted, Unavailable};
 
     let SlotInput { values, emptied_order, last_version, is_rollback_blocked } = input;
-    let values = &values[..values.partition_point(|value| value.order >= emptied_order)];
-    // Only the winner empties the slot by its retraction or its absence. A superseded one is skipped.
+    let min_order =
+        if is_winner_unavailable(values) { SlotOrder::default() } else { emptied_order };
+    let values = &values[..values.partition_point(|value| value.order >= min_order)];
+    // Only the winner empties the slot by its retraction. A superseded one is skipped.
     let index = values.iter().enumerate().position(|(index, value)| match value.state {
         _ if value.is_pending_rollback && is_rollback_blocked => false,
         None | Some(Held) => true,
-        Some(Retracted | Unavailable) => index == 0,
-        Some(Pending | RefusedByDisk) => false,
+        Some(Retracted) => index == 0,
+        Some(Pending | RefusedByDisk | Unavailable) => false,
     });
     let is_included = index.is_some_and(|index| values[index].state == Some(Held));
 
@@ -99,9 +131,11 @@ pub(super) fn select_value(input: SlotInput) -> SlotDecision {
         LastVersion::MayHaveSlot => is_included,
     };
     let blocker = required_index.and_then(|required_index| {
-        // If no node has the required payload any more, the winner's takes its role.
-        let index =
-            if values[required_index].state == Some(Unavailable) { 0 } else { required_index };
+        // If no node has the required payload any more, the slot's target takes its role.
+        let index = match values[required_index].state {
+            Some(Unavailable) => find_target(skipped)?,
+            _ => required_index,
+        };
         match values[index].state {
             Some(Pending) => Some(Blocker::PendingPayload(index)),
             Some(Held) if may_omit_required && index == required_index => {
@@ -120,7 +154,7 @@ pub(super) fn select_value(input: SlotInput) -> SlotDecision {
 /// Returns whether the slot can show neither its newest pending rollback nor a later write.
 ///
 /// All pending rollbacks wait for such a slot. So each is published whole, and a later one is never
-/// applied to slots that an earlier one has not reached.
+/// applied to slots that an earlier one has not reached. None waits for an unavailable payload.
 pub(super) fn blocks_rollback(input: SlotInput) -> bool {
     let Some(rollback_index) = input.values.iter().position(|value| value.is_pending_rollback)
     else {
@@ -128,4 +162,5 @@ pub(super) fn blocks_rollback(input: SlotInput) -> bool {
     };
     let decision = select_value(SlotInput { is_rollback_blocked: false, ..input });
     decision.index.is_none_or(|index| index > rollback_index)
+        && find_target(&input.values[..=rollback_index]).is_some()
 }

@@ -86,6 +86,15 @@ impl Node {
         self.transfers.fetch_blob(&self.context, view, create_payload(number));
     }
 
+    /// Applies a complete search that has found no holder of a payload that is being fetched.
+    fn report_absence(&mut self, number: u8) {
+        let now = self.context.now;
+        self.transfers.report_absence(now, &PayloadId(Hash([number; 32])));
+        self.transfers.report_unavailable_blobs(now, &self.blobs, self.records.get_pools());
+        advance_time(&mut self.context, 1000);
+        self.run_tick();
+    }
+
     fn write_slots(&mut self, selections: &[(&str, u8)]) {
         let selections: Vec<_> =
             selections.iter().map(|&(name, number)| (name, create_payload(number))).collect();
@@ -214,7 +223,7 @@ fn a_retracted_payload_is_needed_until_a_snapshot_without_it_exists() {
 }
 
 #[test]
-fn a_lost_payload_pauses_merges_until_it_is_unavailable() {
+fn a_lost_payload_pauses_merges_until_a_search_finds_no_holder() {
     let (mut node, file, peers) = (Node::new(&[1, 2]), create_file(1, 1), create_peers(&[]));
     node.blobs.demote_file(file);
     let view = TransferView {
@@ -225,12 +234,19 @@ fn a_lost_payload_pauses_merges_until_it_is_unavailable() {
     };
     node.transfers.fetch_blob(&node.context, view, file.blob.get_payload());
     node.publishers.update_blob(node.context.now, get_view!(node), file.get_payload_id());
-    for (now, expected) in [(UNAVAILABLE_TIMEOUT, None), (2 * UNAVAILABLE_TIMEOUT, Some(vec![2]))] {
-        node.context.now = now;
-        node.transfers.report_unavailable_blobs(now, &node.blobs, node.records.get_pools());
-        node.run_tick();
-        assert_eq!(node.start_merge(), expected);
-    }
+    node.context.now = 10 * UNAVAILABLE_TIMEOUT;
+    node.transfers.report_unavailable_blobs(
+        node.context.now,
+        &node.blobs,
+        node.records.get_pools(),
+    );
+    node.run_tick();
+    assert_eq!(node.start_merge(), None);
+    assert_eq!(node.publishers.list_pool_problems(get_view!(node), &node.pool_id), []);
+    node.report_absence(1);
+    assert_eq!(node.start_merge(), Some(vec![2]));
+    let problems = node.publishers.list_pool_problems(get_view!(node), &node.pool_id);
+    assert_eq!(problems, [PoolProblem::PayloadUnavailable(file.get_payload_id())]);
 }
 
 #[test]
@@ -372,18 +388,36 @@ fn the_retraction_of_a_replaced_contribution_discards_the_job_that_has_it() {
 }
 
 #[test]
-fn a_slot_is_empty_once_its_new_contribution_is_retracted_or_unavailable() {
+fn a_slot_is_empty_if_its_new_contribution_is_retracted_but_not_if_that_is_unavailable() {
     let mut node = Node::with_slots();
     node.write_slots(&[("a", 3)]);
     node.write_slots(&[("b", 4)]);
     node.apply_record(&node.create_retraction(3));
     node.run_tick();
     assert_eq!(node.publish_version(), Some(vec![2]));
+    node.fetch_payload(4);
     node.context.now += 2 * UNAVAILABLE_TIMEOUT;
-    node.run_tick();
-    assert_eq!(node.publish_version(), Some(vec![]));
+    node.report_absence(4);
+    assert!(node.transfers.is_absent(&PayloadId(Hash([4; 32]))));
+    node.push_payload(5);
+    assert_eq!(node.publish_version(), Some(vec![2, 5]));
     node.hold_payload(4);
-    assert_eq!(node.publish_version(), Some(vec![4]));
+    assert_eq!(node.publish_version(), Some(vec![4, 5]));
+}
+
+#[test]
+fn a_resubmission_shows_that_a_winner_without_any_record_is_retracted() {
+    let mut node = Node::with_slots();
+    let selections = [("a", create_payload(3))];
+    let records = create_slot_records(node.records.get_pools(), node.pool_id, &selections);
+    node.apply_record(&records[1]);
+    assert_eq!(node.start_merge(), None);
+    let Some(Operation::Stage(mut stage)) = records[0].decode_operation() else {
+        panic!("the first record is not the staging")
+    };
+    stage.add.revision = 1;
+    node.apply_record(&Record::new(6, &Operation::Stage(stage)));
+    assert_eq!(node.publish_version(), Some(vec![2]));
 }
 
 #[test]

@@ -1,4 +1,5 @@
-//! Fleet-wide queries. The driver defines the questions and the answers; here they are bytes.
+//! Fleet-wide queries. The driver and the search for holders define the questions and the answers;
+//! here they are bytes.
 //!
 //! A query floods over the open links. The link on which a node first receives it leads to that
 //! node's parent, and two copies that cross on a link tell both ends that neither is the other's
@@ -23,7 +24,8 @@ use self::{
     rate::RateLimiter,
     tuning::{
         KEEP_ALIVE_INTERVAL, MAX_ACTIVE_QUERIES, MAX_ANSWER_SIZE, MAX_HOP_COUNT, MAX_QUESTION_SIZE,
-        ORIGIN_RATE, RELAY_RATE, ROW_OVERHEAD, SEEN_ID_RETENTION, SILENCE_TIMEOUT,
+        MAX_SEARCH_QUESTION_SIZE, ORIGIN_RATE, RELAY_RATE, ROW_OVERHEAD, SEEN_ID_RETENTION,
+        SILENCE_TIMEOUT,
     },
 };
 use crate::{
@@ -38,11 +40,21 @@ pub(crate) struct Queries {
     seen_expiries: VecDeque<(Duration, QueryId)>,
     origin_limiter: RateLimiter,
     relay_limiter: RateLimiter,
+    search_outputs: VecDeque<SearchOutput>,
+}
+
+/// What a query with [`QueryScope::Search`] needs from the state machine, or gives it.
+pub(crate) enum SearchOutput {
+    /// Must be answered with [`Queries::handle_own_answer`].
+    Question { query_id: QueryId, question: Vec<u8> },
+    /// The rows of a query of this node. Clones have one row each.
+    Finished { query_id: QueryId, rows: Vec<QueryRow> },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Parent {
     Driver(RequestId),
+    Search,
     Link(LinkId),
 }
 
@@ -113,6 +125,24 @@ impl Queries {
         self.join_query(context, links, Parent::Driver(request_id), query_id, request, 0);
     }
 
+    /// The caller limits the rate of searches.
+    pub fn start_search(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+        query_id: QueryId,
+        account_id: u64,
+        question: Vec<u8>,
+    ) {
+        let (scope, timeout) = (QueryScope::Search, MAX_QUERY_TIMEOUT);
+        let request = QueryRequest { scope, question, timeout, account_id };
+        self.join_query(context, links, Parent::Search, query_id, request, 0);
+    }
+
+    pub fn poll_search_output(&mut self) -> Option<SearchOutput> {
+        self.search_outputs.pop_front()
+    }
+
     pub fn handle_query(
         &mut self,
         context: &mut Context,
@@ -148,7 +178,7 @@ impl Queries {
     }
 
     fn refuse_query(
-        &self,
+        &mut self,
         context: &mut Context,
         links: &Links,
         parent: Parent,
@@ -168,7 +198,10 @@ impl Queries {
         hop_count: u8,
     ) {
         let now = context.now;
-        let is_admitted = request.question.len() <= MAX_QUESTION_SIZE
+        let is_search = request.scope == QueryScope::Search;
+        let needs_every_row = is_search || request.scope == QueryScope::EveryNode;
+        let max_size = if is_search { MAX_SEARCH_QUESTION_SIZE } else { MAX_QUESTION_SIZE };
+        let is_admitted = request.question.len() <= max_size
             && hop_count < MAX_HOP_COUNT
             && self.has_capacity(request.account_id)
             && self.relay_limiter.take_token(&RELAY_RATE, request.account_id, now);
@@ -178,7 +211,7 @@ impl Queries {
         self.seen_ids.insert(query_id);
         self.seen_expiries.push_back((now + SEEN_ID_RETENTION, query_id));
 
-        let is_origin = matches!(parent, Parent::Driver(_));
+        let is_origin = !matches!(parent, Parent::Link(_));
         let mut other_links = links.iter().filter(|(id, _)| Parent::Link(**id) != parent);
         let (targets, awaits_own_row): (Vec<LinkId>, bool) = match &mut request.scope {
             QueryScope::AnyPeer if !is_origin => (Vec::new(), true),
@@ -191,9 +224,9 @@ impl Queries {
                 }
                 None => (Vec::new(), true),
             },
-            scope => {
+            _ => {
                 let link_ids = other_links.map(|(id, _)| *id).collect();
-                (link_ids, !is_origin || *scope == QueryScope::EveryNode)
+                (link_ids, !is_origin || needs_every_row)
             }
         };
         let await_link =
@@ -201,7 +234,7 @@ impl Queries {
         let query = Query {
             parent,
             account_id: request.account_id,
-            needs_every_row: request.scope == QueryScope::EveryNode,
+            needs_every_row,
             deadline: now + request.timeout.min(MAX_QUERY_TIMEOUT),
             awaits_own_row,
             awaited_links: targets.iter().map(await_link).collect(),
@@ -218,7 +251,10 @@ impl Queries {
             context.retain_link(link);
             links.send_message(context, link, Message::Query { query_id, request, hop_count });
         }
-        if awaits_own_row {
+        if is_search {
+            let question = request.question;
+            self.search_outputs.push_back(SearchOutput::Question { query_id, question });
+        } else if awaits_own_row {
             context.emit_effect(Effect::AnswerQuery { query_id, question: request.question });
         }
         self.advance_query(context, links, query_id);
@@ -274,7 +310,7 @@ impl Queries {
     }
 
     fn send_result(
-        &self,
+        &mut self,
         context: &mut Context,
         links: &Links,
         parent: Parent,
@@ -291,6 +327,9 @@ impl Queries {
                     Message::QueryAnswer { query_id, result, is_final },
                 );
             }
+            Parent::Search => self
+                .search_outputs
+                .push_back(SearchOutput::Finished { query_id, rows: result.rows }),
             Parent::Driver(request_id) => {
                 result.rows.sort_by_key(|row| row.node_id);
                 result.rows.dedup_by_key(|row| row.node_id);

@@ -10,6 +10,8 @@ use super::rate::Rate;
 pub const MAX_QUERY_TIMEOUT: Duration = Duration::from_secs(10);
 /// A question is copied to every link of the fleet.
 pub const MAX_QUESTION_SIZE: usize = 1024;
+/// A search names up to 1,024 payloads, so that few searches cover a large pool.
+pub const MAX_SEARCH_QUESTION_SIZE: usize = 33 * 1024;
 /// The most bytes of rows that a node passes on for one query. They must fit in one message.
 pub const MAX_ANSWER_SIZE: usize = 3 << 20;
 /// The encoded size of a row's node id and length, rounded up.

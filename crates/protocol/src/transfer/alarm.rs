@@ -1,5 +1,5 @@
-//! Decides when a blob is unavailable: for [`UNAVAILABLE_TIMEOUT`], no reachable node has had one of
-//! its missing chunks, or supplied it when asked.
+//! Decides when a transfer has timed out: for [`UNAVAILABLE_TIMEOUT`], no node has had one of its
+//! missing chunks, or supplied it when asked. The alarm also needs the result of a search.
 //!
 //! Time in a queue does not count, whether that queue is on this node or on a node between it and a
 //! holder. A node sees only its neighbors' chunks, so the nodes at which a blob is queued report that

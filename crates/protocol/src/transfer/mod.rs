@@ -13,13 +13,15 @@
 //! | `requests`, `selection` | The requests in flight, and the choice of the next ones |
 //! | `subscriptions` | The standing requests between regions |
 //! | `pace` | Whether this node is slower than its neighbors |
-//! | `search`, `alarm` | The searches for blobs without a holder, and the time until they are unavailable |
+//! | `search`, `alarm` | The repeated questions to neighbors about a blob, and the time until it times out |
+//! | `holders`, `absence` | The fleet-wide searches for holders, and what they show about each blob |
 //! | `copies` | Files of other stored forms than a payload's current one |
 //!
 //! The other modules route inputs to them: `demand` records, `uploads` offers, `exchange` messages,
 //! `files`, `space` and `decoding` the results of the disk, and `scheduling` ticks. `lifecycle` and
 //! `forms` start, replace and end transfers.
 
+mod absence;
 mod alarm;
 mod announcer;
 mod copies;
@@ -28,6 +30,7 @@ mod demand;
 mod exchange;
 mod files;
 mod forms;
+mod holders;
 mod lifecycle;
 mod offers;
 mod pace;
@@ -51,12 +54,12 @@ use std::time::Duration;
 
 use mergemesh_types::{BlobFile, BlobRef, PayloadId, StoredBlob, count_chunks};
 
-pub(crate) use self::files::{TransferOutput, has_every_chunk};
 pub use self::tuning::{EARLY_CHUNK_TIMEOUT, MAX_SPACE_WAIT, UNAVAILABLE_TIMEOUT};
 use self::{
     alarm::QueueMonitor,
     announcer::Announcer,
     copies::AlternateCopies,
+    holders::HolderSearch,
     offers::Offers,
     pace::Pace,
     requests::Requests,
@@ -66,6 +69,10 @@ use self::{
     state::{Phase, Transfer},
     subscriptions::Subscriptions,
     table::{TransferQueue, TransferTable},
+};
+pub(crate) use self::{
+    files::{TransferOutput, has_every_chunk},
+    holders::SearchAction,
 };
 use crate::{
     blobs::Blobs,
@@ -83,6 +90,7 @@ pub(crate) struct Transfers {
     subscriptions: Subscriptions,
     pace: Pace,
     search: Search,
+    holder_search: HolderSearch,
     queue_monitor: QueueMonitor,
     alternate_copies: AlternateCopies,
     shortage: Shortage,
@@ -165,10 +173,18 @@ impl Transfers {
             && transfer.phase != Phase::Verifying
     }
 
-    /// Returns whether the blob is needed, and no node has supplied it for [`UNAVAILABLE_TIMEOUT`].
+    /// Returns whether the records need the blob, and its transfer has been idle for [`UNAVAILABLE_TIMEOUT`].
+    pub fn has_timed_out(&self, payload_id: &PayloadId) -> bool {
+        self.table.get(payload_id).is_some_and(|transfer| transfer.supply.has_timed_out)
+    }
+
+    /// Returns whether the blob has timed out, because no node holds it or because of this node's disk.
     pub fn is_unavailable(&self, blobs: &Blobs, payload_id: &PayloadId) -> bool {
         match self.table.get(payload_id) {
-            Some(transfer) => transfer.supply.is_unavailable,
+            Some(Transfer { supply, .. }) => {
+                supply.has_timed_out
+                    && (supply.search.is_absent || self.is_disk_the_cause(payload_id))
+            }
             // A record may name a blob above the size limit, which is never fetched.
             None => !blobs.is_held(payload_id),
         }
@@ -189,7 +205,7 @@ impl Transfers {
     pub fn iter_unavailable(&self) -> impl Iterator<Item = PayloadId> {
         self.table
             .iter()
-            .filter(|transfer| transfer.supply.is_unavailable)
+            .filter(|transfer| transfer.supply.has_timed_out && transfer.supply.search.is_absent)
             .map(Transfer::get_payload_id)
     }
 }

@@ -125,17 +125,15 @@ impl Transfers {
     /// Must be called only after the catch-up.
     pub fn report_unavailable_blobs(&mut self, now: Duration, blobs: &Blobs, pools: &Pools) {
         self.queue_monitor.update_transfers(now, &mut self.table, &self.queue);
-        let candidates = self.table.iter().filter(|transfer| !transfer.supply.is_unavailable);
+        self.confirm_absences(now, blobs, pools);
+        let candidates = self.table.iter().filter(|transfer| !transfer.supply.has_timed_out);
         let payload_ids = candidates.map(Transfer::get_payload_id).filter(|payload_id| {
             self.is_idle(blobs, now, payload_id, UNAVAILABLE_TIMEOUT)
                 && pools.is_referenced(payload_id)
         });
         for payload_id in payload_ids.collect::<Vec<_>>() {
-            if !self.is_disk_the_cause(&payload_id) {
-                tracing::error!(payload_hash = %payload_id, "no reachable node supplies a payload");
-            }
             if let Some(transfer) = self.table.get_mut(&payload_id) {
-                transfer.supply.is_unavailable = true;
+                transfer.supply.has_timed_out = true;
             }
         }
     }

@@ -1,8 +1,9 @@
 //! Asks again about blobs without a useful holder, with traffic that does not grow with their number.
 //!
 //! A blob returns without a search: a node asks each new peer about all its blobs, and one that
-//! gets a blob announces it. Searching only repairs a lost message, or finds a holder whose
-//! neighbors cannot store the blob. So blobs that have long been missing take turns.
+//! gets a blob announces it. Asking again only repairs a lost message, or finds a holder whose
+//! neighbors cannot store the blob. So blobs that have long been missing take turns. Only the
+//! fleet-wide search in `holders` shows that a blob has no holder.
 
 use std::time::Duration;
 

@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
-use super::tuning::{
-    MAX_RETRY_DELAY, MIN_REPORTED_ADVANCE, MIN_RETRY_DELAY, STALL_TIMEOUT, UNAVAILABLE_TIMEOUT,
+use super::{
+    absence::SearchState,
+    tuning::{
+        MAX_RETRY_DELAY, MIN_REPORTED_ADVANCE, MIN_RETRY_DELAY, STALL_TIMEOUT, UNAVAILABLE_TIMEOUT,
+    },
 };
 
 #[derive(Clone, Copy)]
@@ -18,8 +21,9 @@ pub(super) struct Supply {
     report_threshold: Duration,
     /// When a request or the disk first failed since the last progress.
     pub failed_since: Option<Duration>,
-    /// Whether the alarm was raised since the last progress.
-    pub is_unavailable: bool,
+    /// Whether the records need the blob, and its timeout has passed since the last progress.
+    pub has_timed_out: bool,
+    pub search: SearchState,
     retry_delay: Duration,
     next_retry: Duration,
 }
@@ -32,7 +36,8 @@ impl Supply {
             last_advance: Duration::ZERO,
             report_threshold: now + STALL_TIMEOUT,
             failed_since: None,
-            is_unavailable: false,
+            has_timed_out: false,
+            search: SearchState::default(),
             retry_delay: MIN_RETRY_DELAY,
             next_retry: now + MIN_RETRY_DELAY,
         }
@@ -71,7 +76,8 @@ impl Supply {
     }
 
     pub fn record_progress(&mut self, now: Duration) {
-        (self.last_progress, self.failed_since, self.is_unavailable) = (now, None, false);
+        (self.last_progress, self.failed_since, self.has_timed_out) = (now, None, false);
+        self.search.clear_absence();
         self.reset_retries(now);
     }
 

@@ -186,7 +186,7 @@ fn the_entry_node_tells_only_one_neighbor_of_each_chunk() {
 }
 
 #[test]
-fn a_blob_that_no_neighbor_has_is_sought_elsewhere_and_then_unavailable() {
+fn a_blob_that_no_neighbor_has_is_sought_elsewhere_and_unavailable_after_a_search() {
     let (context, peers, blobs) = (&mut create_context(), create_peers(&[1]), create_blobs());
     let (mut transfers, base) = (Transfers::default(), create_payload(1));
     let (pool_id, creation) = create_pool_record(base);
@@ -199,6 +199,7 @@ fn a_blob_that_no_neighbor_has_is_sought_elsewhere_and_then_unavailable() {
     );
     context.now = UNAVAILABLE_TIMEOUT;
     assert_eq!(transfers.retry_idle_transfers(context), Some(MemberFilter::Live));
+    transfers.report_absence(context.now, &base.get_payload_id());
     for expected in [false, true] {
         transfers.report_unavailable_blobs(context.now, &blobs, pools);
         assert_eq!(transfers.is_unavailable(&blobs, &base.get_payload_id()), expected);
@@ -324,7 +325,7 @@ impl Backlog {
         entries.filter(|(id, _)| *id == self.base.get_payload_id()).map(|(_, age)| age).collect()
     }
 
-    /// Advances by a second, in which `chunk` arrives. Returns whether the base is then unavailable.
+    /// Advances by a second, in which `chunk` arrives. Returns whether the base has then timed out.
     fn advance_second(&mut self, chunk: Option<(BlobFile, u32)>) -> bool {
         let (context, view) = (&mut self.context, create_view(&self.peers, &self.blobs));
         advance_time(context, 1000);
@@ -336,7 +337,7 @@ impl Backlog {
         self.transfers.send_queue_reports(context, view);
         self.transfers.retry_idle_transfers(context);
         self.transfers.schedule_transfers(context, view, |_| false);
-        self.transfers.is_unavailable(&self.blobs, &self.base.get_payload_id())
+        self.transfers.has_timed_out(&self.base.get_payload_id())
     }
 }
 

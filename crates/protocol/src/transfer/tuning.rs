@@ -20,8 +20,9 @@ pub const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A transfer without a holder changes to another stored form after this long. Every neighbor has
 /// answered by then, and the first repeated `Want` has not been sent yet.
 pub const FORM_TIMEOUT: Duration = Duration::from_millis(800);
-/// A blob that no node has supplied for this long is unavailable, and versions omit it. It outlasts
-/// the restart of a holder and the repair of the overlay, and leaves 40 s of the 60 s to converge.
+/// A blob that no node has supplied for this long is unavailable, once a search has found no holder.
+/// It outlasts the restart of a holder and the repair of the overlay, and leaves 40 s of the 60 s to
+/// converge.
 pub const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(20);
 /// How often a node reports the blobs that are queued. A report takes at most this long for each hop,
 /// so it crosses the overlay well within [`UNAVAILABLE_TIMEOUT`].
@@ -39,6 +40,28 @@ pub const LEASE_PRIORITY: Duration = Duration::from_secs(2);
 /// A replica waits at most this many backup delays before it imports a chunk itself. A write must
 /// not wait for a chain of dead importers.
 pub const MAX_REPLICA_DISTANCE: u32 = 3;
+
+// Fleet-wide searches for holders
+
+/// Searches and their results are checked at this period, which visits every transfer.
+pub const SEARCH_CHECK_INTERVAL: Duration = Duration::from_millis(400);
+/// The idle time before the search for a blob that a request or a slot waits for. Every neighbor has
+/// answered by then.
+pub const PROMPT_SEARCH_DELAY: Duration = Duration::from_secs(1);
+/// The idle time before the search for any other blob. The result usually arrives within
+/// [`UNAVAILABLE_TIMEOUT`].
+pub const BACKGROUND_SEARCH_DELAY: Duration = Duration::from_secs(15);
+/// The pause between two searches for a blob that a request waits for. It covers the dial of a holder.
+pub const REQUEST_SEARCH_INTERVAL: Duration = Duration::from_millis(1500);
+/// The pause after any node's search for another blob. It covers that search and its report.
+pub const BACKGROUND_SEARCH_INTERVAL: Duration = Duration::from_secs(4);
+/// How long a read counts as waiting for a blob. It exceeds the wait of one request.
+pub const READ_SEARCH_DURATION: Duration = Duration::from_secs(10);
+/// The probability that a node starts a background search grows by this factor with each check, from
+/// one over the member count. So a few nodes ask for all, within 2 s at 1,000 nodes.
+pub const SEARCH_PROBABILITY_FACTOR: u32 = 4;
+/// Bounds the links that one search opens to holders.
+pub const MAX_DIALED_HOLDERS: usize = 4;
 
 // Announcements
 

@@ -17,6 +17,8 @@ pub enum QueryScope {
     AnyNode,
     /// The row of the node at the end of an earlier [`QueryResult::route`]. Nothing is flooded.
     Route(Vec<Hash>),
+    /// Like `EveryNode`, for the holders of payloads. The state machines answer it, not the drivers.
+    Search,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

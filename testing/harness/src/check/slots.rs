@@ -159,13 +159,18 @@ impl<'a> Checker<'a> {
             let old_id = previous.and_then(SlotChange::get_value);
             // The node holds what it has served, unless its disk is faulty. It must then fetch it again.
             // A replica has fsynced it, so that no power loss takes it away.
-            let may_lack_payload = |write: &RegisterWrite| match previous {
+            let may_be_lost = |write: &RegisterWrite| match previous {
                 Some(previous) if write.value == old_id && loss_index.is_none() => {
                     self.faults.has_disk_errors(node, previous.time, time)
                         && !self.is_replica(write, node, time)
                         && self.may_be_unavailable(write, node, time)
                 }
                 _ => self.may_be_unavailable(write, node, time),
+            };
+            // The payload of a later write removes no contribution by its absence.
+            let may_lack_payload = |write: &RegisterWrite| {
+                (write.value == old_id || old_id.is_none() || loss_index.is_some())
+                    && may_be_lost(write)
             };
             let explains = |&index: &usize| {
                 let write = &register.writes[index];
@@ -188,7 +193,20 @@ impl<'a> Checker<'a> {
                 });
             let may_go_back =
                 value.is_some() && (is_uncovered || self.follows_refused_payload(node, change));
-            let earliest = if may_go_back { &emptying } else { &current };
+            // An unavailable winner gives way to a predecessor, whatever the node has served since.
+            let has_unavailable_winner = value.is_some()
+                && (0..register.writes.len()).any(|index| {
+                    let write = &register.writes[index];
+                    write.value.is_some_and(|id| Some(id) != value)
+                        && self.has_started(write, time)
+                        && register.may_follow(index, current.as_deref())
+                        && may_be_lost(write)
+                });
+            let earliest = match (has_unavailable_winner, may_go_back) {
+                (true, _) => &None,
+                (false, true) => &emptying,
+                (false, false) => &current,
+            };
             candidates.retain(|&index| register.may_follow(index, earliest.as_deref()));
             if let Some(id) = value {
                 self.require(Check::StagedIsInvisible, is_selected, || {
@@ -289,12 +307,13 @@ impl<'a> Checker<'a> {
         for (value, node) in values {
             let end = self.history.nodes[node].get_observation_end();
             let explains = |write: &&RegisterWrite| {
-                let is_masked = |id| {
-                    self.was_requested(WriteKind::Retraction, id, end)
-                        || !self.is_saved(&write.attempts)
-                            && self.may_be_unavailable(write, node, end)
-                };
-                write.value == value || value.is_none() && write.value.is_some_and(is_masked)
+                let is_unavailable = write.value.is_some()
+                    && !self.is_saved(&write.attempts)
+                    && self.may_be_unavailable(write, node, end);
+                let has_value = |other: &RegisterWrite| other.value == value;
+                write.value == value
+                    || value.is_none() && self.may_be_masked(write, end)
+                    || is_unavailable && (value.is_none() || register.writes.iter().any(has_value))
             };
             let candidates: Vec<_> =
                 winners.iter().map(|&index| &register.writes[index]).filter(explains).collect();

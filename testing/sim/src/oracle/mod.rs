@@ -11,6 +11,8 @@ mod guards;
 mod ledger;
 mod omissions;
 mod pinned_payloads;
+mod predecessors;
+mod reachability;
 mod readiness;
 mod replacements;
 mod restarts;
@@ -39,6 +41,7 @@ use self::{
     durability::Durability,
     ledger::Tag,
     omissions::Loss,
+    reachability::Reachability,
     rights::Rights,
     slot_versions::SlotHistories,
     slot_writes::SlotWrites,
@@ -111,8 +114,7 @@ pub(crate) struct Oracle {
     revisions: HashMap<Hash, (Hash, u32)>,
     /// When a fault last began, changed or ended.
     last_disturbance: Option<Duration>,
-    /// When a fault last affected the network, or stopped or paused a process.
-    last_outage: Duration,
+    reachability: Reachability,
     /// By node, when its last pause, slow disk or slow merges end.
     slowdown_ends: BTreeMap<usize, Duration>,
     durability: Durability,
@@ -206,7 +208,7 @@ impl World {
     }
 
     pub fn observe_disturbance(&mut self) {
-        self.oracle.last_outage = self.now;
+        self.observe_outage();
         self.observe_local_fault();
     }
 
@@ -330,18 +332,9 @@ impl World {
         self.oracle.last_disturbance.is_none() && time >= WARM_UP_TIME
     }
 
-    fn observe_outage(&mut self) {
-        let is_any_paused =
-            self.iter_processes().any(|(_, process)| process.paused_tasks.is_some());
-        let is_withheld = self.faults.withheld_blob.is_some() || self.faults.starved_node.is_some();
-        if is_any_paused || !self.is_network_healthy() || is_withheld {
-            self.oracle.last_outage = self.now;
-        }
-    }
-
     /// Runs the checks that depend on time.
     pub fn check_progress(&mut self) {
-        self.observe_outage();
+        self.observe_reachability();
         self.check_pending_writes();
         for node in self.list_nodes() {
             self.check_publisher(node);

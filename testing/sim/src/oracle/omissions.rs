@@ -15,6 +15,8 @@ use crate::{Check, driver::Process, world::World};
 
 /// The documented wait for a payload that no node supplies.
 const PAYLOAD_WAIT: Duration = Duration::from_secs(20);
+/// A search counts in the second half of that wait. The oracle samples the links every 500 ms.
+const MIN_SEARCH_DELAY: Duration = Duration::from_secs(9);
 /// A node notices a timeout, or has repaired a file, within a scan and a few ticks.
 const REPAIR_TIME: Duration = Duration::from_secs(3);
 
@@ -24,6 +26,8 @@ pub(super) struct Loss {
     time: Duration,
     /// The nodes that could supply it at that time.
     suppliers: Vec<usize>,
+    /// Whether the blob's transfer starts at that time, so that no earlier search concerns it.
+    needs_search: bool,
 }
 
 impl Loss {
@@ -59,7 +63,7 @@ fn iter_alarms(process: &Process) -> impl Iterator<Item = PayloadId> {
 }
 
 impl World {
-    fn can_supply(&self, node: usize, hash: Hash) -> bool {
+    pub(super) fn can_supply(&self, node: usize, hash: Hash) -> bool {
         let host = &self.hosts[node];
         let core = host.process.as_ref().map(|process| &process.core);
         self.is_node_healthy(node)
@@ -73,20 +77,20 @@ impl World {
             })
     }
 
-    fn is_healthy_since(&self, node: usize, time: Duration) -> bool {
+    pub(super) fn is_healthy_since(&self, node: usize, time: Duration) -> bool {
         let process = self.hosts[node].process.as_ref();
         self.is_node_healthy(node)
             && process.is_some_and(|process| process.observation.last_impairment <= time)
     }
 
-    fn create_loss(&self, node: usize, hash: Hash) -> Loss {
+    fn create_loss(&self, node: usize, hash: Hash, needs_search: bool) -> Loss {
         let others = self.list_nodes().filter(|other| *other != node);
         let suppliers = others.filter(|other| self.can_supply(*other, hash)).collect();
-        Loss { time: self.now, suppliers }
+        Loss { time: self.now, suppliers, needs_search }
     }
 
     fn record_loss(&mut self, node: usize, hash: Hash) {
-        let loss = self.create_loss(node, hash);
+        let loss = self.create_loss(node, hash, true);
         let Some(Process { observation, .. }) = self.get_process(node) else { return };
         observation.earlier_losses.remove(&hash);
         observation.losses.insert(hash, loss);
@@ -95,7 +99,9 @@ impl World {
     /// Starts a pool's wait for a payload that it lacks at its start. Other pools with that payload,
     /// such as its forks, keep the time that they have waited.
     pub(super) fn record_initial_loss(&mut self, node: usize, tag: Tag) {
-        let loss = self.create_loss(node, tag.payload_hash);
+        let process = self.hosts[node].process.as_ref();
+        let is_catch_up = process.is_some_and(|it| it.observation.catch_up_time == Some(self.now));
+        let loss = self.create_loss(node, tag.payload_hash, is_catch_up);
         let Some(Process { observation, .. }) = self.get_process(node) else { return };
         let Some(previous) = observation.losses.insert(tag.payload_hash, loss) else { return };
         let earlier = observation.earlier_losses.entry(tag.payload_hash).or_default();
@@ -109,7 +115,7 @@ impl World {
     pub(super) fn record_slot_arrivals(&mut self, node: usize, part: &SlotBatchPart) {
         for write in &part.writes {
             let tag = self.oracle.get_tag(part.pool_id, &write.contribution_id);
-            let Some(loss) = tag.map(|tag| self.create_loss(node, tag.payload_hash)) else {
+            let Some(loss) = tag.map(|tag| self.create_loss(node, tag.payload_hash, false)) else {
                 continue;
             };
             let Some(Process { observation, .. }) = self.get_process(node) else { return };
@@ -244,30 +250,40 @@ impl World {
                 && !self.is_omitted_for_own_disk(node, job, tag.get_contribution_id())
         });
         for tag in &tags {
-            self.check_omission(process, tag)
+            self.check_omission(node, process, tag)
                 .map_err(|reason| (check, format!("without {tag:?}, although {reason}")))?;
         }
         Ok(tags.iter().map(|tag| tag.payload_hash).collect())
     }
 
-    pub(super) fn check_omission(&self, process: &Process, tag: &Tag) -> Result<(), String> {
+    pub(super) fn check_omission(
+        &self,
+        node: usize,
+        process: &Process,
+        tag: &Tag,
+    ) -> Result<(), String> {
         let (hash, loss) = (tag.payload_hash, process.observation.get_loss(tag));
         let loss = loss
             .filter(|_| process.core.get_file(&PayloadId(hash)).is_none())
             .ok_or("it holds it")?;
-        self.check_wait(hash, loss)
+        self.check_wait(node, hash, loss)
     }
 
-    /// Fails unless a payload that a node has lacked since `loss` is unavailable. Neither a retraction
-    /// nor the node's own disk makes it so.
-    pub(super) fn check_wait(&self, hash: Hash, loss: &Loss) -> Result<(), String> {
+    /// Fails unless a payload that a node has lacked since `loss` is unavailable. Neither a retraction,
+    /// nor the node's own disk, nor its isolation, nor a fault between other nodes makes it so.
+    pub(super) fn check_wait(&self, node: usize, hash: Hash, loss: &Loss) -> Result<(), String> {
         if !loss.has_timed_out(self.now) {
             return Err(format!("it has waited only since {:?}", loss.time));
+        } else if loss.needs_search
+            && !self.has_had_quorum_since(node, loss.time + MIN_SEARCH_DELAY)
+        {
+            return Err("it has not reached 2 other nodes".to_owned());
         }
         let supplier = loss.suppliers.iter().find(|supplier| {
-            self.can_supply(**supplier, hash) && self.is_healthy_since(**supplier, loss.time)
+            self.can_supply(**supplier, hash)
+                && self.is_reachable_since(node, **supplier, loss.time)
         });
-        match supplier.filter(|_| self.oracle.last_outage <= loss.time) {
+        match supplier {
             Some(supplier) => Err(format!("node{supplier} can supply it")),
             None => Ok(()),
         }
@@ -294,7 +310,8 @@ impl World {
 
     /// A node stops serving a wrong model, which a single wrong peer does not prove, or a version
     /// with a retracted contribution that a fault keeps it from replacing. A payload that no node
-    /// can supply is such a fault only until its timeout, or while a node offers it.
+    /// can supply is such a fault only until its timeout, while a node offers it, or while a fault may
+    /// keep a search for it from completing.
     pub fn check_withdrawal(&mut self, node: usize, pool_id: Hash) {
         self.report.withdrawal_count += 1;
         let Some(process) = &self.hosts[node].process else { return };
@@ -322,7 +339,8 @@ impl World {
         let is_repairing = payloads.chain(base_hash).any(|hash| {
             was_lost_recently(process, &hash)
                 || process.observation.losses.get(&hash).is_some_and(|loss| {
-                    let is_waiting = self.now < loss.time + PAYLOAD_WAIT + REPAIR_TIME;
+                    let wait_start = loss.time.max(self.get_last_outage(node));
+                    let is_waiting = self.now < wait_start + PAYLOAD_WAIT + REPAIR_TIME;
                     is_missing(&hash) && (is_waiting || is_offered(&hash))
                 })
         });

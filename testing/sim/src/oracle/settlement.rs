@@ -95,9 +95,11 @@ impl World {
         };
         let mut sets = BTreeMap::new();
         for (pool_id, base) in ledger.iter_pools() {
-            let live = ledger.iter_live(pool_id).map(|(_, entry)| entry);
-            let mut set: Vec<_> = live.filter(|entry| is_available(entry.payload_hash)).collect();
-            set.sort_unstable_by_key(|entry| entry.contribution_id);
+            // A node fetches no predecessor for a pool that it cannot interpret.
+            let set = match ledger.requires_upgrade(&pool_id) {
+                true => Vec::new(),
+                false => self.compute_final_set(ledger, pool_id, &mut is_available),
+            };
             for hash in ledger.iter_blobs(pool_id) {
                 is_available(hash);
             }

@@ -41,7 +41,8 @@ struct JobCheck<'a> {
     histories: &'a SlotHistories,
     /// The ids that the node has served, or must have in its first version.
     previous_ids: BTreeSet<Hash>,
-    /// The values from the last version's on, and those to which its retraction has returned a slot.
+    /// The values from the last version's on, and those to which a retraction or an unavailable
+    /// winner has returned a slot.
     values: SlotValues<'a>,
 }
 
@@ -81,16 +82,51 @@ impl<'a> JobCheck<'a> {
         value.write.is_some_and(|write| self.slots.is_head(write))
     }
 
+    fn is_kept(&self, slot: &SlotKey, value: &SlotValue) -> bool {
+        value.selected_id.is_some_and(|id| self.slots.is_kept(slot, id))
+    }
+
+    /// Returns whether the node may take the payload that `head` selects for unavailable.
+    fn is_unavailable(&self, head: &Write) -> bool {
+        let Self { world, node, process, job, .. } = *self;
+        let Some(id) =
+            head.get_selected_id().filter(|id| !self.is_held(*id) && !self.is_retracted(*id))
+        else {
+            return false;
+        };
+        let arrival = process.observation.slot_arrivals.get(&head.id);
+        world.oracle.get_tag(job.pool_id, &id).is_none_or(|tag| {
+            self.may_omit(id)
+                || arrival.map_or(!process.observation.ledger.has_add(&tag), |arrival| {
+                    world.check_wait(node, tag.payload_hash, arrival).is_ok()
+                })
+        })
+    }
+
+    /// Returns whether the node has lost the contribution's payload, which is unavailable.
+    fn may_omit(&self, id: Hash) -> bool {
+        let tag = self.world.oracle.get_tag(self.job.pool_id, &id);
+        tag.is_some_and(|tag| self.world.check_omission(self.node, self.process, &tag).is_ok())
+    }
+
+    fn has_unavailable_winner(&self, slot: &SlotKey) -> bool {
+        self.slots.get_head(slot).is_some_and(|head| self.is_unavailable(head))
+    }
+
     fn list_permitted_values(&self, slot: &SlotKey) -> Vec<SlotValue<'a>> {
         let mut values = self.slots.list_values(slot);
         let Some(history) = self.histories.get(slot) else { return values };
         let has_retraction = values.iter().filter(|value| value.order >= history.order).any(|it| {
-            it.selected_id
-                .is_some_and(|id| self.previous_ids.contains(&id) && self.is_retracted(id))
+            it.selected_id.is_some_and(|id| {
+                self.previous_ids.contains(&id) && (self.is_retracted(id) || self.is_kept(slot, it))
+            })
         });
+        let has_unavailable_winner = self.has_unavailable_winner(slot);
         values.retain(|value| {
             value.order >= history.order
-                || has_retraction && value.order >= history.emptied_order && self.is_in_job(value)
+                || self.is_in_job(value)
+                    && (has_unavailable_winner
+                        || has_retraction && value.order >= history.emptied_order)
         });
         values
     }
@@ -100,6 +136,7 @@ impl<'a> JobCheck<'a> {
         let mut later = self.values[slot].iter().filter(|later| later.order > value.order);
         later.any(|later| {
             later.write.is_some_and(|write| !write.is_rollback())
+                && !self.is_kept(slot, later)
                 && later.selected_id.is_none_or(|id| {
                     self.is_held(id) || self.is_winner(later) && self.is_retracted(id)
                 })
@@ -107,7 +144,8 @@ impl<'a> JobCheck<'a> {
     }
 
     fn find_value(&self, slot: &SlotKey, id: Hash) -> Option<&SlotValue<'a>> {
-        self.values[slot].iter().find(|value| value.selected_id == Some(id))
+        let value = self.values[slot].iter().find(|value| value.selected_id == Some(id));
+        value.filter(|value| !self.is_kept(slot, value))
     }
 
     fn list_candidate_slots(&self, id: Hash) -> Vec<&'a SlotKey> {
@@ -126,7 +164,9 @@ impl<'a> JobCheck<'a> {
         for (&id, slots) in &candidates {
             if slots.is_empty() {
                 let mut values = self.values.keys().flat_map(|slot| self.slots.list_values(slot));
-                return Err(if values.any(|value| value.selected_id == Some(id)) {
+                return Err(if self.values.keys().any(|slot| self.slots.is_kept(slot, id)) {
+                    (Check::InactiveExcluded, format!("with {id:?}, which was deactivated"))
+                } else if values.any(|value| value.selected_id == Some(id)) {
                     (Check::SlotOrder, format!("with {id:?}, after a version with its successor"))
                 } else {
                     (Check::InactiveExcluded, format!("with {id:?}, which no head has selected"))
@@ -164,8 +204,8 @@ impl<'a> JobCheck<'a> {
             return false;
         }
         let arrival = value.write.and_then(|write| observation.slot_arrivals.get(&write.id));
-        let has_waited = |arrival: &Loss| world.check_wait(hash, arrival).is_ok();
-        world.check_omission(process, &tag).is_ok()
+        let has_waited = |arrival: &Loss| world.check_wait(self.node, hash, arrival).is_ok();
+        self.may_omit(id)
             || !self.previous_ids.contains(&id) && (is_first || arrival.is_none_or(has_waited))
             || !is_first && arrival.is_some_and(has_waited)
     }
@@ -175,17 +215,39 @@ impl<'a> JobCheck<'a> {
         let own_order = self.find_value(slot, id).map(|value| value.order);
         let is_successor = |value: &SlotValue| {
             Some(value.order) >= own_order
-                && (value.selected_id.is_none() || self.is_in_job(value) || self.is_winner(value))
+                && value.selected_id.is_none_or(|id| {
+                    self.is_in_job(value) && !self.is_kept(slot, value)
+                        || self.is_winner(value) && self.is_retracted(id)
+                })
         };
         // After a retraction, the slot returns to an earlier contribution if the node still holds one.
         let has_predecessor = self.histories.get(slot).is_some_and(|history| {
             let values = self.slots.list_values(slot).into_iter().rev();
             let mut ids = values.map_while(|value| value.selected_id);
-            ids.any(|id| history.served_ids.contains(&id) && self.is_held(id))
+            ids.any(|id| {
+                history.served_ids.contains(&id)
+                    && self.is_held(id)
+                    && !self.slots.is_kept(slot, id)
+            })
         });
+        let is_shown = self.values[slot].iter().any(|it| self.is_in_job(it));
+        // Only the loss of its own payload removes it. A held predecessor then takes the slot, unless
+        // that belongs to a rollback that may be waiting.
+        let is_lost = self.may_omit(id) && self.has_unavailable_winner(slot);
+        let is_due = |value: &SlotValue| {
+            !value.write.is_some_and(Write::is_rollback) && !self.is_kept(slot, value)
+        };
+        let earlier = self
+            .slots
+            .list_values(slot)
+            .into_iter()
+            .rev()
+            .take_while(|it| it.selected_id.is_some());
+        let has_held_value =
+            earlier.filter(is_due).any(|it| it.selected_id.is_some_and(|id| self.is_held(id)));
         possible.iter().any(is_successor)
-            || self.is_retracted(id)
-                && (!has_predecessor || self.values[slot].iter().any(|it| self.is_in_job(it)))
+            || is_lost && (is_shown || !has_held_value)
+            || self.is_retracted(id) && (!has_predecessor || is_shown)
             || self.world.is_omitted_for_own_disk(self.node, self.job, id)
     }
 
@@ -196,7 +258,10 @@ impl<'a> JobCheck<'a> {
         for (slot, values) in &mut possible {
             let last_order = self.histories.get(*slot).map(|history| history.order);
             let first_order = last_order.or(values.first().map(|value| value.order));
-            values.retain(|value| self.is_possible(value, Some(value.order) == first_order));
+            values.retain(|value| {
+                self.is_kept(slot, value)
+                    || self.is_possible(value, Some(value.order) == first_order)
+            });
         }
         for (id, slots) in &candidates {
             if let [slot] = slots[..] {
@@ -219,7 +284,9 @@ impl<'a> JobCheck<'a> {
     fn check_rollbacks(&self, possible: &SlotValues) -> Result<(), Failure> {
         let is_pending = |write: &&Write| {
             let last = possible[&write.content.slot].last().and_then(|value| value.write);
-            self.slots.is_head(write) && last.is_none_or(|last| last.id != write.id)
+            self.slots.is_head(write)
+                && last.is_none_or(|last| last.id != write.id)
+                && !self.is_unavailable(write)
         };
         let is_serving = self.process.get_latest(&self.job.pool_id).is_some();
         for (slot, values) in possible {
@@ -258,7 +325,12 @@ impl<'a> JobCheck<'a> {
     fn extend_history(&self, slot: &SlotKey, possible: &[SlotValue]) -> Option<SlotHistory> {
         let mut history = self.histories.get(slot).cloned().unwrap_or_default();
         history.order = possible.first()?.order;
-        match possible.iter().filter(|value| self.is_in_job(value)).count() {
+        history.emptied_order = history.emptied_order.min(history.order);
+        match possible
+            .iter()
+            .filter(|value| self.is_in_job(value) && !self.is_kept(slot, value))
+            .count()
+        {
             0 => (history.emptied_order, history.served_ids) = (history.order, BTreeSet::new()),
             1 if possible.len() == 1 => history.served_ids.extend(possible[0].selected_id),
             count if count < possible.len() => history.served_ids.clear(),

@@ -435,13 +435,20 @@ impl World {
                 self.report_violation(Check::PolicyIsEnforced, message);
             }
             (WriteError::OutcomeUnknown { .. }, _) => self.report.unknown_outcome_count += 1,
-            (WriteError::PayloadsGone(gone), _) if self.is_fault_free_since(write.start_time) => {
+            (WriteError::PayloadsGone(gone), _) => {
+                let (start_time, is_fault_free) =
+                    (write.start_time, self.is_fault_free_since(write.start_time));
                 // Another client may have uploaded the same bytes after the search for them.
                 let is_held = |hash| {
-                    self.hosts.iter().any(|host| host.disk.has_intact_copy(hash))
-                        && self.oracle.upload_times.get(&hash) < Some(&write.start_time)
+                    self.list_nodes().any(|other| {
+                        is_fault_free && self.hosts[other].disk.has_intact_copy(hash)
+                            || self.can_supply(other, hash)
+                                && self.is_reachable_since(node, other, start_time)
+                    }) && self.oracle.upload_times.get(&hash) < Some(&start_time)
                 };
-                if gone.0.iter().any(|(hash, _)| is_held(hash.0)) {
+                if gone.0.iter().any(|(hash, _)| is_held(hash.0))
+                    || !self.has_had_quorum_since(node, start_time)
+                {
                     self.report_violation(Check::CorrectResponse, message);
                 }
             }

@@ -19,7 +19,8 @@ use mergemesh_types::{Contribution, ContributionSet, Hash, PayloadId, defects::D
 pub(super) use self::view::PoolView;
 use self::view::{Payloads, Value};
 use super::selection::{
-    Blocker, ContributionState, LastVersion, SlotInput, SlotValue, blocks_rollback, select_value,
+    Blocker, ContributionState, LastVersion, SlotInput, SlotValue, blocks_rollback,
+    list_fetched_predecessors, select_value,
 };
 
 #[derive(Clone, Default)]
@@ -68,6 +69,8 @@ struct MissingContribution {
     /// `None` until its add arrives.
     payload_id: Option<PayloadId>,
     is_winner: bool,
+    /// Whether it is fetched only because the winner is unavailable.
+    is_predecessor: bool,
     state: ContributionState,
 }
 
@@ -217,6 +220,11 @@ impl Slots {
                 slot.max_previous_order = slot.max_previous_order.max(slot.published.order);
                 slot.published = *value;
             });
+            // A predecessor that stands in for an unavailable winner stays when that begins to arrive.
+            let emptied_order = self.emptied_orders.get_mut(key);
+            if let Some(order) = emptied_order.filter(|_| value.selection.is_some()) {
+                *order = value.order.min(*order);
+            }
             self.record_empty_value(key, *value);
         }
         // A blocker that only a first version has ends here.
@@ -321,7 +329,7 @@ impl Slots {
                 let start_time = (index == 0).then_some(slot.start_time);
                 SlotValue {
                     order: value.order,
-                    state: value.get_id().map(|id| view.get_state(&id, start_time)),
+                    state: value.get_id().map(|id| view.get_state_in_slot(key, &id, start_time)),
                     is_required: value.get_id().is_some_and(|id| self.is_required(&id))
                         && !Defect::DropBeforeFetch.is_active(),
                     is_pending_rollback: *is_rollback
@@ -348,18 +356,22 @@ impl Slots {
         };
         // If a team replaces payloads faster than they arrive, fetching only the winner would never
         // advance the slot. So the oldest one that is arriving is completed too.
-        let oldest_index = (0..decision.index.unwrap_or(values.len())).rfind(|index| {
+        let end_index = decision.index.unwrap_or(values.len());
+        let oldest_index = (0..end_index).rfind(|index| {
             values[*index].state == Some(ContributionState::Pending)
                 && values[*index].order > slot.published.order
                 && get_id(*index).is_some_and(|id| view.is_arriving(&id))
         });
-        let indexes: BTreeSet<_> =
-            [0].into_iter().chain(awaited_index).chain(oldest_index).collect();
+        let predecessor_indexes =
+            BTreeSet::from_iter(list_fetched_predecessors(&values, end_index));
+        let mut indexes = predecessor_indexes.clone();
+        indexes.extend([0].into_iter().chain(awaited_index).chain(oldest_index));
         let missing = indexes.into_iter().filter_map(|index| {
             let (state, id) = (values.get(index)?.state?, get_id(index)?);
             let (payload_id, is_winner) = (view.get_payload_id(&id), index == 0);
+            let is_predecessor = predecessor_indexes.contains(&index) && !values[index].is_required;
             (!matches!(state, ContributionState::Held | ContributionState::Retracted))
-                .then_some(MissingContribution { id, payload_id, is_winner, state })
+                .then_some(MissingContribution { id, payload_id, is_winner, is_predecessor, state })
         });
 
         if let Some(blocker) = decision.blocker {
@@ -435,6 +447,13 @@ impl Slots {
         !self.unsettled.is_empty()
             && (set.list_slots(id).iter().filter_map(|key| self.unsettled.get(key)))
                 .any(|slot| slot.missing.iter().any(|missing| missing.id == *id))
+    }
+
+    /// Iterates over the contributions other than winners that the node fetches, each with whether
+    /// that is only because its slot's winner is unavailable.
+    pub fn iter_fetched_replaced_ids(&self) -> impl Iterator<Item = (Hash, bool)> {
+        let missing = self.unsettled.values().flat_map(|slot| &slot.missing);
+        missing.filter(|it| !it.is_winner).map(|it| (it.id, it.is_predecessor))
     }
 
     /// Returns whether the next value of a slot is not the published one.

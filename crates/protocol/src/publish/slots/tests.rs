@@ -1,7 +1,7 @@
 //! Compares the selection with a simple model, on every short history of a pool with two slots.
 
 use mergemesh_crdt::{
-    Change, Operation, Pools, Record, SlotAction, SlotName, derive_rollback_id, split_batch,
+    Change, Keep, Operation, Pools, Record, SlotAction, SlotName, derive_rollback_id, split_batch,
 };
 use mergemesh_types::{BlobRef, Weight, derive_contribution_id};
 
@@ -93,23 +93,36 @@ impl Model {
         let is_due =
             |index: usize| has_rollbacks || !slot.writes[index].1 || index < slot.max_count;
         let winner = slot.writes.len().checked_sub(1)?;
-        if is_due(winner) && matches!(self.get_state(slot, winner), Some(Retracted | Unavailable)) {
-            return Some(winner);
-        }
-        (slot.first_index..=winner).rfind(|&index| {
+        let first_index = match self.get_state(slot, winner) {
+            Some(Retracted) if is_due(winner) => return Some(winner),
+            Some(Unavailable) => 0,
+            _ => slot.first_index,
+        };
+        (first_index..=winner).rfind(|&index| {
             is_due(index) && matches!(self.get_state(slot, index), None | Some(Held))
         })
     }
 
+    /// Returns the index of the write that the slot shows once every payload that exists has arrived.
+    fn find_target(&self, slot: &ModelSlot) -> Option<usize> {
+        let winner = slot.writes.len().checked_sub(1)?;
+        if self.get_state(slot, winner) != Some(Unavailable) {
+            return Some(winner);
+        }
+        (0..winner)
+            .rfind(|&index| !matches!(self.get_state(slot, index), Some(Retracted | Unavailable)))
+    }
+
     fn blocks_rollback(&self, slot: &ModelSlot) -> bool {
         let index = (slot.max_count..slot.writes.len()).rfind(|&index| slot.writes[index].1);
-        self.find_write(slot, true) < index
+        self.find_write(slot, true) < index && self.find_target(slot) >= index
     }
 
     fn is_rollback_refused(&self) -> bool {
         self.slots.iter().any(|slot| {
             self.blocks_rollback(slot)
-                && self.get_state(slot, slot.writes.len() - 1) == Some(RefusedByDisk)
+                && self.find_target(slot).and_then(|index| self.get_state(slot, index))
+                    == Some(RefusedByDisk)
         })
     }
 
@@ -122,7 +135,10 @@ impl Model {
             _ if index >= required_index => return true,
             Held if !self.is_starting => return true,
             Held if !self.is_rollback_refused() => return false,
-            Unavailable => self.get_state(slot, slot.writes.len() - 1),
+            Unavailable => match self.find_target(slot).filter(|target| Some(*target) > index) {
+                Some(target) => self.get_state(slot, target),
+                None => return true,
+            },
             state => Some(state),
         };
         self.is_starting && state != Some(Pending) && (shown.is_some() || slot.served.is_none())
@@ -143,6 +159,8 @@ impl Model {
             slot.max_count = slot.max_count.max(slot.published_count);
             if shown.is_none() {
                 slot.first_index = slot.first_index.max(slot.published_count.saturating_sub(1));
+            } else {
+                slot.first_index = slot.first_index.min(slot.published_count - 1);
             }
         }
         (self.slots, self.is_starting) = (slots, false);
@@ -365,9 +383,7 @@ fn the_retraction_of_a_replaced_contribution_leaves_the_latest_held_one() {
 
 #[test]
 fn no_contribution_returns_from_before_the_slot_was_empty() {
-    for emptying in
-        [set_state(0, Retracted), set_state(0, Unavailable), Event::Deactivate { slot: 0 }]
-    {
+    for emptying in [set_state(0, Retracted), Event::Deactivate { slot: 0 }] {
         for last_events in [&[][..], &[Event::Restart, set_state(0, RefusedByDisk)]] {
             let mut node = Node::new();
             node.run_events(&[PUSH, emptying, PUSH, set_state(0, Held), PUSH]);
@@ -375,6 +391,57 @@ fn no_contribution_returns_from_before_the_slot_was_empty() {
             assert_eq!(node.run_events(&[set_state(1, Retracted)]).unwrap_or(vec![2]), [2]);
         }
     }
+}
+
+#[test]
+fn an_unavailable_winner_leaves_the_same_predecessor_whatever_the_node_has_served() {
+    let lose_winner = set_state(0, Unavailable);
+    assert_eq!(Node::new().run_events(&[PUSH, lose_winner]), Some(vec![1, 2]));
+    let served_winner = [PUSH, set_state(0, Held), lose_winner];
+    assert_eq!(Node::new().run_events(&served_winner), Some(vec![1, 2]));
+    let served_empty = [PUSH, set_state(0, Retracted), PUSH, lose_winner];
+    let mut node = Node::new();
+    assert_eq!(node.run_events(&served_empty), Some(vec![1, 2]));
+    assert_eq!(node.run_events(&[set_state(0, Pending)]), Some(vec![1, 2]));
+    let deactivated = [Event::Deactivate { slot: 0 }, PUSH, lose_winner];
+    assert_eq!(Node::new().run_events(&deactivated), Some(vec![2]));
+}
+
+#[test]
+fn a_start_fetches_and_awaits_the_predecessor_of_an_unavailable_winner() {
+    let mut node = Node::new();
+    node.run_events(&[PUSH; 8]);
+    let list_fetched = |node: &Node| {
+        let is_fetching =
+            |number: &u8| node.slots.is_fetching(get_view!(node).set, &get_id(*number));
+        Vec::from_iter((4..=10).filter(is_fetching))
+    };
+    assert_eq!(node.run_events(&[Event::Restart, set_state(0, Unavailable)]), None);
+    assert_eq!(list_fetched(&node), [9, 10]);
+    assert_eq!(node.run_events(&[set_state(1, Unavailable)]), None);
+    assert_eq!(list_fetched(&node), [6, 7, 8, 9, 10]);
+    assert_eq!(node.run_events(&[set_state(2, Held)]), Some(vec![2, 8]));
+    assert_eq!(list_fetched(&node), [9, 10]);
+    assert_eq!(node.run_events(&[set_state(1, Held)]), Some(vec![2, 9]));
+}
+
+#[test]
+fn a_retraction_uncovers_a_held_contribution_after_any_number_of_replacements() {
+    let mut node = Node::new();
+    node.run_events(&[PUSH, set_state(0, Held)]);
+    node.run_events(&[PUSH; 200]);
+    assert_eq!(node.run_events(&[set_state(200, Retracted)]), Some(vec![1, 2]));
+}
+
+#[test]
+fn a_contribution_that_was_deactivated_after_its_replacement_does_not_return() {
+    let mut node = Node::new();
+    node.run_events(&[PUSH, set_state(0, Held), PUSH]);
+    let memberships = get_view!(node).set.list_memberships(&get_id(3));
+    let heads = vec![memberships[0].compute_own_head()];
+    let keep = Keep { pool_id: node.pool_id, contribution_id: get_id(3), heads };
+    node.apply_record(&Record::new(1, &Operation::Keep(keep)));
+    assert_eq!(node.publish_version().map(Vec::from_iter), Some(vec![1, 2]));
 }
 
 #[test]

@@ -1,9 +1,9 @@
 //! Reads a slot's values from the records, and their states from the node's blobs and transfers.
 
-use std::{cmp::Reverse, time::Duration};
+use std::{cmp::Reverse, sync::Arc, time::Duration};
 
-use mergemesh_crdt::{OrSet, Selection, SlotKey, SlotOrder};
-use mergemesh_types::{BlobRef, Hash, PayloadId, defects::Defect};
+use mergemesh_crdt::{AppliedWrite, OrSet, Selection, SlotKey, SlotOrder};
+use mergemesh_types::{BlobRef, Hash, MAX_BLOB_SIZE, PayloadId, defects::Defect};
 
 use crate::{
     UNAVAILABLE_TIMEOUT,
@@ -43,24 +43,25 @@ impl Payloads for PublishView<'_> {
         let Self { pools, blobs, transfers } = self;
         // A replaced payload raises no alarm, but has the same timeout.
         let has_timed_out = || {
-            transfers.is_unavailable(blobs, payload_id)
+            transfers.has_timed_out(payload_id)
                 || transfers.is_idle(blobs, now, payload_id, UNAVAILABLE_TIMEOUT)
                     && !pools.is_referenced(payload_id)
         };
         if blobs.is_held(payload_id) || Defect::PublishUnverified.is_active() {
             ContributionState::Held
-        } else if !has_timed_out() {
-            ContributionState::Pending
-        } else if transfers.is_refused_by_disk(payload_id) {
+        } else if transfers.is_refused_by_disk(payload_id) && has_timed_out() {
             ContributionState::RefusedByDisk
-        } else {
+        } else if transfers.is_absent(payload_id) {
             ContributionState::Unavailable
+        } else {
+            ContributionState::Pending
         }
     }
 
     fn is_arriving(self, payload: &BlobRef) -> bool {
-        self.transfers.has_holder(&payload.get_payload_id())
-            || self.transfers.count_present_chunks(payload) > 0
+        let (transfers, payload_id) = (self.transfers, payload.get_payload_id());
+        transfers.get_blob(&payload_id).is_some()
+            && (transfers.has_holder(&payload_id) || transfers.count_present_chunks(payload) > 0)
     }
 }
 
@@ -70,10 +71,27 @@ impl<P: Payloads> PoolView<'_, P> {
         self.set.get_tag(id).map(|tag| PayloadId(tag.payload_hash))
     }
 
+    /// Returns whether the payload is above the size limit, so that no node holds or fetches it.
+    fn is_oversized(&self, payload_id: &PayloadId) -> bool {
+        self.set.get_saved(payload_id).is_some_and(|saved| saved.payload_size > MAX_BLOB_SIZE)
+    }
+
+    /// Returns the state of a contribution that a write to the slot `key` has selected.
+    pub(super) fn get_state_in_slot(
+        &self,
+        key: &SlotKey,
+        id: &Hash,
+        start_time: Option<Duration>,
+    ) -> ContributionState {
+        if self.set.is_kept_in_slot(id, key) {
+            return ContributionState::Retracted;
+        }
+        self.get_state(id, start_time)
+    }
+
     /// `start_time` is given for a slot's winner, whose timeout starts no earlier.
     pub(super) fn get_state(&self, id: &Hash, start_time: Option<Duration>) -> ContributionState {
-        let tag = self.set.get_tag(id);
-        if tag.is_some_and(|tag| self.set.is_removed(&tag.payload_hash, tag.revision)) {
+        if self.set.is_retracted(id) {
             return ContributionState::Retracted;
         }
         self.get_payload_state(self.get_payload_id(id), start_time)
@@ -88,6 +106,9 @@ impl<P: Payloads> PoolView<'_, P> {
             Some(ContributionState::Held) => ContributionState::Held,
             _ if start_time.is_some_and(|time| self.now <= time + UNAVAILABLE_TIMEOUT) => {
                 ContributionState::Pending
+            }
+            _ if payload_id.is_some_and(|id| self.is_oversized(&id)) => {
+                ContributionState::Unavailable
             }
             state => state.unwrap_or(ContributionState::Unavailable),
         }
@@ -121,6 +142,20 @@ impl<P: Payloads> PoolView<'_, P> {
         // An implicit slot without writes has lost its push if another slot has absorbed it.
         let older = known_values.filter(|_| !writes.is_empty()).chain([initial]);
         values.extend(older.filter(|value| value.selection.is_some()).map(|value| (value, false)));
+        // Usually the slot cannot go back past a recent write, and its history need not be read.
+        let is_lower_bound = |applied: &Arc<AppliedWrite>| {
+            !applied.batch.is_rollback()
+                && applied.get_selection().is_none_or(|selection| {
+                    self.get_state_in_slot(key, &selection.contribution_id, None)
+                        == ContributionState::Held
+                })
+        };
+        // The last one may be a deactivation that is older than the others.
+        if !writes.iter().rev().skip(1).rev().any(is_lower_bound) {
+            values.extend(self.set.iter_older_selections(key).map(|(selection, batch)| {
+                (Value { order: selection.order, selection: Some(selection) }, batch.is_rollback())
+            }));
+        }
         values.sort_by_key(|(value, _)| Reverse(value.order));
         values.dedup_by_key(|(value, _)| *value);
         if Defect::DropBeforeFetch.is_active() {

@@ -1,5 +1,5 @@
 //! Writes that bring back retained bytes. Phase one leases them on 3 nodes like any other blob, so
-//! nodes need not agree on what they retain. If no node supplies one, the write names what is gone.
+//! nodes need not agree on what they retain. If no node holds one, the write names what is gone.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -43,7 +43,8 @@ impl RecalledBlobs {
         self.owners.iter().all(|(payload_id, _)| payload_ids.contains(payload_id))
     }
 
-    /// Returns the blobs that this node has been fetching in vain since `lease_time`.
+    /// Returns the blobs that this node has been fetching in vain since `lease_time`, and that no
+    /// reachable node holds.
     pub fn find_gone_blobs(
         &self,
         view: WriteView,
@@ -54,7 +55,7 @@ impl RecalledBlobs {
             return None;
         }
         let is_gone =
-            |payload_id| view.transfers.is_idle(view.blobs, now, payload_id, GONE_TIMEOUT);
+            |payload_id| view.transfers.is_gone(view.blobs, now, payload_id, GONE_TIMEOUT);
         let gone: Vec<_> =
             self.owners.iter().filter(|(payload_id, _)| is_gone(payload_id)).cloned().collect();
         (!gone.is_empty()).then_some(GoneBlobs(gone))

@@ -215,6 +215,19 @@ fn a_slot_goes_back_only_if_its_contribution_is_retracted_after_a_later_write() 
 }
 
 #[test]
+fn a_slot_returns_to_its_predecessor_only_if_no_replica_supplies_the_winner() {
+    for (faulty_nodes, expected) in [(3..4, &[WriteOrder][..]), (0..4, &[])] {
+        assert_slot_failures(expected, |builder| {
+            for node in faulty_nodes {
+                builder.add_fault(40.0, 40.1, FaultKind::Degraded(node, Degradation::DiskErrors));
+            }
+            builder.publish(3, 65.0, &[1, 3, 7]);
+            builder.publish(3, 70.0, &[1, 4, 7]);
+        });
+    }
+}
+
+#[test]
 fn detects_a_truncated_pull_unless_its_node_has_had_disk_errors() {
     for (faulty_node, expected) in [(2, &[DocumentedResponse][..]), (3, &[])] {
         assert_slot_failures(expected, |builder| {
@@ -228,11 +241,9 @@ fn detects_a_truncated_pull_unless_its_node_has_had_disk_errors() {
 }
 
 #[test]
-fn detects_a_gap_unless_the_node_has_waited_for_unreachable_holders() {
-    for (is_partitioned, seconds, expected) in
-        [(false, 65.0, &[NoGap][..]), (true, 41.0, &[NoGap]), (true, 65.0, &[])]
-    {
-        assert_slot_failures(expected, |builder| {
+fn detects_a_gap_whether_or_not_the_successor_is_reachable() {
+    for (is_partitioned, seconds) in [(false, 65.0), (true, 41.0), (true, 65.0)] {
+        assert_slot_failures(&[NoGap], |builder| {
             builder.add_guarded(40.0, builder.build_push(5));
             if is_partitioned {
                 builder.add_fault(

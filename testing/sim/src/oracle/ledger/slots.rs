@@ -303,6 +303,32 @@ impl SlotLedger {
         selections.into_values().map(find_replacement).collect::<Option<_>>().unwrap_or_default()
     }
 
+    /// Returns whether the contribution was deactivated after the slot's last write to it had been
+    /// superseded.
+    pub fn is_kept(&self, slot: &SlotKey, id: Hash) -> bool {
+        let writes = self.iter_writes(&id);
+        let own = writes.filter(|it| it.content.slot == *slot && it.content.contribution_id == id);
+        let last = own.max_by_key(|write| write.get_order());
+        let head = last.map_or_else(|| slot.compute_initial_head(), |write| write.id);
+        head != self.get_head_id(slot) && self.kept_heads.contains(&(id, head))
+    }
+
+    /// Lists what the records let the slot show instead of its head's selection, the latest first.
+    pub fn list_predecessors(&self, slot: &SlotKey) -> Vec<(Order, Hash, Weight)> {
+        let values = self.list_values(slot).into_iter().rev();
+        let selections = values.map_while(|value| Some((value, value.selected_id?))).skip(1);
+        let get_weight = |value: SlotValue, id: Hash| match value.write {
+            Some(write) => Some(write.content.weight),
+            None => {
+                let mut pushes = self.pushes.get(&id).into_iter().flatten();
+                Some(pushes.find(|push| !push.is_staged && push.slot == *slot)?.weight)
+            }
+        };
+        (selections.filter(|(_, id)| !self.is_kept(slot, *id)))
+            .filter_map(|(value, id)| Some((value.order, id, get_weight(value, id)?)))
+            .collect()
+    }
+
     /// Lists the values that the slot has had, in ascending order.
     pub fn list_values(&self, slot: &SlotKey) -> Vec<SlotValue<'_>> {
         let values = self.values.get(slot).into_iter().flatten();

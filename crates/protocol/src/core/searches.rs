@@ -1,0 +1,63 @@
+//! Routes between the searches for holders and the queries that carry them, and fetches the earlier
+//! contributions that slots need.
+
+use mergemesh_types::PayloadId;
+
+use super::{Core, views::is_leased};
+use crate::{query::SearchOutput, transfer::SearchAction};
+
+impl Core {
+    pub(super) fn advance_searches(&mut self) {
+        if self.catch_up.is_complete() && self.transfers.poll_search_check(self.context.now) {
+            self.fetch_replaced_payloads();
+            let is_leased =
+                |payload_id: &PayloadId| is_leased(&self.coordinator, &self.leases, payload_id);
+            let actions = self.transfers.start_due_searches(
+                &mut self.context,
+                transfer_view!(self),
+                is_leased,
+            );
+            self.route_search_actions(actions);
+        }
+        while let Some(output) = self.queries.poll_search_output() {
+            let (context, view) = (&mut self.context, transfer_view!(self));
+            match output {
+                SearchOutput::Question { query_id, question } => {
+                    let value = self.transfers.answer_search(context.now, view, &question);
+                    let node_id = self.peers.get_identity().node_id;
+                    self.queries.handle_own_answer(context, view.links, node_id, query_id, value);
+                }
+                SearchOutput::Finished { query_id, rows } => {
+                    let actions = self.transfers.finish_search(context, view, query_id, &rows);
+                    self.route_search_actions(actions);
+                }
+            }
+        }
+    }
+
+    fn route_search_actions(&mut self, actions: Vec<SearchAction>) {
+        for action in actions {
+            let (context, links) = (&mut self.context, self.peers.get_links());
+            match action {
+                SearchAction::StartQuery { query_id, account_id, question } => {
+                    self.queries.start_search(context, links, query_id, account_id, question)
+                }
+                SearchAction::Dial(filter) => self.peers.dial_random_member(context, &filter),
+            }
+        }
+    }
+
+    fn fetch_replaced_payloads(&mut self) {
+        let pools = self.records.get_pools();
+        for (payload, is_predecessor) in self.publishers.list_replaced_payloads(pools) {
+            let is_new = self.transfers.get_blob(&payload.get_payload_id()).is_none();
+            if is_predecessor {
+                self.transfers.fetch_predecessor(&self.context, transfer_view!(self), payload);
+            } else {
+                self.transfers.fetch_blob(&self.context, transfer_view!(self), payload);
+            }
+            // No record needs the payload, so only the collector's check ends its transfer.
+            self.release_blobs(is_new.then(|| payload.get_payload_id()));
+        }
+    }
+}

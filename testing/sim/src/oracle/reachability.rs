@@ -1,0 +1,90 @@
+//! Which nodes could have answered a node's search for a payload.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use mergemesh_protocol::REPLICA_COUNT;
+
+use crate::world::World;
+
+/// After a fault, a member may stay marked down and without a link for this long.
+const REJOIN_TIME: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Reachability {
+    /// By partition id, each node's side and the last time at which the partition existed.
+    partitions: BTreeMap<u64, (Vec<Option<usize>>, Duration)>,
+    /// When the network last lost or reordered messages, which can fail any dial.
+    last_degradation: Option<Duration>,
+    /// When a process last stopped or was paused, or a fault last affected the network.
+    last_outage: Duration,
+    /// By node, when its links last led to 2 other nodes that had caught up.
+    quorum_times: BTreeMap<usize, Duration>,
+}
+
+impl World {
+    pub(super) fn observe_outage(&mut self) {
+        self.oracle.reachability.last_outage = self.now;
+    }
+
+    /// Returns when a member last may have been silent, or the node may have lacked a quorum.
+    pub(super) fn get_last_outage(&self, node: usize) -> Duration {
+        let has_quorum = self.has_linked_quorum(node);
+        if has_quorum { self.oracle.reachability.last_outage } else { self.now }
+    }
+
+    pub(super) fn observe_reachability(&mut self) {
+        let is_any_paused = self.iter_processes().any(|(_, it)| it.paused_tasks.is_some());
+        if is_any_paused || !self.is_network_healthy() {
+            self.observe_outage();
+        }
+        let has_quorum = |node: &usize| self.has_linked_quorum(*node);
+        let nodes: Vec<_> = self.list_nodes().filter(has_quorum).collect();
+        let (reachability, now) = (&mut self.oracle.reachability, self.now);
+        reachability.quorum_times.extend(nodes.into_iter().map(|node| (node, now)));
+        for (id, partition) in &self.network.partitions {
+            let create_entry = || (partition.sides.clone(), now);
+            reachability.partitions.entry(*id).or_insert_with(create_entry).1 = now;
+        }
+        if self.faults.loss_probability + self.faults.reordering_probability > 0.0 {
+            reachability.last_degradation = Some(now);
+        }
+    }
+
+    fn has_linked_quorum(&self, node: usize) -> bool {
+        let (mut visited, mut pending) = (BTreeSet::from([node]), vec![node]);
+        let mut node_ids = BTreeSet::new();
+        while let Some(current) = pending.pop() {
+            let Some(process) = &self.hosts[current].process else { continue };
+            if current == node || process.core.is_caught_up() {
+                node_ids.insert(self.hosts[current].disk.node_id);
+            }
+            if node_ids.len() >= REPLICA_COUNT {
+                return true;
+            }
+            let peers = process.links.values().map(|end| end.peer);
+            pending.extend(peers.filter(|peer| visited.insert(*peer)));
+        }
+        false
+    }
+
+    /// Returns whether the node has reached 2 other nodes that had caught up, at some time after `time`.
+    pub(super) fn has_had_quorum_since(&self, node: usize, time: Duration) -> bool {
+        self.oracle.reachability.quorum_times.get(&node) >= Some(&time)
+            || self.has_linked_quorum(node)
+    }
+
+    /// Returns whether `supplier` has run, and could exchange messages with `node`, ever since `time`.
+    pub(super) fn is_reachable_since(&self, node: usize, supplier: usize, time: Duration) -> bool {
+        let Reachability { partitions, last_degradation, .. } = &self.oracle.reachability;
+        let start_time = time.saturating_sub(REJOIN_TIME);
+        let is_separating = |(sides, end_time): &(Vec<Option<usize>>, Duration)| {
+            *end_time >= start_time && sides[node] != sides[supplier]
+        };
+        self.is_healthy_since(supplier, time)
+            && *last_degradation < Some(start_time)
+            && !partitions.values().any(is_separating)
+    }
+}
