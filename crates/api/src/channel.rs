@@ -72,6 +72,9 @@ pub struct ChannelEntry {
     /// Up to two earlier versions, the most recent first. They stay pinned.
     #[schema(value_type = Vec<String>)]
     pub previous: Vec<Hash>,
+    /// True if the last move went back to the version before it.
+    #[serde(default)]
+    pub reversed: bool,
     /// Versions of concurrent promotions that lost. They stay pinned until the next promotion.
     #[schema(value_type = Vec<String>)]
     pub conflicts: Vec<Hash>,

@@ -132,6 +132,15 @@ pub struct PushResponse {
     pub replicas: Vec<Hash>,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct RetractParameters {
+    /// From the response to a repeated retraction. Removes the pushes that it names.
+    #[param(value_type = Option<String>)]
+    pub conflict_id: Option<Hash>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RetractResponse {
     #[schema(value_type = String)]
@@ -139,6 +148,9 @@ pub struct RetractResponse {
     /// The other pools, such as forks, in which the payload is live. It is not retracted there.
     #[serde(default)]
     pub live_in: Vec<String>,
+    /// Names the pushes that an earlier retraction had not observed, and that the token may retract.
+    #[schema(value_type = Option<String>)]
+    pub conflict_id: Option<Hash>,
     #[schema(value_type = Vec<String>)]
     pub replicas: Vec<Hash>,
 }
@@ -185,8 +197,9 @@ pub struct ContributionEntry {
     /// Empty if the push had none.
     pub label: String,
     pub state: ContributionState,
-    /// True if concurrent pushes of this contribution had different weights, or if it is
-    /// inactive because a concurrent write won its slot.
+    /// True if concurrent pushes of this contribution had different weights, if it is
+    /// inactive because a concurrent write won its slot, or if it is retracted and keeps its payload
+    /// for a push that the retraction had not observed.
     pub conflict: bool,
     /// The L2 norm of the delta, without its weight. Null if an earlier release took the push.
     #[schema(value_type = Option<f32>)]

@@ -32,7 +32,7 @@ pub use channel::{
 pub use contribution::{
     ContributionEntry, ContributionPage, ContributionState, DEFAULT_PAGE_LIMIT,
     DuplicateParameters, DuplicateResponse, MAX_PAGE_LIMIT, PageParameters, PushParameters,
-    PushResponse, RetractResponse, Revision,
+    PushResponse, RetractParameters, RetractResponse, Revision,
 };
 pub use error::{ApiError, ErrorCode, ErrorResponse};
 pub use fleet::{
@@ -56,8 +56,8 @@ pub use pin::{
 };
 pub use policy::{PolicyEntry, PolicyParameters, PolicyResponse, validate_policy};
 pub use pool::{
-    ConflictingFiles, DeleteParameters, DeletionSummary, PoolCreated, PoolDeleted, PoolList,
-    PoolListParameters, PoolRestored, PoolSummary, RestoreParameters,
+    ConflictingFiles, CreationParameters, DeleteParameters, DeletionSummary, PoolCreated,
+    PoolDeleted, PoolList, PoolListParameters, PoolRestored, PoolSummary, RestoreParameters,
 };
 pub use principal::{Principal, Role};
 pub use recipe::RecipeParameters;

@@ -1,8 +1,22 @@
+use std::collections::BTreeMap;
+
 use mergemesh_types::{Hash, Policy};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{FileEntry, PoolAddress};
+use crate::{FileEntry, PoolAddress, RecipeParameters};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct CreationParameters {
+    /// The name's entry in `deletion_counts` of `GET /v1/pools?deleted=true`, or 0 without one, so
+    /// that a delayed request cannot create a deleted pool again.
+    pub deletion_count: Option<u64>,
+    #[serde(flatten)]
+    #[param(ignore, value_type = Object)]
+    pub recipe: RecipeParameters,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PoolCreated {
@@ -56,6 +70,11 @@ impl PoolSummary {
     pub fn get_address(&self) -> PoolAddress {
         PoolAddress::with_generation(&self.pool, self.recipe_hash, self.generation)
     }
+
+    /// Returns `None` unless a purge has spared a part of the pool.
+    pub fn get_purge_count(&self) -> Option<u32> {
+        self.deletion.as_ref().map(|deletion| deletion.purge_count).filter(|count| *count > 0)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -71,11 +90,14 @@ pub struct ConflictingFiles {
 pub struct DeletionSummary {
     /// Null if this node knows of the deletion only from a later generation.
     pub deleted_at_ms: Option<u64>,
-    /// The writes that the deletion had not observed. Their bytes stay until the purge.
+    /// The writes that the deletion had not observed. Their bytes stay until a purge observes them.
     pub unobserved_count: u64,
     /// The live and the inactive contributions whose payloads this node holds.
     #[serde(default)]
     pub retained_count: u64,
+    /// How often the pool was purged. It is then listed only for the writes that those have spared.
+    #[serde(default)]
+    pub purge_count: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
@@ -94,6 +116,9 @@ pub struct DeleteParameters {
     pub purge: bool,
     /// The pool's `revision`, so that a delayed request cannot undo a restore. Default: the node's.
     pub revision: Option<u32>,
+    /// The deleted pool's `purge_count`, to purge the writes that earlier purges have spared.
+    /// Default: 0 with a `revision`, and otherwise the node's.
+    pub purge_count: Option<u32>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
@@ -105,11 +130,16 @@ pub struct RestoreParameters {
     /// Restore the pool even if some bytes are gone. They are pending until they are pushed again.
     #[serde(default)]
     pub allow_missing: bool,
+    /// The deleted pool's `purge_count`, so that a delayed request cannot undo a purge. Default 0.
+    pub purge_count: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PoolList {
     pub pools: Vec<PoolSummary>,
+    /// With `deleted`: how often the pools of each name were deleted, including purged ones.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deletion_counts: Option<BTreeMap<String, u64>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

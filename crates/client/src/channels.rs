@@ -38,6 +38,15 @@ impl Client {
         expect: Option<Hash>,
     ) -> Result<PromoteResponse, ClientError> {
         validate_channel_name(name)?;
+        let reversed = observed.filter(|channel| channel.reversed);
+        // The last move may be that of an earlier command whose outcome was unknown.
+        if let Some(channel) = reversed.filter(|_| set_digest.or(expect).is_none()) {
+            let message = format!(
+                "the last move of channel {name} went back to version {0}, and --previous would undo that; to confirm the move, use --version {0}, and to undo it, add --expect {0}",
+                channel.set_digest
+            );
+            return Err(ApiError::new(ErrorCode::Conflict, message).into());
+        }
         let previous = observed.and_then(|channel| channel.previous.first().copied());
         let set_digest = set_digest.or(previous).ok_or_else(|| {
             let message = format!("channel {name} has no previous version");

@@ -4,11 +4,11 @@ use std::path::Path;
 
 use futures::{StreamExt, TryStreamExt, future::ready, stream::BoxStream};
 use mergemesh_api::{
-    ContributionEntry, ContributionPage, ContributionState, DeleteParameters, ErrorCode,
-    EventParameters, MAX_PAGE_LIMIT, Manifest, NodeStatus, PageParameters, PoolAddress,
+    ContributionEntry, ContributionPage, ContributionState, CreationParameters, DeleteParameters,
+    ErrorCode, EventParameters, MAX_PAGE_LIMIT, Manifest, NodeStatus, PageParameters, PoolAddress,
     PoolCreated, PoolDeleted, PoolList, PoolListParameters, PoolRestored, PoolSummary,
-    PushParameters, PushResponse, RecipeParameters, RestoreParameters, RetractResponse, Revision,
-    VersionEvent, VersionInfo, VersionParameters, validate_pool_name,
+    PushParameters, PushResponse, RecipeParameters, RestoreParameters, RetractParameters,
+    RetractResponse, Revision, VersionEvent, VersionInfo, VersionParameters, validate_pool_name,
 };
 use mergemesh_types::{Hash, derive_contribution_id};
 use reqwest::Method;
@@ -75,15 +75,19 @@ impl Client {
         self.get_json(&["status"]).await
     }
 
+    /// No attempt, however late it arrives, creates the pool again after its deletion.
     pub async fn create_pool(
         &self,
         name: &str,
-        parameters: &RecipeParameters,
+        recipe: &RecipeParameters,
         base_path: &Path,
     ) -> Result<PoolCreated, ClientError> {
         validate_pool_name(name)?;
+        let counts = self.list_deleted_pools().await?.deletion_counts;
+        let deletion_count = counts.map(|counts| counts.get(name).copied().unwrap_or(0));
+        let parameters = CreationParameters { deletion_count, recipe: recipe.clone() };
         let (operation, segments) = (Operation::IdempotentWrite, ["pools", name]);
-        self.call_json(operation, Method::PUT, &segments, parameters, Some(base_path)).await
+        self.call_json(operation, Method::PUT, &segments, &parameters, Some(base_path)).await
     }
 
     pub async fn list_pools(&self) -> Result<PoolList, ClientError> {
@@ -107,7 +111,8 @@ impl Client {
         purge: bool,
     ) -> Result<PoolDeleted, ClientError> {
         let segments = ["pools", &pool.get_address().to_string()];
-        let parameters = DeleteParameters { purge, revision: Some(pool.revision) };
+        let (revision, purge_count) = (Some(pool.revision), pool.get_purge_count());
+        let parameters = DeleteParameters { purge, revision, purge_count };
         self.call_json(Operation::IdempotentWrite, Method::DELETE, &segments, &parameters, None)
             .await
     }
@@ -136,6 +141,24 @@ impl Client {
         self.call_json(operation, Method::POST, &segments, &parameters, Some(delta_path)).await
     }
 
+    /// Pushes the payload `parameters.duplicate_of`, which the node must hold.
+    pub async fn push_held_payload(
+        &self,
+        pool: &PoolAddress,
+        parameters: &PushParameters,
+    ) -> Result<PushResponse, ClientError> {
+        let parameters = self.guard_push(pool, parameters).await?;
+        let segments = ["pools", &pool.to_string(), "contributions"];
+        self.call_json(
+            select_push_operation(&parameters),
+            Method::POST,
+            &segments,
+            &parameters,
+            None,
+        )
+        .await
+    }
+
     /// Returns the lowest revision of `payload_hash` that is not known to be retracted.
     pub async fn find_next_revision(
         &self,
@@ -155,6 +178,7 @@ impl Client {
         }
     }
 
+    /// If the contribution is retracted already, it removes the pushes that were spared then.
     pub async fn retract_contribution(
         &self,
         pool: &PoolAddress,
@@ -162,7 +186,15 @@ impl Client {
     ) -> Result<RetractResponse, ClientError> {
         let (pool, contribution_id) = (pool.to_string(), contribution_id.to_string());
         let segments = ["pools", &pool, "contributions", &contribution_id];
-        self.call_json(Operation::IdempotentWrite, Method::DELETE, &segments, NO_QUERY, None).await
+        let send_retraction = async |conflict_id| -> Result<RetractResponse, ClientError> {
+            let query = RetractParameters { conflict_id };
+            self.call_json(Operation::IdempotentWrite, Method::DELETE, &segments, &query, None)
+                .await
+        };
+        match send_retraction(None).await? {
+            RetractResponse { conflict_id: id @ Some(_), .. } => send_retraction(id).await,
+            response => Ok(response),
+        }
     }
 
     pub async fn get_contribution(

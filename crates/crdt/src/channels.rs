@@ -64,6 +64,13 @@ impl Promotion {
         SlotOrder { major: self.current.sequence, minor: self.minor, id }
     }
 
+    /// Returns whether the last move undid the one before it. Only then does `previous` lack the
+    /// version of two moves ago.
+    pub fn is_reversal(&self) -> bool {
+        let sequence = self.current.sequence.saturating_sub(2);
+        sequence > 0 && self.previous.iter().all(|earlier| earlier.sequence != sequence)
+    }
+
     /// Iterates over the current version, and then the previous ones.
     pub fn iter_versions(&self) -> impl Iterator<Item = &ChannelVersion> {
         [&self.current].into_iter().chain(&self.previous).take(PINNED_VERSION_COUNT)

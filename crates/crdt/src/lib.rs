@@ -11,6 +11,7 @@ mod or_set;
 mod pins;
 mod policy;
 mod pools;
+mod purge;
 mod record;
 mod record_set;
 mod retention;
@@ -19,7 +20,7 @@ mod slots;
 
 pub use channels::{Channel, ChannelSet, ChannelVersion, Promotion};
 pub use files::{BundledFile, PoolFiles};
-pub use lifecycle::{Deletion, Lifecycle};
+pub use lifecycle::{Deletion, Lifecycle, Purge};
 pub use or_set::{
     ContributionChange, ContributionCounts, LiveContribution, Membership, OrSet, SlotChange,
     Status, Tag, TeamSummary,
@@ -27,7 +28,9 @@ pub use or_set::{
 pub use pins::{Pin, PinElement, PinOwner, PinSet, PinnedVersion};
 pub use policy::{PolicyRegister, PolicyWrite};
 pub use pools::{Change, Pool, Pools};
-pub use record::{Add, AddDetails, MAX_RECORD_SIZE, Operation, PoolDefinition, Record};
+pub use record::{
+    Add, AddDetails, MAX_RECORD_SIZE, Operation, PoolDefinition, Record, RetractionDetails,
+};
 pub use record_set::{RecordRoot, RecordSet};
 pub use retention::BlobUse;
 pub use revocations::{Revocation, Revocations, RevokedTokens};

@@ -1,6 +1,9 @@
 //! Whether a pool is deleted: reversible deletions, restores and the purge.
 
-use std::collections::{BTreeSet, HashSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeSet, HashSet},
+};
 
 use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
@@ -23,10 +26,25 @@ impl Deletion {
     pub const MAX_OBSERVED_COUNT: usize = 8000;
 }
 
+/// One record of a purge: a deletion that frees the blobs of the observed writes at once. Like any
+/// deletion, it spares the other writes, and a restore of its revision undoes it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Purge {
+    pub deletion: Deletion,
+    /// How often this revision was purged before.
+    pub sequence: u32,
+}
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Lifecycle {
-    /// The earliest purge.
+    /// The earliest purge that spares nothing.
     purge: Option<Record>,
+    /// The other purges with the highest revision. They are also among `deletions`.
+    purges: Option<Deletions>,
+    /// The revision, the sequence and the smallest record of the last of those.
+    last_purge: Option<(u32, u32, Record)>,
+    /// Whether the pool has a write that the purges in effect have not observed.
+    pub(crate) has_spared_writes: bool,
     /// The deletions with the highest revision.
     deletions: Option<Deletions>,
     /// The earliest restore of the highest revision, which undoes the deletions up to it.
@@ -43,8 +61,15 @@ struct Deletions {
     observed_prefixes: HashSet<[u8; 8]>,
 }
 
-fn get_id_prefix(record: &Record) -> [u8; 8] {
-    record.get_id().get_prefix().to_le_bytes()
+fn insert_deletion(current: &mut Option<Deletions>, record: &Record, deletion: &Deletion) {
+    let revision = deletion.revision;
+    current.take_if(|deletions| deletions.revision < revision);
+    let deletions = current.get_or_insert_with(|| Deletions { revision, ..Deletions::default() });
+    if deletions.revision == revision && !deletions.records.contains(record) {
+        deletions.records.push(record.clone());
+        deletions.records.sort_by_key(Record::get_sort_key);
+        deletions.observed_prefixes.extend(&deletion.observed_prefixes);
+    }
 }
 
 impl Lifecycle {
@@ -55,23 +80,51 @@ impl Lifecycle {
     }
 
     pub(crate) fn apply_deletion(&mut self, record: &Record, deletion: Deletion) {
-        let Deletion { revision, observed_prefixes, .. } = deletion;
-        self.deletions.take_if(|deletions| deletions.revision < revision);
-        let deletions =
-            self.deletions.get_or_insert_with(|| Deletions { revision, ..Deletions::default() });
-        if deletions.revision == revision && !deletions.records.contains(record) {
-            deletions.records.push(record.clone());
-            deletions.records.sort_by_key(Record::get_sort_key);
-            deletions.observed_prefixes.extend(observed_prefixes);
-        }
+        insert_deletion(&mut self.deletions, record, &deletion);
+    }
+
+    pub(crate) fn apply_observed_purge(&mut self, record: &Record, purge: Purge) {
+        insert_deletion(&mut self.deletions, record, &purge.deletion);
+        insert_deletion(&mut self.purges, record, &purge.deletion);
+        let candidate = (purge.deletion.revision, purge.sequence, record.clone());
+        let candidates = self.last_purge.take().into_iter().chain([candidate]);
+        self.last_purge = candidates.max_by_key(|(revision, sequence, record)| {
+            (*revision, *sequence, Reverse((record.as_bytes().len(), record.get_sort_key())))
+        });
     }
 
     pub(crate) fn apply_restore(&mut self, record: &Record, revision: u32) {
         record.replace_if_prevailing(revision, &mut self.restore);
     }
 
+    /// Returns whether a purge has left nothing of the pool. A later record may end that.
     pub fn is_purged(&self) -> bool {
-        self.purge.is_some()
+        self.purge.is_some() || self.get_purge_count() > 0 && !self.has_spared_writes
+    }
+
+    fn get_last_purge(&self) -> Option<&(u32, u32, Record)> {
+        let last_purge = self.last_purge.as_ref().filter(|_| self.purge.is_none());
+        last_purge.filter(|(revision, ..)| *revision == self.get_revision())
+    }
+
+    /// Returns how often the current revision was purged. The next purge has this sequence.
+    pub fn get_purge_count(&self) -> u32 {
+        self.get_last_purge().map_or(0, |(_, sequence, _)| sequence.saturating_add(1))
+    }
+
+    /// Returns the records of the purges that are in effect.
+    pub fn get_purges(&self) -> &[Record] {
+        let purges = self.purges.as_ref().filter(|_| self.get_purge_count() > 0);
+        match &self.purge {
+            Some(record) => std::slice::from_ref(record),
+            None => purges.map_or(&[], |purges| &purges.records),
+        }
+    }
+
+    /// Returns whether a purge that is in effect had observed `record`.
+    pub(crate) fn has_purged(&self, record: &Record) -> bool {
+        let purges = self.purges.as_ref().filter(|_| self.get_purge_count() > 0);
+        purges.is_some_and(|purges| purges.observed_prefixes.contains(&record.get_id_prefix()))
     }
 
     /// Returns whether the pool is deleted, reversibly or not.
@@ -103,12 +156,13 @@ impl Lifecycle {
     pub fn get_deciding_record(&self) -> Option<&Record> {
         let restore = self.restore.as_ref().map(|(_, record)| record);
         let deletion = self.get_deletions().iter().min_by_key(|record| record.as_bytes().len());
-        self.purge.as_ref().or(deletion).or(restore)
+        let purge = self.purge.as_ref().or(self.get_last_purge().map(|(.., record)| record));
+        purge.or(deletion).or(restore)
     }
 
     /// Returns whether a deletion of the highest revision had observed `record`.
     pub(crate) fn has_observed(&self, record: &Record) -> bool {
-        let prefix = get_id_prefix(record);
+        let prefix = record.get_id_prefix();
         self.deletions.as_ref().is_some_and(|all| all.observed_prefixes.contains(&prefix))
     }
 
@@ -119,7 +173,7 @@ impl Lifecycle {
         pool_id: Hash,
         records: impl Iterator<Item = &'a Record>,
     ) -> Vec<Deletion> {
-        let prefixes = Vec::from_iter(records.map(get_id_prefix).collect::<BTreeSet<_>>());
+        let prefixes = Vec::from_iter(records.map(Record::get_id_prefix).collect::<BTreeSet<_>>());
         let chunks = [&[][..]].into_iter().chain(prefixes.chunks(Deletion::MAX_OBSERVED_COUNT));
         let revision = self.get_revision();
         chunks

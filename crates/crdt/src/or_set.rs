@@ -2,6 +2,7 @@ mod defects;
 mod index;
 mod planning;
 mod selection;
+mod spared;
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -35,6 +36,8 @@ pub struct OrSet {
     restrictions: HashMap<Hash, Option<(u32, Record)>>,
     /// The contribution ids of the [`SUPERSEDED_REVISION_COUNT`] revisions before each resubmission.
     superseded_ids: BTreeSet<Hash>,
+    /// By hash, the payloads that have a spared push.
+    spared_payloads: BTreeMap<Hash, BlobRef>,
     slots: Slots,
     index: Index,
 }
@@ -71,6 +74,10 @@ struct Element {
     resubmitted_revision: u32,
     /// The retraction with the highest revision, which covers all others.
     retraction: Option<(u32, Record)>,
+    /// The retractions that name the adds that they have observed, in ascending sort key order.
+    observing_retractions: Box<[Record]>,
+    /// The highest revision of the other retractions, which spare nothing.
+    unsparing_revision: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -147,6 +154,7 @@ impl OrSet {
         }
         self.update_payload(payload_hash, revision, |set| {
             set.insert_tag(payload_hash, revision);
+            set.insert_retraction_details(record, payload_hash, revision);
             let element = set.elements.entry(payload_hash).or_default();
             record.replace_if_prevailing(revision, &mut element.retraction);
         })
@@ -221,7 +229,9 @@ impl OrSet {
     ) -> ContributionChange {
         let ids =
             [self.derive_last_id(&payload_hash), derive_contribution_id(&payload_hash, revision)];
-        self.update_contributions(ids.into(), update)
+        let change = self.update_contributions(ids.into(), update);
+        self.update_spared_payload(payload_hash);
+        change
     }
 
     /// Returns the id of the payload's highest added revision, or else that of its revision 0.

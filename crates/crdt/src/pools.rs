@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use mergemesh_types::{BlobRef, Hash};
 
@@ -22,6 +22,10 @@ pub struct Pool {
     /// The earliest record of each distinct bundle, in ascending sort key order.
     files: Vec<(Record, PoolFiles)>,
     has_unknown_record: bool,
+    /// While a purge is in effect, the payloads of the writes that it has not observed.
+    pub(crate) unpurged_payloads: BTreeSet<Hash>,
+    /// The same for pins, channels and config files.
+    pub(crate) has_unpurged_files: bool,
     pub lifecycle: Lifecycle,
     pub contributions: OrSet,
     pub pins: PinSet,
@@ -121,6 +125,7 @@ impl Pool {
         match operation {
             Operation::CreatePool(definition) => self.apply_creation(record, definition),
             Operation::PurgePool { .. } => self.lifecycle.apply_purge(record),
+            Operation::PurgeObserved(purge) => self.lifecycle.apply_observed_purge(record, purge),
             Operation::SoftDeletePool(deletion) => self.lifecycle.apply_deletion(record, deletion),
             Operation::RestorePool { revision, .. } => {
                 self.lifecycle.apply_restore(record, revision)
@@ -214,7 +219,12 @@ impl Pools {
         let pool = self.pools.entry(pool_id).or_default();
         let (existed, was_purged) = (pool.get_definition().is_some(), pool.lifecycle.is_purged());
         let was_deleted = pool.is_deleted();
+        let purge_record_count = pool.lifecycle.get_purges().len();
+        let revision = pool.lifecycle.get_revision();
         let content_change = update(pool);
+        let has_new_purge = pool.lifecycle.get_purges().len() != purge_record_count
+            || pool.lifecycle.get_revision() != revision;
+        pool.update_spared_writes(content_change.as_ref(), has_new_purge);
         let change = match (existed, pool.get_definition().is_some()) {
             (true, true) => content_change,
             (false, true) => Some(Change::PoolCreated(pool_id)),
@@ -250,6 +260,16 @@ impl Pools {
             definition.generation = definition.generation.checked_add(1)?;
         }
         Some(definition)
+    }
+
+    /// Returns for each name how often its pools were deleted. No record lowers a count.
+    pub fn count_deletions(&self) -> BTreeMap<&str, u64> {
+        let mut counts = BTreeMap::new();
+        for (_, definition, pool) in self.iter_created() {
+            let count = u64::from(pool.lifecycle.get_revision()) + u64::from(pool.is_deleted());
+            *counts.entry(definition.name.as_str()).or_default() += count;
+        }
+        counts
     }
 
     /// Returns the records of `pool_id`, whether or not the pool exists.

@@ -4,7 +4,7 @@ use mergemesh_types::{BlobRef, Hash, Norm, Weight};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use triomphe::ThinArc;
 
-use crate::{Deletion, Keep, Pin, PolicyWrite, PoolFiles, Promotion, SlotBatchPart, Stage};
+use crate::{Deletion, Keep, Pin, PolicyWrite, PoolFiles, Promotion, Purge, SlotBatchPart, Stage};
 
 /// The largest encoded record that the wire and disk formats carry.
 pub const MAX_RECORD_SIZE: usize = 64 * 1024;
@@ -18,13 +18,14 @@ const FIRST_ENVELOPED_KIND: u32 = 8;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation {
     CreatePool(PoolDefinition),
-    /// The purge, which no restore undoes.
+    /// The purge of earlier releases, which spares no write and which no restore undoes.
     PurgePool {
         pool_id: Hash,
     },
     /// A push without a slot, which selects the contribution in an implicit one.
     Add(Add),
-    /// Removes the tag with this `revision` and the element's earlier tags.
+    /// Removes the tag with this `revision` and the element's earlier tags. [`RetractionDetails`]
+    /// follow it.
     Retract {
         pool_id: Hash,
         payload_hash: Hash,
@@ -58,6 +59,7 @@ pub enum Operation {
     Keep(Keep),
     Promote(Promotion),
     SetPolicy(PolicyWrite),
+    PurgeObserved(Purge),
 }
 
 impl Operation {
@@ -85,6 +87,7 @@ impl Operation {
             | Self::Pin(Pin { pool_id, .. })
             | Self::Unpin { pool_id, .. }
             | Self::SoftDeletePool(Deletion { pool_id, .. })
+            | Self::PurgeObserved(Purge { deletion: Deletion { pool_id, .. }, .. })
             | Self::RestorePool { pool_id, .. }
             | Self::RestrictResubmission { pool_id, .. } => Some(*pool_id),
         }
@@ -138,6 +141,14 @@ pub struct AddDetails {
     pub staging_id: Option<u64>,
 }
 
+/// Follows a `Retract` in the same record. A retraction of an earlier release has none, and counts
+/// as having observed every push.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetractionDetails {
+    /// The id prefixes of the adds that its writer had. Any other add keeps its payload.
+    pub observed_prefixes: Vec<[u8; 8]>,
+}
+
 /// An immutable, hash-addressed operation: a timestamp followed by an [`Operation`], in postcard.
 ///
 /// Any bytes are a record. One that does not decode is stored and replicated, and stops at most the
@@ -153,8 +164,9 @@ impl Record {
         Self::from_bytes(&bytes.expect("every operation is serializable"))
     }
 
-    /// Returns the record of an `Add`, a `Stage`, or the `Keep` of a staging.
-    pub fn with_details(timestamp_ms: u64, operation: &Operation, details: AddDetails) -> Self {
+    /// Returns the record of an `Add`, a `Stage` or the `Keep` of a staging with its [`AddDetails`],
+    /// or of a `Retract` with its [`RetractionDetails`].
+    pub fn with_details(timestamp_ms: u64, operation: &Operation, details: impl Serialize) -> Self {
         let bytes = postcard::to_stdvec(&(timestamp_ms, operation, details));
         Self::from_bytes(&bytes.expect("every operation is serializable"))
     }
@@ -165,6 +177,11 @@ impl Record {
 
     pub fn get_id(&self) -> &Hash {
         &self.0.header.header
+    }
+
+    /// Returns the bytes by which a removal names the records that it has observed.
+    pub fn get_id_prefix(&self) -> [u8; 8] {
+        self.get_id().get_prefix().to_le_bytes()
     }
 
     pub fn as_bytes(&self) -> &[u8] {
@@ -188,6 +205,11 @@ impl Record {
     pub fn decode_details(&self) -> AddDetails {
         let decoded = postcard::from_bytes::<(u64, Operation, AddDetails)>(self.as_bytes());
         decoded.map_or_else(|_| AddDetails::default(), |(.., details)| details)
+    }
+
+    pub fn decode_retraction_details(&self) -> Option<RetractionDetails> {
+        let decoded = postcard::from_bytes::<(u64, Operation, RetractionDetails)>(self.as_bytes());
+        decoded.ok().map(|(.., details)| details)
     }
 
     /// Returns the pool id of a record of an appended kind, whether or not this release knows it.

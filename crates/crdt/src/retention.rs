@@ -21,7 +21,8 @@ pub enum BlobUse {
         is_replaced: bool,
     },
     /// Belongs to a deleted pool, and to a write that the deletion had not observed, or is the base
-    /// or the config files of such a write. It stays until the pool is purged.
+    /// or the config files of such a write. It stays until a purge observes that write. Or it belongs
+    /// to a push that its contribution's retraction had not observed.
     Kept,
     /// Belongs to an existing pool. Every node fetches it.
     Required,
@@ -54,7 +55,7 @@ impl Pool {
             .chain(self.iter_file_records())
     }
 
-    fn iter_file_records(&self) -> impl Iterator<Item = &Record> {
+    pub(crate) fn iter_file_records(&self) -> impl Iterator<Item = &Record> {
         let mut records: Vec<_> = self.iter_pinned().map(|(record, ..)| record).collect();
         // One promotion pins several versions.
         records.dedup();
@@ -90,7 +91,7 @@ impl Pool {
             .chain(self.contributions.iter_required().map(|saved| saved.get_payload()))
     }
 
-    fn is_base_or_bundle(&self, blob_hash: &Hash) -> bool {
+    pub(crate) fn is_base_or_bundle(&self, blob_hash: &Hash) -> bool {
         self.get_any_creation().is_some_and(|(_, definition)| definition.base.hash == *blob_hash)
             || self.iter_files().any(|(_, files)| files.bundle.hash == *blob_hash)
     }
@@ -151,8 +152,12 @@ impl Pool {
     }
 
     fn get_blob_use(&self, blob_hash: &Hash) -> BlobUse {
-        if self.lifecycle.is_purged() {
+        if self.lifecycle.is_purged() || self.is_blob_purged(blob_hash) {
             return BlobUse::Unused;
+        } else if self.contributions.has_spared_push(blob_hash)
+            && (self.is_deleted() || !self.has_blob(blob_hash))
+        {
+            return BlobUse::Kept;
         } else if !self.has_blob(blob_hash) {
             return self.get_replaced_use(blob_hash);
         } else if !self.is_deleted() {

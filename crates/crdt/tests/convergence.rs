@@ -1,7 +1,8 @@
 //! The replicated state is a join semilattice, and the live set follows the observed-remove rules.
 
 use mergemesh_crdt::{
-    Add, Deletion, Operation, Pin, PoolDefinition, PoolFiles, Pools, Record, RecordSet,
+    Add, Deletion, Operation, Pin, PoolDefinition, PoolFiles, Pools, Purge, Record, RecordSet,
+    RetractionDetails,
 };
 use mergemesh_merge::compute_set_digest;
 use mergemesh_types::{BlobRef, Contribution, Hash, Weight, derive_contribution_id};
@@ -99,6 +100,7 @@ fn generate_records() -> impl Strategy<Value = Vec<Record>> {
         2 => (0..3u8).prop_map(|byte| Operation::SetFiles(PoolFiles { pool_id: create_definition(0).compute_pool_id(), bundle: BlobRef { hash: Hash([byte; 32]), size: 8 }, files: Vec::new() })),
         1 => Just(Operation::PurgePool { pool_id: create_definition(1).compute_pool_id() }),
         2 => (0..2u32, 0..3u32, 0..3u8).prop_map(|(generation, revision, byte)| Operation::SoftDeletePool(Deletion { pool_id: create_definition(generation).compute_pool_id(), revision, observed_prefixes: vec![[byte; 8]] })),
+        2 => (0..2u32, 0..2u32).prop_map(|(revision, sequence)| Operation::PurgeObserved(Purge { deletion: Deletion { pool_id: create_definition(0).compute_pool_id(), revision, observed_prefixes: Vec::new() }, sequence })),
         2 => (0..2u32, 0..3u32).prop_map(|(generation, revision)| Operation::RestorePool { pool_id: create_definition(generation).compute_pool_id(), revision }),
         1 => (0..4u8, 0..3u32).prop_map(|(payload, revision)| Operation::RestrictResubmission { pool_id: create_definition(0).compute_pool_id(), payload_hash: Hash([payload; 32]), revision }),
     ];
@@ -106,7 +108,28 @@ fn generate_records() -> impl Strategy<Value = Vec<Record>> {
         10 => (0..4u64, operation).prop_map(|(timestamp, operation)| Record::new(timestamp, &operation)),
         1 => vec(any::<u8>(), 0..80).prop_map(|bytes| Record::from_bytes(&bytes)),
     ];
-    vec(record, 0..34)
+    (vec(record, 0..34), any::<u64>()).prop_map(|(records, mask)| add_observations(&records, mask))
+}
+
+/// Lets the purges, and some of the retractions, observe the records whose bit in `mask` is set.
+fn add_observations(records: &[Record], mask: u64) -> Vec<Record> {
+    let add_observation = |(index, record): (u32, &Record)| {
+        let mask = mask.rotate_left(index);
+        let observed = (0..).zip(records).filter(|(bit, _)| mask >> bit & 1 == 1);
+        let observed_prefixes = observed.map(|(_, record)| record.get_id_prefix()).collect();
+        match record.decode_operation() {
+            Some(Operation::PurgeObserved(mut purge)) => {
+                purge.deletion.observed_prefixes = observed_prefixes;
+                Record::new(record.get_timestamp_ms(), &Operation::PurgeObserved(purge))
+            }
+            Some(retraction @ Operation::Retract { .. }) if index % 4 > 0 => {
+                let details = RetractionDetails { observed_prefixes };
+                Record::with_details(record.get_timestamp_ms(), &retraction, details)
+            }
+            _ => record.clone(),
+        }
+    };
+    (0..).zip(records).map(add_observation).collect()
 }
 
 fn create_replica(records: &[Record]) -> Replica {

@@ -312,15 +312,20 @@ class Client:
         contribution_id: str,
         *,
         weight: float | None = None,
+        resubmit: bool = False,
         wait: WaitScope | None = None,
         wait_timeout_seconds: float | None = None,
     ) -> Activation:
-        """Make an inactive or replaced contribution live, or change a live one's `weight`."""
+        """Make an inactive or replaced contribution live, or change a live one's `weight`.
+
+        With `resubmit`, bring back a retracted one that is listed as a conflict, under a new id.
+        """
         result = self._run_command(
             "activate",
             pool,
             contribution_id,
             weight=weight,
+            resubmit=resubmit,
             wait=wait,
             wait_timeout=_format_seconds(wait_timeout_seconds),
         )
@@ -444,7 +449,8 @@ class Client:
     ) -> Promotion:
         """Move the channel `name` to `version` (default latest), or back to its `previous` one.
 
-        It raises `ConflictError` if `expect` is given and the channel has another version.
+        It raises `ConflictError` if `expect` is given and the channel has another version, and for
+        `previous` without `expect` if the last move already went back.
         """
         result = self._run_command(
             "promote", pool, name, version=version, previous=previous, expect=expect

@@ -115,6 +115,14 @@ impl World {
                 self.meter_ack(&ack, attempt.first_byte_time);
                 self.workload.record_ack(&attempt, &ack, self.now);
                 self.inject_fault_after_ack(&ack);
+                let mut request = attempt.request;
+                if let WriteRequest::Retract { conflict_id: conflict_id @ None, .. } = &mut request
+                    && ack.slots.conflict_id.is_some()
+                    && self.draw_bool(0.5)
+                {
+                    *conflict_id = ack.slots.conflict_id;
+                    self.send_later(Duration::ZERO, request, attempt.retry_count.min(1));
+                }
             }
             Err(WriteError::PayloadsGone(gone)) => {
                 let mut attempt = attempt;

@@ -75,8 +75,12 @@ pub fn measure_survivor_recovery(node_count: usize, seed: u64) -> Result<Duratio
         // Links outside the overlay would have closed by then.
         world.run_for(Duration::from_secs(10))?;
         let base = BlobRef { hash: Hash([1; 32]), size: 1000 };
-        let request =
-            WriteRequest::CreatePool { name: "new".into(), recipe: base.hash.0.to_vec(), base };
+        let request = WriteRequest::CreatePool {
+            name: "new".into(),
+            recipe: base.hash.0.to_vec(),
+            base,
+            deletion_count: None,
+        };
         world.send_request(0, request, 0);
         world.wait_until(Check::NoStall, Duration::from_secs(5), |world| {
             let is_acknowledged = !world.workload.pool_ids.is_empty();

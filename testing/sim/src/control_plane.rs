@@ -210,7 +210,11 @@ mod tests {
         for index in 0..WRITE_COUNT {
             let base = BlobRef { hash: Hash(world.rng.random()), size: 1000 };
             let (name, recipe) = (format!("pool{index}"), base.hash.0.to_vec());
-            world.send_request(node, WriteRequest::CreatePool { name, recipe, base }, 0);
+            world.send_request(
+                node,
+                WriteRequest::CreatePool { name, recipe, base, deletion_count: None },
+                0,
+            );
             world.run_for(Duration::from_millis(500)).unwrap();
         }
         world.run_for(Duration::from_secs(3)).unwrap();

@@ -230,7 +230,11 @@ impl World {
             (definition.compute_pool_id(), definition);
         let node = self.draw_node();
 
-        self.send_request(node, WriteRequest::CreatePool { name, recipe, base }, u32::MAX);
+        self.send_request(
+            node,
+            WriteRequest::CreatePool { name, recipe, base, deletion_count: None },
+            u32::MAX,
+        );
         self.wait_until(Check::NoStall, self.get_convergence_timeout(), |world| {
             let is_acknowledged = world.workload.pool_ids.contains(&pool_id);
             is_acknowledged.then_some(()).ok_or("a new pool is not acknowledged")?;

@@ -49,9 +49,8 @@ pub async fn promote_version(
     let previous_digest = observed.as_ref().and_then(|channel| channel.previous.first());
     let promoted = match (result, previous_digest.filter(|_| previous)) {
         (Err(error), Some(digest)) if error.get_code() == Some(ErrorCode::OutcomeUnknown) => {
-            let advice = format!(
-                "repeat the command with --version {digest}, since a second --previous may undo the first"
-            );
+            let advice =
+                format!("repeat the command with --version {digest}, which confirms the move");
             return Err(anyhow::Error::from(error).context(advice));
         }
         (result, _) => result?,

@@ -12,6 +12,7 @@ mod pool;
 mod prefix;
 mod progress;
 mod pull;
+mod resubmission;
 mod slots;
 mod teams;
 mod upload;

@@ -2,12 +2,15 @@
 
 use anyhow::Result;
 use clap::Subcommand;
-use mergemesh_api::{ActivationResponse, PoolAddress, SlotOutcome, TeamAction, WaitParameters};
+use mergemesh_api::{
+    ActivationResponse, PoolAddress, PushResponse, SlotOutcome, TeamAction, WaitParameters,
+};
 use mergemesh_client::Client;
 use mergemesh_types::Weight;
 
 use super::{
     prefix::{resolve_contribution, resolve_generation, resolve_version},
+    resubmission::resubmit_contribution,
     teams::{Target, TargetArguments, write_team},
     wait::WaitArguments,
 };
@@ -23,6 +26,9 @@ pub enum SlotCommand {
         /// From 2^-10 to 2^20 [default: the contribution's last weight]
         #[arg(long, value_name = "W", allow_negative_numbers = true)]
         weight: Option<Weight>,
+        /// Bring back a retracted contribution that is listed as a conflict, under a new id
+        #[arg(long)]
+        resubmit: bool,
         #[command(flatten)]
         wait: WaitArguments,
     },
@@ -46,11 +52,18 @@ pub enum SlotCommand {
 
 pub async fn run_command(client: &Client, command: SlotCommand, output: Output) -> Result<()> {
     match command {
-        SlotCommand::Activate { pool, id, weight, wait } => {
+        SlotCommand::Activate { pool, id, weight, resubmit, wait } => {
             let pool = resolve_generation(client, &pool).await?;
             let id = resolve_contribution(client, &pool, &id).await?;
-            let response = client.activate_contribution(&pool, id, weight).await?;
-            let condition = WaitParameters { includes: Some(id), ..Default::default() };
+            let response = if resubmit {
+                let PushResponse { contribution_id, outcome, duplicate, replicas, .. } =
+                    resubmit_contribution(client, &pool, id, weight).await?;
+                ActivationResponse { contribution_id, outcome, duplicate, replicas }
+            } else {
+                client.activate_contribution(&pool, id, weight).await?
+            };
+            let includes = Some(response.contribution_id);
+            let condition = WaitParameters { includes, ..Default::default() };
             finish_activation(client, &pool, response, condition, wait, output).await
         }
         SlotCommand::Deactivate { pool, target, wait } => {

@@ -191,14 +191,17 @@ async fn unpin_version(
         None => None,
     };
     let mut pins = client.list_pins(pool).await?.pins;
-    pins.retain(|pin| {
-        pin.name == name
-            && pin.state != PinState::Unpinned
-            && selected_digest.is_none_or(|digest| digest == pin.set_digest)
-    });
+    pins.retain(|pin| pin.name == name && selected_digest.is_none_or(|it| it == pin.set_digest));
+    // Without a live pin, this repeats an unpin, whose outcome may have been unknown.
+    if pins.iter().all(|pin| pin.state == PinState::Unpinned) {
+        pins.truncate(1);
+    } else {
+        pins.retain(|pin| pin.state != PinState::Unpinned);
+    }
     // With the digest and the revision, a retry cannot remove a later pin of this name.
     let parameters = match &pins[..] {
-        [] => UnpinParameters { version: selected_digest, revision: None },
+        // No pin has this digest, so the node only tells why the name has none.
+        [] => UnpinParameters { version: Some(Hash::default()), revision: Some(0) },
         [pin] => UnpinParameters { version: Some(pin.set_digest), revision: Some(pin.revision) },
         _ => {
             let digests: Vec<_> = pins.iter().map(|pin| pin.set_digest).collect();

@@ -8,7 +8,7 @@ use headers::{ContentLength, HeaderMapExt};
 use mergemesh_api::{
     ApiError, ContributionEntry, ContributionPage, DuplicateParameters, DuplicateResponse,
     ErrorCode, PageParameters, ParentQuery, ParentResponse, Principal, PushParameters,
-    PushResponse, RetractResponse, Role, parse_hash,
+    PushResponse, RetractParameters, RetractResponse, Role, parse_hash,
 };
 
 use super::{get_creation_status, validate_page_limit};
@@ -121,18 +121,19 @@ pub async fn get_contribution(
 
 /// Retract a contribution (write for the team's own, otherwise admin)
 #[utoipa::path(
-    delete, path = "/v1/pools/{pool}/contributions/{contribution_id}", params(ContributionPath),
+    delete, path = "/v1/pools/{pool}/contributions/{contribution_id}", params(ContributionPath, RetractParameters),
     responses((status = 200, description = "Durable on 3 nodes", body = RetractResponse)),
 )]
 pub async fn retract_contribution(
     state: RequestState,
     Extension(principal): Extension<Principal>,
     ContributionPath { pool, contribution_id }: ContributionPath,
-    _: EmptyQuery,
+    QueryParameters(parameters): QueryParameters<RetractParameters>,
 ) -> HttpResult<Json<RetractResponse>> {
     principal.require_role(Role::Write)?;
-    let write =
-        state.run_write(async move |node| node.retract(&pool, contribution_id, &principal).await);
+    let write = state.run_write(async move |node| {
+        node.retract(&pool, contribution_id, &principal, parameters).await
+    });
     Ok(Json(write.await?))
 }
 

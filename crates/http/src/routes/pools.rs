@@ -1,8 +1,8 @@
 use axum::{Extension, Json, body::Body, http::StatusCode};
 use mergemesh_api::{
-    DeleteParameters, ForkParameters, ForkPlan, ForkResponse, PoolCreated, PoolDeleted, PoolList,
-    PoolListParameters, PoolRestored, PoolSummary, Principal, RecipeParameters, RestoreParameters,
-    Role, validate_pool_name,
+    CreationParameters, DeleteParameters, ForkParameters, ForkPlan, ForkResponse, PoolCreated,
+    PoolDeleted, PoolList, PoolListParameters, PoolRestored, PoolSummary, Principal,
+    RecipeParameters, RestoreParameters, Role, validate_pool_name,
 };
 
 use super::get_creation_status;
@@ -16,7 +16,7 @@ use crate::{
 
 /// Create a pool from a base model and a recipe (admin)
 #[utoipa::path(
-    put, path = "/v1/pools/{pool}", params(("pool" = String, Path), RecipeParameters),
+    put, path = "/v1/pools/{pool}", params(("pool" = String, Path), CreationParameters, RecipeParameters),
     request_body(content = SafetensorsFile, content_type = "application/octet-stream"),
     responses(
         (status = 201, description = "Durable on 3 nodes", body = PoolCreated),
@@ -27,7 +27,7 @@ pub async fn create_pool(
     state: RequestState,
     Extension(principal): Extension<Principal>,
     PathParameters(name): PathParameters<String>,
-    QueryParameters(parameters): QueryParameters<RecipeParameters>,
+    QueryParameters(parameters): QueryParameters<CreationParameters>,
     body: Body,
 ) -> HttpResult<(StatusCode, Json<PoolCreated>)> {
     principal.require_role(Role::Admin)?;
@@ -47,12 +47,11 @@ pub async fn list_pools(
     state: RequestState,
     QueryParameters(PoolListParameters { deleted }): QueryParameters<PoolListParameters>,
 ) -> HttpResult<Json<PoolList>> {
-    let pools = if deleted {
+    Ok(Json(if deleted {
         state.node.list_deleted_pools().await?
     } else {
-        state.node.list_current_pools()?
-    };
-    Ok(Json(PoolList { pools }))
+        PoolList { pools: state.node.list_current_pools()?, deletion_counts: None }
+    }))
 }
 
 /// Get a pool's recipe and counts

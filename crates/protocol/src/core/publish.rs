@@ -97,6 +97,9 @@ impl Core {
                 if self.records.get_pools().get_blob_use(&payload_id) == BlobUse::Unused {
                     self.collector.end_retention(&payload_id);
                 }
+                if set.has_spared_push(&payload_id) {
+                    self.collector.schedule_review();
+                }
                 released.push(payload_id);
             }
         }

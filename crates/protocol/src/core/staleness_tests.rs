@@ -122,8 +122,12 @@ fn a_node_that_is_outnumbered_by_outdated_peers_takes_no_part_in_writes() {
         fixture.core.handle_event(fixture.now, Event::PeerOutdated { address });
     }
     assert!(!fixture.is_refresh_conclusive(&answers));
-    let request =
-        WriteRequest::CreatePool { name: "p".into(), recipe: Vec::new(), base: create_payload(1) };
+    let request = WriteRequest::CreatePool {
+        name: "p".into(),
+        recipe: Vec::new(),
+        base: create_payload(1),
+        deletion_count: None,
+    };
     let write = Event::Write { request_id: 2, request, upload_time: Duration::ZERO };
     fixture.core.handle_event(fixture.now, write);
     let effects = fixture.run_for(Duration::ZERO);

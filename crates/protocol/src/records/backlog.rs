@@ -51,6 +51,7 @@ fn classify_record(record: &Record) -> Option<Removal> {
     };
     match operation {
         Operation::PurgePool { pool_id } => Some(Removal::Pool(pool_id)),
+        Operation::PurgeObserved(purge) => Some(Removal::Pool(purge.deletion.pool_id)),
         Operation::SoftDeletePool(deletion) => Some(Removal::Pool(deletion.pool_id)),
         // It accompanies a retraction, and is as urgent.
         Operation::RestrictResubmission { pool_id, payload_hash, revision } => {

@@ -25,11 +25,13 @@ impl Transfers {
         }
     }
 
-    /// A write that its pool's deletion did not observe keeps its copies as nodes are replaced.
+    /// A write that its deletion or retraction did not observe keeps its copies as nodes are replaced.
     pub fn fetch_kept_blobs(&mut self, context: &Context, view: TransferView, pools: &Pools) {
         let created = pools.iter_created().map(|(.., pool)| pool);
         let deleted = created.filter(|pool| pool.is_deleted() && !pool.lifecycle.is_purged());
-        let blobs = deleted.flat_map(|pool| pool.iter_blobs());
+        let spared =
+            pools.iter_created().flat_map(|(.., pool)| pool.contributions.iter_spared_payloads());
+        let blobs = deleted.flat_map(|pool| pool.iter_blobs()).chain(spared);
         for blob in blobs.filter(|blob| pools.get_blob_use(&blob.get_payload_id()) == BlobUse::Kept)
         {
             self.fetch_blob(context, view, blob);

@@ -98,6 +98,9 @@ impl WriteError {
                 | Self::ResubmissionForbidden { .. }
                 | Self::Pool(
                     PoolError::RevisionMismatch { .. }
+                        | PoolError::PurgeCountMismatch { .. }
+                        | PoolError::DeletionCountMismatch { .. }
+                        | PoolError::Purged
                         | PoolError::NameConflict { .. }
                         | PoolError::NotDeleted
                         | PoolError::ForkConflict { .. }
@@ -116,6 +119,14 @@ pub enum PoolError {
         "the request is for revision {revision} of the pool, whose revision is {current_revision}; each restore raises it"
     )]
     RevisionMismatch { revision: u32, current_revision: u32 },
+    #[error(
+        "the request is for purge_count {purge_count}, and the pool's is {current_count}; `pool list --deleted` shows what its purges have spared"
+    )]
+    PurgeCountMismatch { purge_count: u32, current_count: u32 },
+    #[error(
+        "the request is for deletion_count {deletion_count}, and that of pool {name} is {current_count}; a pool of that name was deleted meanwhile, so nothing was created"
+    )]
+    DeletionCountMismatch { name: String, deletion_count: u64, current_count: u64 },
     #[error("another pool has this name, {name}@{recipe_hash}.{generation}; delete it first")]
     NameConflict { name: String, recipe_hash: Hash, generation: u32 },
     #[error(

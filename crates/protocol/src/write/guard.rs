@@ -118,6 +118,7 @@ impl Guard {
             Operation::CreatePool(definition) => Some(definition),
             Operation::SoftDeletePool(_)
             | Operation::RestorePool { .. }
+            | Operation::PurgeObserved(_)
             | Operation::PurgePool { .. } => {
                 pools.get_pool(&pool_id).and_then(Pool::get_any_creation).map(|(_, it)| it)
             }

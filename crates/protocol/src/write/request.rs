@@ -33,6 +33,8 @@ pub struct SlotAck {
     pub changed_count: usize,
     /// The slots that a rollback leaves out, because their heads have changed.
     pub concurrent_count: usize,
+    /// Names the pushes that a retraction has spared, and that its requester may retract too.
+    pub conflict_id: Option<Hash>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -67,6 +69,8 @@ pub enum WriteRequest {
         name: String,
         recipe: Vec<u8>,
         base: BlobRef,
+        /// The result of `Pools::count_deletions` that the client observed.
+        deletion_count: Option<u64>,
     },
     SetFiles(PoolFiles),
     Revoke(mergemesh_crdt::Revocation),
@@ -79,10 +83,14 @@ pub enum WriteRequest {
     PurgePool {
         pool_id: Hash,
         revision: Option<u32>,
+        /// How many purges of the revision the client observed, so that a retry does not purge the
+        /// writes that an earlier attempt has spared.
+        purge_count: Option<u32>,
     },
     RestorePool {
         pool_id: Hash,
         revision: u32,
+        purge_count: u32,
         /// The blobs that the client accepts as gone.
         skipped_blobs: BTreeSet<Hash>,
     },
@@ -124,6 +132,8 @@ pub enum WriteRequest {
         pool_id: Hash,
         contribution_id: Hash,
         requester: Requester,
+        /// From the acknowledgement of an earlier retraction, whose spared pushes this one removes.
+        conflict_id: Option<Hash>,
     },
     Pin {
         pin: Pin,

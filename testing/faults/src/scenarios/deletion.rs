@@ -57,7 +57,8 @@ pub async fn delete_pools_on_one_side(context: &Context) -> Result<()> {
     restore_pool(context, far_node, &format_address("purged", 0)).await?;
     firewall.heal_network()?;
 
-    wait_for_error(context, &nodes, "purged", "pool_not_found").await?;
+    // The purge has not observed the restore, so its side fetches the payloads again.
+    context.wait_for_model(&nodes, "purged", 3.0).await?;
     wait_for_error(context, &nodes, "recreated", "conflict").await?;
     for (generation, value) in [(0, 3.0), (1, 8.0)] {
         context.wait_for_model(&nodes, &format_address("recreated", generation), value).await?;

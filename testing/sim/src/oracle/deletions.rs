@@ -21,6 +21,11 @@ pub(super) type Deletions = BTreeMap<(Hash, u32), Deletion>;
 pub(super) struct Deletion {
     time: Duration,
     observed: BTreeSet<Subject>,
+    /// The writes that a purge has observed, and the payloads of the pushes that it has.
+    purged: BTreeSet<Subject>,
+    purged_payloads: BTreeSet<Hash>,
+    /// The highest count of content records that a purge's entry node had.
+    purged_record_count: Option<usize>,
     content_record_count: usize,
     /// How many records of each live or inactive contribution the first entry node had.
     record_counts: BTreeMap<Tag, usize>,
@@ -61,6 +66,9 @@ impl World {
         let new = Deletion {
             time: self.now,
             observed: BTreeSet::new(),
+            purged: BTreeSet::new(),
+            purged_payloads: BTreeSet::new(),
+            purged_record_count: None,
             content_record_count: 0,
             record_counts,
             repeat_counts: (ledger.get_slots(&pool_id))
@@ -70,6 +78,26 @@ impl World {
         deletion.observed.extend(Subject::list_content(ledger, pool_id));
         let count = ledger.count_content_records(&pool_id);
         deletion.content_record_count = deletion.content_record_count.max(count);
+    }
+
+    /// A purge is a deletion whose observed writes have no retention period.
+    pub(super) fn observe_purge(&mut self, node: usize, pool_id: Hash, revision: u32) {
+        self.observe_deletion(node, pool_id, revision);
+        let Some(process) = &self.hosts[node].process else { return };
+        let ledger = &process.observation.ledger;
+        let Some(deletion) = self.oracle.deletions.get_mut(&(pool_id, revision)) else { return };
+        deletion.purged.extend(Subject::list_content(ledger, pool_id));
+        let required = ledger.iter_required(pool_id).map(|tag| tag.payload_hash);
+        deletion.purged_payloads.extend(required.chain(ledger.iter_spared_payloads(&pool_id)));
+        let count = Some(ledger.count_content_records(&pool_id));
+        deletion.purged_record_count = deletion.purged_record_count.max(count);
+    }
+
+    /// Returns the pool's deletion if `ledger` has a purge of it.
+    fn get_purge(&self, ledger: &Ledger, pool_id: Hash) -> Option<&Deletion> {
+        let lifecycle = ledger.get_lifecycle(&pool_id);
+        let key = (pool_id, lifecycle.get_revision());
+        self.oracle.deletions.get(&key).filter(|_| lifecycle.get_purge_count() > 0)
     }
 
     fn get_deletion(&self, ledger: &Ledger, pool_id: Hash) -> Option<&Deletion> {
@@ -119,14 +147,26 @@ impl World {
         for pool_id in ledger.iter_unpurged_pools().filter(|id| ledger.get_definition(id).is_some())
         {
             let deletion = self.get_deletion(ledger, pool_id);
+            let purge = self.get_purge(ledger, pool_id);
+            if ledger.iter_spared_payloads(&pool_id).any(|spared| spared == hash)
+                && !purge.is_some_and(|it| it.purged_payloads.contains(&hash))
+            {
+                return Err("no retraction has observed its push");
+            }
             for subject in Subject::list_content(ledger, pool_id) {
-                if subject.needs_blob(ledger, hash) {
+                if !subject.needs_blob(ledger, hash) {
+                    continue;
+                } else if let Some(purge) = purge.filter(|it| it.purged.contains(&subject)) {
+                    removals.push((purge.time, Duration::ZERO));
+                } else {
                     let deletion = deletion.filter(|it| it.observed.contains(&subject));
                     let deletion = deletion.ok_or("no removal has observed its write")?;
                     removals.push((deletion.time, config.deleted_pool_period));
                 }
             }
-            if let Some(tag) = ledger.find_saved(pool_id, hash)
+            if purge.is_some() && ledger.find_saved(pool_id, hash).is_some() {
+                removals.push((self.now, Duration::ZERO));
+            } else if let Some(tag) = ledger.find_saved(pool_id, hash)
                 && let Some(time) = self.get_replacement_time(ledger, tag)
             {
                 self.check_replaced_eviction(node, process, tag, needs_space)?;
@@ -175,6 +215,12 @@ impl World {
         let (mut blobs, config) = (RetainedBlobs::default(), self.scenario.retention);
         let is_lost = |hash| !self.hosts.iter().any(|host| host.disk.has_intact_copy(hash));
         for pool_id in ledger.iter_unpurged_pools() {
+            let purged_count =
+                self.get_purge(ledger, pool_id).and_then(|it| it.purged_record_count);
+            if purged_count == Some(ledger.count_content_records(&pool_id)) {
+                continue;
+            }
+            blobs.kept.extend(ledger.iter_spared_payloads(&pool_id));
             for tag in ledger.iter_replaced(pool_id) {
                 let mut successors = self.iter_successors(ledger, tag);
                 let (is_pinned, is_deleted) =

@@ -31,7 +31,10 @@ pub(super) enum Subject {
         pool_id: Hash,
         revision: u32,
     },
-    Purge(Hash),
+    Purge {
+        pool_id: Hash,
+        revision: u32,
+    },
     Push(Tag),
     Retraction(Tag),
     Batch {
@@ -110,7 +113,7 @@ impl Subject {
             Self::Pool(pool_id)
             | Self::Deletion { pool_id, .. }
             | Self::Restore { pool_id, .. }
-            | Self::Purge(pool_id)
+            | Self::Purge { pool_id, .. }
             | Self::Files { pool_id, .. }
             | Self::Batch { pool_id, .. }
             | Self::Policy { pool_id, .. }
@@ -143,8 +146,13 @@ impl Subject {
             Self::Deletion { revision, .. } if lifecycle.deleted_revision >= Some(revision) => {
                 return Ok([None; 3]);
             }
+            Self::Purge { revision, .. } if lifecycle.last_purge >= Some((revision, 0)) => {
+                return Ok([None; 3]);
+            }
             // A restore that has overtaken its deletion makes that record irrelevant.
-            Self::Deletion { revision, .. } | Self::Restore { revision, .. }
+            Self::Deletion { revision, .. }
+            | Self::Purge { revision, .. }
+            | Self::Restore { revision, .. }
                 if lifecycle.get_revision() > revision =>
             {
                 return Ok([None; 3]);

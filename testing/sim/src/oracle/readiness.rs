@@ -45,6 +45,7 @@ impl Observation {
                 Some(
                     Operation::Retract { pool_id: id, .. } | Operation::PurgePool { pool_id: id },
                 ) => id == pool_id,
+                Some(Operation::PurgeObserved(purge)) => purge.deletion.pool_id == pool_id,
                 Some(Operation::SoftDeletePool(deletion)) => deletion.pool_id == pool_id,
                 // It shows that an admin has retracted the tag.
                 Some(Operation::RestrictResubmission { pool_id: id, payload_hash, revision }) => {

@@ -64,7 +64,11 @@ impl Rights {
                 &Operation::Retract { pool_id, payload_hash, revision, .. },
             ) => {
                 let tag = Tag { pool_id, payload_hash, revision };
-                if !requester.is_admin && !self.is_owner(tag, &requester.team) {
+                // A repeated retraction discards only the spared pushes of its team.
+                if !requester.is_admin
+                    && !self.is_owner(tag, &requester.team)
+                    && !ledger.is_retracted(&tag)
+                {
                     return Err((Check::TeamRights, "another team pushed these bytes first"));
                 }
             }
@@ -73,10 +77,22 @@ impl Rights {
             }
             (
                 WriteRequest::SoftDeletePool { pool_id, revision }
-                | WriteRequest::PurgePool { pool_id, revision: Some(revision) },
+                | WriteRequest::PurgePool { pool_id, revision: Some(revision), .. },
                 _,
             ) if ledger.get_lifecycle(pool_id).get_revision() != *revision => {
                 return Err((Check::DelayedRequest, "the pool has been restored since"));
+            }
+            (
+                WriteRequest::PurgePool { pool_id, purge_count: Some(purge_count), .. }
+                | WriteRequest::RestorePool { pool_id, purge_count, .. },
+                _,
+            ) if ledger.get_lifecycle(pool_id).get_purge_count() != *purge_count => {
+                return Err((Check::DelayedRequest, "the pool has been purged since"));
+            }
+            (WriteRequest::CreatePool { name, deletion_count: Some(count), .. }, _)
+                if ledger.count_deletions(name) != *count =>
+            {
+                return Err((Check::DelayedRequest, "a pool of the name has been deleted since"));
             }
             _ => {}
         }

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_crdt::{Operation, Record, Stage};
+use mergemesh_crdt::{Operation, Purge, Record, Stage};
 use mergemesh_protocol::{REPLICA_COUNT, RequestId, SlotPush, WriteAck, WriteError, WriteRequest};
 use mergemesh_types::{Hash, derive_contribution_id};
 
@@ -76,11 +76,12 @@ fn is_selected(request: &WriteRequest, tag: PinTag) -> bool {
 
 fn is_origin(request: &WriteRequest, operation: &Operation) -> bool {
     match (request, operation) {
-        (WriteRequest::CreatePool { name, recipe, base }, Operation::CreatePool(definition)) => {
-            (name, recipe, base) == (&definition.name, &definition.recipe, &definition.base)
-        }
-        (WriteRequest::PurgePool { pool_id, .. }, Operation::PurgePool { pool_id: deleted_id }) => {
-            pool_id == deleted_id
+        (
+            WriteRequest::CreatePool { name, recipe, base, .. },
+            Operation::CreatePool(definition),
+        ) => (name, recipe, base) == (&definition.name, &definition.recipe, &definition.base),
+        (WriteRequest::PurgePool { pool_id, .. }, Operation::PurgeObserved(purge)) => {
+            *pool_id == purge.deletion.pool_id
         }
         (
             WriteRequest::Push { pool_id, payload, revision, weight, label, .. },
@@ -91,7 +92,7 @@ fn is_origin(request: &WriteRequest, operation: &Operation) -> bool {
                 && revision.is_none_or(|revision| revision == add.revision)
         }
         (
-            WriteRequest::Retract { pool_id, contribution_id, requester },
+            WriteRequest::Retract { pool_id, contribution_id, requester, .. },
             Operation::Retract { pool_id: record_pool_id, payload_hash, revision, team },
         ) => {
             (pool_id, &requester.team) == (record_pool_id, team)
@@ -188,6 +189,9 @@ impl World {
     ) {
         if let Operation::SoftDeletePool(deletion) = operation {
             self.observe_deletion(node, deletion.pool_id, deletion.revision);
+        }
+        if let Operation::PurgeObserved(Purge { deletion, .. }) = operation {
+            self.observe_purge(node, deletion.pool_id, deletion.revision);
         }
         if let Operation::WriteSlots(part) = operation {
             for write in &part.writes {
@@ -308,7 +312,9 @@ impl World {
             WriteRequest::SetFiles(ref files) => {
                 Some(Subject::Files { pool_id: files.pool_id, bundle_hash: files.bundle.hash })
             }
-            WriteRequest::PurgePool { pool_id, .. } => Some(Subject::Purge(pool_id)),
+            WriteRequest::PurgePool { pool_id, revision, .. } => {
+                Some(Subject::Purge { pool_id, revision: revision.unwrap_or(0) })
+            }
             WriteRequest::SoftDeletePool { pool_id, revision } => {
                 Some(Subject::Deletion { pool_id, revision })
             }
@@ -348,7 +354,7 @@ impl World {
             self.check_ack(other, ack, first_byte_time, false);
         }
         if let Some(pool_id) = subject.get_pool_id()
-            && !matches!(subject, Subject::Deletion { .. } | Subject::Purge(_))
+            && !matches!(subject, Subject::Deletion { .. } | Subject::Purge { .. })
         {
             self.check_same_name_deletions(pool_id, &write.start_state, ack);
         }

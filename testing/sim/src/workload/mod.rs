@@ -90,7 +90,12 @@ impl Push {
     pub fn create_retraction(&self) -> WriteRequest {
         let contribution_id = self.get_contribution_id();
         let requester = create_requester(self.team);
-        WriteRequest::Retract { pool_id: self.pool_id, contribution_id, requester }
+        WriteRequest::Retract {
+            pool_id: self.pool_id,
+            contribution_id,
+            requester,
+            conflict_id: None,
+        }
     }
 }
 

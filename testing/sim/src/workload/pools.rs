@@ -35,8 +35,12 @@ impl World {
         }
     }
 
+    /// Reads the count of deletions from a random node. Some HTTP clients send none.
     fn send_creation(&mut self, PoolDefinition { name, recipe, base, .. }: PoolDefinition) {
-        self.send_with_duplicates(WriteRequest::CreatePool { name, recipe, base });
+        let (node, is_guarded) = (self.draw_node(), self.draw_bool(0.7));
+        let ledger = &self.hosts[node].disk.log.ledger;
+        let deletion_count = is_guarded.then(|| ledger.count_deletions(&name));
+        self.send_with_duplicates(WriteRequest::CreatePool { name, recipe, base, deletion_count });
     }
 
     /// Deletes the pool at the revision that a random node reports. Later, the client may restore
@@ -46,23 +50,29 @@ impl World {
         let ledger = &self.hosts[node].disk.log.ledger;
         let Some(mut definition) = ledger.get_definition(&pool_id).cloned() else { return };
         let revision = ledger.get_lifecycle(&pool_id).get_revision();
-        let purge = WriteRequest::PurgePool { pool_id, revision: Some(revision) };
+        let purge_count = ledger.get_lifecycle(&pool_id).get_purge_count();
+        let create_purge = |purge_count| WriteRequest::PurgePool {
+            pool_id,
+            revision: Some(revision),
+            purge_count: Some(purge_count),
+        };
         if self.draw_bool(0.2) {
-            self.send_with_duplicates(purge.clone());
+            self.send_with_duplicates(create_purge(purge_count));
         } else {
             self.send_with_duplicates(WriteRequest::SoftDeletePool { pool_id, revision });
         }
         for _ in 0..self.rng.random_range(0..=2) {
             let delay = self.draw_duration(0.2..40.0);
             let request = match self.rng.random_range(0..10) {
-                0 => purge.clone(),
+                0 => create_purge(purge_count + u32::from(self.draw_bool(0.3))),
                 kind @ 1..4 => {
                     if kind == 1 {
                         definition.base = self.workload.bases[self.rng.random_range(0..2)];
                         definition.recipe = definition.base.hash.0.to_vec();
                     }
-                    let PoolDefinition { name, recipe, base, .. } = definition.clone();
-                    WriteRequest::CreatePool { name, recipe, base }
+                    let definition = definition.clone();
+                    self.schedule_task(delay, move |world| world.send_creation(definition));
+                    continue;
                 }
                 _ => {
                     // A duplicate of the deletion often arrives after the restore.
@@ -74,7 +84,9 @@ impl World {
                             0,
                         );
                     }
-                    WriteRequest::RestorePool { pool_id, revision, skipped_blobs: BTreeSet::new() }
+                    let purge_count = purge_count + u32::from(self.draw_bool(0.1));
+                    let skipped_blobs = BTreeSet::new();
+                    WriteRequest::RestorePool { pool_id, revision, purge_count, skipped_blobs }
                 }
             };
             self.schedule_task(delay, move |world| world.send_with_duplicates(request));

@@ -27,6 +27,7 @@ pub async fn list_deleted_pools(client: &Client, output: Output) -> Result<()> {
             deletion.retained_count.to_string(),
             pool.pending_count.to_string(),
             deletion.unobserved_count.to_string(),
+            if deletion.purge_count > 0 { "(the rest was purged)" } else { "" }.to_owned(),
         ])
     });
     let header = ["POOL", "DELETED", "RETAINED", "MISSING", "UNOBSERVED"];
@@ -87,8 +88,11 @@ pub async fn restore_pool(
         .partition(|pool| pool.deletion.is_some());
     let pool = select_single_pool(text, if deleted.is_empty() { existing } else { deleted })?;
     // For a pool that exists, this repeats its last restore, whose outcome may have been unknown.
-    let revision = pool.revision.saturating_sub(u32::from(pool.deletion.is_none()));
-    let parameters = RestoreParameters { revision, allow_missing };
+    let revision = pool.revision.checked_sub(u32::from(pool.deletion.is_none()));
+    let revision = revision
+        .ok_or_else(|| ApiError::new(ErrorCode::Conflict, format!("pool {text} is not deleted")))?;
+    let purge_count = pool.get_purge_count();
+    let parameters = RestoreParameters { revision, allow_missing, purge_count };
     let restored = client.restore_pool(&pool.get_address(), &parameters).await?;
     let mut rows = format_fields!("restored" => pool.get_address(), "replicas" => join_values(&restored.replicas, " "));
     rows.extend(restored.missing.iter().flat_map(|owner| format_fields!("missing" => owner)));

@@ -78,6 +78,7 @@ fn create_entry(
         promoted_at_ms: record.get_timestamp_ms(),
         state: if is_served { PinState::Live } else { PinState::Pending },
         previous: head.iter_versions().skip(1).map(|pinned| pinned.version.set_digest).collect(),
+        reversed: head.is_reversal(),
         conflicts: conflicts.collect(),
         retracted: Vec::new(),
         rollback: states.get_state(&head.current.version),

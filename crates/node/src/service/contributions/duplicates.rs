@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use mergemesh_api::{
-    ApiError, DuplicateParameters, DuplicateResponse, ErrorCode, PoolAddress, Principal,
+    ApiError, DuplicateParameters, DuplicateResponse, ErrorCode, PoolAddress, Principal, Role,
 };
 use mergemesh_protocol::{WriteAck, WriteRequest};
 use mergemesh_tensor::IngestError;
@@ -71,6 +71,13 @@ impl Node {
         let find_own_push = || {
             let state = self.read_state();
             let set = &state.core.get_pools().get_pool(&pool_id)?.contributions;
+            // An admin may have to resubmit for the team.
+            let is_permitted =
+                |team: &String| *team == principal.team || principal.role == Role::Admin;
+            let spared = set.list_spared_pushes(&payload_hash);
+            if let Some((record, add)) = spared.iter().find(|(_, add)| is_permitted(&add.team)) {
+                return Some((add.payload, add.weight.to_f32(), record.decode_details().norm));
+            }
             let saved = set.get_saved(&payload_hash)?;
             let tag = set.get_tag(&saved.contribution.contribution_id)?;
             let own_adds = tag.decode_adds().filter(|(_, add)| add.team == principal.team);

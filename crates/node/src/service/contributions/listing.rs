@@ -55,6 +55,7 @@ pub(crate) fn create_entry(
         parent: details.parent,
         state: if is_pending { ContributionState::Pending } else { convert_status(status) },
         conflict: status == Status::Inactive { is_conflict: true }
+            || !set.list_tag_spared_pushes(tag).is_empty()
             || membership.is_some_and(|own| own.is_plain()) && has_weight_conflict(tag),
     })
 }

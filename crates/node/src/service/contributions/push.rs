@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::Stream;
 use mergemesh_api::{
-    ApiError, PoolAddress, Principal, PushParameters, PushResponse, RetractResponse, Revision,
+    ApiError, PoolAddress, Principal, PushParameters, PushResponse, RetractParameters,
+    RetractResponse, Revision,
 };
 use mergemesh_crdt::{AddDetails, Pool};
 use mergemesh_merge::{Density, Recipe};
@@ -104,11 +105,14 @@ impl Node {
         address: &PoolAddress,
         contribution_id: Hash,
         principal: &Principal,
+        RetractParameters { conflict_id }: RetractParameters,
     ) -> Result<RetractResponse, ApiError> {
         let (pool_id, requester) = (self.resolve_pool(address).await?, create_requester(principal));
-        let ack = self.write(WriteRequest::Retract { pool_id, contribution_id, requester }).await?;
+        let request = WriteRequest::Retract { pool_id, contribution_id, requester, conflict_id };
+        let ack = self.write(request).await?;
         let live_in = self.list_pools_with_payloads(&pool_id, &[contribution_id]);
-        Ok(RetractResponse { contribution_id, live_in, replicas: ack.replicas.to_vec() })
+        let (conflict_id, replicas) = (ack.slots.conflict_id, ack.replicas.to_vec());
+        Ok(RetractResponse { contribution_id, live_in, conflict_id, replicas })
     }
 
     async fn load_base(

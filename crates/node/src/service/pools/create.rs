@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use futures::Stream;
-use mergemesh_api::{ApiError, ErrorCode, PoolCreated, RecipeParameters};
+use mergemesh_api::{ApiError, CreationParameters, ErrorCode, PoolCreated};
 use mergemesh_merge::{Recipe, RecipeOptions, TieGroups};
 use mergemesh_protocol::WriteRequest;
 use mergemesh_tensor::{Ingest, IngestLimits};
@@ -18,10 +18,10 @@ impl Node {
     pub async fn create_pool(
         &self,
         name: &str,
-        parameters: RecipeParameters,
+        CreationParameters { deletion_count, recipe }: CreationParameters,
         body: impl Stream<Item = Result<Bytes, ApiError>>,
     ) -> Result<PoolCreated, ApiError> {
-        let options = convert_recipe_parameters(parameters);
+        let options = convert_recipe_parameters(recipe);
         let convert_error = |error| ApiError::new(ErrorCode::InvalidParameter, error);
         options.validate().map_err(convert_error)?;
         check_caught_up(&self.read_state().core)?;
@@ -39,8 +39,12 @@ impl Node {
                 Recipe::new(base.hash, &options, tie_groups).map_err(convert_error)?
             }
         };
-        let request =
-            WriteRequest::CreatePool { name: name.to_owned(), recipe: recipe.to_bytes(), base };
+        let request = WriteRequest::CreatePool {
+            name: name.to_owned(),
+            recipe: recipe.to_bytes(),
+            base,
+            deletion_count,
+        };
         let ack = self.write_upload(upload, request).await?;
         Ok(PoolCreated {
             generation: self.get_generation(&ack.subject_id),

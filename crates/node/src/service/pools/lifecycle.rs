@@ -104,7 +104,7 @@ impl Node {
     pub async fn delete_pool(
         &self,
         address: &PoolAddress,
-        DeleteParameters { purge, revision }: DeleteParameters,
+        DeleteParameters { purge, revision, purge_count }: DeleteParameters,
     ) -> Result<PoolDeleted, ApiError> {
         if purge {
             require_generation(address, "purge")?;
@@ -112,7 +112,8 @@ impl Node {
         let pool = self.look_up_with_refresh(|core| find_known_pool(core, address)).await?;
         let KnownPool { pool_id, recipe_hash, generation, .. } = pool;
         let request = if purge {
-            WriteRequest::PurgePool { pool_id, revision }
+            let purge_count = purge_count.or(revision.map(|_| 0));
+            WriteRequest::PurgePool { pool_id, revision, purge_count }
         } else {
             WriteRequest::SoftDeletePool { pool_id, revision: revision.unwrap_or(pool.revision) }
         };
@@ -126,7 +127,7 @@ impl Node {
     pub async fn restore_pool(
         &self,
         address: &PoolAddress,
-        RestoreParameters { revision, allow_missing }: RestoreParameters,
+        RestoreParameters { revision, allow_missing, purge_count }: RestoreParameters,
     ) -> Result<PoolRestored, ApiError> {
         require_generation(address, "restore")?;
         let KnownPool { pool_id, recipe_hash, generation, .. } =
@@ -136,6 +137,7 @@ impl Node {
             let request = WriteRequest::RestorePool {
                 pool_id,
                 revision,
+                purge_count: purge_count.unwrap_or(0),
                 skipped_blobs: skipped_blobs.clone(),
             };
             let result = self.0.driver.prepare_write().start_write(request, Duration::ZERO);

@@ -1,6 +1,8 @@
 //! Lists and reads pools.
 
-use mergemesh_api::{ApiError, ConflictingFiles, DeletionSummary, PoolAddress, PoolSummary};
+use mergemesh_api::{
+    ApiError, ConflictingFiles, DeletionSummary, PoolAddress, PoolList, PoolSummary,
+};
 use mergemesh_crdt::Pool;
 use mergemesh_merge::Recipe;
 use mergemesh_protocol::Core;
@@ -53,6 +55,7 @@ fn create_summary(core: &Core, pool_id: &Hash, pool: &Pool) -> Option<PoolSummar
                 .iter_required()
                 .filter(|saved| !is_missing(&saved.get_payload()))
                 .count() as u64,
+            purge_count: pool.lifecycle.get_purge_count(),
         }),
     })
 }
@@ -88,11 +91,14 @@ impl Node {
     }
 
     /// Asks the peers first, since the client may have just deleted a pool through another node.
-    pub async fn list_deleted_pools(&self) -> Result<Vec<PoolSummary>, ApiError> {
+    pub async fn list_deleted_pools(&self) -> Result<PoolList, ApiError> {
         check_caught_up(&self.read_state().core)?;
         self.0.driver.refresh_records().await;
         let is_restorable = |pool: &Pool| pool.is_deleted() && !pool.lifecycle.is_purged();
-        Ok(list_summaries(&self.read_state().core, is_restorable))
+        let core = &self.read_state().core;
+        let counts = core.get_pools().count_deletions().into_iter().filter(|(_, count)| *count > 0);
+        let deletion_counts = Some(counts.map(|(name, count)| (name.to_owned(), count)).collect());
+        Ok(PoolList { pools: list_summaries(core, is_restorable), deletion_counts })
     }
 
     pub async fn get_pool(&self, address: &PoolAddress) -> Result<PoolSummary, ApiError> {

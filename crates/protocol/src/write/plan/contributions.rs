@@ -4,7 +4,8 @@
 //! every stored record stays valid.
 
 use mergemesh_crdt::{
-    Add, AddDetails, Membership, Operation, OrSet, Record, SlotKey, SlotOrder, Status, Tag,
+    Add, AddDetails, Membership, Operation, OrSet, Record, RetractionDetails, SlotKey, SlotOrder,
+    Status, Tag,
 };
 use mergemesh_types::{Hash, Weight, derive_contribution_id};
 
@@ -117,7 +118,20 @@ impl SlotPlanner<'_> {
         Ok(self.plan)
     }
 
-    /// Adds the records that retract `tag`, and returns whether it was retracted before.
+    fn create_retraction<'a>(
+        &self,
+        tag: &Tag,
+        requester: &Requester,
+        add_records: impl Iterator<Item = &'a Record>,
+    ) -> Record {
+        let (pool_id, payload_hash, revision) = (self.pool_id, tag.payload_hash, tag.revision);
+        let team = requester.team.clone();
+        let retraction = Operation::Retract { pool_id, payload_hash, revision, team };
+        Record::with_details(self.unix_ms, &retraction, RetractionDetails::from_adds(add_records))
+    }
+
+    /// Adds the records that retract `tag`, and returns whether it was retracted before. A retry
+    /// must not observe the pushes that have arrived since.
     pub(super) fn add_retraction(&mut self, tag: &Tag, requester: &Requester) -> bool {
         let (pool_id, payload_hash, revision) = (self.pool_id, tag.payload_hash, tag.revision);
         // The restriction is first, so that no node applies the retraction without it.
@@ -126,29 +140,45 @@ impl SlotPlanner<'_> {
             let existing = self.set.get_restriction(&payload_hash, revision).cloned();
             self.plan.records.push(existing.unwrap_or_else(|| self.create_record(&restriction)));
         }
-        let existing = self.set.get_retraction(&payload_hash, revision);
-        self.plan.records.push(existing.cloned().unwrap_or_else(|| {
-            let team = requester.team.clone();
-            self.create_record(&Operation::Retract { pool_id, payload_hash, revision, team })
-        }));
-        existing.is_some()
+        let existing = self.set.list_retractions(tag);
+        if existing.is_empty() {
+            let add_records = tag.decode_adds().map(|(record, _)| record);
+            self.plan.records.push(self.create_retraction(tag, requester, add_records));
+        }
+        self.plan.records.extend(existing.iter().map(|record| (*record).clone()));
+        !existing.is_empty()
     }
 
     pub(super) fn plan_retraction(
         mut self,
         contribution_id: Hash,
         requester: &Requester,
+        conflict_id: Option<Hash>,
     ) -> Result<Plan, WriteError> {
         self.plan.omit_base();
-        let tag = self
-            .set
-            .get_tag(&contribution_id)
-            .ok_or(WriteError::NotObserved { contribution_id })?;
+        let set = self.set;
+        let tag =
+            set.get_tag(&contribution_id).ok_or(WriteError::NotObserved { contribution_id })?;
         let (add_record, add) = tag.decode_adds().next().unzip();
-        if let Some(add) = add.filter(|add| !requester.is_admin && add.team != requester.team) {
+        let is_permitted = |team: &String| requester.is_admin || *team == requester.team;
+        // Any of its teams may repeat a retraction, which then concerns only that team's pushes.
+        let is_repeated = set.get_retraction(&tag.payload_hash, tag.revision).is_some()
+            && tag.decode_adds().any(|(_, add)| is_permitted(&add.team));
+        if let Some(add) = add.filter(|add| !is_permitted(&add.team) && !is_repeated) {
             return Err(WriteError::Forbidden { contribution_id, owner: add.team });
         }
-        let is_duplicate = self.add_retraction(tag, requester);
+        let mut is_duplicate = self.add_retraction(tag, requester);
+        let spared = set.list_tag_spared_pushes(tag).into_iter();
+        let spared = spared.filter(|(_, add)| is_duplicate && is_permitted(&add.team));
+        let spared = Vec::from_iter(spared.map(|(record, _)| record));
+        let ids = Vec::from_iter(spared.iter().map(|record| &record.get_id().0[..]));
+        let current_id = (!spared.is_empty()).then(|| Hash::hash_parts(&ids));
+        if conflict_id.is_some() && conflict_id == current_id {
+            self.plan.records.push(self.create_retraction(tag, requester, spared.into_iter()));
+            is_duplicate = false;
+        } else {
+            self.plan.slots.conflict_id = current_id;
+        }
         // The listing and a resubmission need the add. It is last, so that it never becomes live.
         self.plan.records.extend(add_record.cloned());
         Ok(Plan { subject_id: contribution_id, is_duplicate, ..self.plan })

@@ -70,8 +70,10 @@ impl<'a> Planner<'a> {
 
     pub fn plan_write(&self, request: &WriteRequest) -> Result<Plan, WriteError> {
         let mut plan = match request {
-            WriteRequest::CreatePool { name, recipe, base } => {
-                self.plan_creation(name, recipe, *base)?
+            WriteRequest::CreatePool { name, recipe, base, deletion_count } => {
+                let plan = self.plan_creation(name, recipe, *base)?;
+                self.check_deletion_count(name, deletion_count.filter(|_| !plan.is_duplicate))?;
+                plan
             }
             WriteRequest::SetFiles(files) => self.plan_files(files)?,
             WriteRequest::Revoke(revocation) => {
@@ -83,11 +85,11 @@ impl<'a> Planner<'a> {
             WriteRequest::SoftDeletePool { pool_id, revision } => {
                 self.plan_deletion(*pool_id, *revision)?
             }
-            WriteRequest::PurgePool { pool_id, revision } => {
-                self.plan_purge(*pool_id, *revision)?
+            WriteRequest::PurgePool { pool_id, revision, purge_count } => {
+                self.plan_purge(*pool_id, *revision, *purge_count)?
             }
-            WriteRequest::RestorePool { pool_id, revision, skipped_blobs } => {
-                self.plan_restore(*pool_id, *revision, skipped_blobs)?
+            WriteRequest::RestorePool { pool_id, revision, purge_count, skipped_blobs } => {
+                self.plan_restore(*pool_id, *revision, *purge_count, skipped_blobs)?
             }
             WriteRequest::Push {
                 pool_id,
@@ -144,9 +146,9 @@ impl<'a> Planner<'a> {
             WriteRequest::Unpin { pool_id, name, set_digest, revision } => {
                 self.plan_unpin(*pool_id, name, *set_digest, *revision)?
             }
-            WriteRequest::Retract { pool_id, contribution_id, requester } => self
+            WriteRequest::Retract { pool_id, contribution_id, requester, conflict_id } => self
                 .plan_slots(*pool_id, |planner| {
-                    planner.plan_retraction(*contribution_id, requester)
+                    planner.plan_retraction(*contribution_id, requester, *conflict_id)
                 })?,
         };
         self.check_policy(request, &mut plan)?;

@@ -88,6 +88,10 @@ impl Planner<'_> {
         } else if plan.records.len() == pool_record_count {
             return Err(PinError::NotObserved { name: name.to_owned() }.into());
         }
+        // A repeated command names one of several versions, and the others may lack copies.
+        for (_, record) in pins.iter_named(name).filter_map(|element| element.unpin.as_ref()) {
+            plan.records.extend((!plan.records.contains(record)).then(|| record.clone()));
+        }
         Ok(plan)
     }
 }

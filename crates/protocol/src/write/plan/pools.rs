@@ -20,6 +20,12 @@ fn check_revision(pool: &Pool, revision: u32) -> Result<(), PoolError> {
     (revision == current_revision).then_some(()).ok_or(error)
 }
 
+fn check_purge_count(pool: &Pool, purge_count: u32) -> Result<(), PoolError> {
+    let current_count = pool.lifecycle.get_purge_count();
+    let error = PoolError::PurgeCountMismatch { purge_count, current_count };
+    (purge_count == current_count).then_some(()).ok_or(error)
+}
+
 pub(super) fn limit_record_size(
     records: impl Iterator<Item = Record>,
 ) -> impl Iterator<Item = Record> {
@@ -86,10 +92,23 @@ impl Planner<'_> {
         Ok(Plan { records, subject_id, ..Plan::default() })
     }
 
+    /// A delayed attempt of a creation must not create a deleted pool again.
+    pub(super) fn check_deletion_count(
+        &self,
+        name: &str,
+        deletion_count: Option<u64>,
+    ) -> Result<(), PoolError> {
+        let current_count = self.pools.count_deletions().get(name).copied().unwrap_or(0);
+        deletion_count.filter(|count| *count != current_count).map_or(Ok(()), |deletion_count| {
+            let name = name.to_owned();
+            Err(PoolError::DeletionCountMismatch { name, deletion_count, current_count })
+        })
+    }
+
     pub(super) fn plan_deletion(&self, pool_id: Hash, revision: u32) -> Result<Plan, WriteError> {
         let pool = self.get_writable_pool(&pool_id)?;
         if pool.lifecycle.is_purged() {
-            return self.plan_purge(pool_id, None);
+            return self.plan_purge(pool_id, None, None);
         }
         let (creation, _) = pool.get_any_creation().ok_or(WriteError::PoolNotFound)?;
         check_revision(pool, revision)?;
@@ -116,26 +135,34 @@ impl Planner<'_> {
         &self,
         pool_id: Hash,
         revision: Option<u32>,
+        purge_count: Option<u32>,
     ) -> Result<Plan, WriteError> {
         let pool = self.get_writable_pool(&pool_id)?;
-        let existing = pool.lifecycle.get_deciding_record().filter(|_| pool.lifecycle.is_purged());
-        if let (None, Some(revision)) = (existing, revision) {
+        let lifecycle = &pool.lifecycle;
+        if let Some(revision) = revision.filter(|_| !lifecycle.is_purged()) {
             check_revision(pool, revision)?;
         }
-        let create_record = || self.create_record(&Operation::PurgePool { pool_id });
-        let records = vec![existing.cloned().unwrap_or_else(create_record)];
-        Ok(Plan {
-            records,
-            subject_id: pool_id,
-            is_duplicate: existing.is_some(),
-            ..Plan::default()
-        })
+        // A retry must not observe the writes that an earlier attempt has spared.
+        let is_duplicate = lifecycle.is_purged()
+            || purge_count.is_some_and(|count| count < lifecycle.get_purge_count());
+        let purges = if is_duplicate {
+            lifecycle.get_purges().to_vec()
+        } else {
+            purge_count.map_or(Ok(()), |count| check_purge_count(pool, count))?;
+            let parts = pool.create_purges(pool_id).into_iter();
+            parts.map(|part| self.create_record(&Operation::PurgeObserved(part))).collect()
+        };
+        // The writes of a record that is left out are spared.
+        let creation = pool.get_any_creation().map(|(record, _)| record.clone());
+        let records = limit_record_size(purges.into_iter()).chain(creation).collect();
+        Ok(Plan { records, subject_id: pool_id, is_duplicate, ..Plan::default() })
     }
 
     pub(super) fn plan_restore(
         &self,
         pool_id: Hash,
         revision: u32,
+        purge_count: u32,
         skipped_blobs: &BTreeSet<Hash>,
     ) -> Result<Plan, WriteError> {
         let pool = self.get_writable_pool(&pool_id)?;
@@ -146,6 +173,7 @@ impl Planner<'_> {
         let mut records = self.list_same_name_deletions(&definition.name, &pool_id);
         if pool.is_deleted() {
             check_revision(pool, revision)?;
+            check_purge_count(pool, purge_count)?;
             let mut existing = self.pools.iter_existing().map(|(_, other, _)| other);
             if let Some(other) = existing.find(|other| other.name == definition.name) {
                 let (name, recipe_hash) = (other.name.clone(), other.compute_recipe_hash());

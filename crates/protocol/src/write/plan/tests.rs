@@ -15,6 +15,8 @@ use crate::{
     },
 };
 
+mod concurrency;
+
 const BLOB: BlobRef = BlobRef { hash: Hash([1; 32]), size: 8 };
 
 struct Node {
@@ -46,7 +48,12 @@ fn create_push(pool_id: Hash, revision: u32, team: &str) -> WriteRequest {
 }
 
 fn create_retraction(pool_id: Hash, contribution_id: Hash, team: &str) -> WriteRequest {
-    WriteRequest::Retract { pool_id, contribution_id, requester: create_requester(team) }
+    WriteRequest::Retract {
+        pool_id,
+        contribution_id,
+        requester: create_requester(team),
+        conflict_id: None,
+    }
 }
 
 /// Applies the request's records, and returns its subject id and those records.
@@ -59,7 +66,12 @@ fn commit_write(node: &mut Node, request: WriteRequest) -> (Hash, Vec<Record>) {
 fn create_pool(node: &mut Node, recipe: u8) -> (Hash, Vec<Record>) {
     commit_write(
         node,
-        WriteRequest::CreatePool { name: "p".into(), recipe: vec![recipe], base: BLOB },
+        WriteRequest::CreatePool {
+            name: "p".into(),
+            recipe: vec![recipe],
+            base: BLOB,
+            deletion_count: None,
+        },
     )
 }
 
@@ -77,7 +89,7 @@ fn a_replica_of_a_push_learns_that_the_earlier_pool_of_the_name_was_deleted() {
         let mut node = create_node(&[]);
         let (pool_id, stale_records) = create_pool(&mut node, 0);
         let deletion = WriteRequest::SoftDeletePool { pool_id, revision: 0 };
-        let purge = WriteRequest::PurgePool { pool_id, revision: None };
+        let purge = WriteRequest::PurgePool { pool_id, revision: None, purge_count: None };
         commit_write(&mut node, if is_purge { purge } else { deletion });
         let (new_id, _) = create_pool(&mut node, recipe);
         let (_, records) = commit_write(&mut node, create_push(new_id, 0, "vision"));
@@ -97,7 +109,10 @@ fn a_replica_of_a_retraction_learns_of_the_restore_and_of_the_owner() {
     let (_, stale_records) =
         commit_write(&mut node, WriteRequest::SoftDeletePool { pool_id, revision: 0 });
     let skipped_blobs = BTreeSet::new();
-    commit_write(&mut node, WriteRequest::RestorePool { pool_id, revision: 0, skipped_blobs });
+    commit_write(
+        &mut node,
+        WriteRequest::RestorePool { pool_id, revision: 0, purge_count: 0, skipped_blobs },
+    );
     let (id, _) = commit_write(&mut node, create_push(pool_id, 0, "vision"));
     let (_, records) = commit_write(&mut node, create_retraction(pool_id, id, "admin"));
 
@@ -168,11 +183,16 @@ fn every_write_to_a_pool_with_an_unknown_record_is_refused() {
         create_push(pool_id, 0, "vision"),
         create_retraction(pool_id, id, "admin"),
         WriteRequest::SoftDeletePool { pool_id, revision: 0 },
-        WriteRequest::PurgePool { pool_id, revision: None },
+        WriteRequest::PurgePool { pool_id, revision: None, purge_count: None },
     ] {
         assert_eq!(node.plan_write(&request).err(), Some(WriteError::RequiresUpgrade));
     }
-    let other = WriteRequest::CreatePool { name: "q".into(), recipe: vec![0], base: BLOB };
+    let other = WriteRequest::CreatePool {
+        name: "q".into(),
+        recipe: vec![0],
+        base: BLOB,
+        deletion_count: None,
+    };
     assert!(node.plan_write(&other).is_ok());
 }
 

@@ -3,6 +3,7 @@
 mod channels;
 mod lifecycle;
 mod pins;
+mod pushes;
 mod slots;
 
 use std::{
@@ -11,7 +12,7 @@ use std::{
 };
 
 use mergemesh_crdt::{
-    Add, Keep, Operation, Pin, PolicyWrite, PoolDefinition, PoolFiles, Promotion, Record,
+    Add, Keep, Operation, Pin, PolicyWrite, PoolDefinition, PoolFiles, Promotion, Purge, Record,
     RevokedTokens, SlotBatchPart, SlotName, Stage,
 };
 use mergemesh_types::{BlobRef, Contribution, Hash, Weight, derive_contribution_id};
@@ -21,7 +22,7 @@ pub(crate) use self::{
     pins::PinTag,
     slots::{Order, SlotLedger, SlotValue, Write},
 };
-use self::{lifecycle::Lifecycle, pins::PinLedger};
+use self::{lifecycle::Lifecycle, pins::PinLedger, pushes::PushLedger};
 use crate::workload::is_recipe_supported;
 
 #[derive(Clone, Default)]
@@ -56,6 +57,7 @@ struct Element {
     retracted_revision: Option<u32>,
     /// The highest revision that an admin has retracted.
     restricted_revision: Option<u32>,
+    pushes: Arc<PushLedger>,
 }
 
 #[derive(Clone, Copy)]
@@ -137,6 +139,13 @@ impl Ledger {
                 lifecycle.deleted_revision =
                     lifecycle.deleted_revision.max(Some(deletion.revision));
             }
+            Some(Operation::PurgeObserved(Purge { deletion, sequence })) => {
+                let lifecycle = self.get_lifecycle_mut(deletion.pool_id);
+                lifecycle.deleted_revision =
+                    lifecycle.deleted_revision.max(Some(deletion.revision));
+                lifecycle.last_purge =
+                    lifecycle.last_purge.max(Some((deletion.revision, sequence)));
+            }
             Some(Operation::RestorePool { pool_id, revision }) => {
                 let lifecycle = self.get_lifecycle_mut(pool_id);
                 lifecycle.restored_revision = lifecycle.restored_revision.max(Some(revision));
@@ -149,6 +158,7 @@ impl Ledger {
             Some(Operation::Retract { pool_id, payload_hash, revision, .. }) => {
                 let element = self.get_element_mut(pool_id, payload_hash);
                 element.retracted_revision = element.retracted_revision.max(Some(revision));
+                Arc::make_mut(&mut element.pushes).apply_retraction(record, revision);
             }
             Some(Operation::SetFiles(files)) => {
                 let bundles = &mut self.pools.entry(files.pool_id).or_default().bundles;
@@ -182,6 +192,7 @@ impl Ledger {
         let contribution_id = derive_contribution_id(&add.payload.hash, revision);
         self.get_slots_mut(add.pool_id).apply_push(contribution_id, sort_key, add, staged_slot);
         let element = self.get_element_mut(add.pool_id, add.payload.hash);
+        Arc::make_mut(&mut element.pushes).apply_add(record, add);
         let prevails = element.add.is_none_or(|known| {
             revision > known.revision || revision == known.revision && sort_key < known.sort_key
         });
@@ -260,6 +271,13 @@ impl Ledger {
         self.pools.get(pool_id).map(|pool| pool.lifecycle).unwrap_or_default()
     }
 
+    /// Returns how often the pools of this name were deleted.
+    pub fn count_deletions(&self, name: &str) -> u64 {
+        let named = self.iter_definitions().filter(|(_, definition)| definition.name == name);
+        let lifecycles = named.map(|(pool_id, _)| self.get_lifecycle(&pool_id));
+        lifecycles.map(|it| u64::from(it.get_revision()) + u64::from(it.is_deleted())).sum()
+    }
+
     pub fn is_pool_deleted(&self, pool_id: &Hash) -> bool {
         self.get_lifecycle(pool_id).is_deleted()
     }
@@ -333,6 +351,12 @@ impl Ledger {
     /// Returns whether the tag is retracted, or superseded by a resubmission.
     pub fn is_removed(&self, tag: &Tag) -> bool {
         self.is_retracted(tag) || self.get_added_revision(tag) > Some(tag.revision)
+    }
+
+    /// Iterates over the payloads with a push that their retractions have not observed.
+    pub fn iter_spared_payloads(&self, pool_id: &Hash) -> impl Iterator<Item = Hash> + use<'_> {
+        let elements = self.pools.get(pool_id).into_iter().flat_map(|pool| &pool.elements);
+        elements.filter(|(_, element)| element.pushes.has_spared_push()).map(|(hash, _)| *hash)
     }
 
     /// Returns whether the tag is live, inactive or replaced.

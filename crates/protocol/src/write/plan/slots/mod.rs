@@ -5,6 +5,7 @@
 //! head, or none.
 
 mod activation;
+mod confirmation;
 mod push;
 mod rollback;
 mod team;

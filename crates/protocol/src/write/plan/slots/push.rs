@@ -1,7 +1,8 @@
 //! A push with a slot, or a staged one.
 
 use mergemesh_crdt::{
-    Add, AddDetails, BatchKey, Membership, Operation, Record, SlotKey, SlotName, Stage, Status,
+    Add, AddDetails, BatchKey, Keep, Membership, Operation, Record, SlotKey, SlotName, Stage,
+    Status,
 };
 use mergemesh_types::{Hash, Weight, defects::Defect, derive_contribution_id};
 
@@ -204,7 +205,7 @@ impl SlotPlanner<'_> {
 
     /// Makes the contribution inactive, unless it is live.
     fn plan_staging(self, add: Add, slot: SlotKey, push: &SlotPush) -> Result<Plan, WriteError> {
-        let contribution_id = self.plan.subject_id;
+        let (contribution_id, unix_ms) = (self.plan.subject_id, self.unix_ms);
         let staging_id = push.guard.request_id.map(|id| id.get_prefix());
         // A retry must not undo a replacement that has followed its first attempt.
         if staging_id.is_some_and(|id| self.set.has_staging(&contribution_id, id)) {
@@ -230,6 +231,11 @@ impl SlotPlanner<'_> {
         let is_required = memberships.iter().any(|other| !is_replaced(&other));
         let mut plan =
             self.plan_keeping(contribution_id, if is_required { &[] } else { &replaced }, details);
+        // Even a staging that changes nothing stores its id, since its retry may follow a replacement.
+        if staging_id.is_some() && stage.is_none() && plan.is_duplicate {
+            let keep = Keep { pool_id: push.pool_id, contribution_id, heads: Vec::new() };
+            plan.records.push(Record::with_details(unix_ms, &Operation::Keep(keep), details));
+        }
         if stage.is_some() {
             (plan.is_duplicate, plan.slots.write_id, plan.slots.replaced_id) = (false, None, None);
         }

@@ -43,7 +43,8 @@ impl SlotPlanner<'_> {
             return Err(SlotError::TooManyChanges { change_count, limit }.into());
         }
         (self.plan.slots.write_id, self.plan.slots.changed_count) = (Some(write_id), change_count);
-        self.add_rollback_records(records, writes.iter())
+        self.add_rollback_records(records, writes.iter())?;
+        Ok(self.plan)
     }
 
     /// Without the `batch` of an earlier attempt, it confirms the newest one that has a head, since
@@ -69,24 +70,30 @@ impl SlotPlanner<'_> {
             .iter()
             .filter(|applied| set.get_slot_head(&applied.write.slot) == applied.order.id))
         .map(|applied| &applied.write);
-        self.add_rollback_records(set.iter_batch_records(confirmed).cloned().collect(), heads)
+        self.add_rollback_records(set.iter_batch_records(confirmed).cloned().collect(), heads)?;
+        if batch.is_none() {
+            self.confirm_heads(|head| head.batch.is_rollback());
+        }
+        Ok(self.plan)
     }
 
     /// Leases the payloads that `writes` select. A replica keeps one only if it has its add.
     fn add_rollback_records<'a>(
-        mut self,
+        &mut self,
         batch_records: Vec<Record>,
         writes: impl Iterator<Item = &'a SlotWrite>,
-    ) -> Result<Plan, WriteError> {
+    ) -> Result<(), WriteError> {
         let selecting = writes.filter(|write| write.action == SlotAction::Select);
         let ids: BTreeSet<_> = selecting.map(|write| write.contribution_id).collect();
         let contributions: Vec<_> =
             ids.iter().filter_map(|id| self.set.get_saved_by_id(id)).collect();
         self.recall_payloads(&contributions)?;
-        let add_records = ids.iter().flat_map(|id| self.list_add_records(id));
+        // Without its tombstone, the add of a retracted contribution would make it live on a survivor.
+        let saved_ids = contributions.iter().map(|saved| &saved.contribution.contribution_id);
+        let add_records = saved_ids.flat_map(|id| self.list_add_records(id));
         let records: Vec<_> =
             limit_record_size(batch_records.into_iter().chain(add_records)).collect();
         self.plan.records.extend(records);
-        Ok(self.plan)
+        Ok(())
     }
 }

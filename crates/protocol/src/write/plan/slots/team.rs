@@ -79,6 +79,7 @@ impl SlotPlanner<'_> {
         for tag in ids.iter().filter_map(|id| set.get_tag(id)) {
             is_duplicate &= self.add_retraction(tag, &request.requester);
         }
+        self.confirm_team_retractions(&request.team);
         self.finish_team_plan(&ids, is_duplicate)
     }
 
@@ -91,6 +92,7 @@ impl SlotPlanner<'_> {
         let write_id = compute_write_id(&("deactivate team", team, contribution_ids, heads));
         self.add_deselections(write_id, &ids, |head| heads.contains(head));
         let is_duplicate = self.plan.slots.changed_count == 0;
+        self.confirm_heads(|head| head.write.slot.team == *team && head.get_selection().is_none());
         // The add of a plain push would make it live on a node without the write that emptied its slot.
         let is_deselected = |id: &Hash| {
             self.set

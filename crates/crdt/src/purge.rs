@@ -1,0 +1,74 @@
+//! What a purge frees, and the writes that it spares because it has not observed them.
+
+use mergemesh_types::Hash;
+
+use crate::{Change, Pool, Purge, Record};
+
+impl Pool {
+    /// Lists the records of the writes for which the pool needs the payload.
+    fn list_payload_records(&self, payload_hash: &Hash) -> Vec<&Record> {
+        let set = &self.contributions;
+        let saved = set.get_saved(payload_hash).filter(|_| set.is_required(payload_hash));
+        let spared = set.list_spared_pushes(payload_hash).into_iter().map(|(record, _)| record);
+        saved.into_iter().flat_map(|saved| set.iter_own_records(saved)).chain(spared).collect()
+    }
+
+    fn iter_payload_hashes(&self) -> impl Iterator<Item = Hash> {
+        let set = &self.contributions;
+        let required = set.iter_required().map(|saved| saved.contribution.payload_hash);
+        required.chain(set.iter_spared_payloads().map(|payload| payload.hash))
+    }
+
+    /// Returns the purges that together observe every write that this pool has now.
+    pub fn create_purges(&self, pool_id: Hash) -> Vec<Purge> {
+        let payload_records =
+            self.iter_payload_hashes().flat_map(|hash| self.list_payload_records(&hash));
+        let records = payload_records.chain(self.iter_file_records());
+        let deletions = self.lifecycle.create_deletions(pool_id, records).into_iter();
+        let sequence = self.lifecycle.get_purge_count();
+        deletions.map(|deletion| Purge { deletion, sequence }).collect()
+    }
+
+    /// Returns whether a purge that has spared other writes frees this blob of the pool.
+    pub(crate) fn is_blob_purged(&self, blob_hash: &Hash) -> bool {
+        let mut pins = self.iter_pinned().filter(|(.., version)| version.has_blob(blob_hash));
+        self.lifecycle.get_purge_count() > 0
+            && !self.requires_upgrade()
+            && (self.has_blob(blob_hash) || self.contributions.has_spared_push(blob_hash))
+            && !self.is_base_or_bundle(blob_hash)
+            && !self.unpurged_payloads.contains(blob_hash)
+            && pins.all(|(record, ..)| self.lifecycle.has_purged(record))
+    }
+
+    /// Must follow every record. After one that has changed only contributions, it visits only those.
+    pub(crate) fn update_spared_writes(&mut self, change: Option<&Change>, has_new_purge: bool) {
+        if self.lifecycle.get_purge_count() == 0 {
+            self.unpurged_payloads.clear();
+            (self.has_unpurged_files, self.lifecycle.has_spared_writes) = (false, false);
+            return;
+        }
+        let payload_hashes: Vec<_> = match change {
+            _ if has_new_purge => {
+                self.unpurged_payloads.clear();
+                self.iter_payload_hashes().collect()
+            }
+            Some(Change::Contributions(_, change)) => (change.contribution_ids.iter())
+                .filter_map(|id| Some(self.contributions.get_tag(id)?.payload_hash))
+                .collect(),
+            _ => Vec::new(),
+        };
+        for hash in payload_hashes {
+            let records = self.list_payload_records(&hash);
+            match records.iter().all(|record| self.lifecycle.has_purged(record)) {
+                true => self.unpurged_payloads.remove(&hash),
+                false => self.unpurged_payloads.insert(hash),
+            };
+        }
+        if !matches!(change, Some(Change::Contributions(..))) {
+            let is_purged = self.iter_file_records().all(|it| self.lifecycle.has_purged(it));
+            self.has_unpurged_files = !is_purged;
+        }
+        self.lifecycle.has_spared_writes =
+            self.has_unpurged_files || !self.unpurged_payloads.is_empty();
+    }
+}

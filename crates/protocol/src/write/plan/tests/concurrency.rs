@@ -1,0 +1,195 @@
+//! Removals beside writes that they have not observed, and requests that arrive again.
+
+use mergemesh_crdt::{BlobUse, Pool, Status};
+use mergemesh_types::derive_contribution_id;
+
+use super::*;
+use crate::{
+    test_support::create_payload,
+    write::{PoolError, SlotPush, SlotTarget, TeamRequest},
+};
+
+fn create_slot_push(pool_id: Hash, payload_number: u8, team: &str) -> SlotPush {
+    SlotPush {
+        pool_id,
+        payload: create_payload(payload_number),
+        revision: Some(0),
+        weight: None,
+        label: None,
+        details: Default::default(),
+        requester: create_requester(team),
+        target: SlotTarget::Named("run".into()),
+        is_staged: false,
+        guard: SlotGuard::default(),
+    }
+}
+
+fn push_payload(node: &mut Node, pool_id: Hash, number: u8, team: &str) -> (Hash, Vec<Record>) {
+    commit_write(node, WriteRequest::SlotPush(create_slot_push(pool_id, number, team)))
+}
+
+fn create_purge(pool_id: Hash, purge_count: u32) -> WriteRequest {
+    WriteRequest::PurgePool { pool_id, revision: Some(0), purge_count: Some(purge_count) }
+}
+
+fn create_restore(pool_id: Hash, purge_count: u32) -> WriteRequest {
+    WriteRequest::RestorePool { pool_id, revision: 0, purge_count, skipped_blobs: BTreeSet::new() }
+}
+
+fn get_pool<'a>(node: &'a Node, pool_id: &Hash) -> &'a Pool {
+    node.records.get_pools().get_pool(pool_id).unwrap()
+}
+
+fn get_blob_use(node: &Node, number: u8) -> BlobUse {
+    node.records.get_pools().get_blob_use(&create_payload(number).hash)
+}
+
+/// Returns two nodes that have a pool with payload 2, and its id and records.
+fn create_partition() -> (Node, Node, Hash, Vec<Record>) {
+    let mut left = create_node(&[]);
+    let (pool_id, mut records) = create_pool(&mut left, 0);
+    records.extend(push_payload(&mut left, pool_id, 2, "vision").1);
+    (left, Node { unix_ms: 5, ..create_node(&[&records]) }, pool_id, records)
+}
+
+/// Returns a node with all of `groups`, and asserts that their order does not matter.
+fn merge_records(groups: &[&[Record]]) -> Node {
+    let (node, mut records) = (create_node(groups), groups.concat());
+    records.reverse();
+    assert_eq!(node.records.get_pools(), create_node(&[&records]).records.get_pools());
+    Node { unix_ms: 9, ..node }
+}
+
+#[test]
+fn a_purge_spares_a_concurrent_push_until_another_purge_observes_it() {
+    let (mut left, mut right, pool_id, shared) = create_partition();
+    let (_, purge) = commit_write(&mut left, create_purge(pool_id, 0));
+    assert!(get_pool(&left, &pool_id).lifecycle.is_purged());
+    assert_eq!([1, 2].map(|number| get_blob_use(&left, number)), [BlobUse::Unused; 2]);
+    let (_, push) = push_payload(&mut right, pool_id, 3, "speech");
+
+    let mut node = merge_records(&[&shared, &purge, &push]);
+    let expected = [BlobUse::Kept, BlobUse::Unused, BlobUse::Kept];
+    assert_eq!([1, 2, 3].map(|number| get_blob_use(&node, number)), expected);
+    let (_, repeated) = commit_write(&mut node, create_purge(pool_id, 0));
+    assert!(repeated.iter().all(|record| purge.contains(record)), "{repeated:?}");
+    let mismatch = PoolError::PurgeCountMismatch { purge_count: 0, current_count: 1 };
+    assert_eq!(node.plan_write(&create_restore(pool_id, 0)).err(), Some(mismatch.into()));
+    assert!(node.plan_write(&create_restore(pool_id, 1)).is_ok());
+
+    commit_write(&mut node, create_purge(pool_id, 1));
+    assert!(get_pool(&node, &pool_id).lifecycle.is_purged());
+    assert_eq!([1, 2, 3].map(|number| get_blob_use(&node, number)), [BlobUse::Unused; 3]);
+}
+
+#[test]
+fn a_restore_undoes_a_concurrent_purge() {
+    let (mut left, mut right, pool_id, shared) = create_partition();
+    let (_, deletion) =
+        commit_write(&mut left, WriteRequest::SoftDeletePool { pool_id, revision: 0 });
+    right.records.restore_records(&deletion);
+    let (_, purge) = commit_write(&mut left, create_purge(pool_id, 0));
+    let (_, restore) = commit_write(&mut right, create_restore(pool_id, 0));
+    let node = merge_records(&[&shared, &deletion, &purge, &restore]);
+    assert_eq!(list_existing(&node), [pool_id]);
+    assert_eq!([1, 2].map(|number| get_blob_use(&node, number)), [BlobUse::Required; 2]);
+}
+
+#[test]
+fn a_retraction_spares_the_payload_of_a_concurrent_push() {
+    for (retracting_team, is_resubmitted) in [("speech", true), ("vision", false)] {
+        let (mut left, mut right, pool_id, shared) = create_partition();
+        let (id, left_push) = push_payload(&mut left, pool_id, 3, "vision");
+        let (_, right_push) = push_payload(&mut right, pool_id, 3, retracting_team);
+        let retraction = create_retraction(pool_id, id, retracting_team);
+        let (_, tombstone) = commit_write(&mut right, retraction.clone());
+        assert_eq!(get_blob_use(&right, 3), BlobUse::Unused);
+
+        let mut node = merge_records(&[&shared, &left_push, &right_push, &tombstone]);
+        let conflict_id = node.plan_write(&retraction).unwrap().slots.conflict_id;
+        assert_eq!(conflict_id.is_some(), retracting_team == "vision");
+        commit_write(&mut node, retraction);
+        let status = get_pool(&node, &pool_id).contributions.get_status(&id);
+        assert_eq!((status, get_blob_use(&node, 3)), (Some(Status::Retracted), BlobUse::Kept));
+
+        let requester = create_requester("vision");
+        if is_resubmitted {
+            let push = SlotPush { revision: Some(1), ..create_slot_push(pool_id, 3, "vision") };
+            let (new_id, _) = commit_write(&mut node, WriteRequest::SlotPush(push));
+            assert_eq!(new_id, derive_contribution_id(&create_payload(3).hash, 1));
+            commit_write(&mut node, create_retraction(pool_id, new_id, "vision"));
+        } else {
+            let request =
+                WriteRequest::Retract { pool_id, contribution_id: id, requester, conflict_id };
+            commit_write(&mut node, request);
+        }
+        assert_eq!(get_blob_use(&node, 3), BlobUse::Unused);
+    }
+}
+
+#[test]
+fn a_delayed_creation_does_not_create_a_deleted_pool_again() {
+    let (mut node, name) = (create_node(&[]), "p".to_owned());
+    let create_request = |count| WriteRequest::CreatePool {
+        name: name.clone(),
+        recipe: Vec::new(),
+        base: BLOB,
+        deletion_count: Some(count),
+    };
+    let (pool_id, _) = commit_write(&mut node, create_request(0));
+    assert!(node.plan_write(&create_request(0)).unwrap().is_duplicate);
+    commit_write(&mut node, create_purge(pool_id, 0));
+    assert!(node.plan_write(&create_request(0)).is_err());
+    assert_ne!(commit_write(&mut node, create_request(1)).0, pool_id);
+}
+
+#[test]
+fn a_staging_that_changed_nothing_does_not_undo_a_later_replacement() {
+    let (mut node, _, pool_id, _) = create_partition();
+    let guard = SlotGuard { head: None, request_id: Some(Hash([7; 32])) };
+    let staging = SlotPush { is_staged: true, guard, ..create_slot_push(pool_id, 2, "vision") };
+    let (id, _) = commit_write(&mut node, WriteRequest::SlotPush(staging.clone()));
+    push_payload(&mut node, pool_id, 3, "vision");
+    commit_write(&mut node, WriteRequest::SlotPush(staging));
+    let status = get_pool(&node, &pool_id).contributions.get_status(&id);
+    assert!(matches!(status, Some(Status::Replaced { .. })), "{status:?}");
+}
+
+#[test]
+fn a_repeated_team_removal_confirms_the_earlier_one() {
+    for create_request in [WriteRequest::RetractTeam, WriteRequest::DeactivateTeam] {
+        let (mut node, _, pool_id, shared) = create_partition();
+        let id = derive_contribution_id(&create_payload(2).hash, 0);
+        let head = get_pool(&node, &pool_id).contributions.get_contribution_head(&id);
+        let (team, requester) = ("vision".to_owned(), create_requester("admin"));
+        let (contribution_ids, heads) = Default::default();
+        let repeated = TeamRequest { pool_id, team, contribution_ids, heads, requester };
+        let first =
+            TeamRequest { contribution_ids: [id].into(), heads: [head].into(), ..repeated.clone() };
+        commit_write(&mut node, create_request(first));
+        let (_, records) = commit_write(&mut node, create_request(repeated));
+        let get_status = |node: &Node| get_pool(node, &pool_id).contributions.get_status(&id);
+        assert_eq!(get_status(&create_node(&[&shared, &records])), get_status(&node));
+        assert_ne!(get_status(&node), Some(Status::Live));
+    }
+}
+
+#[test]
+fn a_repeated_rollback_confirms_the_earlier_one_after_a_later_batch() {
+    let (mut node, _, pool_id, shared) = create_partition();
+    let id = derive_contribution_id(&create_payload(2).hash, 0);
+    let create_rollback = |heads, number| WriteRequest::Rollback {
+        pool_id,
+        contributions: Default::default(),
+        heads,
+        request_id: Hash([number; 32]),
+    };
+    let head = get_pool(&node, &pool_id).contributions.get_contribution_head(&id);
+    commit_write(&mut node, create_rollback([head].into(), 1));
+    node.unix_ms += 1;
+    let (later_id, _) = push_payload(&mut node, pool_id, 3, "speech");
+    commit_write(&mut node, create_retraction(pool_id, later_id, "speech"));
+    let (_, records) = commit_write(&mut node, create_rollback(BTreeSet::new(), 2));
+    let survivor = create_node(&[&shared, &records]);
+    assert_eq!(get_pool(&survivor, &pool_id).contributions.get_live_count(), 0);
+}
