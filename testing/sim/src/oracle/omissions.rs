@@ -1,6 +1,6 @@
 //! When a version may omit a live contribution, and when a node may stop serving a pool.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use mergemesh_crdt::SlotBatchPart;
 use mergemesh_protocol::{ChunkSet, DecodeFailure, Event, MergeFailure, MergeJob};
@@ -149,11 +149,15 @@ impl World {
             | Event::FileDecoded { result: Err(DecodeFailure::UnreadableBlob(id)), .. } => id.0,
             _ => return,
         };
-        // Without a base, the payloads that are encoded against it are unusable too.
-        let dependents =
-            self.hosts[node].disk.iter_dependents(hash).filter_map(|it| it.content_hash);
+        // Without a base, the payloads that are encoded against it are unusable too, and may be bases.
+        let (mut unusable, mut unvisited) = (BTreeSet::from([hash]), vec![hash]);
+        while let Some(base_hash) = unvisited.pop() {
+            let dependents = self.hosts[node].disk.iter_dependents(base_hash);
+            let hashes = dependents.filter_map(|it| it.content_hash);
+            unvisited.extend(hashes.filter(|hash| unusable.insert(*hash)));
+        }
         let is_held = |hash: &Hash| core.get_file(&PayloadId(*hash)).is_some();
-        for hash in dependents.chain([hash]).filter(is_held).collect::<Vec<_>>() {
+        for hash in unusable.into_iter().filter(is_held).collect::<Vec<_>>() {
             self.record_loss(node, hash);
             self.get_process(node).map(|process| process.observation.unreadable_blobs.insert(hash));
         }
