@@ -23,7 +23,7 @@ Only those may be evicted, so the error must be one-sided. The sizes are compute
 Each record deletes the pool by itself, so a node that has only some keeps more, never less. A further record observes nothing: it is
 small enough to accompany every write to a later pool of the name. A retry reuses the records, or it would observe newer writes.
 
-The purge is fe223f3's deletion record, unchanged. Deletions and restores carry a revision, as pins do.
+A purge [names what it observed](write-guards.md) too. Deletions and restores carry a revision, as pins do.
 
 With 25,000 contributions of 16 bytes on 4 local nodes (dev profile, a shared machine, one run), `pool delete` took 0.08 s, and
 `pool restore` 1.35 s, or 1.6 s after a restart. A lease now rechecks all of its blobs only when the last one is secured.
