@@ -83,7 +83,7 @@ impl Node {
         Ok(RevocationList { revocations })
     }
 
-    /// Fails if this node has stored a revocation of the token. Otherwise it returns whether the
+    /// Fails if this node has received a revocation of the token. Otherwise it returns whether the
     /// node has caught up, and so has recovered any revocation that its disk lost.
     pub fn check_revocation(&self, claims: &TokenClaims) -> Result<bool, ApiError> {
         let TokenClaims { principal: Principal { team, .. }, token_id, issued_at_ms, .. } = claims;

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use mergemesh_crdt::{Operation, Record, Revocation, RevokedTokens};
 use mergemesh_types::Hash;
 
 use super::Core;
@@ -163,4 +164,13 @@ fn a_disk_that_hangs_stops_the_pool_of_a_retraction_and_then_the_readiness() {
     let effects = fixture.run_for(Duration::from_millis(100));
     assert!(effects.iter().any(|effect| matches!(effect, Effect::Merge(_))), "{effects:?}");
     assert_eq!(fixture.core.check_readiness(), Ok(()));
+}
+
+#[test]
+fn a_revocation_does_not_wait_for_the_disk() {
+    let mut fixture = Fixture::new(RestoredState::default(), &[1, 2]);
+    let tokens = RevokedTokens::Token { token_id: "leaked".into() };
+    let operation = Operation::Revoke(Revocation { tokens, revoked_by: "admin".into() });
+    fixture.receive_message(1, Message::Records(vec![Record::new(1, &operation)]));
+    assert!(fixture.core.get_revocations().is_revoked("leaked", "vision", 0));
 }

@@ -79,8 +79,9 @@ impl Core {
         self.records.get_pools()
     }
 
+    /// Returns the revocations that this node has received, stored or not.
     pub fn get_revocations(&self) -> &Revocations {
-        self.records.get_revocations()
+        self.records.get_received_revocations()
     }
 
     /// Splits `records` into those that may take the last disk space, and the others. The first

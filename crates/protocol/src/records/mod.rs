@@ -36,6 +36,8 @@ pub(crate) struct Records {
     stored: RecordSet,
     pools: Pools,
     revocations: Revocations,
+    /// Also has those that are not stored yet, so that a disk that fails or hangs keeps no token valid.
+    received_revocations: Revocations,
     /// Prefixes of this node's latest roots. A peer with one of them has nothing to offer.
     recent_roots: VecDeque<u64>,
     gossip: Gossip,
@@ -55,6 +57,10 @@ impl Records {
 
     pub fn get_revocations(&self) -> &Revocations {
         &self.revocations
+    }
+
+    pub fn get_received_revocations(&self) -> &Revocations {
+        &self.received_revocations
     }
 
     /// Returns the state of the records that are on their way to the disk.
@@ -85,6 +91,7 @@ impl Records {
                 self.revocations.apply(record);
             }
         }
+        self.received_revocations = self.revocations.clone();
         self.record_own_root();
     }
 
@@ -151,6 +158,7 @@ impl Records {
         records: Vec<Record>,
         must_defer: impl Fn(&Pools, &Record) -> bool,
     ) {
+        records.iter().for_each(|record| self.received_revocations.apply(record));
         self.slow_stores.start_stores(context.now, &self.gossip, &records);
         self.gossip.store_records(context, records, |record| must_defer(&self.pools, record));
     }
