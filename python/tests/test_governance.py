@@ -228,9 +228,11 @@ def run_trainer(lab, model, callback, step_count):
         report_to="none",
     )
     dataset = [{"input_ids": lab.batches["math"][0], "labels": lab.batches["math"][0]}]
-    Trainer(model, arguments, train_dataset=dataset, callbacks=[callback]).train()
-    assert not list(Path(arguments.output_dir).glob(".mergemesh-*"))
-    shutil.rmtree(arguments.output_dir)
+    try:
+        Trainer(model, arguments, train_dataset=dataset, callbacks=[callback]).train()
+    finally:
+        assert not list(Path(arguments.output_dir).glob(".mergemesh-*"))
+        shutil.rmtree(arguments.output_dir)
 
 
 @pytest.mark.parametrize("is_adapter", [False, True])
@@ -262,7 +264,7 @@ def test_the_callback_reports_failures_and_pushes_only_from_rank_0(lab, caplog):
     callback = PushCallback("absent", "run", client=lab.admin)
     other_rank = TrainerState(global_step=9, is_world_process_zero=False)
     callback.on_save(TrainingArguments(lab.directory, use_cpu=True), other_rank, None)
-    with caplog.at_level(logging.ERROR, "mergemesh"):
+    with caplog.at_level(logging.ERROR, "mergemesh"), pytest.raises(mergemesh.NotFoundError):
         run_trainer(lab, create_adapter(lab, 0), callback, step_count=2)
     assert {step: error.code for step, error in callback.failures.items()} == {
         1: "pool_not_found",

@@ -7,7 +7,7 @@ import shutil
 import subprocess
 import tempfile
 from collections.abc import Generator, Mapping, Sequence
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from importlib import metadata
 from typing import Any
 
@@ -52,16 +52,21 @@ def stream_command(
 
     With `acknowledges`, the process gets a line on its standard input after each value is used.
     """
-    with (
-        tempfile.TemporaryFile() as stderr,
-        subprocess.Popen(
-            [find_binary(), *arguments],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            stderr=stderr,
-            env={**os.environ, **environment},
-        ) as process,
-    ):
+    with ExitStack() as stack:
+        try:
+            stderr = stack.enter_context(tempfile.TemporaryFile())
+            process = subprocess.Popen(
+                [find_binary(), *arguments],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                stderr=stderr,
+                env={**os.environ, **environment},
+            )
+        except OSError as error:
+            raise ClientError("client_error", f"cannot run mergemesh: {error}") from error
+        except ValueError as error:
+            raise InvalidInputError("invalid_parameter", f"an argument: {error}") from error
+        stack.enter_context(process)
         assert process.stdin is not None
         assert process.stdout is not None
         try:

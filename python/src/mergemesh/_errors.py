@@ -55,10 +55,23 @@ _ERROR_CODES: dict[type[MergemeshError], tuple[str, ...]] = {
     AuthenticationError: ("unauthenticated", "forbidden"),
     NotFoundError: ("pool_not_found", "version_not_found", "not_observed", "not_found"),
     VersionGoneError: ("version_gone",),
-    ConflictError: ("conflict",),
+    ConflictError: ("conflict", "precondition_failed"),
     RetractedError: ("retracted",),
-    InvalidInputError: ("invalid_payload", "invalid_parameter", "too_large"),
-    UnavailableError: ("unreachable", "refused", "catching_up", "overloaded", "disk_full"),
+    InvalidInputError: (
+        "invalid_payload",
+        "invalid_parameter",
+        "too_large",
+        "method_not_allowed",
+        "range_not_satisfiable",
+    ),
+    UnavailableError: (
+        "unreachable",
+        "refused",
+        "catching_up",
+        "overloaded",
+        "disk_full",
+        "request_timeout",
+    ),
     IncompleteError: ("incomplete",),
     OutcomeUnknownError: ("outcome_unknown",),
 }
@@ -66,4 +79,5 @@ _ERROR_CODES: dict[type[MergemeshError], tuple[str, ...]] = {
 
 def create_error(code: str, message: str) -> MergemeshError:
     error_types = (error_type for error_type, codes in _ERROR_CODES.items() if code in codes)
-    return next(error_types, MergemeshError)(code, message)
+    # `internal`, or a later release's code, does not tell whether a write took effect.
+    return next(error_types, OutcomeUnknownError)(code, message)

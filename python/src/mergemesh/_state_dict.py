@@ -4,11 +4,14 @@ import os
 import sys
 import tempfile
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any, Protocol, TypeAlias
 
-from mergemesh._errors import InvalidInputError
+from safetensors import SafetensorError, safe_open
+
+from mergemesh._errors import ClientError, InvalidInputError
+from mergemesh._peft import get_active_adapter, get_base_model, is_sharded, list_changed_tensors
 
 StrPath: TypeAlias = str | os.PathLike[str]
 Tensors: TypeAlias = StrPath | Mapping[str, Any]
@@ -25,42 +28,47 @@ class PeftModel(Protocol):
 
     def named_parameters(self, *, remove_duplicate: bool) -> Iterator[tuple[str, Any]]: ...
 
-    def named_buffers(self) -> Iterator[tuple[str, Any]]: ...
 
+def complete_adapter(model: Any, directory: Path, *, is_current: bool = True) -> None:
+    """Add the config and the other trained tensors of `model` to its adapter in `directory`.
 
-_ADAPTER_NAME_FRAGMENTS = (".lora_", ".modules_to_save.", ".trainable_tokens_")
-_RUNNING_STATISTICS = (".running_mean", ".running_var")
+    `is_current` is false if the weights of `model` have changed since the adapter was saved.
+    """
+    from safetensors.torch import load
 
-
-def _list_trained_base_tensors(model: PeftModel) -> dict[str, Any]:
-    """Return what training changes outside the adapter, which `save_pretrained` omits."""
-    parameters = model.named_parameters(remove_duplicate=False)
-    tensors = {name: value for name, value in parameters if value.requires_grad}
-    # BatchNorm updates its statistics even while its parameters are frozen.
-    tensors |= {
-        name: value
-        for name, value in model.named_buffers()
-        if name.endswith(_RUNNING_STATISTICS) and ".original_module." not in name
-    }
-    return {
-        name: value
-        for name, value in tensors.items()
-        if not any(fragment in name for fragment in _ADAPTER_NAME_FRAGMENTS)
-    }
+    # The files may be hard links into a checkpoint, so each is unlinked before it is written.
+    base_model, config_path = get_base_model(model), directory / "config.json"
+    # `transformers` serializes the config, and `diffusers` the model.
+    for owner in getattr(base_model, "config", None), base_model:
+        if hasattr(owner, "to_json_string"):
+            config_path.unlink(missing_ok=True)
+            config_path.write_text(owner.to_json_string(), encoding="utf-8")  # type: ignore[union-attr]
+            break
+    path = directory / "adapter_model.safetensors"
+    with safe_open(path, "pt") as file:
+        tensors = list_changed_tensors(model, set(file.keys()))
+    if tensors and not is_current:
+        message = f"the checkpoint lacks {next(iter(tensors))!r}, and the model has changed since"
+        raise InvalidInputError("invalid_payload", message)
+    if tensors:
+        tensors |= load(path.read_bytes())
+        path.unlink()
+        _save_torch_tensors(tensors, path)
 
 
 def _save_adapter(model: PeftModel, directory: str) -> Path:
-    names = list(model.active_adapters)
-    if len(names) != 1:
-        message = f"the model has {len(names)} active adapters {names}; select one with set_adapter"
-        raise InvalidInputError("invalid_payload", message)
-    model.save_pretrained(directory, selected_adapters=names)
-    adapter_directory = Path(directory, "" if names == ["default"] else names[0])
-    if trained_tensors := _list_trained_base_tensors(model):
-        from safetensors.torch import load
-
-        path = adapter_directory / "adapter_model.safetensors"
-        _save_torch_tensors(trained_tensors | load(path.read_bytes()), path)
+    adapter = get_active_adapter(model)
+    # `save_pretrained` would gather a sharded tensor, and so wait for every other rank.
+    for name, value in model.named_parameters(remove_duplicate=False):
+        if is_sharded(value):
+            message = (
+                f"{name!r} is split over several ranks. Call save_pretrained on every rank, and "
+                "push its directory from one rank"
+            )
+            raise InvalidInputError("invalid_payload", message)
+    model.save_pretrained(directory, selected_adapters=[adapter])
+    adapter_directory = Path(directory, "" if adapter == "default" else adapter)
+    complete_adapter(model, adapter_directory)
     return adapter_directory
 
 
@@ -71,10 +79,12 @@ def _has_only_instances(state_dict: Mapping[str, Any], module_name: str, type_na
 
 def _get_local_tensor(name: str, value: Any) -> Any:
     """Return `value` as a plain tensor. Gathering a DTensor would wait for every other rank."""
+    if value.is_meta:
+        message = f"{name!r} is a meta tensor; save an offloaded model with save_pretrained instead"
+        raise InvalidInputError("invalid_payload", message)
     if not hasattr(value, "to_local"):
-        return value
-    placements = enumerate(value.placements)
-    if all(entry.is_replicate() or value.device_mesh.size(axis) == 1 for axis, entry in placements):
+        return value.to_dense()
+    if not is_sharded(value):
         return value.to_local()
     message = (
         f"{name!r} is a DTensor that is split over several ranks. On every rank, call "
@@ -109,6 +119,8 @@ def _save_numpy_arrays(state_dict: Mapping[str, Any], path: Path) -> None:
 def _save_state_dict(state_dict: Mapping[str, Any], directory: str) -> Path:
     if not state_dict:
         raise InvalidInputError("invalid_payload", "the state dict is empty")
+    if keys := [key for key in state_dict if not isinstance(key, str)]:
+        raise InvalidInputError("invalid_payload", f"expected a tensor name, got {keys[0]!r}")
     # A module's `get_extra_state` returns any object, and a step counter may be a plain integer.
     state_dict = {
         name: value
@@ -129,16 +141,36 @@ def _save_state_dict(state_dict: Mapping[str, Any], directory: str) -> Path:
 
 
 @contextmanager
+def convert_save_errors() -> Iterator[None]:
+    """Give the documented classes to the errors of torch, PEFT and safetensors during a save."""
+    try:
+        yield
+    except (OSError, MemoryError) as error:
+        raise ClientError("client_error", f"cannot copy the tensors: {error}") from error
+    except (SafetensorError, RuntimeError, ValueError, TypeError, KeyError) as error:
+        # safetensors has one class for a failed write and for an unsupported type.
+        if "I/O error" in str(error) or "IoError" in str(error):
+            raise ClientError("client_error", f"cannot copy the tensors: {error}") from error
+        raise InvalidInputError("invalid_payload", f"cannot save the tensors: {error!r}") from error
+
+
+def _save_tensors(tensors: Mapping[str, Any] | PeftModel, directory: str) -> Path:
+    if isinstance(tensors, Mapping):
+        return _save_state_dict(tensors, directory)
+    if hasattr(tensors, "merge_and_unload"):
+        return _save_adapter(tensors, directory)
+    message = f"expected a path, a state dict or a PeftModel, got {type(tensors).__name__}"
+    raise InvalidInputError("invalid_payload", message)
+
+
+@contextmanager
 def provide_path(tensors: Tensors | PeftModel) -> Iterator[str]:
     """Yield `tensors` if it is a path, and otherwise the path of a temporary copy."""
     if isinstance(tensors, str | os.PathLike):
         yield os.fspath(tensors)
         return
-    with tempfile.TemporaryDirectory(prefix="mergemesh-") as directory:
-        if isinstance(tensors, Mapping):
-            yield str(_save_state_dict(tensors, directory))
-        elif hasattr(tensors, "merge_and_unload"):
-            yield str(_save_adapter(tensors, directory))
-        else:
-            message = f"expected a path, a state dict or a PeftModel, got {type(tensors).__name__}"
-            raise InvalidInputError("invalid_payload", message)
+    with ExitStack() as stack:
+        with convert_save_errors():
+            directory = stack.enter_context(tempfile.TemporaryDirectory(prefix="mergemesh-"))
+            path = _save_tensors(tensors, directory)
+        yield str(path)

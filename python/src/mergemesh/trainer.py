@@ -5,14 +5,19 @@ import os
 import shutil
 import tempfile
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 from transformers import TrainerCallback, TrainerControl, TrainerState, TrainingArguments
 
 from mergemesh._client import Client
+from mergemesh._errors import ClientError, MergemeshError
+from mergemesh._parent import PARENT_FILE_NAME, select_parent
+from mergemesh._peft import find_adapted_model, get_active_adapter, is_peft_model
+from mergemesh._pretrained import list_weight_files, read_set_digest
 from mergemesh._results import PushResult
-from mergemesh._state_dict import StrPath
+from mergemesh._state_dict import StrPath, complete_adapter, convert_save_errors
 
 __all__ = ["PushCallback"]
 
@@ -44,11 +49,40 @@ def _create_snapshot(checkpoint: Path) -> Path:
     return snapshot
 
 
+def _select_input(snapshot: Path, model: Any, is_current: bool) -> tuple[Path, bool]:
+    """Return the directory in `snapshot` that has the training of `model`, and if it is an adapter.
+
+    The model decides, since the checkpoint may also have other adapters or an earlier run's files.
+    """
+    adapted_model = find_adapted_model(model)
+    for path in snapshot.glob("adapter_*" if adapted_model is None else "model*.safetensors*"):
+        if path.is_file():
+            path.unlink()
+    if adapted_model is None:
+        return snapshot, False
+    adapter = get_active_adapter(adapted_model)
+    # PEFT saves an adapter with another name than "default" in a subdirectory.
+    is_nested = is_peft_model(adapted_model) and adapter != "default"
+    directory = snapshot / adapter if is_nested else snapshot
+    complete_adapter(adapted_model, directory, is_current=is_current)
+    return directory, True
+
+
+def _list_save_times(args: TrainingArguments) -> dict[int, int]:
+    """Return the modification time of each complete checkpoint, by training step."""
+    save_times = {}
+    for path in Path(args.output_dir).glob("checkpoint-*/trainer_state.json"):
+        with suppress(OSError, ValueError):
+            save_times[int(path.parent.name.removeprefix("checkpoint-"))] = path.stat().st_mtime_ns
+    return save_times
+
+
 class PushCallback(TrainerCallback):  # type: ignore[misc]
     """Pushes each saved checkpoint to the team's `slot` of `pool`, from rank 0 in the background.
 
     A failure is logged and added to `failures`, and the training continues. The end of the training
-    waits for the remaining pushes. The other arguments are those of `Client.push`.
+    waits for the remaining pushes, and raises the error of the last checkpoint if it has one. The
+    other arguments are those of `Client.push`.
     """
 
     def __init__(
@@ -77,6 +111,11 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
             "stage": stage,
             "force": force,
         }
+        self._parent = parent
+        self._parent_copy: tempfile.TemporaryDirectory[str] | None = None
+        self._parent_digest: str | None = None
+        self._initial_save_times: dict[int, int] = {}
+        self._last_step: int | None = None
         # Workers of a distributed run pickle their callbacks, which an executor does not allow.
         self._executor: ThreadPoolExecutor | None = None
         self._pushes: dict[int, Future[None]] = {}
@@ -85,14 +124,11 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         self.failures[step] = error
         _logger.error("step %d was not pushed to pool %s: %s", step, self._pool, error)
 
-    def _push_snapshot(self, step: int, snapshot: Path) -> None:
+    def _push_snapshot(self, step: int, path: Path, is_adapter: bool) -> None:
         label = f"step {step}" if self._label is None else f"{self._label}, step {step}"
         try:
-            # PEFT saves an adapter with another name than "default" in a subdirectory.
-            adapters = [path.parent for path in snapshot.rglob("adapter_config.json")]
-            path = adapters[0] if len(adapters) == 1 else snapshot
             self.results[step] = self._client.push(
-                self._pool, path, checkpoint=not adapters, label=label, **self._options
+                self._pool, path, checkpoint=not is_adapter, label=label, **self._options
             )
         except Exception as error:
             self._report_failure(step, error)
@@ -105,27 +141,88 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
                 message = f"{_MAX_WAITING_COUNT} later checkpoints are waiting for their push"
                 self._report_failure(step, RuntimeError(message))
 
-    def on_save(
-        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
-    ) -> None:
-        if not state.is_world_process_zero:
+    def _retain_parent(self, parent: Path | str, output_directory: Path) -> None:
+        """Link the files of a pulled `parent`, which a later `pull` may replace."""
+        self._options["parent"], self._parent_digest = parent, None
+        if isinstance(parent, str):
             return
-        step = state.global_step
-        checkpoint = Path(args.output_dir, f"checkpoint-{step}")
+        output_directory.mkdir(parents=True, exist_ok=True)
+        self._parent_copy = tempfile.TemporaryDirectory(prefix=".mergemesh-", dir=output_directory)
+        directory = self._options["parent"] = Path(self._parent_copy.name)
+        for index, path in enumerate(list_weight_files(parent)):
+            _link_or_copy(str(path.resolve()), str(directory / f"{index}.safetensors"))
+        self._parent_digest = read_set_digest(directory)
+
+    def _submit_push(
+        self, args: TrainingArguments, step: int, model: Any, is_current: bool
+    ) -> None:
+        checkpoint, snapshot = Path(args.output_dir, f"checkpoint-{step}"), None
+        self._last_step = step
+        # An earlier run with this callback may have had the same step.
+        self.results.pop(step, None)
+        self.failures.pop(step, None)
         try:
-            snapshot = _create_snapshot(checkpoint)
-        except OSError as error:
+            with convert_save_errors():
+                snapshot = _create_snapshot(checkpoint)
+                (snapshot / PARENT_FILE_NAME).unlink(missing_ok=True)
+                (checkpoint / PARENT_FILE_NAME).unlink(missing_ok=True)
+                if self._parent_digest is not None:
+                    (checkpoint / PARENT_FILE_NAME).write_text(self._parent_digest)
+                path, is_adapter = _select_input(snapshot, model, is_current)
+        except Exception as error:
+            if snapshot is not None:
+                shutil.rmtree(snapshot, ignore_errors=True)
             self._report_failure(step, error)
             return
         # One thread keeps the pushes in order, so the slot ends with the last checkpoint.
         self._executor = self._executor or ThreadPoolExecutor(1, "mergemesh-push")
-        push = self._pushes[step] = self._executor.submit(self._push_snapshot, step, snapshot)
+        push = self._executor.submit(self._push_snapshot, step, path, is_adapter)
         push.add_done_callback(lambda _: shutil.rmtree(snapshot, ignore_errors=True))
+        self._pushes[step] = push
         self._drop_oldest_pushes()
+
+    def _wait_for_pushes(self) -> None:
+        if self._executor is not None:
+            self._executor.shutdown()
+        if self._parent_copy is not None:
+            self._parent_copy.cleanup()
+        self._executor, self._pushes, self._parent_copy = None, {}, None
+
+    def on_train_begin(
+        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
+    ) -> None:
+        if not state.is_world_process_zero:
+            return
+        # A run that ended with an exception has not called `on_train_end`.
+        self._wait_for_pushes()
+        self._initial_save_times, self._last_step = _list_save_times(args), None
+        if self._parent is not None:
+            step, directory = state.global_step, Path(args.output_dir)
+            resumed_checkpoint = directory / f"checkpoint-{step}" if step else None
+            with convert_save_errors():
+                parent = select_parent(self._parent, kwargs["model"], resumed_checkpoint)
+                self._retain_parent(parent, directory)
+
+    def on_save(
+        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
+    ) -> None:
+        if state.is_world_process_zero:
+            self._submit_push(args, state.global_step, kwargs["model"], is_current=True)
 
     def on_train_end(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
     ) -> None:
-        if self._executor is not None:
-            self._executor.shutdown()
-        self._executor, self._pushes = None, {}
+        if not state.is_world_process_zero:
+            return
+        # `enable_jit_checkpoint` saves a checkpoint without calling `on_save`.
+        new_saves = _list_save_times(args).items() - self._initial_save_times.items()
+        step = max((step for step, _ in new_saves), default=None)
+        if step is not None and (self._last_step is None or step > self._last_step):
+            is_current = step == state.global_step and not args.load_best_model_at_end
+            self._submit_push(args, step, kwargs["model"], is_current)
+        self._wait_for_pushes()
+        if self._last_step is not None and (error := self.failures.get(self._last_step)):
+            if not isinstance(error, MergemeshError):
+                raise ClientError("client_error", f"step {self._last_step}: {error!r}") from error
+            error.add_note(f"The last checkpoint, of step {self._last_step}, was not pushed.")
+            raise error

@@ -1,0 +1,38 @@
+"""Determines the version that a training run starts from, which its pushes subtract."""
+
+import re
+from pathlib import Path
+from typing import Any
+
+from mergemesh._errors import InvalidInputError
+from mergemesh._peft import find_adapted_model, get_base_model
+from mergemesh._pretrained import find_source_directory, read_set_digest
+from mergemesh._state_dict import StrPath
+
+PARENT_FILE_NAME = "mergemesh_parent.txt"
+"""The file in a checkpoint that has the set digest of its parent."""
+_DIGEST_PATTERN = re.compile(r"[0-9a-f]{64}")
+
+
+def select_parent(parent: StrPath, model: Any, resumed_checkpoint: Path | None) -> Path | str:
+    """Return the output of a `pull` or a version's name, preferring what cannot have moved."""
+    path = Path(parent) if Path(parent).exists() else None
+    if path is None and _DIGEST_PATTERN.fullmatch(str(parent)):
+        return str(parent)
+    if resumed_checkpoint is not None:
+        # The restarted job may have pulled and loaded a later version.
+        digest_path = resumed_checkpoint / PARENT_FILE_NAME
+        digest = digest_path.read_text() if digest_path.exists() else None
+        if path is not None and digest in (None, read_set_digest(path)):
+            return path
+        return digest or str(parent)
+    source = find_source_directory(get_base_model(find_adapted_model(model) or model))
+    # The Hub's cache does not tell which of its revisions was loaded.
+    is_local = source is not None and source.parent.name != "snapshots"
+    source_digest = read_set_digest(source) if source is not None and is_local else None
+    if path is None:
+        return source if source is not None and source_digest else str(parent)
+    if source_digest not in (None, read_set_digest(path)):
+        message = f"the model was loaded from version {source_digest}, which parent {path} is not"
+        raise InvalidInputError("invalid_parameter", message)
+    return path

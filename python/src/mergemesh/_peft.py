@@ -1,0 +1,121 @@
+"""Finds the state of a model with a PEFT adapter that the adapter's files omit."""
+
+import math
+import re
+from collections.abc import Container, Iterator
+from typing import Any
+
+from mergemesh._errors import InvalidInputError
+from mergemesh._pretrained import open_source_tensors
+
+_ADAPTER_NAME_FRAGMENTS = (".lora_", ".modules_to_save.", ".trainable_tokens_")
+_WRAPPER_PATTERN = re.compile(r"\b(_orig_mod|_(fsdp|checkpoint)_wrapped_module|token_adapter)\.")
+_FLOAT_DTYPES = ("torch.float64", "torch.float32", "torch.float16", "torch.bfloat16")
+
+
+def find_adapted_model(model: Any) -> Any | None:
+    """Return the `PeftModel`, or the model on which `add_adapter` was called, inside `model`."""
+    for module in model.modules():
+        if getattr(module, "peft_config", None) and hasattr(type(module), "active_adapters"):
+            return module
+    return None
+
+
+def is_peft_model(model: Any) -> bool:
+    return hasattr(model, "get_base_model")
+
+
+def get_base_model(model: Any) -> Any:
+    return model.get_base_model() if is_peft_model(model) else model
+
+
+def is_sharded(value: Any) -> bool:
+    """Return whether other ranks hold parts of the tensor `value`."""
+    if hasattr(value, "to_local"):
+        mesh, placements = value.device_mesh, enumerate(value.placements)
+        return not all(entry.is_replicate() or mesh.size(axis) == 1 for axis, entry in placements)
+    # DeepSpeed's ZeRO-3 and the first FSDP mark their parameters.
+    return any(hasattr(value, name) for name in ("ds_id", "_fsdp_flattened", "_is_flat_param"))
+
+
+def _describe_layer_change(layer: Any, adapter: str) -> str | None:
+    if layer.merged:
+        return "is merged into its weight; call unmerge_adapter()"
+    if layer.disable_adapters:
+        return "is disabled; call enable_adapter_layers()"
+    if adapter not in layer.scaling:
+        return None
+    if list(layer.active_adapters) != [adapter]:
+        return f"has the active adapters {layer.active_adapters}; call set_adapter({adapter!r})"
+    rank, scale = layer.r[adapter], layer.scaling[adapter]
+    expected = layer.lora_alpha[adapter] / (math.sqrt(rank) if layer.use_rslora[adapter] else rank)
+    if not math.isclose(scale, expected):
+        return f"has the scale {scale}, but {expected} in its config; call set_scale with 1"
+    return None
+
+
+def get_active_adapter(model: Any) -> str:
+    """Return the name of the adapter. Fail if its files would not give the model's update."""
+    names = list(model.active_adapters if is_peft_model(model) else model.active_adapters())
+    if len(names) != 1:
+        message = f"the model has {len(names)} active adapters {names}; select one with set_adapter"
+        raise InvalidInputError("invalid_payload", message)
+    for name, module in model.named_modules():
+        is_lora_layer = {"lora_alpha", "use_rslora", "scaling"} <= vars(module).keys()
+        if is_lora_layer and (cause := _describe_layer_change(module, names[0])):
+            message = f"LoRA layer {name!r} {cause}, or push the result of merge_and_unload()"
+            raise InvalidInputError("invalid_payload", message)
+    return str(names[0])
+
+
+def _is_float(value: Any) -> bool:
+    is_wrapper = type(value.data).__name__ not in ("Tensor", "DTensor", "Parameter")
+    return str(value.dtype) in _FLOAT_DTYPES and not (is_wrapper or hasattr(value, "quant_state"))
+
+
+def _iterate_base_tensors(model: Any) -> Iterator[tuple[str, Any]]:
+    """Yield the tensors outside the adapters that can be trained, with their names in its file."""
+    prefix = "" if is_peft_model(model) else "base_model.model"
+    for module_name, module in model.named_modules(prefix=prefix, remove_duplicate=False):
+        tensors = dict(module.named_parameters(recurse=False, remove_duplicate=False))
+        for name, value in module.named_buffers(recurse=False):
+            if name not in module._non_persistent_buffers_set:
+                tensors[name] = value
+        is_quantized = any(value.ndim > 1 and not _is_float(value) for value in tensors.values())
+        # PEFT keeps the original of each saved module, which its adapter replaces.
+        is_constant = is_quantized or ".original_module" in module_name
+        for local_name, value in tensors.items():
+            if value.requires_grad or (_is_float(value) and not is_constant):
+                # The first FSDP joins several parameters in one.
+                for part_name in getattr(value, "_fqns", [local_name]):
+                    name = _WRAPPER_PATTERN.sub("", f"{module_name}.{part_name}")
+                    if not any(fragment in name for fragment in _ADAPTER_NAME_FRAGMENTS):
+                        yield name, value
+
+
+def list_changed_tensors(model: Any, saved_names: Container[str]) -> dict[str, Any]:
+    """Return the tensors beyond `saved_names` that may differ from those that `model` loaded.
+
+    `requires_grad` does not tell, since a trained parameter can be frozen again. The push subtracts
+    the base from the result, so a tensor that is included in vain only takes time.
+    """
+    tensors = {}
+    with open_source_tensors(get_base_model(model)) as source:
+        # `transformers` gives an encoder a random pooler if its files have none.
+        lacks_pooler = source.names and not any("pooler." in name for name in source.names)
+        for name, value in _iterate_base_tensors(model):
+            is_readable = not (value.is_meta or is_sharded(value))
+            if name in saved_names or not (is_readable or value.requires_grad):
+                continue
+            if not is_readable:
+                message = (
+                    f"{name!r} is trained outside the adapter, but is sharded or offloaded; "
+                    "list its module in modules_to_save"
+                )
+                raise InvalidInputError("invalid_payload", message)
+            if lacks_pooler and ".pooler." in name and not value.requires_grad:
+                continue
+            local_value = value.to_local() if hasattr(value, "to_local") else value
+            if not source.has_tensor(local_value.detach()):
+                tensors[name] = value
+    return tensors

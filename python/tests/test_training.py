@@ -1,0 +1,256 @@
+"""What a `PeftModel` and a `Trainer` push, and which version they subtract."""
+
+import re
+import resource
+from pathlib import Path
+
+import peft
+import pytest
+import torch
+from safetensors.torch import load_file
+from torch import distributed
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
+from torch.testing._internal.distributed.fake_pg import FakeStore
+from transformers import AutoModelForCausalLM, Trainer, TrainerCallback, TrainingArguments
+
+import mergemesh
+from mergemesh._errors import create_error
+from mergemesh._state_dict import provide_path
+from mergemesh.trainer import PushCallback
+from product import REPOSITORY_ROOT, create_client
+from small_models import build_model, perturb_parameters
+
+POOL_NAME_LENGTH = 50
+NORM_NAME = "model.norm.weight"
+
+
+@pytest.fixture
+def client(cluster):
+    return create_client(cluster.nodes[0])
+
+
+@pytest.fixture
+def pool(client, request, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    build_model().save_pretrained("base")
+    name = re.sub(r"[^a-z0-9]", "", request.node.name.lower())[-POOL_NAME_LENGTH:]
+    return client.create_pool(name, "base", strategy="task_arithmetic").pool
+
+
+def load_model(path="base", **options):
+    return AutoModelForCausalLM.from_pretrained(path, **options)
+
+
+def create_config(**options):
+    return peft.LoraConfig(r=2, target_modules=["q_proj"], **options)
+
+
+def create_adapter(model=None, name="default", **options):
+    return peft.get_peft_model(model or load_model(), create_config(**options), adapter_name=name)
+
+
+def unfreeze_norms(model):
+    for name, value in model.named_parameters():
+        value.requires_grad_(value.requires_grad or "norm" in name)
+    return model
+
+
+def create_trainer(model, *callbacks, **options):
+    options = {"max_steps": 4, "save_steps": 2, "learning_rate": 1e-3} | options
+    arguments = TrainingArguments("run", use_cpu=True, report_to="none", **options)
+    dataset = [{"input_ids": torch.arange(8), "labels": torch.arange(8)}]
+    return Trainer(model, arguments, train_dataset=dataset, callbacks=list(callbacks))
+
+
+class StepCallback(TrainerCallback):
+    def __init__(self, step, action):
+        self.step, self.action = step, action
+
+    def on_step_end(self, args, state, control, **kwargs):
+        if state.global_step == self.step:
+            self.action()
+
+
+def assert_pool_has(client, pool, pushed, model):
+    actual = load_file(client.pull(pool, "out.safetensors", includes=pushed.contribution_id).path)
+    if isinstance(model, peft.PeftModel):
+        model = model.merge_and_unload()
+    torch.testing.assert_close(actual, model.state_dict(), rtol=0, atol=1e-6)
+
+
+@pytest.mark.parametrize("has_source", [True, False])
+def test_pushes_parameters_that_were_frozen_after_their_training(has_source, client, pool):
+    model = unfreeze_norms(create_adapter(load_model() if has_source else build_model()))
+    perturb_parameters(model).requires_grad_(False)
+    assert_pool_has(client, pool, client.push(pool, model), model)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_saves_no_tensor_that_is_as_it_was_loaded(dtype, pool):
+    with provide_path(create_adapter(load_model(dtype=dtype).float())) as path:
+        assert all(".lora_" in name for name in load_file(f"{path}/adapter_model.safetensors"))
+
+
+def test_pushes_the_base_weights_that_an_initialization_has_changed(client, pool):
+    model = perturb_parameters(create_adapter(init_lora_weights="pissa"))
+    model.peft_config["default"].init_lora_weights = True
+    assert_pool_has(client, pool, client.push(pool, model), model)
+
+
+def test_refuses_layers_that_differ_from_their_config(client, pool):
+    for change_layer, expected_text in [
+        (lambda layer: layer.set_scale("default", 0.5), "has the scale 2.0, but 4.0"),
+        (lambda layer: layer.merge(), "unmerge_adapter"),
+        (lambda layer: layer.enable_adapters(False), "is disabled"),
+    ]:
+        model = perturb_parameters(create_adapter())
+        change_layer(model.get_base_model().model.layers[0].self_attn.q_proj)
+        with pytest.raises(mergemesh.InvalidInputError, match=expected_text):
+            client.push(pool, model)
+
+
+def test_compares_the_config_of_a_peft_model(client, pool):
+    scaling = {"rope_type": "linear", "factor": 4.0, "rope_theta": 1e4}
+    model = perturb_parameters(create_adapter(load_model(rope_parameters=scaling)))
+    with pytest.raises(mergemesh.InvalidInputError, match="rope"):
+        client.push(pool, model)
+    callback = PushCallback(pool, "run", client=client)
+    with pytest.raises(mergemesh.InvalidInputError, match="rope"):
+        create_trainer(model, callback).train()
+    assert client.push(pool, perturb_parameters(create_adapter())).file_differences == []
+
+
+def test_refuses_a_sharded_peft_model_before_any_collective_operation(client, pool):
+    model = perturb_parameters(create_adapter())
+    model.save_pretrained = lambda *_, **__: pytest.fail("save_pretrained waits for other ranks")
+    distributed.init_process_group("fake", rank=0, world_size=2, store=FakeStore())
+    try:
+        fully_shard(model, mesh=init_device_mesh("cpu", (2,)))
+        with pytest.raises(mergemesh.InvalidInputError, match="several ranks"):
+            client.push(pool, model)
+    finally:
+        distributed.destroy_process_group()
+
+
+def test_pushes_a_sparse_tensor_and_refuses_those_without_a_file_form(client, pool):
+    delta = torch.eye(64, 16) * 0.01
+    pushed = client.push(pool, {"lm_head.weight": delta.to_sparse()})
+    assert client.push(pool, {"lm_head.weight": delta}).contribution_id == pushed.contribution_id
+    for tensors, expected_text in [
+        ({"lm_head.weight": delta.to("meta")}, "'lm_head.weight' is a meta tensor"),
+        ({"lm_head.weight": delta.to(torch.complex128)}, "complex128"),
+        ({0: delta}, "tensor name"),
+    ]:
+        with pytest.raises(mergemesh.InvalidInputError, match=expected_text):
+            client.push(pool, tensors)
+
+
+def test_a_local_failure_is_a_client_error(client, monkeypatch):
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, limits[1]))
+    try:
+        with pytest.raises(mergemesh.ClientError, match="too large"):
+            client.push("absent", {"weight": torch.ones(1 << 20)})
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    monkeypatch.setenv("MERGEMESH_BINARY", "/absent")
+    with pytest.raises(mergemesh.ClientError, match="/absent"):
+        client.list_pools()
+
+
+def test_every_code_of_the_api_has_a_class():
+    source = (REPOSITORY_ROOT / "crates/api/src/error.rs").read_text()
+    variants = re.findall(r"^    ([A-Z]\w+),$", source, re.MULTILINE)
+    assert "RequestTimeout" in variants
+    for variant in variants:
+        code = re.sub(r"\B([A-Z])", r"_\1", variant).lower()
+        assert type(create_error(code, "")) is not mergemesh.MergemeshError, code
+    assert isinstance(create_error("request_timeout", ""), mergemesh.UnavailableError)
+
+
+def test_the_callback_pushes_the_active_adapter(client, pool):
+    model, callback = perturb_parameters(create_adapter()), PushCallback(pool, "run", client=client)
+    model.add_adapter("second", create_config())
+    model.set_adapter("second")
+    create_trainer(model, callback).train()
+    assert_pool_has(client, pool, callback.results[4], model)
+
+
+def test_the_callback_pushes_unfrozen_parameters_and_leaves_the_checkpoint_alone(client, pool):
+    model, callback = unfreeze_norms(create_adapter()), PushCallback(pool, "run", client=client)
+    create_trainer(model, callback).train()
+    assert_pool_has(client, pool, callback.results[4], model)
+    saved = load_file("run/checkpoint-4/adapter_model.safetensors")
+    assert all(".lora_" in name for name in saved)
+
+
+def test_the_callback_pushes_an_adapter_that_transformers_has_added(client, pool):
+    model, callback = load_model(), PushCallback(pool, "run", client=client)
+    model.add_adapter(create_config(), adapter_name="math")
+    create_trainer(unfreeze_norms(model), callback).train()
+    expected = peft.PeftModel.from_pretrained(load_model(), "run/checkpoint-4").merge_and_unload()
+    norms = {name: value for name, value in model.state_dict().items() if "norm" in name}
+    expected.load_state_dict(norms, strict=False)
+    assert_pool_has(client, pool, callback.results[4], expected)
+
+
+@pytest.mark.parametrize("name", ["math", "default"])
+def test_the_callback_ignores_the_adapter_of_an_earlier_run(name, client, pool):
+    create_trainer(create_adapter(name=name)).train()
+    model, callback = load_model(), PushCallback(pool, "run", client=client)
+    create_trainer(model, callback).train()
+    assert_pool_has(client, pool, callback.results[4], model)
+
+
+def test_the_callback_pushes_the_checkpoint_of_a_preemption(client, pool):
+    create_trainer(load_model(), max_steps=6).train()
+    model, callback = load_model(), PushCallback(pool, "run", client=client)
+    trainer = create_trainer(model, callback, max_steps=6, enable_jit_checkpoint=True)
+    callbacks = trainer.callback_handler.callbacks
+    (manager,) = (entry.jit_manager for entry in callbacks if hasattr(entry, "jit_manager"))
+    callbacks.insert(0, StepCallback(3, manager._enable_checkpoint))
+    trainer.train()
+    assert list(callback.results) == [2, 3]
+    assert_pool_has(client, pool, callback.results[3], model)
+
+
+def test_only_a_failure_of_the_last_checkpoint_fails_the_training(client, pool):
+    class FailingClient:
+        failing_label = "step 2"
+
+        def push(self, *arguments, **options):
+            if options["label"] == self.failing_label:
+                raise mergemesh.UnavailableError("refused", "no quorum")
+            return client.push(*arguments, **options)
+
+    callback = PushCallback(pool, "run", client=FailingClient())
+    create_trainer(load_model(), callback).train()
+    assert (list(callback.failures), list(callback.results)) == ([2], [4])
+    FailingClient.failing_label = "step 4"
+    with pytest.raises(mergemesh.UnavailableError, match="step 4"):
+        create_trainer(load_model(), callback, learning_rate=2e-3).train()
+    assert (list(callback.failures), list(callback.results)) == ([4], [2])
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+@pytest.mark.parametrize("parent", ["production", "start"])
+def test_the_callback_subtracts_the_version_at_the_start(parent, is_resumed, client, pool):
+    def move_parent(name=NORM_NAME, shape=(16,)):
+        client.push(pool, {name: torch.full(shape, 0.03125)}, wait="fleet")
+        client.promote(pool, "production")
+        return client.pull(pool, "start", version="production").set_digest
+
+    start_digest = move_parent("lm_head.weight", (64, 16))
+    callback = PushCallback(pool, "run", client=client, parent=parent)
+    create_trainer(load_model("start"), callback, StepCallback(1, move_parent)).train()
+    if is_resumed:
+        callback = PushCallback(pool, "run", client=client, parent=parent)
+        create_trainer(load_model("start"), callback, max_steps=6).train("run/checkpoint-4")
+    step = max(callback.results)
+    entries = {entry.contribution_id: entry for entry in client.list_contributions(pool)}
+    assert entries[callback.results[step].contribution_id].parent == start_digest
+    expected = load_model(f"run/checkpoint-{step}")
+    expected.get_parameter(NORM_NAME).data += 0.03125
+    assert_pool_has(client, pool, callback.results[step], expected)
+    assert not list(Path("run").glob(".mergemesh-*"))
