@@ -60,6 +60,10 @@ impl ErrorCode {
     }
 }
 
+/// Ends the message of a `disk_full` that the same delta would not get without its encoding.
+pub const PLAIN_UPLOAD_HINT: &str =
+    "send the delta as a safetensors file, which the node can validate before it evicts";
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{code}: {message}")]
 pub struct ApiError {

@@ -14,14 +14,14 @@ use futures::{
     stream::{self, BoxStream},
 };
 use mergemesh_api::{
-    DuplicateParameters, DuplicateResponse, ErrorCode, HeadParameters, PoolAddress, PushParameters,
-    PushResponse,
+    DuplicateParameters, DuplicateResponse, ErrorCode, HeadParameters, PLAIN_UPLOAD_HINT,
+    PoolAddress, PushParameters, PushResponse,
 };
 use mergemesh_codec::{
     CONTENT_TYPE, EncodeOptions, PayloadSource, compute_payload_hash, compute_sample_hash,
     encode_payload, encode_with_progress,
 };
-use mergemesh_types::Hash;
+use mergemesh_types::{Hash, count_chunks};
 use reqwest::{Method, RequestBuilder, Response, header};
 use tokio::sync::{OnceCell, mpsc};
 
@@ -47,6 +47,8 @@ pub struct Upload {
     /// input can overlap with the transfer.
     pub precondition: Arc<dyn Fn() -> io::Result<()> + Send + Sync>,
     payload_hash: Arc<OnceCell<Hash>>,
+    /// Whether the body is the canonical form instead of the encoding.
+    is_plain: bool,
 }
 
 #[derive(Default)]
@@ -98,7 +100,13 @@ impl Write for SizeCounter {
 
 impl Upload {
     pub fn new(source: Arc<dyn PayloadSource>, options: EncodeOptions) -> Self {
-        Self { source, options, precondition: Arc::new(|| Ok(())), payload_hash: Arc::default() }
+        Self {
+            source,
+            options,
+            precondition: Arc::new(|| Ok(())),
+            payload_hash: Arc::default(),
+            is_plain: false,
+        }
     }
 
     /// Returns an upload that no node can accept before the sender has sent its approval.
@@ -187,7 +195,35 @@ impl Upload {
         }
     }
 
+    /// Sends the canonical form, which a full node can validate without storing it.
+    async fn send_plain_body(
+        &self,
+        endpoint: &Endpoint,
+        request: RequestBuilder,
+    ) -> Result<(Response, u64), ClientError> {
+        let (size, upload) = (self.source.get_size(), Self { is_plain: true, ..self.clone() });
+        let request = request.header(header::CONTENT_LENGTH, size);
+        upload.send_body(|body| endpoint.send_stream(request, body, size)).await
+    }
+
+    fn write_plain_body(&self, mut writer: BodyWriter) -> io::Result<()> {
+        let mut buffer = Vec::new();
+        for index in 0..count_chunks(writer.canonical_size) {
+            let chunk = self.source.read_chunk(index, &mut buffer)?;
+            writer.state.lock().unwrap().canonical_position += chunk.len() as u64;
+            // A node cannot accept the upload without its last chunk.
+            if index + 1 == count_chunks(writer.canonical_size) {
+                (self.precondition)()?;
+            }
+            writer.write_all(chunk)?;
+        }
+        Ok(())
+    }
+
     fn write_body(&self, writer: BodyWriter) -> io::Result<()> {
+        if self.is_plain {
+            return self.write_plain_body(writer);
+        }
         let state = writer.state.clone();
         let report_position = |position| state.lock().unwrap().canonical_position = position;
         let output = BufWriter::with_capacity(UPLOAD_BUFFER_SIZE, writer);
@@ -293,7 +329,12 @@ impl Client {
                     result => return Ok((endpoint.read_json(result?).await?, 0)),
                 }
             }
-            let (response, size) = upload.send_encoded_body(endpoint, build_request).await?;
+            let (response, size) = match upload.send_encoded_body(endpoint, build_request).await {
+                Err(ClientError::Api(error)) if error.message.ends_with(PLAIN_UPLOAD_HINT) => {
+                    upload.send_plain_body(endpoint, build_request()).await?
+                }
+                result => result?,
+            };
             Ok((endpoint.read_json(response).await?, size))
         })
         .await

@@ -367,10 +367,7 @@ impl OrSet {
     }
 
     /// Returns the records of each write that has added the contribution or set its status.
-    pub(crate) fn iter_own_records(
-        &self,
-        saved: LiveContribution,
-    ) -> impl Iterator<Item = &Record> {
+    pub fn iter_own_records(&self, saved: LiveContribution) -> impl Iterator<Item = &Record> {
         let id = saved.contribution.contribution_id;
         let add_records = self.get_tag(&id).into_iter().flat_map(|tag| &tag.add_records);
         add_records.chain(self.iter_own_slot_records(&id))

@@ -17,8 +17,10 @@ pub enum BlobUse {
         /// Changes with each further removal, which restarts the period. It is the sum of the
         /// removals' timestamps, and means no time, since their clocks may be wrong.
         removal_id: u64,
-        /// Whether replacements are its only removals, which have their own retention period.
+        /// Whether a pool has replaced it.
         is_replaced: bool,
+        /// Whether a pool needed it until its deletion. Each kind of removal has its own period.
+        is_deleted: bool,
     },
     /// Belongs to a deleted pool, and to a write that the deletion had not observed, or is the base
     /// or the config files of such a write. It stays until a purge observes that write. Or it belongs
@@ -29,17 +31,24 @@ pub enum BlobUse {
 }
 
 impl BlobUse {
-    /// A blob of two pools is retained from the later removal, whichever pool has pinned it.
+    /// A blob of two pools is retained from the later removal, for the reasons of both.
     fn combine_uses(self, other: Self) -> Self {
         match (self.max(other), self.min(other)) {
             (
-                Self::Retained { is_pinned, is_base, removal_id, is_replaced },
-                Self::Retained { removal_id: other_id, is_replaced: is_other_replaced, .. },
+                Self::Retained { is_pinned, is_base, removal_id, is_replaced, is_deleted },
+                Self::Retained {
+                    is_base: is_other_base,
+                    removal_id: other_id,
+                    is_replaced: is_other_replaced,
+                    is_deleted: is_other_deleted,
+                    ..
+                },
             ) => Self::Retained {
                 is_pinned,
-                is_base,
+                is_base: is_base || is_other_base,
                 removal_id: removal_id.wrapping_add(other_id),
-                is_replaced: is_replaced && is_other_replaced,
+                is_replaced: is_replaced || is_other_replaced,
+                is_deleted: is_deleted || is_other_deleted,
             },
             (higher, _) => higher,
         }
@@ -146,6 +155,7 @@ impl Pool {
                 is_base: false,
                 removal_id: self.compute_replacement_id(payload_hash),
                 is_replaced: true,
+                is_deleted: false,
             },
             _ => BlobUse::Unused,
         }
@@ -174,9 +184,13 @@ impl Pool {
         };
         match self.lifecycle.get_deletion_time_ms() {
             // A record of an unknown kind may have restored the pool.
-            Some(removal_id) if is_evictable && !self.requires_upgrade() => {
-                BlobUse::Retained { is_pinned, is_base, removal_id, is_replaced: false }
-            }
+            Some(removal_id) if is_evictable && !self.requires_upgrade() => BlobUse::Retained {
+                is_pinned,
+                is_base,
+                removal_id,
+                is_replaced: false,
+                is_deleted: true,
+            },
             _ => BlobUse::Kept,
         }
     }

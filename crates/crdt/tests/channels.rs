@@ -210,8 +210,13 @@ fn a_deleted_pool_keeps_only_the_versions_that_its_deletion_did_not_observe() {
     for deletion in replica.get_pool().create_deletions(create_definition().compute_pool_id()) {
         replica.receive(&[Record::new(5, &Operation::SoftDeletePool(deletion))]);
     }
-    let retained =
-        BlobUse::Retained { is_pinned: true, is_base: false, removal_id: 5, is_replaced: false };
+    let retained = BlobUse::Retained {
+        is_pinned: true,
+        is_base: false,
+        removal_id: 5,
+        is_replaced: false,
+        is_deleted: true,
+    };
     assert_eq!(replica.get_model_use(1), retained);
     other.promote("a", 2, 0);
     replica.receive(&other.records);

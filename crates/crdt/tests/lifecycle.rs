@@ -61,7 +61,13 @@ fn list_uses<const COUNT: usize>(pools: &Pools, numbers: [u32; COUNT]) -> [BlobU
 }
 
 fn create_retained(is_pinned: bool, is_base: bool) -> BlobUse {
-    BlobUse::Retained { is_pinned, is_base, removal_id: DELETION_TIME_MS, is_replaced: false }
+    BlobUse::Retained {
+        is_pinned,
+        is_base,
+        removal_id: DELETION_TIME_MS,
+        is_replaced: false,
+        is_deleted: true,
+    }
 }
 
 #[test]

@@ -14,6 +14,7 @@ mod events;
 mod memory;
 mod merger;
 mod prefault;
+mod retention_limit;
 mod service;
 mod space;
 mod storage;

@@ -1,16 +1,20 @@
 //! Frees disk space when a write lacks it. `mergemesh_store::Reserve` decides who gets it.
 //!
 //! What can be computed again goes first: unused models, then models under a download, then
-//! snapshots. Retained payloads go last.
+//! snapshots. Retained payloads go last, and only for a write that is planned or saved.
 
 use std::{
     io,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
-use mergemesh_protocol::{Event, NotReady};
+use mergemesh_protocol::{Event, EvictionScope, NotReady};
 use mergemesh_store::{Reserve, is_disk_full};
+use parking_lot::Mutex;
 use tokio_util::task::TaskTracker;
 
 use crate::{
@@ -29,24 +33,40 @@ const REFILL_INTERVAL: Duration = Duration::from_secs(1);
 /// Room for a few thousand records.
 const RECORD_DEMAND: Demand = Demand::Essential(2 << 20);
 
+/// Covers the blocks that a file system rounds off when the reserve shrinks.
+const LOAN_ROUNDING: u64 = 8192;
+
 /// What needs space, and how many bytes.
 #[derive(Clone, Copy)]
-pub(crate) enum Demand {
-    /// A payload. It evicts only if it then fits beside the reserve.
+pub(crate) enum Demand<'a> {
+    /// A payload of a planned or saved write. It evicts only if it then fits beside the reserve.
     Write(u64),
-    /// A model that a reader has asked for. It is like a write, but leaves the payloads of pins and
-    /// channels.
+    /// The same, for [`EvictionScope::Unclassified`].
+    Manifest(u64),
+    /// A file of a read or of an offer. It evicts only what can be computed again.
     Read(u64),
+    /// A file of a write that may still be refused. It borrows the space that a write would evict for.
+    Upload(u64, &'a SpaceLoan),
     /// A pool's next model, or records. The reserve has a part of their space, so any part of the
     /// rest may be enough.
     Essential(u64),
-    /// All that the reserve lacks, or any part of it. It leaves the payloads of pins and channels.
+    /// All that the reserve lacks, or any part of it.
     Reserve,
 }
 
-impl Demand {
-    fn may_evict_pinned(self) -> bool {
-        matches!(self, Self::Write(_) | Self::Essential(_))
+impl Demand<'_> {
+    /// Returns `None` for a file that takes only free space.
+    pub fn for_scope(scope: EvictionScope, size: u64) -> Option<Self> {
+        match scope {
+            EvictionScope::Nothing => None,
+            EvictionScope::Recomputable => Some(Self::Read(size)),
+            EvictionScope::Retained => Some(Self::Write(size)),
+            EvictionScope::Unclassified => Some(Self::Manifest(size)),
+        }
+    }
+
+    fn is_for_manifest(self) -> bool {
+        matches!(self, Self::Manifest(_))
     }
 
     fn accepts_partial_space(self) -> bool {
@@ -54,16 +74,50 @@ impl Demand {
     }
 }
 
+/// The part of the reserve that one write's uploads occupy. Retained payloads of the same size cover
+/// it, and are evicted only for a merge or once the write is saved. Dropping it evicts nothing.
+pub(crate) struct SpaceLoan {
+    space: Arc<Space>,
+    size: AtomicU64,
+}
+
+impl SpaceLoan {
+    pub fn new(space: &Arc<Space>) -> Self {
+        Self { space: space.clone(), size: AtomicU64::new(0) }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.size.load(Relaxed) == 0
+    }
+
+    /// Refills the reserve by an eviction. It blocks.
+    pub fn repay_by_eviction(self) {
+        let space = &self.space;
+        space.reserve.end_loan(self.size.swap(0, Relaxed));
+        let _ = space.evict_in_order(Demand::Reserve, &mut || space.reserve.admit_payload(0));
+    }
+}
+
+impl Drop for SpaceLoan {
+    fn drop(&mut self) {
+        if !self.is_empty() {
+            *self.space.repayment_deadline.lock() = Instant::now() + DELETION_TIMEOUT;
+            self.space.reserve.end_loan(self.size.load(Relaxed));
+        }
+    }
+}
+
 /// The methods that read or delete files block.
 pub(crate) trait SpaceHost: EventSink {
     fn update_reserve_target(&self);
+    fn update_retention_limit(&self);
     fn get_unready_reason(&self) -> Option<NotReady>;
     /// Returns how many of `size` bytes `Event::SpaceNeeded` could free, now or once the snapshots
     /// are deleted.
     fn compute_evictable_size(
         &self,
         size: u64,
-        may_evict_pinned: bool,
+        is_for_manifest: bool,
         is_after_snapshots: bool,
     ) -> u64;
     /// Returns the bytes of all model files but the served ones.
@@ -81,6 +135,8 @@ pub(crate) struct Space {
     tasks: Tasks,
     host: Box<dyn SpaceHost>,
     deletions: TaskTracker,
+    /// Until then, the file of a refused write may still occupy the reserve's space.
+    repayment_deadline: Mutex<Instant>,
 }
 
 pub(crate) fn lacks_space<T>(result: &io::Result<T>) -> bool {
@@ -89,12 +145,15 @@ pub(crate) fn lacks_space<T>(result: &io::Result<T>) -> bool {
 
 impl Space {
     pub fn new(reserve: Arc<Reserve>, tasks: Tasks, host: Box<dyn SpaceHost>) -> Arc<Self> {
-        Arc::new(Self { reserve, tasks, host, deletions: TaskTracker::new() })
+        let (deletions, repayment_deadline) = (TaskTracker::new(), Mutex::new(Instant::now()));
+        Arc::new(Self { reserve, tasks, host, deletions, repayment_deadline })
     }
 
     /// Takes back what the reserve has lent, before another process can use that space.
     pub async fn maintain_reserve(self: Arc<Self>) {
         loop {
+            let space = self.clone();
+            run_and_wait(move || space.update_retention_limit()).await;
             self.update_reserve_target();
             if !self.reserve.has_target_size() {
                 let space = self.clone();
@@ -102,6 +161,11 @@ impl Space {
             }
             tokio::time::sleep(REFILL_INTERVAL).await;
         }
+    }
+
+    /// Follows the size of the file system, which an operator may change at any time. It blocks.
+    pub fn update_retention_limit(&self) {
+        self.host.update_retention_limit();
     }
 
     pub fn update_reserve_target(&self) {
@@ -139,6 +203,7 @@ impl Space {
                 tracing::warn!("{reason}");
                 RECORD_DEMAND
             }
+            _ if Instant::now() < *self.repayment_deadline.lock() => return,
             _ if !self.reserve.has_target_size() && self.host.read_unserved_model_size() == 0 => {
                 Demand::Reserve
             }
@@ -149,27 +214,56 @@ impl Space {
 
     fn read_shortfall(&self, demand: Demand) -> u64 {
         match demand {
-            Demand::Write(size) | Demand::Read(size) => self.reserve.read_shortfall(size),
-            Demand::Essential(size) => self.reserve.read_shortfall(0).min(size),
+            Demand::Write(size)
+            | Demand::Manifest(size)
+            | Demand::Read(size)
+            | Demand::Upload(size, _) => self.reserve.read_shortfall(size),
+            Demand::Essential(size) => {
+                self.reserve.read_shortfall(self.reserve.get_lent_size()).min(size)
+            }
             Demand::Reserve => self.reserve.read_shortfall(0),
         }
     }
 
-    /// Returns whether `demand` would fit after every eviction that it is allowed.
-    fn can_fit(&self, demand: Demand) -> bool {
+    /// Returns whether `size` bytes of payloads are evictable, beside those that cover the loans.
+    fn can_evict(&self, demand: Demand, size: u64, is_after_snapshots: bool) -> bool {
+        let size = size.saturating_add(self.reserve.get_lent_size());
+        self.host.compute_evictable_size(size, demand.is_for_manifest(), is_after_snapshots) == size
+    }
+
+    /// Returns whether `demand` would fit after every eviction that it is allowed. It blocks.
+    pub fn can_fit(&self, demand: Demand) -> bool {
         let recomputable_size =
             self.host.read_unserved_model_size() + self.host.read_snapshot_size();
         let size = self.read_shortfall(demand).saturating_sub(recomputable_size);
-        size == 0 || self.host.compute_evictable_size(size, demand.may_evict_pinned(), true) == size
+        size == 0 || !matches!(demand, Demand::Read(_)) && self.can_evict(demand, size, true)
+    }
+
+    /// Fails unless `size` bytes would fit after an eviction, which it does not start. It blocks.
+    pub fn check_space(&self, size: u64, min_wait: Duration) -> io::Result<()> {
+        self.update_reserve_target();
+        self.retry_during_deletions(min_wait, || match self.can_fit(Demand::Write(size)) {
+            true => Ok(()),
+            false => self.reserve.admit_payload(size),
+        })
     }
 
     fn evict_payloads(&self, demand: Demand, mut size: u64) {
-        let may_evict_pinned = demand.may_evict_pinned();
+        let is_for_manifest = demand.is_for_manifest();
         if demand.accepts_partial_space() {
-            size = self.host.compute_evictable_size(size, may_evict_pinned, false);
+            size = self.host.compute_evictable_size(size, is_for_manifest, false);
         }
-        if size > 0 {
-            self.host.send_event(Event::SpaceNeeded { size, may_evict_pinned });
+        match demand {
+            _ if size == 0 => {}
+            Demand::Read(_) => {}
+            Demand::Upload(_, loan) => {
+                if self.can_evict(demand, size, false)
+                    && self.reserve.lend_space(size + LOAN_ROUNDING)
+                {
+                    loan.size.fetch_add(size + LOAN_ROUNDING, Relaxed);
+                }
+            }
+            _ => self.host.send_event(Event::SpaceNeeded { size, is_for_manifest }),
         }
     }
 

@@ -9,7 +9,7 @@ use std::{
 
 use mergemesh_auth::ClusterKey;
 use mergemesh_crdt::Record;
-use mergemesh_protocol::{Event, Identity, LinkId, NotReady};
+use mergemesh_protocol::{Event, EvictionScope, Identity, LinkId, NotReady};
 use mergemesh_store::{DataDirectory, MAX_PACKED_SIZE};
 use mergemesh_tensor::chunk::hash_chunk;
 use mergemesh_types::{BlobFile, BlobName, BlobRef, Hash, PayloadId, StoredBlob};
@@ -21,7 +21,7 @@ use crate::{
     disk::{Disk, open_disk},
     events::EventSink,
     space::{Demand, Space, SpaceHost},
-    storage::{Admission, StagedBlob, Storage, StorageHost},
+    storage::{StagedBlob, Storage, StorageHost},
     threads::Tasks,
     transport::{
         self, LinkHandle, OutgoingChunk, ReplyHandler, StripeSession, Transport, TransportHost,
@@ -49,6 +49,7 @@ impl EventSink for RecordingHost {
 
 impl SpaceHost for RecordingHost {
     fn update_reserve_target(&self) {}
+    fn update_retention_limit(&self) {}
     fn get_unready_reason(&self) -> Option<NotReady> {
         None
     }
@@ -90,8 +91,8 @@ impl StorageHost for RecordingHost {
     fn partition_removals(&self, records: Vec<Record>) -> (Vec<Record>, Vec<Record>) {
         (Vec::new(), records)
     }
-    fn admit_file(&self, _: BlobFile) -> Option<Admission> {
-        self.is_admitting_files.then_some(Admission::Eviction)
+    fn admit_file(&self, _: BlobFile) -> Option<EvictionScope> {
+        self.is_admitting_files.then_some(EvictionScope::Retained)
     }
     fn wait_for_earlier_writes(&self, _: Duration) {}
 }
@@ -276,8 +277,9 @@ fn space_evicts_in_order_and_stops_once_the_write_fits() {
 }
 
 #[test]
-fn space_evicts_nothing_for_a_write_that_cannot_fit_and_no_pinned_payload_for_a_read() {
+fn space_evicts_nothing_for_a_write_that_cannot_fit_and_no_payload_for_a_read_or_an_upload() {
     let fixture = Fixture::new(true);
+    let loan = fixture.storage.create_loan();
     let request_space = |demand| {
         let allocate = || io::Result::<()>::Err(io::ErrorKind::StorageFull.into());
         assert!(fixture.space.allocate_with_eviction(demand, Duration::ZERO, allocate).is_err());
@@ -287,9 +289,10 @@ fn space_evicts_nothing_for_a_write_that_cannot_fit_and_no_pinned_payload_for_a_
     assert!(fixture.host.evictions.lock().unwrap().is_empty());
 
     *fixture.host.evictable_size.lock().unwrap() = u64::MAX;
-    let [write, read] = [Demand::Write(1 << 60), Demand::Read(1 << 60)].map(request_space);
-    assert!(matches!(write, Some(Event::SpaceNeeded { may_evict_pinned: true, .. })));
-    assert!(matches!(read, Some(Event::SpaceNeeded { may_evict_pinned: false, .. })));
+    let write = request_space(Demand::Write(1 << 60));
+    assert!(matches!(write, Some(Event::SpaceNeeded { is_for_manifest: false, .. })));
+    assert!(request_space(Demand::Read(1 << 60)).is_none());
+    assert!(request_space(Demand::Upload(1 << 60, &loan)).is_none());
 }
 
 #[test]

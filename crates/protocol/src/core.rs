@@ -10,6 +10,7 @@ mod encodings;
 mod peers;
 mod publish;
 mod records;
+mod retention;
 mod searches;
 #[cfg(test)]
 mod staleness_tests;
@@ -105,7 +106,7 @@ impl Core {
             || self.records.get_slow_stores().is_busy()
             || self.queries.is_busy()
             || self.transfers.is_busy()
-            || self.blobs.is_recovering()
+            || self.is_recovering()
             || self.peers.get_membership().has_updates();
         self.last_tick + if is_busy { BUSY_TICK } else { IDLE_TICK }
     }
@@ -183,9 +184,14 @@ impl Core {
                 self.handle_file_scanned(file, valid_chunks)
             }
             Event::FileSynced { file, is_durable } => self.handle_file_synced(file, is_durable),
-            Event::SpaceNeeded { size, may_evict_pinned } => {
-                self.evict_retained_blobs(size, may_evict_pinned)
+            Event::SpaceNeeded { size, is_for_manifest } => {
+                self.evict_retained_blobs(size, is_for_manifest)
             }
+            Event::RetentionLimitChanged { max_size } => self.collector.set_max_size(max_size),
+            Event::OperationStarted { request_id, payload_ids } => {
+                self.collector.start_operation(request_id, payload_ids)
+            }
+            Event::OperationFinished { request_id } => self.collector.end_operation(request_id),
             Event::RetainedBlobsNeeded(blobs) => self.fetch_retained_blobs(blobs),
             Event::ManifestRead { manifest_id, contribution_ids } => self
                 .collector
@@ -318,6 +324,12 @@ impl Core {
             Message::Offer(offer) => {
                 let released = self.transfers.handle_offer(context, view, link, *offer);
                 self.release_blobs(released);
+            }
+
+            Message::RetentionRequest { cursor } => self.handle_retention_request(link, cursor),
+            Message::RetentionPage { cursor, entries } => {
+                self.collector.handle_retention_page(collector_view!(self), link, cursor, entries);
+                self.advance_backfill();
             }
 
             Message::Prepare { write_id, poll_ms, blobs, guard } => {

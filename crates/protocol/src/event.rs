@@ -1,4 +1,4 @@
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use mergemesh_crdt::Record;
 use mergemesh_types::{BlobFile, BlobName, BlobRef, Hash, PayloadId, UploadKey};
@@ -118,11 +118,23 @@ pub enum Event {
         pool_id: Hash,
         job_number: u64,
     },
-    /// The disk lacks `size` bytes for a push, a fetch, a record or a model.
+    /// The disk lacks `size` bytes for a planned or saved write, a record or a model.
     SpaceNeeded {
         size: u64,
-        /// Whether the payloads of pins and channels may go too, after all others.
-        may_evict_pinned: bool,
+        /// Whether the file has [`EvictionScope::Unclassified`](crate::EvictionScope).
+        is_for_manifest: bool,
+    },
+    /// The file system has grown. This replaces [`RetentionConfig::max_size`](crate::RetentionConfig).
+    RetentionLimitChanged {
+        max_size: u64,
+    },
+    /// No payload of `payload_ids` expires or is evicted until `OperationFinished`.
+    OperationStarted {
+        request_id: RequestId,
+        payload_ids: BTreeSet<PayloadId>,
+    },
+    OperationFinished {
+        request_id: RequestId,
     },
     /// A read needs replaced payloads that this node lacks. They are fetched if a peer retains them.
     RetainedBlobsNeeded(Vec<BlobRef>),

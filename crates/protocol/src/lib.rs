@@ -48,7 +48,7 @@ mod write;
 pub use roaring::RoaringBitmap as ChunkSet;
 
 pub use self::{
-    blobs::{BaseProblem, RetentionAge, RetentionConfig, RollbackGaps},
+    blobs::{BaseProblem, EvictionScope, RetentionAge, RetentionConfig, RollbackGaps},
     config::{Config, RestoredState},
     context::Now,
     core::Core,

@@ -63,6 +63,10 @@ pub enum PoolProblem {
     )]
     PinnedFileUnavailable(PayloadId),
     #[error(
+        "no reachable node supplies replaced payload {0} of a pin or a channel, so a rollback to it fails; push it again with --stage, or unpin the version"
+    )]
+    PinnedPayloadUnavailable(PayloadId),
+    #[error(
         "no reachable node supplies the config and tokenizer files {0}; repeat `pool create` to upload them again"
     )]
     BundleUnavailable(PayloadId),
@@ -75,6 +79,7 @@ impl PoolProblem {
             Self::BaseUnavailable(id)
             | Self::PayloadUnavailable(id)
             | Self::PinnedFileUnavailable(id)
+            | Self::PinnedPayloadUnavailable(id)
             | Self::BundleUnavailable(id) => Some(id),
             _ => None,
         }

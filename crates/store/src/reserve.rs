@@ -23,6 +23,8 @@ use crate::{BlobWriter, TemporaryPath};
 const REMOVAL_SIZE: u64 = 1 << 20;
 /// The rest has room for about 25,000 records, so that a full node stays in sync for days.
 const RECORD_SHARE_SIZE: u64 = REMOVAL_SIZE + (4 << 20);
+/// What uploads may borrow of the record share, so that a delta as large as its model fits.
+const LOAN_MARGIN: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
@@ -47,6 +49,8 @@ pub struct Reserve {
     /// The two parts of the model share's target.
     next_model_size: AtomicU64,
     first_model_size: AtomicU64,
+    /// By how much uploads have lowered the target.
+    lent_size: AtomicU64,
 }
 
 /// Free space that is promised to a write, which has not allocated it yet.
@@ -102,6 +106,7 @@ impl Reserve {
             model_share: model_share.into(),
             next_model_size: model_share.into(),
             first_model_size: 0.into(),
+            lent_size: 0.into(),
         })
     }
 
@@ -121,7 +126,29 @@ impl Reserve {
     }
 
     fn get_target_size(&self) -> u64 {
-        RECORD_SHARE_SIZE + self.next_model_size.load(Relaxed) + self.first_model_size.load(Relaxed)
+        let model_size = self.next_model_size.load(Relaxed) + self.first_model_size.load(Relaxed);
+        RECORD_SHARE_SIZE + model_size - self.get_lent_size().min(self.get_loan_limit())
+    }
+
+    fn get_loan_limit(&self) -> u64 {
+        self.next_model_size.load(Relaxed) + LOAN_MARGIN
+    }
+
+    pub fn get_lent_size(&self) -> u64 {
+        self.lent_size.load(Relaxed)
+    }
+
+    /// Lowers the target by `size` bytes of the next models' space, and returns whether it has as
+    /// many. The caller must be able to free them as soon as a merge needs them.
+    pub fn lend_space(&self, size: u64) -> bool {
+        let add_size =
+            |lent: u64| lent.checked_add(size).filter(|sum| *sum <= self.get_loan_limit());
+        self.lent_size.fetch_update(Relaxed, Relaxed, add_size).is_ok()
+    }
+
+    /// Undoes [`Self::lend_space`].
+    pub fn end_loan(&self, size: u64) {
+        self.lent_size.fetch_sub(size, Relaxed);
     }
 
     /// It does no I/O.

@@ -2,7 +2,7 @@
 
 docs/retention.md: "A pull of an earlier version evicts only up to step 4", which excludes the payloads of pins and
 channels.
-Trigger: node 3 joined late, so it holds the channel's replaced payload but no other replaced one. Its disk is
+Trigger: node 3 joined late without a retention share, so the channel's is its only replaced payload. Its disk is
 nearly full, and a client with a `read` token pulls an earlier version whose payload node 3 must fetch.
 Expected: the pull gets `disk_full`, and node 3 keeps the channel's payload.
 With the bug: the fetch evicts the channel's payload, and the pull fails anyway. `--control` omits the pull.
@@ -31,9 +31,11 @@ def check_pull(is_control):
             cluster.wait_for_set(first_nodes, {pushes[-1]["contribution_id"]}, "lab")
             digests.append(cluster.get_digest(0, "lab"))
         cluster.run_checked([0], "promote", "lab", "production", "--version", digests[1])
+        cluster.flags_by_node[3] = ["--retention-percent", "0"]
         cluster.start_nodes([3])
         cluster.wait_until_ready([3])
         assert wait_until(lambda: cluster.list_holders(pushes[1]["payload_hash"]) == cluster.nodes)
+        assert cluster.list_holders(pushes[0]["payload_hash"]) == first_nodes
         time.sleep(6)
         cluster.fill_disk(3, 2 * MIB)
         if not is_control:

@@ -12,6 +12,7 @@
 //! | `oracle` | The promises, checked against the simulated disks |
 //! | `run`, `fleet`, `fuzz` | Complete runs: with faults, for measurements, and with arbitrary messages |
 //! | `shared_fleet` | Shared merges of a large model under bursts |
+//! | `replacement` | An operator replaces every node after a run |
 //! | `seed_recovery` | All seeds return with empty or old disks |
 //! | `cold_start` | Nodes start while no node that has caught up is reachable, or only one |
 //! | `control_plane`, `meter` | The cost of membership and anti-entropy, phase by phase |
@@ -29,6 +30,7 @@ mod fuzz;
 mod meter;
 mod network;
 mod oracle;
+mod replacement;
 mod run;
 mod scenario;
 mod seed_recovery;
@@ -44,6 +46,7 @@ pub use fleet::{FleetReport, FleetSettings, measure_fleet};
 pub use fuzz::fuzz_messages;
 pub use meter::{AckCounts, Distribution, PhaseReport};
 pub use oracle::{Check, Violation};
+pub use replacement::run_replacement;
 pub use run::{Report, SharingReport, run_scenario};
 pub use scenario::{Defect, Scenario, Sharing};
 pub use seed_recovery::{SeedRecoverySettings, measure_seed_recovery};

@@ -154,7 +154,7 @@ impl World {
         Ok(elapsed)
     }
 
-    fn run_phases(&mut self) -> Result<(), Violation> {
+    pub fn run_phases(&mut self) -> Result<(), Violation> {
         self.report.has_long_merges = self.scenario.merge_time >= LONG_MERGE_TIME;
         self.store_history();
         if self.scenario.is_scale_test {

@@ -167,6 +167,8 @@ pub enum Defect {
     /// Gives the state machine a retention period of 0 for replaced payloads.
     EvictReplacedAtOnce,
     NeverEvictReplaced,
+    /// Evicts retained payloads for the files of offers and reads too.
+    EvictForAnyFile,
     /// Resolves a channel to its newest version before the node holds it.
     ServeChannelEarly,
     /// Resolves a channel to no version until the node holds the newest.

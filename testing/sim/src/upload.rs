@@ -29,7 +29,16 @@ impl World {
     pub fn start_upload(&mut self, attempt: Attempt, payload: BlobRef) {
         let blob = self.draw_stored_blob(&attempt, payload);
         let file = BlobFile { blob, file_id: self.rng.random() };
-        if !self.allocate_file(attempt.node, file, Name::Upload) {
+        if !self.hosts[attempt.node].disk.create_file(file, Name::Upload) {
+            // Like an upload that exceeds what the reserve lends, it evicts once its write is planned.
+            let size = self.compute_shortfall(attempt.node, file);
+            let process = self.get_process(attempt.node);
+            if process.is_some_and(|process| process.core.check_write(&attempt.request).is_ok()) {
+                self.deliver_event(
+                    attempt.node,
+                    Event::SpaceNeeded { size, is_for_manifest: false },
+                );
+            }
             return self.retry_attempt(attempt);
         }
         let probability =

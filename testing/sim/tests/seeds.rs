@@ -143,7 +143,8 @@ fn the_oracle_reports_each_deliberate_defect() {
         (Defect::GrantAdminRights, Check::TeamRights, vec![]),
     ];
     let is_unreported = |(defect, expected_check, faults): &(Defect, Check, Vec<Fault>)| {
-        !(0..20).any(|seed| {
+        // `IgnoreWithdrawal` shows in few seeds.
+        !(0..200).any(|seed| {
             let scenario = create_small_scenario(seed, faults.clone());
             let result = run_scenario(Scenario { defect: Some(*defect), ..scenario }, None);
             result.is_err_and(|violation| violation.check == *expected_check)

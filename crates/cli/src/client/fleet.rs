@@ -35,7 +35,8 @@ fn get_lag_seconds(node: &FleetNode) -> f64 {
 }
 
 fn count_pending_payloads(node: &FleetNode) -> u64 {
-    node.pools.iter().flatten().map(|pool| pool.pending_count).sum()
+    let counts = node.pools.iter().flatten().map(|pool| pool.pending_count);
+    counts.sum::<u64>() + node.deleted_pending_count
 }
 
 fn format_regions(status: &FleetStatus) -> Rows {

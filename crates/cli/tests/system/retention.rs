@@ -51,12 +51,12 @@ fn the_payloads_of_a_pin_and_a_channel_outlast_the_period_and_a_restart() {
     wait_until_equal(|| count_holders(&cluster, &unpinned), 0);
     assert_eq!([&pinned, &promoted].map(|push| count_holders(&cluster, push)), [NODE_COUNT; 2]);
 
-    // A node that has lost its disk fetches only the channel's payload.
+    // A node that has lost its disk fetches both payloads.
     let TestCluster { mut process, directory, .. } = cluster;
     process.stop(Signal::TERM);
     fs::remove_dir_all(directory.path().join("data/node-2")).unwrap();
     let cluster = TestCluster::start_with_variables(directory, &VARIABLES);
-    wait_until_equal(|| get_rollback_states(&cluster, 2), json!(["payloads_missing", "possible"]));
+    wait_until_equal(|| get_rollback_states(&cluster, 2), json!(["possible", "possible"]));
     wait_until_equal(|| get_rollback_states(&cluster, 0), json!(["possible", "possible"]));
     let metrics = cluster.build_request(2, "GET /metrics").send().unwrap().text().unwrap();
     let series = "mergemesh_channel_missing_payloads{pool=\"chat\",channel=\"production\"} 0";

@@ -5,7 +5,10 @@ use std::{fs, io::BufRead, process::Stdio};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::support::*;
+use crate::{
+    node::{NODE_COMMAND, start_node},
+    support::*,
+};
 
 const POOL_PATH: &str = "/v1/pools/chat";
 
@@ -249,8 +252,27 @@ fn a_node_fetches_a_replaced_payload_for_a_read_and_names_one_that_is_gone() {
     cluster.process.stop(Signal::TERM);
     fs::remove_dir_all(cluster.get_path("data/node-2")).unwrap();
     let mut cluster = TestCluster::start_in(cluster.directory);
-    assert_eq!([&old_id, &staged_id].map(|id| holds_payload(&cluster, 2, id)), [false, true]);
+    assert_eq!([&old_id, &staged_id].map(|id| holds_payload(&cluster, 2, id)), [true, true]);
     assert_eq!(read_model_value(&cluster, &old_digest), 3.0);
+
+    // Without a retention share, a new node copies no replaced payload.
+    let seed = get_text(&cluster.description["nodes"][0]["listen"]);
+    let arguments = format!(
+        "{NODE_COMMAND} --cluster-key-file data/cluster.key --retention-percent 0 --seed {seed}"
+    );
+    let directory = cluster.directory.path();
+    let (node, url) = start_node(directory, &mut build_command(directory, &arguments));
+    let send_get = |path: &str| {
+        let request = create_http_client().get(format!("{url}{path}"));
+        request.bearer_auth(cluster.get_admin_token()).send().unwrap()
+    };
+    wait_until_equal(|| send_get("/readyz").status().as_u16(), 200);
+    let old_entry = get_entry(&cluster, &old_id);
+    let payload_path = format!("/v1/payloads/{}", get_text(&old_entry["payload_hash"]));
+    assert_eq!(send_get(&payload_path).status(), 404);
+    let model = send_get(&format!("{POOL_PATH}/model?version={old_digest}")).bytes().unwrap();
+    assert_eq!(f32::from_le_bytes(*model.last_chunk().unwrap()), 3.0);
+    drop(node);
 
     cluster.process.stop(Signal::TERM);
     let variables = [("MERGEMESH_REPLACED_RETENTION", "0")];

@@ -49,6 +49,8 @@ impl Archive {
         let (archive, description, task_account) =
             (self.clone(), description.clone(), account.clone());
         let task = async move {
+            let payload_ids = description.contributions.iter().map(|entry| entry.get_payload_id());
+            let _hold = archive.storage.hold_payloads(payload_ids);
             wait_for_payloads.await?;
             let _running = archive.deriver.running.wait_for_permit(&task_account).await;
             let (merge_archive, merged) = (archive.clone(), description.clone());

@@ -7,7 +7,7 @@ use std::{
 };
 
 use mergemesh_crdt::Record;
-use mergemesh_protocol::{Cell, Core, Event, Identity, LinkId, NotReady};
+use mergemesh_protocol::{Cell, Core, Event, EvictionScope, Identity, LinkId, NotReady};
 use mergemesh_store::get_file_size;
 use mergemesh_types::{BlobFile, BlobName, BlobRef, Hash, PayloadId};
 
@@ -17,7 +17,7 @@ use crate::{
     events::EventSink,
     merger::{MergeReport, MergerHost},
     space::SpaceHost,
-    storage::{self, Admission, DecodeOwner, StagedBlob, StorageHost},
+    storage::{self, DecodeOwner, StagedBlob, StorageHost},
     transport::{LinkHandle, ReplyHandler, StripeSession, TransportHost},
     versions::PublishedVersion,
 };
@@ -119,6 +119,12 @@ impl SpaceHost for DriverHandle {
         self.call_driver(|driver| driver.update_reserve_target(&driver.lock_state()));
     }
 
+    fn update_retention_limit(&self) {
+        self.call_driver(|driver| {
+            driver.retention_limit.update_max_size(&driver.components.disk, driver)
+        });
+    }
+
     fn get_unready_reason(&self) -> Option<NotReady> {
         self.read_core(|core| core.check_readiness().err())
     }
@@ -126,11 +132,11 @@ impl SpaceHost for DriverHandle {
     fn compute_evictable_size(
         &self,
         size: u64,
-        may_evict_pinned: bool,
+        is_for_manifest: bool,
         is_after_snapshots: bool,
     ) -> u64 {
         self.read_core(|core| {
-            core.compute_evictable_size(size, may_evict_pinned, is_after_snapshots)
+            core.compute_evictable_size(size, is_for_manifest, is_after_snapshots)
         })
     }
 
@@ -193,13 +199,11 @@ impl StorageHost for DriverHandle {
         self.read_core(|core| core.partition_removals(records))
     }
 
-    fn admit_file(&self, file: BlobFile) -> Option<Admission> {
+    fn admit_file(&self, file: BlobFile) -> Option<EvictionScope> {
         self.call_driver(|driver| {
             let state = driver.lock_state();
             driver.update_reserve_target(&state);
-            let is_limited = state.core.is_limited_to_free_space(file);
-            let admission = if is_limited { Admission::FreeSpace } else { Admission::Eviction };
-            (!state.core.must_yield_space(file)).then_some(admission)
+            (!state.core.must_yield_space(file)).then(|| state.core.get_eviction_scope(file))
         })
     }
 

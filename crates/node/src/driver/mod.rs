@@ -44,6 +44,7 @@ use crate::{
     memory,
     merger::Merger,
     prefault::prefault_while_idle,
+    retention_limit::RetentionLimit,
     space::Space,
     storage::Storage,
     threads::{DeferredWakeups, Tasks, run_wakeup},
@@ -72,6 +73,7 @@ pub(crate) struct Components {
 }
 
 pub(crate) struct Driver {
+    retention_limit: RetentionLimit,
     components: Components,
     query_handler: OnceLock<QueryHandler>,
     state: Mutex<State>,
@@ -197,6 +199,7 @@ impl Driver {
         restored: RestoredState,
     ) -> io::Result<(Arc<Self>, mpsc::Receiver<Vec<Record>>)> {
         let start = Instant::now();
+        let retention_limit = RetentionLimit::new(&disk, config.retention_percent.into())?;
         let core_config = Config {
             identity: identity.clone(),
             seeds: config.seeds.iter().map(|seed| seed.as_str().into()).collect(),
@@ -205,7 +208,7 @@ impl Driver {
             retention: RetentionConfig {
                 deleted_pool_period: config.deleted_pool_retention,
                 replaced_period: config.replaced_retention,
-                max_size: disk.get_space()?.1 / 100 * u64::from(config.retention_percent),
+                max_size: retention_limit.get_max_size(),
             },
         };
         let mut core = Core::new(core_config, restored, read_clocks(start));
@@ -268,6 +271,7 @@ impl Driver {
                 tasks.clone(),
             );
             Self {
+                retention_limit,
                 components: Components { disk, tasks, transport, space, storage, merger, archive },
                 query_handler: OnceLock::new(),
                 state: Mutex::new(state),

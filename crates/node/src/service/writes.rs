@@ -35,7 +35,10 @@ impl Node {
         upload: UploadedFile,
         request: WriteRequest,
     ) -> Result<WriteAck, ApiError> {
-        let (UploadedFile { file, mut path, mut progress, .. }, mut is_durable) = (upload, false);
+        let (UploadedFile { file, path, mut progress, .. }, mut is_durable) = (upload, false);
+        let Some(mut path) = path else {
+            return self.write_unstored_upload(file.blob.get_payload(), request).await;
+        };
         let result = loop {
             {
                 let mut write = self.0.driver.prepare_write();
@@ -63,6 +66,6 @@ impl Node {
                 .map_err(convert_disk_error)?;
             is_durable = true;
         };
-        wait_for_ack(result).await
+        wait_for_ack(self.settle_loan(result, progress.take_loan())).await
     }
 }

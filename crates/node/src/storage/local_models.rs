@@ -10,7 +10,10 @@ use mergemesh_tensor::{ChunkSink, ChunkSource, chunk::hash_chunk};
 use mergemesh_types::{BlobFile, BlobRef, StoredBlob, count_chunks};
 
 use super::{Storage, is_writeback_due, report_result};
-use crate::{blob::OpenBlob, space::lacks_space};
+use crate::{
+    blob::OpenBlob,
+    space::{Demand, lacks_space},
+};
 
 /// Writes to one file take its lock in turn, so more threads would only wait for it.
 const MAX_COPY_THREAD_COUNT: usize = 3;
@@ -28,8 +31,9 @@ impl Storage {
         self: &Arc<Self>,
         blob: BlobRef,
         source: &dyn ChunkSource,
+        demand: Demand,
     ) -> io::Result<StagedBlob> {
-        let upload = self.create_upload(blob.size)?;
+        let upload = self.create_upload(blob.size, demand)?;
         let file = BlobFile { blob: StoredBlob::for_payload(blob), file_id: upload.get_file_id() };
         let copy_chunk = |buffer: &mut Vec<u8>, index: usize| {
             if is_writeback_due(index as u32) {
@@ -45,12 +49,18 @@ impl Storage {
     }
 
     /// Gives the file of `model` a second name in the blob store, or else copies it. It blocks.
-    pub fn stage_model(self: &Arc<Self>, model: &OpenBlob) -> io::Result<StagedBlob> {
+    pub fn stage_model(
+        self: &Arc<Self>,
+        model: &OpenBlob,
+        demand: Demand,
+    ) -> io::Result<StagedBlob> {
         let (blob, _guard) = (model.get_blob(), model.forbid_eviction());
         let mut result = Err(io::ErrorKind::Unsupported.into());
         if blob.size > MAX_PACKED_SIZE {
             // The link needs no space now, but it keeps the next merge from freeing this model's.
-            result = self.admit_size(blob.size).and_then(|()| model.link_model(&self.disk.blobs));
+            result = self
+                .admit_size(blob.size, demand)
+                .and_then(|()| model.link_model(&self.disk.blobs));
         }
         let result = match result {
             Ok((file, path)) => {
@@ -58,7 +68,7 @@ impl Storage {
                 self.verify_model(model).map(|()| StagedBlob { file, path, is_durable: false })
             }
             Err(error) if is_disk_full(&error) => Err(error),
-            Err(_) => self.copy_model(model),
+            Err(_) => self.copy_model(model, demand),
         };
         result.inspect_err(|error| {
             if error.kind() == io::ErrorKind::InvalidData {
@@ -67,11 +77,11 @@ impl Storage {
         })
     }
 
-    fn copy_model(self: &Arc<Self>, model: &OpenBlob) -> io::Result<StagedBlob> {
+    fn copy_model(self: &Arc<Self>, model: &OpenBlob, demand: Demand) -> io::Result<StagedBlob> {
         let Some(reader) = model.get_model_reader() else {
-            return self.stage_copy(model.get_blob(), model.get_reader());
+            return self.stage_copy(model.get_blob(), model.get_reader(), demand);
         };
-        let upload = self.create_upload(reader.get_size())?;
+        let upload = self.create_upload(reader.get_size(), demand)?;
         upload.copy_blob(reader)?;
         let (file, path) = upload.finish(reader.get_blob())?;
         Ok(StagedBlob { file, path, is_durable: false })
@@ -95,13 +105,15 @@ impl Storage {
     }
 
     /// Ends the transfer of the blob that equals `model`, and returns whether it could. It blocks.
-    pub(super) fn adopt_model(self: &Arc<Self>, model: &OpenBlob) -> bool {
-        let result = self.stage_model(model).map(|staged| drop(self.host.add_staged_blob(staged)));
+    pub(super) fn adopt_model(self: &Arc<Self>, model: &OpenBlob, demand: Demand) -> bool {
+        let result =
+            self.stage_model(model, demand).map(|staged| drop(self.host.add_staged_blob(staged)));
         !lacks_space(&result) && report_result("store a merged model for its pin", result)
     }
 
     /// For a model that a pin named before this node had merged it.
     pub fn start_adoption(self: &Arc<Self>, model: OpenBlob) {
-        self.tasks.run_blocking(self, move |storage| _ = storage.adopt_model(&model));
+        let demand = Demand::Read(model.get_blob().size);
+        self.tasks.run_blocking(self, move |storage| _ = storage.adopt_model(&model, demand));
     }
 }

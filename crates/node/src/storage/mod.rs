@@ -2,6 +2,7 @@
 
 mod arrivals;
 mod decode_queue;
+mod holds;
 mod local_models;
 mod manifests;
 mod payloads;
@@ -19,14 +20,15 @@ use std::{
 };
 
 use mergemesh_crdt::Record;
-use mergemesh_protocol::{ChunkSet, Event, MAX_SPACE_WAIT, Member, RetentionAge};
+use mergemesh_protocol::{ChunkSet, Event, EvictionScope, MAX_SPACE_WAIT, Member, RetentionAge};
 use mergemesh_store::{MAX_PACKED_SIZE, Purpose, TemporaryPath, Upload};
-use mergemesh_types::{BlobFile, BlobRef, PayloadId};
+use mergemesh_types::{BlobFile, BlobRef, CHUNK_SIZE, PayloadId};
 use parking_lot::Mutex;
 
 pub(crate) use self::{
     arrivals::Arrival,
     decode_queue::{DecodeOwner, Decoding},
+    holds::PayloadHold,
     local_models::StagedBlob,
     manifests::read_contributions,
 };
@@ -35,7 +37,7 @@ use crate::{
     blob::OpenBlob,
     disk::{Disk, MEMBERS_FILE, RETENTION_FILE},
     events::EventSink,
-    space::{Demand, Space, lacks_space},
+    space::{Demand, Space, SpaceLoan, lacks_space},
     threads::{Tasks, run_wakeup},
 };
 
@@ -43,14 +45,10 @@ const WRITEBACK_CHUNK_COUNT: u32 = 16;
 const GROUP_COMMIT_INTERVAL: Duration = Duration::from_millis(1);
 /// On a full disk, an upload waits this long for a merge to return the space that it has borrowed.
 const SPACE_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// Which disk space a new file may take.
-#[derive(Clone, Copy)]
-pub(crate) enum Admission {
-    FreeSpace,
-    /// Also that of the files that it evicts.
-    Eviction,
-}
+/// The state machine has forgotten a file whose deletion failed, so nothing else would repeat it.
+const DELETION_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// A growing upload borrows this fraction of its remaining size at a time.
+const LOAN_STEP_COUNT: u64 = 8;
 
 pub(crate) trait StorageHost: EventSink {
     /// Returns the file of a held blob.
@@ -64,7 +62,7 @@ pub(crate) trait StorageHost: EventSink {
     /// Returns the records that may use the reserve, and the others.
     fn partition_removals(&self, records: Vec<Record>) -> (Vec<Record>, Vec<Record>);
     /// Updates the reserve's target, and returns `None` if `file` must leave the space to a write.
-    fn admit_file(&self, file: BlobFile) -> Option<Admission>;
+    fn admit_file(&self, file: BlobFile) -> Option<EvictionScope>;
     /// Blocks while a write waits for disk space, at most for `timeout`.
     fn wait_for_earlier_writes(&self, timeout: Duration);
 }
@@ -177,20 +175,20 @@ impl Storage {
             return Some(Event::FileCreated(file));
         }
         self.tasks.run_blocking(self, move |storage| {
-            let admission = storage.host.admit_file(file);
-            if matches!(admission, Some(Admission::Eviction))
+            let scope = storage.host.admit_file(file);
+            let demand = scope.and_then(|scope| Demand::for_scope(scope, file.blob.size));
+            if let Some(demand) = demand
                 && let Some(model) = storage.host.find_model(file.blob.get_payload())
-                && storage.adopt_model(&model)
+                && storage.adopt_model(&model, demand)
             {
                 return;
             }
             let allocate = || storage.disk.blobs.create_file(file);
-            let result = match admission {
-                Some(Admission::Eviction) => {
-                    let demand = Demand::Write(file.blob.size);
+            let result = match demand {
+                Some(demand) => {
                     storage.space.allocate_with_eviction(demand, Duration::ZERO, allocate)
                 }
-                Some(Admission::FreeSpace) => allocate(),
+                None if scope.is_some() => allocate(),
                 None => Err(io::ErrorKind::StorageFull.into()),
             };
             let create_event =
@@ -248,9 +246,17 @@ impl Storage {
         if self.disk.blobs.try_delete_packed(file) {
             return self.queue_pack_commit(None);
         }
-        self.space.run_deletion(&self.disk, move |disk| {
-            report_result("delete a payload file", disk.blobs.delete_file(file));
-            disk.delete_summary(file);
+        self.space.run_deletion(self, move |storage| {
+            let is_deleted =
+                report_result("delete a payload file", storage.disk.blobs.delete_file(file));
+            storage.disk.delete_summary(file);
+            if !is_deleted {
+                let owner = storage.clone();
+                storage.tasks.spawn_task(async move {
+                    tokio::time::sleep(DELETION_RETRY_INTERVAL).await;
+                    owner.delete_file(file);
+                });
+            }
         });
     }
 
@@ -294,24 +300,40 @@ impl Storage {
     }
 
     /// Earlier writes get free space first. It blocks unless the blob can be packed.
-    pub fn create_upload(&self, size: u64) -> io::Result<Upload> {
+    pub fn create_upload(&self, size: u64, demand: Demand) -> io::Result<Upload> {
         if size > MAX_PACKED_SIZE {
             self.host.wait_for_earlier_writes(MAX_SPACE_WAIT);
         }
-        self.allocate_for_write(size, || self.disk.blobs.create_upload(size))
+        self.allocate_for_write(demand, || self.disk.blobs.create_upload(size))
     }
 
-    /// Fails unless `size` bytes fit beside the reserve, after an eviction if necessary. It blocks.
-    pub fn admit_size(&self, size: u64) -> io::Result<()> {
-        self.allocate_for_write(size, || self.disk.reserve.admit_payload(size))
+    /// Fails unless `size` bytes fit beside the reserve, if necessary by `demand`. It blocks.
+    pub fn admit_size(&self, size: u64, demand: Demand) -> io::Result<()> {
+        self.allocate_for_write(demand, || self.disk.reserve.admit_payload(size))
+    }
+
+    /// Fails unless `size` more bytes of a new or restored pool would fit after an eviction. It blocks.
+    pub fn check_pool_space(&self, size: u64) -> io::Result<()> {
+        self.space.check_space(size, SPACE_TIMEOUT).map_err(|error| {
+            io::Error::new(error.kind(), format!("a pool needs room for two models, and {error}"))
+        })
+    }
+
+    /// Returns whether a write of `size` bytes would fit after an eviction. It blocks.
+    pub fn can_fit_write(&self, size: u64) -> bool {
+        self.space.can_fit(Demand::Write(size))
+    }
+
+    pub fn create_loan(&self) -> SpaceLoan {
+        SpaceLoan::new(&self.space)
     }
 
     fn allocate_for_write<T>(
         &self,
-        size: u64,
+        demand: Demand,
         allocate: impl FnMut() -> io::Result<T>,
     ) -> io::Result<T> {
-        self.space.allocate_with_eviction(Demand::Write(size), SPACE_TIMEOUT, allocate)
+        self.space.allocate_with_eviction(demand, SPACE_TIMEOUT, allocate)
     }
 
     pub fn is_blob_held(&self, payload_id: &PayloadId) -> bool {
@@ -324,21 +346,25 @@ impl Storage {
         &self,
         file_id: u64,
         size: Option<u64>,
+        loan: &SpaceLoan,
     ) -> io::Result<TemporaryPath> {
         self.host.wait_for_earlier_writes(MAX_SPACE_WAIT);
-        self.allocate_upload_space(size, || self.disk.blobs.create_growing_file(file_id))
+        self.allocate_upload_space(size, loan, || self.disk.blobs.create_growing_file(file_id))
     }
 
-    /// Runs `write`, which extends a growing upload. On a full disk it evicts for `remaining_size`
-    /// bytes, and without that size it evicts nothing, since the upload may never fit. It blocks.
+    /// Runs `write`, which extends a growing upload. On a full disk it borrows a part of
+    /// `remaining_size`, which may be far too high. Without that size it takes only free space, since
+    /// the upload may never fit. It blocks.
     pub fn allocate_upload_space<T>(
         &self,
         remaining_size: Option<u64>,
+        loan: &SpaceLoan,
         write: impl FnMut() -> io::Result<T>,
     ) -> io::Result<T> {
-        match remaining_size {
-            Some(size) => self.allocate_for_write(size.max(1), write),
-            None => self.space.retry_during_deletions(Duration::ZERO, write),
-        }
+        let Some(size) = remaining_size else {
+            return self.space.retry_during_deletions(Duration::ZERO, write);
+        };
+        let step_size = (size / LOAN_STEP_COUNT).max(CHUNK_SIZE as u64).min(size.max(1));
+        self.allocate_for_write(Demand::Upload(step_size, loan), write)
     }
 }

@@ -80,6 +80,8 @@ impl Storage {
                 if log.has_failed() {
                     rewrite_log(&mut log);
                 }
+                // A removal must not be evicted for the limit of a disk that has just grown.
+                self.space.update_retention_limit();
                 self.append_records(&mut log, records);
                 pace_commits(start, record_count);
             }

@@ -6,11 +6,12 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_crdt::{BlobUse, Change};
+use mergemesh_crdt::{BlobUse, Change, Pools};
 use mergemesh_types::{BlobRef, Hash, PayloadId, defects::Defect};
 
 use super::{
     Blobs,
+    backfill::Backfill,
     hold::{BlobUsers, CollectorView, Hold},
     pins::{PinIndex, RollbackGaps},
     prefetch::Prefetch,
@@ -20,7 +21,7 @@ use super::{
         RECHECK_INTERVAL, REQUEST_LIFETIME,
     },
 };
-use crate::{Effect, context::Context};
+use crate::{Effect, RequestId, context::Context};
 
 pub(crate) struct Collector {
     pub(super) config: RetentionConfig,
@@ -33,10 +34,13 @@ pub(crate) struct Collector {
     pub(super) resized_ids: BTreeSet<PayloadId>,
     last_age_save: Duration,
     /// Retained blobs that are fetched for a read, with the time until which they are protected.
-    pub(super) requests: BTreeMap<PayloadId, Duration>,
+    requests: BTreeMap<PayloadId, Duration>,
+    /// The payloads that each running operation of the driver needs.
+    operations: BTreeMap<RequestId, BTreeSet<PayloadId>>,
     pub(super) pins: PinIndex,
     are_pins_outdated: bool,
     pub(super) prefetch: Prefetch,
+    pub(super) backfill: Backfill,
 }
 
 impl Collector {
@@ -50,9 +54,11 @@ impl Collector {
             resized_ids: BTreeSet::new(),
             last_age_save: Duration::ZERO,
             requests: BTreeMap::new(),
+            operations: BTreeMap::new(),
             pins: PinIndex::default(),
             are_pins_outdated: true,
             prefetch: Prefetch::default(),
+            backfill: Backfill::default(),
         }
     }
 
@@ -63,6 +69,10 @@ impl Collector {
 
     pub fn get_retained_size(&self) -> u64 {
         self.retention.get_size()
+    }
+
+    pub fn set_max_size(&mut self, max_size: u64) {
+        self.config.max_size = max_size;
     }
 
     pub(super) fn get_hold(
@@ -193,6 +203,21 @@ impl Collector {
         self.candidates.entry(payload_id).or_insert(now + COLLECTION_DELAY);
     }
 
+    /// Protects the retained ones among `payload_ids` until [`Self::end_operation`].
+    pub fn start_operation(&mut self, request_id: RequestId, payload_ids: BTreeSet<PayloadId>) {
+        self.operations.insert(request_id, payload_ids);
+    }
+
+    /// Needs no release, since a retained blob is checked until it is deleted.
+    pub fn end_operation(&mut self, request_id: RequestId) {
+        self.operations.remove(&request_id);
+    }
+
+    pub(super) fn is_requested(&self, payload_id: &PayloadId) -> bool {
+        self.requests.contains_key(payload_id)
+            || self.operations.values().any(|payload_ids| payload_ids.contains(payload_id))
+    }
+
     /// Notes that the blob has a new file, whose form may have another size.
     pub fn observe_new_file(&mut self, payload_id: PayloadId) {
         self.resized_ids.insert(payload_id);
@@ -216,9 +241,11 @@ impl Collector {
             // This is independent of its strongest hold, which another pool may give without a fetch.
             if !view.blobs.is_held(&payload_id)
                 && !view.pools.is_referenced(&payload_id)
-                && self.pins.find_rank(view.pools, &payload_id) == Some(Rank::Channel)
+                && self.pins.is_pinned(view.pools, &payload_id)
             {
-                self.prefetch.add_payload(payload_id);
+                let mut sets = view.pools.iter_existing().map(|(.., pool)| &pool.contributions);
+                let saved = sets.find_map(|set| set.get_saved(&payload_id));
+                saved.into_iter().for_each(|saved| self.prefetch.add_payload(saved.get_payload()));
             }
             if self.update_retention(view, payload_id) {
                 continue;
@@ -235,16 +262,39 @@ impl Collector {
         garbage
     }
 
-    /// Returns the payloads of channels' current versions whose transfers should start now.
+    /// Returns the retained blobs whose transfers should start now.
     pub fn poll_prefetches(&mut self, view: &CollectorView<impl BlobUsers>) -> Vec<BlobRef> {
-        let pins = &self.pins;
-        self.prefetch
-            .poll_payloads(view, |id| pins.find_rank(view.pools, id) == Some(Rank::Channel))
+        let (pins, backfill) = (&self.pins, &self.backfill);
+        let is_needed = |id: &PayloadId| {
+            pins.is_pinned(view.pools, id)
+                || backfill.contains_blob(id) && view.pools.get_blob_use(id) != BlobUse::Unused
+        };
+        let payloads = self.prefetch.poll_payloads(view, is_needed);
+        for payload in &payloads {
+            self.candidates.entry(payload.get_payload_id()).or_insert(view.now);
+        }
+        payloads
     }
 
-    /// Returns whether the blob is fetched only for a pinned version, and so only into free space.
-    pub fn is_prefetched(&self, view: &CollectorView<impl BlobUsers>, id: &PayloadId) -> bool {
-        self.get_hold(view, id).is_some_and(Hold::yields_to_write)
+    /// Returns whether a pin or a channel of an existing pool has the payload.
+    pub fn is_pinned(&self, pools: &Pools, payload_id: &PayloadId) -> bool {
+        self.pins.is_pinned(pools, payload_id)
+    }
+
+    /// Lists the replaced payloads of the pool's pinned versions that this node lacks.
+    pub fn list_missing_pinned_payloads(
+        &self,
+        view: &CollectorView<impl BlobUsers>,
+        pool_id: &Hash,
+        transferred_payload_ids: impl Iterator<Item = PayloadId>,
+    ) -> BTreeSet<PayloadId> {
+        let Some(pool) = view.pools.get_pool(pool_id) else { return BTreeSet::new() };
+        let is_missing = |id: &PayloadId| {
+            !view.blobs.is_held(id)
+                && self.pins.is_pinned_in_pool(pool_id, &pool.contributions, id)
+                && !pool.contributions.is_required(id)
+        };
+        self.iter_candidates().chain(transferred_payload_ids).filter(is_missing).collect()
     }
 
     fn save_ages(&mut self, context: &mut Context) {
@@ -253,7 +303,8 @@ impl Collector {
         let interval = (period / AGE_SAVES_PER_PERIOD).clamp(min_interval, max_interval);
         if self.retention.get_size() > 0 && context.now >= self.last_age_save + interval {
             self.last_age_save = context.now;
-            context.emit_effect(Effect::SaveRetentionAges(self.retention.list_ages(context.now)));
+            let ages = self.retention.iter_ages(context.now, None).collect();
+            context.emit_effect(Effect::SaveRetentionAges(ages));
         }
     }
 
@@ -263,7 +314,7 @@ impl Collector {
         view: &CollectorView<impl BlobUsers>,
         payload_id: &PayloadId,
     ) -> Option<RetainedBlob> {
-        let BlobUse::Retained { is_pinned, is_base, removal_id, is_replaced } =
+        let BlobUse::Retained { is_pinned, is_base, removal_id, is_replaced, is_deleted } =
             view.pools.get_blob_use(payload_id)
         else {
             return None;
@@ -286,7 +337,9 @@ impl Collector {
         let RetentionConfig { replaced_period, deleted_pool_period, .. } = self.config;
         let period = match (is_replaced, rank) {
             (true, _) if Defect::SkipReplacedRetention.is_active() => Duration::ZERO,
-            (true, Rank::DeletedPin) => deleted_pool_period.max(replaced_period),
+            (true, _) if is_deleted || rank == Rank::DeletedPin => {
+                deleted_pool_period.max(replaced_period)
+            }
             (true, _) => replaced_period,
             (false, _) => deleted_pool_period,
         };

@@ -1,11 +1,11 @@
 use std::{collections::BTreeMap, time::Duration};
 
-use mergemesh_crdt::{Operation, Pin, PinnedVersion, Record};
+use mergemesh_crdt::{Operation, Pin, PinnedVersion, PoolDefinition, Record};
 use mergemesh_types::{BlobRef, CHUNK_SIZE, Hash, PayloadId, StoredBlob, derive_contribution_id};
 
 use super::{
-    BlobUsers, Blobs, Collector, CollectorView, Hold, RetentionAge, RetentionConfig, RollbackGaps,
-    tuning::{PREFETCH_PAUSE, RECHECK_INTERVAL},
+    BlobUsers, Blobs, Collector, CollectorView, EvictionScope, Hold, RetentionAge, RetentionConfig,
+    RollbackGaps, tuning::RECHECK_INTERVAL,
 };
 use crate::{
     Effect,
@@ -210,11 +210,40 @@ impl Fixture {
         self.delete_blobs(garbage)
     }
 
-    fn evict_blobs(&mut self, blob_count: u64, may_evict_pinned: bool) -> Vec<u8> {
+    fn evict_blobs(&mut self, blob_count: u64, is_for_manifest: bool) -> Vec<u8> {
         let (view, size) = (create_view!(self), blob_count * BLOB_SIZE);
         let evicted =
-            self.collector.evict_for_space(&mut self.context, view, size, may_evict_pinned);
+            self.collector.evict_for_space(&mut self.context, view, size, is_for_manifest);
         self.delete_blobs(evicted)
+    }
+
+    fn get_scope(&self, number: u8) -> EvictionScope {
+        self.collector.get_eviction_scope(create_view!(self), &get_id(number))
+    }
+
+    /// Starts again without the files of `numbers`, and reads the manifests of `pinned_numbers`.
+    fn restart_without(&mut self, numbers: &[u8], pinned_numbers: &[u8]) {
+        self.delete_blobs(numbers.iter().copied().map(get_id).collect());
+        self.restart(Vec::new());
+        for &number in pinned_numbers {
+            let contribution_ids = Some(vec![derive_contribution_id(&get_id(number), 0)]);
+            let manifest_id = get_id(200 + number);
+            self.collector.handle_manifest_read(create_view!(self), manifest_id, contribution_ids);
+        }
+    }
+
+    /// Creates a second pool, in which the payload `number` is live, and deletes it.
+    fn delete_other_pool(&mut self, number: u8) {
+        let (name, base) = ("other".to_owned(), create_payload(BASE));
+        let definition = PoolDefinition { name, recipe: Vec::new(), base, generation: 0 };
+        let (pool_id, creation) =
+            (definition.compute_pool_id(), Record::new(1, &Operation::CreatePool(definition)));
+        let own_id = std::mem::replace(&mut self.pool_id, pool_id);
+        self.store_records(&[creation]);
+        self.blobs.restore_file(create_file(number, 1));
+        self.select_payload(number);
+        self.delete_pool();
+        self.pool_id = own_id;
     }
 
     fn poll_prefetches(&mut self, delay: Duration) -> Vec<BlobRef> {
@@ -240,7 +269,7 @@ fn a_blob_without_a_record_is_deleted_once_its_last_hold_ends() {
         fixture.users.insert(1, hold);
         fixture.store_records(&[]);
         assert_eq!(fixture.collect_after(PERIOD), NOTHING, "{hold:?}");
-        assert_eq!(fixture.evict_blobs(1, true), NOTHING, "{hold:?}");
+        assert_eq!(fixture.evict_blobs(1, false), NOTHING, "{hold:?}");
         fixture.users.clear();
         assert_eq!(fixture.collect_after(RECHECK_INTERVAL), [1], "{hold:?}");
     }
@@ -253,7 +282,7 @@ fn a_replaced_payload_expires_only_once_its_successor_is_held_and_no_version_has
     fixture.select_payload(2);
     for delay in [RECHECK_INTERVAL, PERIOD] {
         assert_eq!(fixture.collect_after(delay), NOTHING);
-        assert_eq!(fixture.evict_blobs(1, true), NOTHING);
+        assert_eq!(fixture.evict_blobs(1, false), NOTHING);
     }
     fixture.blobs.restore_file(create_file(2, 1));
     fixture.users.insert(1, Hold::Version);
@@ -272,8 +301,8 @@ fn a_missing_winner_may_take_the_space_of_all_its_predecessors_but_the_newest() 
     fixture.push_payloads(&[3, 2, 1]);
     fixture.select_payload(4);
     assert_eq!(fixture.collect_after(PERIOD), NOTHING);
-    assert_eq!(fixture.evict_blobs(3, true), NOTHING);
-    assert_eq!(fixture.evict_blobs(2, true), [3, 2]);
+    assert_eq!(fixture.evict_blobs(3, false), NOTHING);
+    assert_eq!(fixture.evict_blobs(2, false), [3, 2]);
 }
 
 #[test]
@@ -284,8 +313,8 @@ fn the_newest_predecessor_stays_during_its_repair_beside_the_newest_held_one() {
     assert_eq!(fixture.collect_after(PERIOD), NOTHING);
     assert!(fixture.blobs.demote_file(create_file(1, 1)));
     fixture.users.insert(1, Hold::Retention);
-    assert_eq!(fixture.evict_blobs(2, true), NOTHING);
-    assert_eq!(fixture.evict_blobs(1, true), [3]);
+    assert_eq!(fixture.evict_blobs(2, false), NOTHING);
+    assert_eq!(fixture.evict_blobs(1, false), [3]);
 }
 
 #[test]
@@ -299,7 +328,8 @@ fn a_write_evicts_the_predecessors_of_a_missing_winner_after_other_unpinned_payl
         fixture.select_in_slot("other", number);
         assert_eq!(fixture.collect_after(RECHECK_INTERVAL), NOTHING);
     }
-    assert_eq!(fixture.evict_blobs(3, true), [4, 1, 9]);
+    assert_eq!(fixture.evict_blobs(3, false), NOTHING);
+    assert_eq!(fixture.evict_blobs(2, false), [4, 1]);
 }
 
 #[test]
@@ -329,15 +359,15 @@ fn the_size_limit_does_not_count_a_repair_that_has_no_file() {
 }
 
 #[test]
-fn a_write_evicts_a_channels_current_version_last_and_only_if_it_then_fits() {
+fn a_write_evicts_no_pinned_payload_and_only_if_it_then_fits() {
     let mut fixture = Fixture::new(u64::MAX);
     fixture.push_pinned(1, Some("production"));
     fixture.push_pinned(2, Some("production"));
     fixture.push_pinned(3, None);
     fixture.push_payloads(&[5, 4, 6]);
-    assert_eq!(fixture.evict_blobs(6, true), NOTHING);
+    assert_eq!(fixture.evict_blobs(3, true), NOTHING);
     assert_eq!(fixture.evict_blobs(3, false), NOTHING);
-    assert_eq!(fixture.evict_blobs(5, true), [5, 4, 1, 3, 2]);
+    assert_eq!(fixture.evict_blobs(2, false), [5, 4]);
 }
 
 #[test]
@@ -360,6 +390,8 @@ fn nothing_expires_while_a_manifest_is_missing_and_nothing_is_evicted_while_it_i
     fixture.push_payloads(&[2, 1, 3, 4]);
     fixture.pin_payload(1, None);
     assert_eq!(fixture.collect_after(2 * PERIOD), NOTHING);
+    assert_eq!(fixture.evict_blobs(1, false), NOTHING);
+    assert_eq!(fixture.get_scope(201), EvictionScope::Unclassified);
     assert_eq!(fixture.evict_blobs(1, true), [2]);
     fixture.read_manifest(1);
 
@@ -405,13 +437,13 @@ fn an_age_that_was_saved_before_a_later_removal_does_not_count() {
 }
 
 #[test]
-fn only_a_channels_current_payloads_are_fetched_again_and_the_gaps_are_reported() {
+fn all_unretracted_pinned_payloads_are_fetched_and_the_gaps_are_reported() {
     let mut fixture = Fixture::new(u64::MAX);
     fixture.push_pinned(1, None);
     fixture.push_pinned(2, Some("production"));
     fixture.push_pinned(3, Some("staging"));
     fixture.push_payloads(&[4]);
-    assert_eq!(fixture.evict_blobs(3, true), [1, 2, 3]);
+    fixture.restart_without(&[1, 2, 3], &[1, 2, 3]);
     fixture.store_records(&[create_retraction_record(fixture.pool_id, create_payload(3))]);
 
     let gaps = fixture.collector.list_rollback_gaps(create_view!(fixture), &fixture.pool_id);
@@ -420,9 +452,8 @@ fn only_a_channels_current_payloads_are_fetched_again_and_the_gaps_are_reported(
     assert_eq!(Vec::from_iter(gaps.into_values()), [missing, missing, retracted]);
 
     assert_eq!(fixture.collect_after(RECHECK_INTERVAL), [3]);
-    assert_eq!(fixture.poll_prefetches(Duration::ZERO), []);
-    assert_eq!(fixture.poll_prefetches(PREFETCH_PAUSE), [create_payload(2)]);
-    assert!(fixture.collector.is_prefetched(create_view!(fixture), &get_id(2)));
+    assert_eq!(fixture.poll_prefetches(Duration::ZERO), [1, 2].map(create_payload));
+    assert_eq!(fixture.get_scope(2), EvictionScope::Retained);
 }
 
 #[test]
@@ -430,7 +461,53 @@ fn a_channels_payload_is_fetched_also_if_it_has_a_stronger_hold() {
     let mut fixture = Fixture::new(u64::MAX);
     fixture.push_pinned(1, Some("production"));
     fixture.push_payloads(&[2]);
-    assert_eq!(fixture.evict_blobs(1, true), [1]);
+    fixture.restart_without(&[1], &[1]);
     fixture.users.insert(1, Hold::Dependent);
-    assert_eq!(fixture.poll_prefetches(PREFETCH_PAUSE), [create_payload(1)]);
+    assert_eq!(fixture.poll_prefetches(Duration::ZERO), [create_payload(1)]);
+}
+
+#[test]
+fn payloads_that_an_unread_manifest_may_have_do_not_count_toward_the_size_limit() {
+    let mut fixture = Fixture::new(BLOB_SIZE);
+    fixture.delete_other_pool(7);
+    [1, 2].into_iter().for_each(|number| fixture.push_pinned(number, Some("production")));
+    assert_eq!(fixture.push_payloads(&[3]), NOTHING);
+    fixture.restart(Vec::new());
+    assert_eq!(fixture.collect_after(RECHECK_INTERVAL), NOTHING);
+}
+
+#[test]
+fn a_read_and_an_offer_evict_only_what_can_be_computed_again() {
+    let mut fixture = Fixture::new(u64::MAX);
+    fixture.push_payloads(&[1, 2]);
+    fixture.restart_without(&[1], &[]);
+    fixture.collector.request_blob(fixture.context.now, get_id(1));
+    fixture.users.extend([(3, Hold::Offer), (4, Hold::Lease)]);
+    let (recomputable, retained) = (EvictionScope::Recomputable, EvictionScope::Retained);
+    let scopes = [1, 2, 3, 4].map(|number| fixture.get_scope(number));
+    assert_eq!(scopes, [recomputable, retained, recomputable, retained]);
+}
+
+#[test]
+fn an_operation_keeps_its_payloads_until_it_ends() {
+    let mut fixture = Fixture::new(u64::MAX);
+    fixture.collector.start_operation(1, [get_id(1)].into());
+    fixture.push_payloads(&[1, 2]);
+    assert_eq!(fixture.collect_after(2 * PERIOD), NOTHING);
+    assert_eq!(fixture.evict_blobs(1, false), NOTHING);
+    fixture.collector.end_operation(1);
+    assert_eq!(fixture.collect_after(Duration::ZERO), [1]);
+}
+
+#[test]
+fn a_payload_of_a_deleted_pool_that_another_pool_replaces_gets_the_longer_period() {
+    for (deleted_pool_period, replaced_period) in [(PERIOD, 7 * PERIOD), (7 * PERIOD, PERIOD)] {
+        let mut fixture = Fixture::new(u64::MAX);
+        fixture.config = RetentionConfig { deleted_pool_period, replaced_period, ..fixture.config };
+        fixture.restart(Vec::new());
+        fixture.delete_other_pool(1);
+        fixture.push_payloads(&[1, 2]);
+        assert_eq!(fixture.collect_after(6 * PERIOD), NOTHING);
+        assert_eq!(fixture.collect_after(PERIOD), [1]);
+    }
 }

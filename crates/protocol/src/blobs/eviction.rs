@@ -41,7 +41,7 @@ impl Collector {
         self.record_evictions(context, &evicted);
 
         self.update_sizes(view);
-        let excess_size = self.retention.get_unpinned_size().saturating_sub(self.config.max_size);
+        let excess_size = self.compute_excess_size(view);
         let (mut excess, mut outdated_ids) = (Selection::default(), Vec::new());
         for (payload_id, blob) in self.retention.iter_in_eviction_order() {
             if excess.size >= excess_size || blob.rank >= Rank::Pin {
@@ -57,6 +57,19 @@ impl Collector {
         self.record_evictions(context, &excess.payload_ids);
         evicted.extend(excess.payload_ids);
         evicted
+    }
+
+    /// Returns by how much the retained blobs exceed the size limit. Those that an unread manifest
+    /// may have do not count.
+    fn compute_excess_size(&self, view: &CollectorView<impl BlobUsers>) -> u64 {
+        let excess_size = self.retention.get_unpinned_size().saturating_sub(self.config.max_size);
+        if excess_size == 0 || !self.pins.has_unread_manifests() {
+            return excess_size;
+        }
+        let unclassified = self.retention.iter_in_eviction_order().filter(|(id, blob)| {
+            blob.rank < Rank::Pin && self.pins.find_unread_hold(view, id).is_some()
+        });
+        excess_size.saturating_sub(unclassified.map(|(_, blob)| blob.size).sum())
     }
 
     /// An upload or a repair in another form changes a blob's size, and so does each alternate copy.
@@ -77,7 +90,7 @@ impl Collector {
         context: &mut Context,
         view: &CollectorView<impl BlobUsers>,
         size: u64,
-        may_evict_pinned: bool,
+        is_for_manifest: bool,
     ) -> Vec<PayloadId> {
         if !self.is_caught_up {
             return Vec::new();
@@ -89,18 +102,11 @@ impl Collector {
         for payload_id in outdated.map(|(payload_id, _)| payload_id).collect::<Vec<_>>() {
             self.update_retention(view, payload_id);
         }
-        let selection = self.select_for_space(view, size, may_evict_pinned, false);
+        let selection = self.select_for_space(view, size, is_for_manifest, false);
         if selection.size < size {
             return Vec::new();
         }
         self.record_evictions(context, &selection.payload_ids);
-        self.prefetch.pause_transfers(view.now);
-        for payload_id in &selection.payload_ids {
-            if self.pins.find_rank(view.pools, payload_id) == Some(Rank::Channel) {
-                tracing::warn!(payload_hash = %payload_id, "the disk is full; evicting a channel's payload");
-                self.candidates.insert(*payload_id, view.now);
-            }
-        }
         selection.payload_ids
     }
 
@@ -110,10 +116,10 @@ impl Collector {
         &self,
         view: &CollectorView<impl BlobUsers>,
         size: u64,
-        may_evict_pinned: bool,
+        is_for_manifest: bool,
         includes_merge_holds: bool,
     ) -> u64 {
-        self.select_for_space(view, size, may_evict_pinned, includes_merge_holds).size.min(size)
+        self.select_for_space(view, size, is_for_manifest, includes_merge_holds).size.min(size)
     }
 
     fn list_predecessors(&self, view: &CollectorView<impl BlobUsers>) -> Predecessors {
@@ -142,28 +148,24 @@ impl Collector {
         &self,
         view: &CollectorView<impl BlobUsers>,
         size: u64,
-        may_evict_pinned: bool,
+        is_for_manifest: bool,
         includes_merge_holds: bool,
     ) -> Selection {
         let retained = self.retention.iter_in_eviction_order();
+        let unpinned = retained.take_while(|(_, blob)| blob.rank < Rank::Pin);
         let mut blobs: Vec<_> =
-            retained.map(|(id, blob)| (blob.rank, true, id, blob.size)).collect();
-        // Outside the index are the files of prefetches, and retracted payloads that a merge holds.
+            unpinned.map(|(id, blob)| (blob.rank, true, id, blob.size)).collect();
+        // Outside the index are the retracted payloads that a merge holds.
         for id in self.candidates.keys().filter(|id| self.retention.get_blob(id).is_none()) {
-            let (rank, blob) = match self.get_hold(view, id) {
-                Some(Hold::Merge) => (Rank::Ordinary, view.get_saved_blob(id)),
-                Some(Hold::PinnedVersion) if view.users.has_partial_file(id) => {
-                    (Rank::Channel, view.users.get_transferred_blob(id))
-                }
-                _ => continue,
-            };
-            blobs.extend(blob.map(|blob| (rank, false, *id, blob.size)));
+            if self.get_hold(view, id) == Some(Hold::Merge) {
+                let blob = view.get_saved_blob(id);
+                blobs.extend(blob.map(|blob| (Rank::Ordinary, false, *id, blob.size)));
+            }
         }
-        blobs.retain(|(rank, ..)| may_evict_pinned || *rank < Rank::Pin);
         let predecessors = self.list_predecessors(view);
-        blobs.sort_by_key(|&(rank, is_indexed, id, _)| {
-            let pinned_rank = (rank >= Rank::Pin).then_some(rank);
-            (pinned_rank, predecessors.all_ids.contains(&id), rank, is_indexed)
+        blobs.sort_by_cached_key(|&(rank, is_indexed, id, _)| {
+            let is_unclassified = self.pins.find_unread_hold(view, &id).is_some();
+            (is_indexed && is_unclassified, predecessors.all_ids.contains(&id), rank, is_indexed)
         });
 
         let (mut selection, mut selected_ids) = (Selection::default(), BTreeSet::new());
@@ -172,8 +174,11 @@ impl Collector {
             if selection.size >= size {
                 break;
             }
-            let is_evictable =
-                |hold: Hold| hold.yields_to_write() || includes_merge_holds && hold == Hold::Merge;
+            let is_evictable = |hold: Hold| {
+                hold.yields_to_write()
+                    || is_for_manifest && hold == Hold::MissingManifest
+                    || includes_merge_holds && hold == Hold::Merge
+            };
             if !selected_ids.contains(payload_id)
                 && !predecessors.newest_ids.contains(payload_id)
                 && (self.find_hold(view, payload_id, |id| selected_ids.contains(id)))

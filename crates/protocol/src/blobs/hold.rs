@@ -6,7 +6,7 @@ use mergemesh_crdt::{BlobUse, Membership, Pool, Pools};
 use mergemesh_types::{Hash, PayloadId, StoredBlob};
 use strum::IntoEnumIterator;
 
-use super::{Blobs, Collector, retention::Rank};
+use super::{Blobs, Collector};
 
 /// The variants are in ascending strength, and a blob with several holds has the strongest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::EnumIter)]
@@ -14,21 +14,25 @@ pub(crate) enum Hold {
     /// It was replaced or its pool deleted, and its period has not ended. This is the only hold that
     /// yields to the limit on the retained size.
     Retention,
-    /// It was replaced in a slot whose winner this node lacks.
+    /// This node is copying what its peers retain.
+    Backfill,
+    /// It was replaced in a slot whose winner this node lacks. This hold and the weaker ones yield
+    /// when a write needs space.
     Predecessor,
-    /// A pin or a channel may have it, whose manifest this node has yet to fetch.
+    /// A pin or a channel may have it, whose manifest this node has yet to fetch. It yields only
+    /// to that fetch, without which a full disk could never evict again.
     MissingManifest,
-    /// A pin or a channel has it. This hold and the weaker ones yield when a write needs space.
-    PinnedVersion,
     /// A merge may subtract it from a snapshot or from the sums in memory.
     Merge,
+    /// A pin or a channel has it.
+    PinnedVersion,
     /// It is the base of another file.
     Dependent,
     /// A pin or a channel may have it, whose manifest is being read.
     UnreadManifest,
     /// The published version, the running merge or the next set has it.
     Version,
-    /// A read is fetching or using it.
+    /// A read, a pin or a promotion is fetching or using it.
     Read,
     /// A publisher is fetching it for its next set.
     Publisher,
@@ -42,9 +46,41 @@ pub(crate) enum Hold {
     Record,
 }
 
+/// What the creation of a file may evict. Each variant includes the earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum EvictionScope {
+    Nothing,
+    /// Cached models and snapshots.
+    Recomputable,
+    /// Retained blobs that no pin or channel has.
+    Retained,
+    /// The file is the manifest of a pinned version, so it cannot wait until the node knows which
+    /// retained blobs that version has. The node fetches those again.
+    Unclassified,
+}
+
 impl Hold {
-    pub fn yields_to_write(self) -> bool {
-        self <= Self::PinnedVersion
+    pub(super) fn yields_to_write(self) -> bool {
+        self <= Self::Predecessor
+    }
+
+    /// Only a write that is planned or saved may delete what cannot be computed again.
+    fn get_eviction_scope(self) -> EvictionScope {
+        match self {
+            Self::Retention
+            | Self::Backfill
+            | Self::Predecessor
+            | Self::MissingManifest
+            | Self::UnreadManifest
+            | Self::Dependent => EvictionScope::Nothing,
+            Self::Merge | Self::Read | Self::Offer => EvictionScope::Recomputable,
+            Self::PinnedVersion
+            | Self::Version
+            | Self::Publisher
+            | Self::ServedChannel
+            | Self::Lease
+            | Self::Record => EvictionScope::Retained,
+        }
     }
 }
 
@@ -99,33 +135,53 @@ impl Collector {
         id: &PayloadId,
         is_evicted: impl Fn(&PayloadId) -> bool,
     ) -> Option<Hold> {
-        let is_restorable = match view.pools.get_blob_use(id) {
-            BlobUse::Required | BlobUse::Kept => return Some(Hold::Record),
-            BlobUse::Retained { .. } => true,
-            BlobUse::Unused => false,
-        };
+        self.iter_holds(view, id, is_evicted).next()
+    }
+
+    /// Returns what the file of the blob's transfer may evict for its own holds.
+    pub fn get_eviction_scope(
+        &self,
+        view: &CollectorView<impl BlobUsers>,
+        id: &PayloadId,
+    ) -> EvictionScope {
+        if self.pins.is_unread_manifest(id) {
+            return EvictionScope::Unclassified;
+        }
+        let is_needed_base = view.blobs.iter_dependents(id).next().is_some();
+        let scopes = self.iter_holds(view, id, |_| false).map(Hold::get_eviction_scope);
+        let scopes = scopes.chain(is_needed_base.then_some(EvictionScope::Retained));
+        scopes.max().unwrap_or(EvictionScope::Nothing)
+    }
+
+    /// Iterates over the blob's holds, the strongest first.
+    fn iter_holds(
+        &self,
+        view: &CollectorView<impl BlobUsers>,
+        id: &PayloadId,
+        is_evicted: impl Fn(&PayloadId) -> bool,
+    ) -> impl Iterator<Item = Hold> {
+        let blob_use = view.pools.get_blob_use(id);
+        let is_restorable = matches!(blob_use, BlobUse::Retained { .. });
         let is_saved = view.get_saved_blob(id).is_some();
         let is_retained = is_restorable && is_saved;
-        let is_used = |hold| view.users.has_hold(hold, id);
-        let unread_hold = self.pins.find_unread_hold(view, id).filter(|_| is_retained);
-        let is_applicable = |hold: &Hold| match *hold {
-            Hold::Record => false,
-            Hold::Lease | Hold::Offer | Hold::ServedChannel | Hold::Publisher => is_used(*hold),
-            Hold::Read => is_restorable && self.requests.contains_key(id),
-            Hold::Version => is_retained && is_used(*hold),
-            Hold::UnreadManifest | Hold::MissingManifest => unread_hold == Some(*hold),
-            Hold::Dependent => {
-                is_used(*hold) || view.blobs.iter_dependents(id).any(|id| !is_evicted(&id))
+        let unread_hold = is_retained.then(|| self.pins.find_unread_hold(view, id)).flatten();
+        Hold::iter().rev().filter(move |&hold| {
+            let is_used = || view.users.has_hold(hold, id);
+            match hold {
+                Hold::Record => blob_use >= BlobUse::Kept,
+                Hold::Lease | Hold::Offer | Hold::ServedChannel | Hold::Publisher => is_used(),
+                Hold::Read => is_restorable && (self.is_requested(id) || is_used()),
+                Hold::Version => is_retained && is_used(),
+                Hold::UnreadManifest | Hold::MissingManifest => unread_hold == Some(hold),
+                Hold::Dependent => {
+                    is_used() || view.blobs.iter_dependents(id).any(|id| !is_evicted(&id))
+                }
+                Hold::PinnedVersion => self.pins.is_pinned(view.pools, id),
+                Hold::Merge => is_saved && is_used(),
+                Hold::Predecessor => is_retained && !view.list_waiting_slots(id).is_empty(),
+                Hold::Backfill => is_restorable && self.backfill.contains_blob(id),
+                Hold::Retention => is_retained && !self.retention.has_expired(view.now, id),
             }
-            Hold::Merge => is_saved && is_used(*hold),
-            // Only a channel's current version is worth a transfer.
-            Hold::PinnedVersion => {
-                self.pins.find_rank(view.pools, id)
-                    >= Some(if is_saved { Rank::Pin } else { Rank::Channel })
-            }
-            Hold::Predecessor => is_retained && !view.list_waiting_slots(id).is_empty(),
-            Hold::Retention => is_retained && !self.retention.has_expired(view.now, id),
-        };
-        Hold::iter().rfind(is_applicable)
+        })
     }
 }

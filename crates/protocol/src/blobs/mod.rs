@@ -4,6 +4,7 @@
 //! a later verification is demoted to a transfer and keeps its valid chunks, so two damaged copies
 //! can repair each other. [`Blobs`] tracks the files, and [`Collector`] deletes each that has no [`Hold`].
 
+mod backfill;
 mod bases;
 mod collector;
 #[cfg(test)]
@@ -29,6 +30,7 @@ use mergemesh_types::{BlobFile, PayloadId};
 
 pub use self::{
     bases::BaseProblem,
+    hold::EvictionScope,
     pins::RollbackGaps,
     retention::{RetentionAge, RetentionConfig},
 };

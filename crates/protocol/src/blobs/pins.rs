@@ -38,8 +38,6 @@ struct PoolPins {
     next_index: u32,
     versions: BTreeMap<PayloadId, RoaringBitmap>,
     unread_manifests: BTreeSet<PayloadId>,
-    /// The union of the channels' current versions.
-    current: RoaringBitmap,
     is_deleted: bool,
 }
 
@@ -57,17 +55,10 @@ impl PoolPins {
         self.unread_manifests =
             manifests.into_iter().filter(|id| !self.versions.contains_key(id)).collect();
 
-        let heads = pool.channels.iter_channels().map(|(_, channel)| &channel.get_head().1);
-        let current: RoaringBitmap = heads
-            .filter_map(|head| self.versions.get(&head.current.version.manifest.get_payload_id()))
-            .flatten()
-            .collect();
-        let moved = std::mem::replace(&mut self.current, current) ^ &self.current;
         let is_toggled =
             std::mem::replace(&mut self.is_deleted, pool.is_deleted()) != self.is_deleted;
-        let changed =
-            self.indexes.iter().filter(|(_, index)| is_toggled || moved.contains(**index));
-        let mut changed_ids: Vec<_> = changed.map(|(id, _)| *id).collect();
+        let mut changed_ids =
+            if is_toggled { self.indexes.keys().copied().collect() } else { Vec::new() };
         if self.versions.len() < version_count {
             let pinned = self.versions.values().fold(RoaringBitmap::new(), |all, next| all | next);
             let unpinned = self.indexes.extract_if(.., |_, index| !pinned.contains(*index));
@@ -92,14 +83,10 @@ impl PoolPins {
 
     fn find_rank(&self, set: &OrSet, payload_id: &PayloadId) -> Option<Rank> {
         let contribution_id = derive_contribution_id(payload_id, set.get_open_revision(payload_id));
-        let index = *self.indexes.get(&contribution_id)?;
+        self.indexes.get(&contribution_id)?;
         // Without its add, the node knows neither the payload's size nor that it is still saved.
         set.get_saved(payload_id)?;
-        Some(match (self.is_deleted, self.current.contains(index)) {
-            (true, _) => Rank::DeletedPin,
-            (false, false) => Rank::Pin,
-            (false, true) => Rank::Channel,
-        })
+        Some(if self.is_deleted { Rank::DeletedPin } else { Rank::Pin })
     }
 }
 
@@ -128,6 +115,19 @@ impl PinIndex {
         let is_readable =
             |pins: &PoolPins| pins.unread_manifests.iter().any(|id| blobs.is_held(id));
         self.pools.get(pool_id).is_some_and(is_readable)
+    }
+
+    pub fn has_any_readable_manifest(&self, blobs: &Blobs) -> bool {
+        self.pools.keys().any(|pool_id| self.has_readable_manifest(pool_id, blobs))
+    }
+
+    pub fn has_unread_manifests(&self) -> bool {
+        self.pools.values().any(|pins| !pins.unread_manifests.is_empty())
+    }
+
+    /// Returns whether the blob is the unread manifest of an existing pool's pinned version.
+    pub fn is_unread_manifest(&self, id: &PayloadId) -> bool {
+        self.pools.values().any(|pins| !pins.is_deleted && pins.unread_manifests.contains(id))
     }
 
     /// Requests the unread manifests that are held.
@@ -175,8 +175,17 @@ impl PinIndex {
         pinning.filter_map(|(pins, set)| pins.find_rank(set, payload_id)).max()
     }
 
-    /// Returns a hold if one of the payload's pools has a manifest that has not been read. No node
-    /// fetches the manifests of a deleted pool, so a missing one gives no hold there.
+    /// Returns whether a pin or a channel of an existing pool has the payload.
+    pub fn is_pinned(&self, pools: &Pools, payload_id: &PayloadId) -> bool {
+        self.find_rank(pools, payload_id) == Some(Rank::Pin)
+    }
+
+    pub fn is_pinned_in_pool(&self, pool_id: &Hash, set: &OrSet, payload_id: &PayloadId) -> bool {
+        self.pools.get(pool_id).and_then(|pins| pins.find_rank(set, payload_id)) == Some(Rank::Pin)
+    }
+
+    /// Returns a hold if one of the payload's pools has a manifest that has not been read. The
+    /// manifests of a deleted pool expire, so a missing one gives no hold there.
     pub fn find_unread_hold(
         &self,
         view: &CollectorView<impl BlobUsers>,

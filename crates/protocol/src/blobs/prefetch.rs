@@ -1,32 +1,35 @@
-//! Fetches the replaced payloads of channels' current versions in the background, so that a rollback
-//! to a channel stays possible as nodes are replaced.
+//! Fetches retained blobs in the background: the replaced payloads of pinned versions, and those
+//! that a backfill has selected.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeMap;
 
 use mergemesh_types::{BlobRef, PayloadId};
 
 use super::{
     hold::{BlobUsers, CollectorView},
-    tuning::{MAX_ACTIVE_PREFETCHES, PREFETCH_IDLE_TIMEOUT, PREFETCH_PAUSE},
+    tuning::{MAX_ACTIVE_PREFETCHES, PREFETCH_IDLE_TIMEOUT, PREFETCH_UNIT_SIZES},
 };
 
 #[derive(Default)]
 pub(super) struct Prefetch {
-    queued: BTreeSet<PayloadId>,
-    started: BTreeSet<PayloadId>,
-    paused_until: Duration,
+    queued: BTreeMap<PayloadId, BlobRef>,
+    started: BTreeMap<PayloadId, BlobRef>,
+}
+
+/// A small blob counts as a fraction of a prefetch, so that thousands of them do not take hours.
+fn compute_load(payload: &BlobRef) -> u64 {
+    payload.size.clamp(PREFETCH_UNIT_SIZES.0, PREFETCH_UNIT_SIZES.1)
 }
 
 impl Prefetch {
-    pub fn add_payload(&mut self, payload_id: PayloadId) {
-        if !self.started.contains(&payload_id) {
-            self.queued.insert(payload_id);
+    pub fn add_payload(&mut self, payload: BlobRef) {
+        if !self.started.contains_key(&payload.get_payload_id()) {
+            self.queued.insert(payload.get_payload_id(), payload);
         }
     }
 
-    /// Leaves the space that an eviction has freed to the write that needed it.
-    pub fn pause_transfers(&mut self, now: Duration) {
-        self.paused_until = now + PREFETCH_PAUSE;
+    pub fn is_queued(&self, payload_id: &PayloadId) -> bool {
+        self.queued.contains_key(payload_id)
     }
 
     /// Returns the queued payloads that satisfy `is_needed` and should be fetched now.
@@ -35,21 +38,21 @@ impl Prefetch {
         view: &CollectorView<impl BlobUsers>,
         is_needed: impl Fn(&PayloadId) -> bool,
     ) -> Vec<BlobRef> {
-        self.started.retain(|id| view.users.get_last_progress(id).is_some());
+        self.started.retain(|id, _| view.users.get_last_progress(id).is_some());
         // A payload that no node supplies must not block the others.
-        let progress_times = self.started.iter().filter_map(|id| view.users.get_last_progress(id));
-        let active_count =
-            progress_times.filter(|time| view.now < *time + PREFETCH_IDLE_TIMEOUT).count();
+        let active = self.started.iter().filter(|(id, _)| {
+            let progress_time = view.users.get_last_progress(id);
+            progress_time.is_some_and(|time| view.now < time + PREFETCH_IDLE_TIMEOUT)
+        });
+        let mut load: u64 = active.map(|(_, payload)| compute_load(payload)).sum();
         let mut payloads = Vec::new();
-        while view.now >= self.paused_until
-            && active_count + payloads.len() < MAX_ACTIVE_PREFETCHES
-            && let Some(payload_id) = self.queued.pop_first()
+        while load < MAX_ACTIVE_PREFETCHES * PREFETCH_UNIT_SIZES.1
+            && let Some((payload_id, payload)) = self.queued.pop_first()
         {
             if is_needed(&payload_id) && !view.blobs.is_held(&payload_id) {
-                let mut sets = view.pools.iter_existing().map(|(.., pool)| &pool.contributions);
-                let saved = sets.find_map(|set| set.get_saved(&payload_id));
-                payloads.extend(saved.map(|saved| saved.get_payload()));
-                self.started.insert(payload_id);
+                load += compute_load(&payload);
+                payloads.push(payload);
+                self.started.insert(payload_id, payload);
             }
         }
         payloads

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use mergemesh_crdt::Pools;
+use mergemesh_crdt::{BlobUse, Pools};
 use mergemesh_types::PayloadId;
 
 use super::Blobs;
@@ -22,6 +22,10 @@ impl Recovery {
     }
 }
 
+fn is_needed(pools: &Pools, payload_id: &PayloadId) -> bool {
+    pools.get_blob_use(payload_id) >= BlobUse::Kept
+}
+
 impl Blobs {
     /// `missing_payload_ids` must include the transfers that the catch-up has started.
     pub fn start_recovery(
@@ -31,8 +35,7 @@ impl Blobs {
         missing_payload_ids: impl Iterator<Item = PayloadId>,
     ) {
         let payload_ids = self.iter_unsynced().chain(missing_payload_ids);
-        let pending_blobs =
-            payload_ids.filter(|payload_id| pools.is_referenced(payload_id)).collect();
+        let pending_blobs = payload_ids.filter(|payload_id| is_needed(pools, payload_id)).collect();
         self.recovery = Recovery { pending_blobs, start_time: now };
     }
 
@@ -53,9 +56,8 @@ impl Blobs {
     ) {
         let mut pending_blobs = std::mem::take(&mut self.recovery.pending_blobs);
         // No alarm ends the wait for a blob whose pool has been deleted since.
-        pending_blobs.retain(|payload_id| {
-            !is_unavailable(self, payload_id) && pools.is_referenced(payload_id)
-        });
+        pending_blobs
+            .retain(|payload_id| !is_unavailable(self, payload_id) && is_needed(pools, payload_id));
         self.recovery.pending_blobs = pending_blobs;
     }
 }

@@ -8,6 +8,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Bound::{Excluded, Unbounded},
     time::Duration,
 };
 
@@ -52,10 +53,8 @@ pub(super) enum Rank {
     DeletedBase,
     /// A file or a payload of a deleted pool's pin or channel.
     DeletedPin,
-    /// A payload of a pin or a channel. From this rank on, neither age nor the size limit applies.
+    /// A payload of a pin or a channel. It is never evicted.
     Pin,
-    /// A payload of a channel's current version.
-    Channel,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,14 +82,22 @@ pub(super) struct Retention {
     size: u64,
     /// The part of `size` below [`Rank::Pin`].
     unpinned_size: u64,
-    /// What the previous process saved, until the blob is inserted.
-    restored_ages: BTreeMap<PayloadId, RetentionAge>,
+    /// The removal id and time that the previous process or a peer has reported, until the blob is
+    /// inserted.
+    restored_ages: BTreeMap<PayloadId, (u64, Time)>,
 }
 
 impl Retention {
     pub fn new(restored_ages: Vec<RetentionAge>) -> Self {
-        let restored_ages = restored_ages.into_iter().map(|age| (age.payload_id, age)).collect();
-        Self { restored_ages, ..Self::default() }
+        let mut retention = Self::default();
+        restored_ages.into_iter().for_each(|age| retention.restore_age(Duration::ZERO, age));
+        retention
+    }
+
+    /// Lets the blob continue a period that had lasted `age` at `now`.
+    pub fn restore_age(&mut self, now: Duration, age: RetentionAge) {
+        let time = convert_duration(now) - convert_duration(age.age);
+        self.restored_ages.insert(age.payload_id, (age.removal_id, time));
     }
 
     pub fn clear_restored_ages(&mut self) {
@@ -100,7 +107,6 @@ impl Retention {
     /// Keeps the age of a blob whose `removal_id` has not changed.
     pub fn insert_blob(&mut self, now: Duration, payload_id: PayloadId, blob: RetainedBlob) {
         let restored = self.restored_ages.remove(&payload_id);
-        let restored = restored.map(|saved| (saved.removal_id, -convert_duration(saved.age)));
         let previous = self.entries.get(&payload_id).map(|(old, time)| (old.removal_id, *time));
         let time = match previous.or(restored) {
             Some((removal_id, time)) if removal_id == blob.removal_id => time,
@@ -155,12 +161,18 @@ impl Retention {
         self.eviction_order.iter().map(|(.., payload_id)| (*payload_id, self.entries[payload_id].0))
     }
 
-    pub fn list_ages(&self, now: Duration) -> Vec<RetentionAge> {
-        let describe_age = |(payload_id, (blob, time)): (&PayloadId, &(RetainedBlob, Time))| {
-            let age_ms = (convert_duration(now) - time) / 1_000_000;
-            let age = Duration::from_millis(age_ms as u64);
-            RetentionAge { payload_id: *payload_id, removal_id: blob.removal_id, age }
-        };
-        self.entries.iter().map(describe_age).collect()
+    /// Iterates in the order of ids, over those after `cursor`.
+    pub fn iter_ages(
+        &self,
+        now: Duration,
+        cursor: Option<PayloadId>,
+    ) -> impl Iterator<Item = RetentionAge> {
+        let describe_age =
+            move |(payload_id, (blob, time)): (&PayloadId, &(RetainedBlob, Time))| {
+                let age_ms = (convert_duration(now) - time) / 1_000_000;
+                let age = Duration::from_millis(age_ms as u64);
+                RetentionAge { payload_id: *payload_id, removal_id: blob.removal_id, age }
+            };
+        self.entries.range((cursor.map_or(Unbounded, Excluded), Unbounded)).map(describe_age)
     }
 }

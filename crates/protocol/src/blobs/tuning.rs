@@ -28,14 +28,21 @@ pub const AGE_SAVES_PER_PERIOD: u32 = 64;
 pub const AGE_SAVE_INTERVALS: (Duration, Duration) =
     (Duration::from_secs(1), Duration::from_secs(600));
 
-// Fetching the payloads of channels
+// Fetching retained blobs
 
 /// Leaves most of the link to the payloads that publishing waits for.
-pub const MAX_ACTIVE_PREFETCHES: usize = 4;
+pub const MAX_ACTIVE_PREFETCHES: u64 = 4;
+/// A blob of the second size counts as one prefetch, and a smaller one in proportion, down to the first.
+pub const PREFETCH_UNIT_SIZES: (u64, u64) = (256 << 10, 16 << 20);
 /// A prefetch without progress for this long no longer counts as active.
 pub const PREFETCH_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
-/// No prefetch starts for this long after an eviction for space.
-pub const PREFETCH_PAUSE: Duration = Duration::from_secs(10);
+/// The entries of one `RetentionPage`, of at most 200 bytes each.
+pub const RETENTION_PAGE_LENGTH: usize = 2048;
+/// A `RetentionRequest` without an answer is repeated after this time.
+pub const RETENTION_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// A backfill waits this long for peers that are catching up. In a cold start, the only survivor may
+/// do so a moment after the empty nodes.
+pub const PEER_CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 
 // The scrub
 

@@ -1,10 +1,11 @@
 //! Routes a blob between its transfer, its held file, the collector and those that wait for it.
 
+use mergemesh_crdt::BlobUse;
 use mergemesh_types::{BlobFile, BlobRef, PayloadId, UploadKey};
 
 use super::{BLOB_MAINTENANCE_INTERVAL, Core, views::is_leased};
 use crate::{
-    ChunkSet, Effect,
+    ChunkSet, Effect, EvictionScope,
     blobs::{ScanOutcome, SyncOutcome},
     transfer::{TransferOutput, has_every_chunk},
     wire::ReplicaStatus,
@@ -15,6 +16,8 @@ impl Core {
     pub(super) fn start_recovery(&mut self) {
         // Retractions and deletions that were stored until now have released nothing.
         self.release_all_blobs();
+        let pools = self.records.get_pools();
+        self.transfers.fetch_kept_blobs(&self.context, transfer_view!(self), pools);
         self.blobs.start_recovery(
             self.context.now,
             self.records.get_pools(),
@@ -143,7 +146,9 @@ impl Core {
     }
 
     pub(super) fn handle_no_space_for_file(&mut self, file: BlobFile) {
-        let payload_id = self.transfers.handle_no_space_for_file(&mut self.context, file);
+        let has_evicted = self.get_eviction_scope(file) >= EvictionScope::Retained;
+        let payload_id =
+            self.transfers.handle_no_space_for_file(&mut self.context, file, has_evicted);
         let Some(payload_id) =
             payload_id.filter(|payload_id| self.leases.includes_blob(payload_id))
         else {
@@ -192,10 +197,10 @@ impl Core {
         }
     }
 
-    pub(super) fn evict_retained_blobs(&mut self, size: u64, may_evict_pinned: bool) {
+    pub(super) fn evict_retained_blobs(&mut self, size: u64, is_for_manifest: bool) {
         let view = collector_view!(self);
         let evicted =
-            self.collector.evict_for_space(&mut self.context, view, size, may_evict_pinned);
+            self.collector.evict_for_space(&mut self.context, view, size, is_for_manifest);
         self.delete_blobs(evicted);
     }
 
@@ -212,12 +217,7 @@ impl Core {
         let view = collector_view!(self);
         let garbage = self.collector.collect_garbage(&mut self.context, view);
         self.delete_blobs(garbage);
-        // What the node needs in order to become ready goes first.
-        if self.has_published_initial_pools() && !self.blobs.is_recovering() {
-            for payload in self.collector.poll_prefetches(collector_view!(self)) {
-                self.transfers.fetch_blob(&self.context, transfer_view!(self), payload);
-            }
-        }
+        self.advance_prefetches();
     }
 
     pub(super) fn delete_blobs(&mut self, payload_ids: impl IntoIterator<Item = PayloadId>) {
@@ -230,7 +230,7 @@ impl Core {
 
     pub(super) fn start_background_syncs(&mut self) {
         // Once the first versions are published, only these fsyncs delay the node's readiness.
-        let is_urgent = self.blobs.is_recovering() && self.has_published_initial_pools();
+        let is_urgent = self.is_recovering() && self.has_published_initial_pools();
         self.blobs.start_background_syncs(&mut self.context, is_urgent, self.transfers.is_busy());
     }
 
@@ -240,14 +240,22 @@ impl Core {
     }
 
     pub(super) fn schedule_transfers(&mut self) {
-        let is_leased =
-            |payload_id: &PayloadId| is_leased(&self.coordinator, &self.leases, payload_id);
-        self.transfers.schedule_transfers(&mut self.context, transfer_view!(self), is_leased);
+        let (pools, may_evict) = (self.records.get_pools(), !self.transfers.has_eviction_failed());
+        // The failure of an offer or a read says nothing about a blob that may evict more.
+        let ignores_shortage = |id: &PayloadId| {
+            is_leased(&self.coordinator, &self.leases, id)
+                || may_evict
+                    && (pools.get_blob_use(id) >= BlobUse::Kept
+                        || self.collector.is_pinned(pools, id))
+        };
+        let view = transfer_view!(self);
+        self.transfers.schedule_transfers(&mut self.context, view, ignores_shortage);
     }
 
     pub(super) fn tick_blobs(&mut self) {
         self.transfers.handle_tick(&mut self.context, transfer_view!(self));
         self.start_background_syncs();
+        self.advance_backfill();
         if self.context.now >= self.next_blob_maintenance {
             self.next_blob_maintenance = self.context.now + BLOB_MAINTENANCE_INTERVAL;
             self.maintain_blobs();
@@ -266,6 +274,7 @@ impl Core {
         }
         self.blobs.prune_recovery(pools, |blobs, payload_id| {
             self.transfers.is_unavailable(blobs, payload_id)
+                || !pools.is_referenced(payload_id) && self.transfers.has_fetch_failed(payload_id)
         });
         if let Some(filter) = self.transfers.retry_idle_transfers(&mut self.context) {
             self.peers.dial_random_member(&mut self.context, &filter);

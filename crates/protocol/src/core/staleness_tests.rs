@@ -62,6 +62,10 @@ impl Fixture {
             self.now.elapsed = self.core.poll_timeout();
             for index in self.peers.clone() {
                 self.receive_summary(index, 1, Hash::default());
+                self.receive_message(
+                    index,
+                    Message::RetentionPage { cursor: None, entries: Vec::new() },
+                );
             }
             self.core.handle_event(self.now, Event::Timeout);
         }
@@ -151,6 +155,7 @@ fn a_disk_that_hangs_stops_the_pool_of_a_retraction_and_then_the_readiness() {
         MergeOutput { set_digest: Hash([1; 32]), model_hash: Hash([2; 32]), is_copy: false };
     fixture.core.handle_event(fixture.now, Event::MergeFinished { pool_id, result: Ok(output) });
     let is_withdrawal = |effect: &Effect| matches!(effect, Effect::Withdraw { .. });
+    fixture.run_for(Duration::from_millis(200));
     assert_eq!(fixture.core.check_readiness(), Ok(()));
 
     let retraction = create_retraction_record(pool_id, create_payload(2));

@@ -60,7 +60,7 @@ impl Core {
             Err(NotReady::PublishingFirstVersions)
         } else if self.publishers.lacks_space(publish_view!(self)) {
             Err(NotReady::NoSpaceForModel)
-        } else if self.blobs.is_recovering() {
+        } else if self.is_recovering() {
             Err(NotReady::Recovering)
         } else {
             Ok(())
@@ -117,7 +117,10 @@ impl Core {
 
     /// Lists what stops the pool's publication, and then the payloads that its versions omit.
     pub fn list_pool_problems(&self, pool_id: &Hash) -> Vec<PoolProblem> {
-        self.publishers.list_pool_problems(publish_view!(self), pool_id)
+        let mut problems = self.publishers.list_pool_problems(publish_view!(self), pool_id);
+        let (_, lost_ids) = self.partition_missing_pinned_payloads(pool_id);
+        problems.extend(lost_ids.into_iter().map(PoolProblem::PinnedPayloadUnavailable));
+        problems
     }
 
     /// Returns the newest version of the channel that this node has held since it caught up.
@@ -157,11 +160,13 @@ impl Core {
     }
 
     /// Returns how many of the pool's other files are being fetched: its base, its config and
-    /// tokenizer files, its inactive payloads, and the models and manifests of its pins and channels.
+    /// tokenizer files, its inactive payloads, and the models, manifests and replaced payloads of its
+    /// pins and channels.
     pub fn count_missing_files(&self, pool_id: &Hash) -> usize {
         self.get_pools()
             .get_pool(pool_id)
             .map_or(0, |pool| self.transfers.count_missing_files(pool))
+            + self.partition_missing_pinned_payloads(pool_id).0.len()
     }
 }
 
@@ -228,18 +233,11 @@ impl Core {
     pub fn compute_evictable_size(
         &self,
         size: u64,
-        may_evict_pinned: bool,
+        is_for_manifest: bool,
         is_after_snapshots: bool,
     ) -> u64 {
         let view = collector_view!(self);
-        self.collector.compute_evictable_size(view, size, may_evict_pinned, is_after_snapshots)
-    }
-
-    /// Returns whether the file may take only free space, because its size is not known yet or it is
-    /// fetched in the background.
-    pub fn is_limited_to_free_space(&self, file: BlobFile) -> bool {
-        file.blob.is_growing()
-            || self.collector.is_prefetched(collector_view!(self), &file.get_payload_id())
+        self.collector.compute_evictable_size(view, size, is_for_manifest, is_after_snapshots)
     }
 
     /// Returns whether a manifest of the pool's pinned versions is held, and has yet to be read.

@@ -70,8 +70,11 @@ fn a_lease_leaves_no_transfer_if_its_renewal_names_more_blobs() {
         core.count_blobs().1
     };
     for blob_count in 1..=2 {
-        let create_blob =
-            |number| LeasedBlob { blob: create_payload(number), must_reverify: false };
+        let create_blob = |number| LeasedBlob {
+            blob: create_payload(number),
+            must_reverify: false,
+            is_awaited: true,
+        };
         let blobs = (0..blob_count).map(create_blob).collect();
         let guard = Default::default();
         assert_eq!(count_transfers(Message::Prepare { write_id: 1, poll_ms: 0, blobs, guard }), 1);
@@ -91,8 +94,11 @@ fn a_failed_read_of_a_held_file_starts_a_scrub_of_the_others() {
         effects.iter().any(|effect| matches!(effect, Effect::ScrubFile(file) if *file == files[1]))
     };
     assert!(!is_scrubbed_after(Vec::new()));
-    let blobs =
-        files.map(|file| LeasedBlob { blob: file.blob.get_payload(), must_reverify: false });
+    let blobs = files.map(|file| LeasedBlob {
+        blob: file.blob.get_payload(),
+        must_reverify: false,
+        is_awaited: true,
+    });
     let message = Message::Prepare {
         write_id: 1,
         poll_ms: 0,

@@ -98,6 +98,7 @@ impl BlobUsers for Users<'_> {
     fn has_hold(&self, hold: Hold, payload_id: &PayloadId) -> bool {
         match hold {
             Hold::Lease => is_leased(self.coordinator, self.leases, payload_id),
+            Hold::Read => self.leases.retains_blob(payload_id),
             Hold::Offer => self.transfers.is_offered(payload_id),
             Hold::ServedChannel => self.channels.is_served(payload_id),
             Hold::Publisher => self.publishers.is_waiting_for_payload(self.pools, payload_id),

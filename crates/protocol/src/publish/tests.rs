@@ -266,7 +266,7 @@ fn a_published_payload_that_only_the_disk_refuses_stops_the_pool_and_stays_in_it
         let Some(Effect::CreateFile(partial_file)) = take_effects(context).pop() else {
             panic!("no file was created")
         };
-        transfers.handle_no_space_for_file(context, partial_file);
+        transfers.handle_no_space_for_file(context, partial_file, true);
         transfers.report_unavailable_blobs(now, blobs, node.records.get_pools());
     }
     assert_eq!(node.run_tick(), Some(PoolProblem::DiskFull));

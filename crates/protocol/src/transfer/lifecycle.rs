@@ -75,7 +75,10 @@ impl Transfers {
         let select_route = || Route::select_upstreams(view.peers, &offer.region, blob.size, now);
         let current = self.table.get(&blob.get_payload_id());
         if current.is_some_and(|current| {
-            current.blob != blob && current.is_sealed() && current.is_unstarted()
+            current.blob != blob
+                && current.is_sealed()
+                && current.is_unstarted()
+                && blob.size <= MAX_BLOB_SIZE
         }) {
             self.select_form(context, blob, Some(select_route()));
         } else if self.is_fetch_needed(view, &blob) {

@@ -15,12 +15,12 @@ use super::{
 use crate::{LinkId, blobs::Blobs, context::Context, peers::MemberFilter};
 
 impl Transfers {
-    /// `is_leased` returns whether a write is waiting for a blob.
+    /// `ignores_shortage` returns whether a blob tries to get space although another has just failed.
     pub fn schedule_transfers(
         &mut self,
         context: &mut Context,
         view: TransferView,
-        is_leased: impl Fn(&PayloadId) -> bool,
+        ignores_shortage: impl Fn(&PayloadId) -> bool,
     ) {
         self.announcer.flush_wants(context, view.links, &self.table);
         if !std::mem::take(&mut self.queue.is_dirty) || self.queue.is_empty() {
@@ -38,7 +38,7 @@ impl Transfers {
                 if !is_changed && pass.skip_transfer(transfer) {
                     return true;
                 }
-                if self.shortage.affects_transfer(transfer, now) && !is_leased(&payload_id) {
+                if self.shortage.affects_transfer(transfer, now) && !ignores_shortage(&payload_id) {
                     transfer.record_full_disk(now);
                 }
                 let is_offered = self.offers.get_offered_blob(&payload_id) == Some(transfer.blob);

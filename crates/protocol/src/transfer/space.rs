@@ -22,6 +22,8 @@ use crate::{blobs::Blobs, context::Context};
 pub(super) struct Shortage {
     size: u64,
     expiry: Duration,
+    /// Whether the blob did not fit even with an eviction of retained blobs.
+    has_evicted: bool,
 }
 
 impl Shortage {
@@ -40,6 +42,26 @@ impl Shortage {
 }
 
 impl Transfers {
+    /// Returns whether the current shortage also concerns the blobs that may evict retained ones.
+    pub fn has_eviction_failed(&self) -> bool {
+        self.shortage.has_evicted
+    }
+
+    /// Returns whether no node holds the blob, or this node's disk refuses it.
+    pub fn has_fetch_failed(&self, payload_id: &PayloadId) -> bool {
+        self.is_absent(payload_id) || self.is_disk_the_cause(payload_id)
+    }
+
+    /// Ends the pause after a full disk, since the blob may now evict more.
+    pub(super) fn retry_allocation(&mut self, payload_id: &PayloadId) {
+        if let Some(transfer) = self.table.get_mut(payload_id)
+            && transfer.suspension.lacks_space
+        {
+            transfer.suspension.end = Duration::ZERO;
+            self.queue.insert(transfer);
+        }
+    }
+
     pub fn lacks_space_for_blob(&self, payload_id: &PayloadId) -> bool {
         self.table
             .get_blocking_transfer(payload_id)
@@ -76,6 +98,7 @@ impl Transfers {
         &mut self,
         context: &mut Context,
         file: BlobFile,
+        has_evicted: bool,
     ) -> Option<PayloadId> {
         let file = self.resolve_file(file);
         let payload_id = file.get_payload_id();
@@ -83,8 +106,11 @@ impl Transfers {
         self.restart_transfer(context, payload_id, None);
         self.table.get_mut(&payload_id)?.record_full_disk(context.now);
         let shortage = &mut self.shortage;
-        if !shortage.includes_size(file.blob.size, context.now) {
-            *shortage = Shortage { size: file.blob.size, expiry: context.now + SUSPENSION };
+        let (size, now) = (file.blob.size, context.now);
+        let is_stronger = has_evicted && !shortage.has_evicted;
+        let is_weaker = !has_evicted && shortage.has_evicted && now < shortage.expiry;
+        if is_stronger || !is_weaker && !shortage.includes_size(size, now) {
+            *shortage = Shortage { size, expiry: now + SUSPENSION, has_evicted };
         }
         Some(payload_id)
     }

@@ -268,7 +268,10 @@ fn a_full_disk_pauses_a_transfer_unless_a_write_waits_for_it() {
     let (context, peers, blobs) = (&mut create_context(), create_peers(&[1]), create_blobs());
     let view = create_view(&peers, &blobs);
     let (mut transfers, file) = start_fetch(context, view, create_payload(1), &[1]);
-    assert_eq!(transfers.handle_no_space_for_file(context, file), Some(file.get_payload_id()));
+    assert_eq!(
+        transfers.handle_no_space_for_file(context, file, true),
+        Some(file.get_payload_id())
+    );
     transfers.schedule_transfers(context, view, |_| false);
     assert_effects!(
         context,

@@ -53,6 +53,7 @@ impl Transfers {
     /// Ends the protection of a blob whose record has arrived, so that a retraction stops it.
     pub fn end_offer_protection(&mut self, payload_id: &PayloadId) {
         self.offers.end_protection(payload_id);
+        self.retry_allocation(payload_id);
     }
 
     /// Offers an upload at its first chunk.

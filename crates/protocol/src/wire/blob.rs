@@ -35,6 +35,8 @@ pub struct LeasedBlob {
     pub blob: BlobRef,
     /// Whether a copy that the replica already holds must be read back and verified again.
     pub must_reverify: bool,
+    /// Whether the replica must hold the blob durably. Otherwise it only keeps a copy that it has.
+    pub is_awaited: bool,
 }
 
 /// Returns the id under which every node queues the decoding of the team's payloads.

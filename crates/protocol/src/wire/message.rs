@@ -13,7 +13,7 @@ use super::{
     member::Member,
     query::{QueryId, QueryRequest, QueryResult},
 };
-use crate::RequestId;
+use crate::{RequestId, RetentionAge};
 
 /// A description of a node's state, of constant size in a running fleet. It doubles as the heartbeat.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -196,6 +196,16 @@ pub enum Message {
     /// Payloads that the sender lacks and expects, each with the milliseconds since it last advanced in
     /// the queue of a node whose neighbors have it.
     Queued(Vec<(PayloadId, u32)>),
+
+    /// Asks for the retained blobs that the receiver holds, in the order of their ids, after `cursor`.
+    RetentionRequest {
+        cursor: Option<PayloadId>,
+    },
+    /// The last page is the first that is not full.
+    RetentionPage {
+        cursor: Option<PayloadId>,
+        entries: Vec<(StoredBlob, RetentionAge)>,
+    },
 }
 
 impl Message {

@@ -22,7 +22,8 @@ mod tuning;
 
 pub(crate) use self::{
     coordinator::{
-        Coordinator, FinishedWrite, WriteOutput, check_upload, select_intended_replicas,
+        Coordinator, FinishedWrite, WriteOutput, check_upload, check_write,
+        select_intended_replicas,
     },
     replica::{CommitOutcome, LeaseKey, Leases},
 };

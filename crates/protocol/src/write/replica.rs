@@ -31,6 +31,8 @@ pub(crate) struct Leases {
 
 struct Lease {
     blobs: BTreeMap<PayloadId, LeasedBlob>,
+    /// The blobs that it protects from eviction, without waiting for them.
+    retained_ids: BTreeSet<PayloadId>,
     /// The blobs that were not verified and durable at their last check.
     pending_payload_ids: BTreeSet<PayloadId>,
     verified_after: Duration,
@@ -126,6 +128,10 @@ impl Leases {
         self.leases.values().any(|lease| lease.includes_blob(payload_id))
     }
 
+    pub fn retains_blob(&self, payload_id: &PayloadId) -> bool {
+        self.leases.values().any(|lease| lease.retained_ids.contains(payload_id))
+    }
+
     pub fn iter_payload_ids(&self) -> impl Iterator<Item = PayloadId> {
         self.leases.values().flat_map(|lease| lease.blobs.keys().copied())
     }
@@ -219,9 +225,13 @@ impl Leases {
     ) {
         context.retain_link(key.0);
         let expiry = context.now + LEASE_TIMEOUT;
+        let select_blobs = |is_awaited| blobs.iter().filter(move |it| it.is_awaited == is_awaited);
         let lease = self.leases.entry(key).or_insert_with(|| Lease {
             // An upload that equals the base comes after it, so it is still verified again.
-            blobs: blobs.iter().map(|leased| (leased.blob.get_payload_id(), *leased)).collect(),
+            blobs: select_blobs(true)
+                .map(|leased| (leased.blob.get_payload_id(), *leased))
+                .collect(),
+            retained_ids: select_blobs(false).map(|leased| leased.blob.get_payload_id()).collect(),
             pending_payload_ids: BTreeSet::new(),
             verified_after: context.now.saturating_sub(VERIFICATION_VALIDITY),
             expiry,

@@ -140,6 +140,8 @@ pub enum WriteRequest {
         /// Whether the client named the digest, so that a retry means the same version.
         is_digest_explicit: bool,
         requester: Requester,
+        /// The set of the pin's version.
+        contributions: ContributionSet,
     },
     Promote(Box<PromoteRequest>),
     RetractTeam(TeamRequest),

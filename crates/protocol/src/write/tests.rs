@@ -237,7 +237,7 @@ fn a_replica_confirms_each_phase_only_after_its_fsync() {
         context,
         key,
         0,
-        &[LeasedBlob { blob: file.blob.get_payload(), must_reverify: true }],
+        &[LeasedBlob { blob: file.blob.get_payload(), must_reverify: true, is_awaited: true }],
     );
     assert_eq!(
         poll_status(&mut leases, context, &node),
@@ -268,7 +268,10 @@ fn a_replica_declines_before_its_catch_up_and_declines_uploads_on_a_full_disk() 
     node.records.add_to_backlog(&[create_add_record(node.pool_id, blob)], true);
     for (must_reverify, expected) in [(true, Err(ReplicaStatus::DiskFull)), (false, Ok(()))] {
         assert_eq!(
-            leases.check_prepare(node.get_view(), &[LeasedBlob { blob, must_reverify }]),
+            leases.check_prepare(
+                node.get_view(),
+                &[LeasedBlob { blob, must_reverify, is_awaited: true }]
+            ),
             expected
         );
     }

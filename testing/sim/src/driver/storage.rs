@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use mergemesh_crdt::Record;
-use mergemesh_protocol::{ChunkSet, Event, Member, RetentionAge};
+use mergemesh_protocol::{ChunkSet, Event, EvictionScope, Member, RetentionAge};
 use mergemesh_types::{BlobFile, PayloadId};
 use rand::RngExt;
 
@@ -181,29 +181,32 @@ impl World {
         self.access_file(node, 0, move |world| {
             let is_read = !world.draw_io_error(node)
                 && world.get_process(node).is_some_and(|it| it.get_file(manifest_id.0).is_some());
-            if let Some(Process { observation, .. }) = world.get_process(node) {
-                observation.read_manifests.remove(&manifest_id.0);
-                observation.read_manifests.extend(is_read.then_some(manifest_id.0));
-            }
             let contribution_ids = is_read
                 .then(|| world.workload.manifests.get(&manifest_id).cloned().unwrap_or_default());
             Event::ManifestRead { manifest_id, contribution_ids }
         });
     }
 
+    /// Returns how many bytes the disk lacks for `file`.
+    pub fn compute_shortfall(&self, node: usize, file: BlobFile) -> u64 {
+        let disk = &self.hosts[node].disk;
+        (disk.get_used_size() + get_initial_size(&file.blob)).saturating_sub(disk.capacity)
+    }
+
     /// Returns false if the disk is full. The process may then have crashed.
-    pub fn allocate_file(&mut self, node: usize, file: BlobFile, name: Name) -> bool {
-        let disk = &mut self.hosts[node].disk;
-        let is_created = disk.create_file(file, name);
-        if !is_created {
-            let size =
-                (disk.get_used_size() + get_initial_size(&file.blob)).saturating_sub(disk.capacity);
-            let is_limited = |process: &mut Process| process.core.is_limited_to_free_space(file);
-            if name == Name::Upload || !self.get_process(node).is_some_and(is_limited) {
-                self.deliver_event(node, Event::SpaceNeeded { size, may_evict_pinned: true });
-            }
+    fn allocate_file(&mut self, node: usize, file: BlobFile, name: Name) -> bool {
+        if self.hosts[node].disk.create_file(file, name) {
+            return true;
         }
-        is_created
+        let scope = self.get_process(node).map(|process| process.core.get_eviction_scope(file));
+        let is_defect = self.scenario.defect == Some(Defect::EvictForAnyFile);
+        if scope >= Some(EvictionScope::Retained) || is_defect {
+            let (size, is_for_manifest) =
+                (self.compute_shortfall(node, file), scope == Some(EvictionScope::Unclassified));
+            self.check_space_request(node, file, is_for_manifest);
+            self.deliver_event(node, Event::SpaceNeeded { size, is_for_manifest });
+        }
+        false
     }
 
     pub(super) fn create_file(&mut self, node: usize, file: BlobFile) {

@@ -47,6 +47,7 @@ impl World {
                 let free_size = self.rng.random_range(0..self.scenario.max_payload_size / 4);
                 let disk = &mut self.hosts[node].disk;
                 disk.capacity = disk.get_used_size() + free_size;
+                self.read_replaced_payloads(node);
                 self.schedule_step(duration, move |world| {
                     world.hosts[node].disk.capacity = u64::MAX;
                     world.observe_impairment(node);

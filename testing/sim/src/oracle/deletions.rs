@@ -108,13 +108,13 @@ impl World {
     }
 
     /// Returns the bytes that count against the size limit: the node's files of deleted pools, and of
-    /// replaced contributions that it does not know a pin or a channel to have.
+    /// replaced contributions that no pin or channel has.
     fn compute_retained_size(&self, node: usize, ledger: &Ledger) -> u64 {
         let mut hashes = BTreeSet::new();
         for pool_id in ledger.iter_unpurged_pools() {
             let is_deleted = ledger.is_pool_deleted(&pool_id);
             let unpinned = (ledger.iter_replaced(pool_id))
-                .filter(|tag| is_deleted || !self.is_known_as_pinned(node, ledger, *tag));
+                .filter(|tag| is_deleted || !self.is_pinned(ledger, *tag));
             hashes.extend(unpinned.map(|tag| tag.payload_hash));
             if self.get_deletion(ledger, pool_id).is_some() {
                 hashes.extend(ledger.iter_blobs(pool_id));
@@ -141,7 +141,8 @@ impl World {
     ) -> Result<bool, &'static str> {
         let (observation, config) = (&process.observation, self.scenario.retention);
         let ledger = &observation.ledger;
-        let needs_space = observation.space_request_time == Some(self.now);
+        let space_request = observation.space_request.filter(|(time, _)| *time == self.now);
+        let needs_space = space_request.is_some();
         // The time and the retention period of each removal.
         let mut removals = Vec::new();
         for pool_id in ledger.iter_unpurged_pools().filter(|id| ledger.get_definition(id).is_some())
@@ -170,7 +171,13 @@ impl World {
                 && let Some(time) = self.get_replacement_time(ledger, tag)
             {
                 self.check_replaced_eviction(node, process, tag, needs_space)?;
-                if !needs_space && !ledger.is_pool_deleted(&pool_id) && self.is_pinned(ledger, tag)
+                // A node needs room for a manifest before it can know which payloads that has.
+                let needs_manifest = space_request
+                    .is_some_and(|(_, is_for_manifest)| is_for_manifest)
+                    && iter_manifests(ledger, pool_id).any(|it| process.get_file(it).is_none());
+                if !needs_manifest
+                    && !ledger.is_pool_deleted(&pool_id)
+                    && self.is_pinned(ledger, tag)
                 {
                     return Err("a pin or a channel has it");
                 }

@@ -22,6 +22,7 @@ mod settlement;
 mod sharing;
 mod slot_versions;
 mod slot_writes;
+mod space_requests;
 mod state;
 mod versions;
 mod writes;
@@ -155,8 +156,8 @@ pub(crate) struct Observation {
     unreadable_blobs: BTreeSet<Hash>,
     /// The blob hash and the index of each chunk that a scan has not found valid in those blobs.
     damaged_chunks: BTreeSet<(Hash, u32)>,
-    /// The hashes of the manifests whose last read has succeeded.
-    pub read_manifests: BTreeSet<Hash>,
+    /// The blobs that a `Prepare` has asked the process to hold.
+    leased_blobs: BTreeSet<Hash>,
     /// By file id, the files that the disk has yet to create.
     pub requested_files: BTreeMap<u64, StoredBlob>,
     /// By pool id, the payloads that its last merge was allowed to omit.
@@ -176,8 +177,8 @@ pub(crate) struct Observation {
     lacks_record_space: bool,
     /// The ids of the files that the process has created and not yet found complete.
     unverified_files: BTreeSet<u64>,
-    /// When the driver last reported a lack of disk space.
-    space_request_time: Option<Duration>,
+    /// When the driver last reported a lack of disk space, and whether that was for a manifest.
+    space_request: Option<(Duration, bool)>,
     /// The refreshes and queries that have not been answered.
     requests: BTreeSet<RequestId>,
 }
@@ -247,7 +248,12 @@ impl World {
             {
                 observation.unverified_files.remove(&file.file_id);
             }
-            Event::SpaceNeeded { .. } => observation.space_request_time = Some(now),
+            Event::SpaceNeeded { is_for_manifest, .. } => {
+                observation.space_request = Some((now, *is_for_manifest))
+            }
+            Event::Message { message: Message::Prepare { blobs, .. }, .. } => {
+                observation.leased_blobs.extend(blobs.iter().map(|leased| leased.blob.hash))
+            }
             _ => {}
         }
     }

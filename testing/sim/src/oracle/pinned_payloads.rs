@@ -1,4 +1,4 @@
-//! The replaced payloads of pins and channels, which only a write's need for space may evict.
+//! The replaced payloads of pins and channels, which every node keeps.
 
 use std::collections::BTreeSet;
 
@@ -24,32 +24,25 @@ impl World {
         iter_manifests(ledger, tag.pool_id).any(|hash| self.has_contribution(&hash, tag))
     }
 
-    /// Returns whether a manifest that the node has read, and still holds, has the contribution.
-    pub(super) fn is_known_as_pinned(&self, node: usize, ledger: &Ledger, tag: Tag) -> bool {
-        let Some(process) = &self.hosts[node].process else { return false };
-        iter_manifests(ledger, tag.pool_id).any(|hash| {
-            process.observation.read_manifests.contains(&hash)
-                && process.get_file(hash).is_some()
-                && self.has_contribution(&hash, tag)
-        })
+    /// Iterates over the replaced payloads that a pin or a channel of the pool has, unless its
+    /// manifest is lost. Every node must fetch them, or raise the alarm.
+    pub(super) fn iter_pinned_payloads(
+        &self,
+        ledger: &Ledger,
+        pool_id: Hash,
+    ) -> impl Iterator<Item = Hash> {
+        let is_available = |hash: &Hash| self.hosts.iter().any(|it| it.disk.has_intact_copy(*hash));
+        let manifests: Vec<_> = iter_manifests(ledger, pool_id).filter(is_available).collect();
+        (ledger.iter_replaced(pool_id))
+            .filter(move |tag| manifests.iter().any(|hash| self.has_contribution(hash, *tag)))
+            .map(|tag| tag.payload_hash)
     }
 
-    /// Returns the replaced payloads of channels' current versions, which every node must fetch if
-    /// some node has them and their manifest.
-    pub(super) fn list_channel_payloads(&self, ledger: &Ledger) -> BTreeSet<Hash> {
-        let is_available = |hash| self.hosts.iter().any(|host| host.disk.has_intact_copy(hash));
-        let mut hashes = BTreeSet::new();
-        for (pool_id, _) in ledger.iter_pools().filter(|(id, _)| !ledger.requires_upgrade(id)) {
-            for (_, channel) in ledger.iter_channels(&pool_id) {
-                let manifest_hash = channel.get_head().1.current.version.manifest.hash;
-                let tags = ledger.iter_replaced(pool_id).filter(|tag| {
-                    self.has_contribution(&manifest_hash, *tag)
-                        && is_available(manifest_hash)
-                        && is_available(tag.payload_hash)
-                });
-                hashes.extend(tags.map(|tag| tag.payload_hash));
-            }
-        }
-        hashes
+    /// Returns those of all pools that some node has.
+    pub(super) fn list_pinned_payloads(&self, ledger: &Ledger) -> BTreeSet<Hash> {
+        let pools = ledger.iter_pools().filter(|(id, _)| !ledger.requires_upgrade(id));
+        (pools.flat_map(|(pool_id, _)| self.iter_pinned_payloads(ledger, pool_id)))
+            .filter(|hash| self.hosts.iter().any(|host| host.disk.has_intact_copy(*hash)))
+            .collect()
     }
 }

@@ -26,12 +26,12 @@ struct FinalState {
     /// Blobs whose record has outlived every copy.
     lost_blobs: BTreeSet<Hash>,
     retained: RetainedBlobs,
-    channel_payloads: BTreeSet<Hash>,
+    pinned_payloads: BTreeSet<Hash>,
 }
 
 /// Fails unless the node names exactly the lost blobs that its pools need and that it does not hold,
 /// and the pools that require an upgrade.
-fn check_alarms(process: &Process, state: &FinalState) -> Result<(), String> {
+fn check_alarms(world: &World, process: &Process, state: &FinalState) -> Result<(), String> {
     let (core, ledger) = (&process.core, &process.observation.ledger);
     let is_missing =
         |hash: &Hash| state.lost_blobs.contains(hash) && core.get_file(&PayloadId(*hash)).is_none();
@@ -45,8 +45,18 @@ fn check_alarms(process: &Process, state: &FinalState) -> Result<(), String> {
             ));
         }
         let named = problems.iter().map(|problem| problem.get_unavailable_id().map(|id| id.0));
+        let pinned = (world.iter_pinned_payloads(ledger, pool_id))
+            .filter(|hash| core.get_file(&PayloadId(*hash)).is_none());
         let expected: BTreeSet<_> =
-            ledger.iter_blobs(pool_id).filter(is_missing).map(Some).collect();
+            ledger.iter_blobs(pool_id).filter(is_missing).chain(pinned).map(Some).collect();
+        // Only the nodes that had read a manifest before its loss know its payloads.
+        let is_optional = |hash: &Hash| {
+            let tag = ledger.find_saved(pool_id, *hash);
+            !expected.contains(&Some(*hash))
+                && tag.is_some_and(|tag| world.is_pinned(ledger, tag))
+                && !world.hosts.iter().any(|host| host.disk.has_intact_copy(*hash))
+        };
+        let named = named.filter(|hash| !hash.as_ref().is_some_and(is_optional));
         if named.collect::<BTreeSet<_>>() != expected {
             return Err(format!(
                 "reports {problems:?} for pool {pool_id:?}, but lacks {expected:?}"
@@ -107,9 +117,9 @@ impl World {
                 sets.insert(pool_id, set);
             }
         }
-        let (retained, channel_payloads) =
-            (self.list_retained_blobs(ledger), self.list_channel_payloads(ledger));
-        FinalState { sets, blobs, lost_blobs, retained, channel_payloads }
+        let (retained, pinned_payloads) =
+            (self.list_retained_blobs(ledger), self.list_pinned_payloads(ledger));
+        FinalState { sets, blobs, lost_blobs, retained, pinned_payloads }
     }
 
     /// Returns the final state if all running nodes have the same records.
@@ -242,7 +252,7 @@ impl World {
         for (node, process) in self.iter_processes() {
             self.check_files(node, process, &state)
                 .and_then(|()| self.check_resources(node, process, &state))
-                .and_then(|()| check_alarms(process, &state))
+                .and_then(|()| check_alarms(self, process, &state))
                 .map_err(|reason| format!("node{node} {reason}"))?;
             total_link_count += process.links.len();
         }
@@ -297,7 +307,7 @@ impl World {
         match state
             .blobs
             .iter()
-            .chain(&state.channel_payloads)
+            .chain(&state.pinned_payloads)
             .find(|hash| disk.iter_copies(**hash).next().is_none())
         {
             Some(hash) => Err(format!("lacks blob {hash:?}")),

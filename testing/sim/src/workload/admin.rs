@@ -2,7 +2,7 @@
 
 use mergemesh_crdt::{Pin, PinnedVersion, PoolFiles, Revocation, RevokedTokens};
 use mergemesh_protocol::WriteRequest;
-use mergemesh_types::{BlobRef, Hash};
+use mergemesh_types::{BlobRef, ContributionSet, Hash};
 use rand::{RngExt, seq::IndexedRandom};
 
 use super::{ADMIN_TEAM, SMALL_PAYLOAD_SIZE, create_requester};
@@ -25,6 +25,7 @@ impl World {
                 self.send_with_duplicates(create_unpin(pin.clone()));
                 let pin = Pin { revision: pin.revision + 1, ..pin };
                 Some(WriteRequest::Pin {
+                    contributions: self.workload.pinned_sets[&pin.set_digest].clone(),
                     pin,
                     is_digest_explicit: true,
                     requester: create_requester(ADMIN_TEAM),
@@ -79,7 +80,10 @@ impl World {
             manifest,
             team: requester.team.clone(),
         };
-        Some(WriteRequest::Pin { pin, is_digest_explicit: self.draw_bool(0.8), requester })
+        let contributions: ContributionSet = version.contributions.iter().copied().collect();
+        self.workload.pinned_sets.insert(set_digest, contributions.clone());
+        let is_digest_explicit = self.draw_bool(0.8);
+        Some(WriteRequest::Pin { pin, is_digest_explicit, requester, contributions })
     }
 
     fn draw_unpin(&mut self, pin: Pin) -> WriteRequest {

@@ -36,6 +36,8 @@ pub(crate) struct Workload {
     pins: Vec<Pin>,
     /// Versions that some node has served, each with its pool id.
     versions: Vec<(Hash, Version)>,
+    /// The set of each pin, by its digest.
+    pinned_sets: std::collections::BTreeMap<Hash, mergemesh_types::ContributionSet>,
     /// By manifest hash, the contribution ids of each version that a request has tried to pin.
     pub manifests: std::collections::BTreeMap<Hash, Vec<Hash>>,
     total_size: u64,

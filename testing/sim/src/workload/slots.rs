@@ -179,6 +179,23 @@ impl World {
         }
     }
 
+    /// Reads the earlier versions whose payloads only other nodes have.
+    pub fn read_replaced_payloads(&mut self, node: usize) {
+        self.schedule_work(node, Duration::ZERO, move |world| {
+            let Some(process) = &world.hosts[node].process else { return };
+            let ledger = &process.observation.ledger;
+            let tags = ledger.iter_pools().flat_map(|(pool_id, _)| ledger.iter_replaced(pool_id));
+            let payloads =
+                tags.filter(|tag| process.get_file(tag.payload_hash).is_none()).filter_map(|tag| {
+                    let mut files =
+                        world.iter_processes().map(|(_, it)| it.get_file(tag.payload_hash));
+                    Some(files.find_map(|file| file)?.blob.get_payload())
+                });
+            let event = Event::RetainedBlobsNeeded(payloads.collect());
+            world.deliver_event(node, event);
+        });
+    }
+
     /// A read of an earlier version makes its node fetch the replaced payloads that it lacks.
     fn request_retained_payload(&mut self, push: Push) {
         let node = self.draw_node();

@@ -7,27 +7,36 @@ use mergemesh_api::{
     PoolAddress, Principal, UnpinParameters, VersionSelector, validate_pin_name,
 };
 use mergemesh_crdt::{Pin, PinElement, PinSet, PinnedVersion};
-use mergemesh_protocol::{Action, ActionKind, Core, WriteRequest};
+use mergemesh_protocol::{Action, ActionKind, Core, WriteAck, WriteError, WriteRequest};
 use mergemesh_types::{BlobRef, Hash, PayloadId};
 use tokio::time::Instant;
 
 use crate::{
     Node, OpenBlob, ResolvedVersion, VersionDescription,
-    driver::{StateCondition, WriteResult},
+    driver::StateCondition,
     service::{
         Access,
         channels::reads::find_channel,
         channels::rollback_states::RollbackStates,
+        convert_write_error,
         upload::convert_disk_error,
-        writes::{create_requester, wait_for_ack},
+        writes::{create_requester, wait_for_result},
     },
-    storage::StagedBlob,
-    storage::read_contributions,
+    space::{Demand, SpaceLoan},
+    storage::{PayloadHold, StagedBlob, read_contributions},
     threads::run_and_wait,
 };
 
 /// How long a read waits for a pin's file that this node is still fetching.
 const PIN_FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The files of a version that a write is about to pin.
+pub(crate) struct StagedVersion {
+    blobs: Vec<StagedBlob>,
+    loan: SpaceLoan,
+    /// Keeps the version's payloads until the write leases them.
+    hold: PayloadHold,
+}
 
 fn has_files(core: &Core, version: &PinnedVersion) -> bool {
     version.get_blobs().iter().all(|blob| core.get_file(&blob.get_payload_id()).is_some())
@@ -69,9 +78,11 @@ impl Node {
     pub(crate) async fn stage_version(
         &self,
         ResolvedVersion { description, model }: ResolvedVersion,
-    ) -> Result<(PinnedVersion, Vec<StagedBlob>), ApiError> {
+    ) -> Result<(PinnedVersion, StagedVersion), ApiError> {
         let storage = self.0.components.storage.clone();
         let stage_files = move || {
+            let payload_ids = description.contributions.iter().map(|entry| entry.get_payload_id());
+            let (hold, loan) = (storage.hold_payloads(payload_ids), storage.create_loan());
             let bytes =
                 postcard::to_stdvec(&description.contributions).map_err(io::Error::other)?;
             let manifest = BlobRef { hash: Hash::hash_bytes(&bytes), size: bytes.len() as u64 };
@@ -80,28 +91,38 @@ impl Node {
                 model: model.get_blob(),
                 manifest,
             };
-            let staged_model = storage.stage_model(&model)?;
+            let staged_model =
+                storage.stage_model(&model, Demand::Upload(version.model.size, &loan))?;
             // A new file is synced by the write, together with the replicas' files. One that
             // replaces a held file must be durable first.
             let sync_replacement = |staged: StagedBlob| {
                 let is_replacement = storage.is_blob_held(&staged.file.get_payload_id());
                 if is_replacement { storage.sync_staged_blob(staged) } else { Ok(staged) }
             };
-            let staged = [storage.stage_copy(manifest, &bytes)?, staged_model];
-            Ok((version, staged.into_iter().map(sync_replacement).collect::<io::Result<_>>()?))
+            let demand = Demand::Upload(manifest.size, &loan);
+            let staged = [storage.stage_copy(manifest, &bytes, demand)?, staged_model];
+            let blobs = staged.into_iter().map(sync_replacement).collect::<io::Result<_>>()?;
+            Ok((version, StagedVersion { blobs, loan, hold }))
         };
         run_and_wait(stage_files).await.map_err(convert_disk_error)
     }
 
-    pub(crate) fn start_staged_write(
+    /// `staged` is `None` if the version's files are pinned already.
+    pub(crate) async fn write_version(
         &self,
-        uploads: Vec<StagedBlob>,
+        staged: Option<StagedVersion>,
         request: WriteRequest,
-    ) -> WriteResult {
-        let mut write = self.0.driver.prepare_write();
-        let _unused: Vec<_> =
-            uploads.into_iter().map(|staged| write.add_staged_blob(staged)).collect();
-        write.start_write(request, Duration::ZERO)
+    ) -> Result<WriteAck, WriteError> {
+        let Some(StagedVersion { blobs, loan, hold: _hold }) = staged else {
+            let result = self.0.driver.prepare_write().start_write(request, Duration::ZERO);
+            return wait_for_result(result).await;
+        };
+        let result = {
+            let mut write = self.0.driver.prepare_write();
+            let _unused: Vec<_> = blobs.into_iter().map(|it| write.add_staged_blob(it)).collect();
+            write.start_write(request, Duration::ZERO)
+        };
+        wait_for_result(self.settle_loan(result, loan)).await
     }
 
     pub async fn pin_version(
@@ -119,14 +140,15 @@ impl Node {
         let version = self.select_written_version(address, parameters.version).await?;
         let resolved = self.resolve_version(address, &version, Access::New).await?;
         let VersionDescription { pool_id, model_hash, .. } = resolved.description;
-        let (PinnedVersion { set_digest, model, manifest }, uploads) =
+        let contributions = resolved.description.contributions.clone();
+        let (PinnedVersion { set_digest, model, manifest }, staged) =
             self.stage_version(resolved).await?;
         let (revision, team) = (parameters.revision.unwrap_or(0), principal.team.clone());
         let pin =
             Pin { pool_id, name: name.to_owned(), set_digest, revision, manifest, model, team };
         let requester = create_requester(principal);
-        let request = WriteRequest::Pin { pin, is_digest_explicit, requester };
-        let ack = wait_for_ack(self.start_staged_write(uploads, request)).await?;
+        let request = WriteRequest::Pin { pin, is_digest_explicit, requester, contributions };
+        let ack = self.write_version(Some(staged), request).await.map_err(convert_write_error)?;
         Ok(PinCreated {
             name: name.to_owned(),
             set_digest,

@@ -8,7 +8,7 @@ use mergemesh_api::{
 };
 use mergemesh_crdt::{Channel, PinnedVersion, Promotion, Record};
 use mergemesh_protocol::{
-    Action, ActionKind, ChannelError, PromoteRequest, WriteError, WriteRequest,
+    Action, ActionKind, BlobOwner, ChannelError, PromoteRequest, WriteError, WriteRequest,
 };
 use mergemesh_types::{ContributionSet, Hash};
 
@@ -16,19 +16,18 @@ use crate::{
     Node,
     service::{
         Access,
-        channels::reads::find_channel,
+        channels::{pins::StagedVersion, reads::find_channel},
         contributions::slots::create_guard,
         convert_write_error,
-        writes::{create_requester, wait_for_result},
+        writes::create_requester,
     },
-    storage::StagedBlob,
 };
 
 /// A version to promote, with the copies of its files unless they are pinned already.
 struct PreparedVersion {
     version: PinnedVersion,
     contributions: ContributionSet,
-    uploads: Vec<StagedBlob>,
+    uploads: Option<StagedVersion>,
 }
 
 fn check_parameters(parameters: &PromoteParameters) -> Result<(), ApiError> {
@@ -88,12 +87,12 @@ impl Node {
             let error = ChannelError::Retracted { set_digest, contribution_id };
             return Err(convert_write_error(error.into()));
         } else if let Some(version) = self.find_held_pin(description.pool_id, set_digest) {
-            return Ok(PreparedVersion { version, contributions, uploads: Vec::new() });
+            return Ok(PreparedVersion { version, contributions, uploads: None });
         }
         let parameters = VersionParameters::for_digest(set_digest);
         let resolved = self.resolve_version(address, &parameters, Access::New).await?;
         let (version, uploads) = self.stage_version(resolved).await?;
-        Ok(PreparedVersion { version, contributions, uploads })
+        Ok(PreparedVersion { version, contributions, uploads: Some(uploads) })
     }
 
     pub async fn promote_version(
@@ -129,11 +128,9 @@ impl Node {
         let mut skipped_blobs = BTreeSet::new();
         let (ack, requested) = loop {
             let PreparedVersion { version: requested, contributions, uploads } = match repeated {
-                Some(version) => PreparedVersion {
-                    version,
-                    contributions: Default::default(),
-                    uploads: Vec::new(),
-                },
+                Some(version) => {
+                    PreparedVersion { version, contributions: Default::default(), uploads: None }
+                }
                 None => self.prepare_version(address, version).await?,
             };
             version = Some(requested.set_digest.to_string());
@@ -141,17 +138,19 @@ impl Node {
                 pool_id,
                 name: name.to_owned(),
                 version: requested,
-                is_uploaded: !uploads.is_empty(),
+                is_uploaded: uploads.is_some(),
                 contributions,
                 expected_digest: expect,
                 skipped_blobs: skipped_blobs.clone(),
                 requester: create_requester(principal),
                 guard,
             }));
-            match wait_for_result(self.start_staged_write(uploads, request)).await {
+            match self.write_version(uploads, request).await {
                 // A channel whose earlier model is lost must still be able to move on.
                 Err(WriteError::PayloadsGone(gone))
-                    if gone.0.iter().all(|(hash, _)| !requested.has_blob(hash)) =>
+                    if gone.0.iter().all(|(hash, owner)| {
+                        matches!(owner, BlobOwner::Channel(_)) && !requested.has_blob(hash)
+                    }) =>
                 {
                     skipped_blobs.extend(gone.0.iter().map(|(payload_id, _)| payload_id.0));
                 }

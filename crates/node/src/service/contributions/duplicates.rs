@@ -105,7 +105,7 @@ impl Node {
     }
 
     /// The write reads the payload back on 3 nodes, as that of any duplicate does.
-    pub(super) async fn write_duplicate(
+    pub(crate) async fn write_duplicate(
         &self,
         payload: BlobRef,
         request: WriteRequest,

@@ -26,6 +26,8 @@ pub struct NodeReport {
     pub record_count: u64,
     pub record_root: Hash,
     pub divergence_alarm_count: u64,
+    /// The files of deleted pools that the node is fetching.
+    pub deleted_pending_count: u64,
     pub pools: Vec<PoolReport>,
 }
 
@@ -77,6 +79,7 @@ impl Node {
             record_count: core.get_records().get_count() as u64,
             record_root: core.get_records().get_root(),
             divergence_alarm_count: core.get_counters().divergence_alarms,
+            deleted_pending_count: core.count_missing_deleted_files() as u64,
             pools: core
                 .get_pools()
                 .iter_existing()

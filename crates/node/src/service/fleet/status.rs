@@ -58,6 +58,7 @@ fn list_nodes(fleet: FleetAnswers, pools: &[(Hash, FleetPool)]) -> Vec<FleetNode
         state: if report.ready { NodeState::Ready } else { NodeState::CatchingUp },
         record_count: Some(report.record_count),
         divergence_alarm_count: report.divergence_alarm_count,
+        deleted_pending_count: report.deleted_pending_count,
         pools: (pools.iter())
             .map(|(id, pool)| {
                 Some(convert_pool_report(find_pool_report(&report, id)?, &pool.versions))
@@ -70,6 +71,7 @@ fn list_nodes(fleet: FleetAnswers, pools: &[(Hash, FleetPool)]) -> Vec<FleetNode
         state: if is_live { NodeState::Silent } else { NodeState::Down },
         record_count: None,
         divergence_alarm_count: 0,
+        deleted_pending_count: 0,
         pools: vec![None; pools.len()],
     });
     let mut nodes: Vec<_> = answering_nodes.chain(silent_nodes).collect();

@@ -32,6 +32,10 @@ impl Node {
         let base = upload.file.blob.get_payload();
         let recipe = match self.find_existing_recipe(name, base.hash, &options) {
             Some(recipe) => recipe,
+            // This request only makes room, and the client's next one creates the pool.
+            None if upload.path.is_none() => {
+                Recipe::new(base.hash, &options, TieGroups::default()).map_err(convert_error)?
+            }
             None => {
                 let (disk, file) = (self.0.components.disk.clone(), upload.file);
                 let find_groups = move || TieGroups::find_in_base(&disk.blobs.open_reader(file)?);

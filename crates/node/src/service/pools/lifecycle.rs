@@ -140,6 +140,7 @@ impl Node {
                 purge_count: purge_count.unwrap_or(0),
                 skipped_blobs: skipped_blobs.clone(),
             };
+            self.check_pool_space(&request).await?;
             let result = self.0.driver.prepare_write().start_write(request, Duration::ZERO);
             match wait_for_result(result).await {
                 Ok(ack) => break ack,

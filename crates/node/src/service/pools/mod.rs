@@ -8,3 +8,4 @@ pub(super) mod lifecycle;
 pub(super) mod listing;
 pub(super) mod policy;
 pub(super) mod recipes;
+mod space;

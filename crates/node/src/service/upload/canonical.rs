@@ -3,47 +3,59 @@
 use std::io;
 
 use mergemesh_quota::Permit;
-use mergemesh_store::Upload;
-use mergemesh_tensor::{Ingest, IngestError, PayloadWriter, TemporarySpill};
-use mergemesh_types::{Norm, StoredBlob};
+use mergemesh_store::{Upload, is_disk_full};
+use mergemesh_tensor::{ChunkSink, Ingest, IngestError, PayloadWriter, TemporarySpill};
+use mergemesh_types::{BlobFile, Hash, Norm, StoredBlob};
 
 use super::{BATCH_SIZE, BatchWriter, Progress, UploadedFile, reserve_disk_space};
+use crate::space::Demand;
 
 pub(super) struct CanonicalWriter {
     /// Whether the disk must also have room for two models of the upload's size.
     pub is_new_base: bool,
+    /// Whether it only validates and hashes the upload, however much space is free.
+    pub is_discarding: bool,
     space_permit: Option<Permit>,
     progress: Progress,
-    writer: PayloadWriter<Upload, TemporarySpill>,
+    writer: PayloadWriter<Sink, TemporarySpill>,
+}
+
+/// Without a file, it discards the chunks.
+struct Sink(Option<Upload>);
+
+impl ChunkSink for Sink {
+    fn write_chunk(&self, index: u32, bytes: &[u8], chunk_hash: &Hash) -> io::Result<()> {
+        self.0.iter().try_for_each(|upload| upload.write_chunk(index, bytes, chunk_hash))
+    }
 }
 
 impl CanonicalWriter {
     pub fn new(progress: Progress, ingest: Ingest) -> Self {
         let writer = PayloadWriter::new(ingest, progress.create_spill());
-        Self { is_new_base: false, space_permit: None, progress, writer }
+        Self { is_new_base: false, is_discarding: false, space_permit: None, progress, writer }
     }
 }
 
 impl BatchWriter for CanonicalWriter {
     fn write_batch(&mut self, batch: &[u8], should_spread: bool) -> Result<(), IngestError> {
         let node = &self.progress.node;
+        let storage = &node.0.components.storage;
         self.writer.consume_bytes(batch, |layout| {
             let size = layout.get_size();
-            // One request for all three, so that a pool that cannot fit evicts nothing.
             if self.is_new_base {
-                node.0.components.storage.admit_size(3 * size).map_err(|error| {
-                    io::Error::new(
-                        error.kind(),
-                        format!("a pool needs room for two models, and {error}"),
-                    )
-                })?;
+                storage.check_pool_space(3 * size)?;
             }
-            if size > BATCH_SIZE as u64 {
+            if self.is_discarding {
+                return Ok(Sink(None));
+            } else if size > BATCH_SIZE as u64 {
                 self.space_permit = Some(reserve_disk_space(node, size).map_err(io::Error::other)?);
             }
-            node.0.components.storage.create_upload(size)
+            match storage.create_upload(size, Demand::Upload(size, &self.progress.loan)) {
+                Err(error) if is_disk_full(&error) && storage.can_fit_write(size) => Ok(Sink(None)),
+                result => result.map(|upload| Sink(Some(upload))),
+            }
         })?;
-        if let Some(upload) = self.writer.get_sink().filter(|_| should_spread) {
+        if let Some(Sink(Some(upload))) = self.writer.get_sink().filter(|_| should_spread) {
             self.progress.report_chunks(&upload.take_written_chunks(), |key| upload.get_file(key));
         }
         Ok(())
@@ -59,9 +71,10 @@ impl BatchWriter for CanonicalWriter {
 
     fn finish(self) -> Result<UploadedFile, IngestError> {
         let stored = self.writer.finish()?;
-        let (file, path) = stored.sink.finish(StoredBlob::for_payload(stored.blob))?;
+        let blob = StoredBlob::for_payload(stored.blob);
+        let (file, path) = stored.sink.0.map(|upload| upload.finish(blob)).transpose()?.unzip();
         Ok(UploadedFile {
-            file,
+            file: file.unwrap_or(BlobFile { blob, file_id: 0 }),
             path,
             progress: self.progress,
             norm: Some(Norm::from_square_sum(stored.square_sum)),

@@ -12,6 +12,7 @@ use mergemesh_tensor::{ChunkSource, IngestError, IngestLimits, PayloadError};
 use super::{
     BatchWriter, CanonicalWriter, DeltaRules, Progress, UploadedFile, growing::GrowingUpload,
 };
+use crate::space::Demand;
 
 pub(super) struct EncodedWriter {
     rules: DeltaRules,
@@ -59,7 +60,9 @@ impl EncodedWriter {
         let max_size = compute_max_size(&header.layout);
         let size = self.body_size.map(|size| size.min(max_size));
         // An upload that cannot fit is refused before it fills the disk.
-        size.map(|size| progress.node.0.components.storage.admit_size(size)).transpose()?;
+        let storage = &progress.node.0.components.storage;
+        size.map(|size| storage.admit_size(size, Demand::Upload(size, &progress.loan)))
+            .transpose()?;
         let upload = GrowingUpload::create(progress, self.rules.clone(), &header.layout, size)?;
         self.upload.insert(upload).write_all(&prefix).map_err(classify_error)
     }

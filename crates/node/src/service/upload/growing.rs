@@ -76,7 +76,7 @@ impl GrowingUpload {
         let permit = expected_size.map(|size| reserve_disk_space(&progress.node, size));
         let space_permits = Vec::from_iter(permit.transpose().map_err(io::Error::other)?);
         let storage = &progress.node.0.components.storage;
-        let path = storage.create_growing_upload(file.file_id, expected_size)?;
+        let path = storage.create_growing_upload(file.file_id, expected_size, &progress.loan)?;
         let owner = progress.node.create_decode_owner();
         let arrival = Some(storage.start_arrival(file.file_id, owner, Some(rules.get_limits())));
         let (last_chunk, chunk_hashes) = Default::default();
@@ -124,7 +124,11 @@ impl GrowingUpload {
             || components.disk.blobs.write_chunk(self.file, index as u32, bytes, &hash);
         let remaining_size =
             self.expected_size.map(|size| size.saturating_sub((index * CHUNK_SIZE) as u64));
-        components.storage.allocate_upload_space(remaining_size, write_chunk)?;
+        components.storage.allocate_upload_space(
+            remaining_size,
+            &self.progress.loan,
+            write_chunk,
+        )?;
         self.chunk_hashes.push(hash);
         Ok(())
     }
@@ -180,10 +184,12 @@ impl GrowingUpload {
         let Components { disk, storage, .. } = &progress.node.0.components;
         // The chunk hashes and the trailer take the last space.
         let remaining_size = expected_size.map(|_| get_file_size(size) - size);
-        storage.allocate_upload_space(remaining_size, || disk.blobs.open_reader(file))?;
+        storage.allocate_upload_space(remaining_size, &progress.loan, || {
+            disk.blobs.open_reader(file)
+        })?;
         progress.summary_path = disk.write_summary(file, &summary);
         let norm = Some(Norm::from_square_sum(square_sum));
-        Ok((UploadedFile { file, path, progress, norm }, decoder))
+        Ok((UploadedFile { file, path: Some(path), progress, norm }, decoder))
     }
 }
 

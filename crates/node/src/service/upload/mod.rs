@@ -3,6 +3,7 @@
 mod canonical;
 mod encoded;
 mod growing;
+mod loans;
 mod plain;
 
 use std::{
@@ -28,7 +29,10 @@ use tokio::sync::mpsc;
 
 use self::{canonical::CanonicalWriter, encoded::EncodedWriter, plain::PlainWriter};
 use super::convert_write_error;
-use crate::{Node, blob::is_caused_by_base, events::EventSink, storage, threads::run_and_wait};
+use crate::{
+    Node, blob::is_caused_by_base, events::EventSink, space::SpaceLoan, storage,
+    threads::run_and_wait,
+};
 
 /// The body is processed in batches of at least this size.
 const BATCH_SIZE: usize = 512 * 1024;
@@ -39,7 +43,8 @@ const REPLICA_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A complete upload that the state machine does not know yet. Dropping it removes the file.
 pub(super) struct UploadedFile {
     pub file: BlobFile,
-    pub path: TemporaryPath,
+    /// `None` if the upload was only validated, because it fits only after an eviction.
+    pub path: Option<TemporaryPath>,
     pub progress: Progress,
     /// The L2 norm of a delta, once it is verified.
     pub norm: Option<Norm>,
@@ -52,6 +57,7 @@ pub(super) struct Progress {
     /// Deletes the summary of an upload that the state machine never gets.
     summary_path: Option<TemporaryPath>,
     pub start_time: Instant,
+    loan: SpaceLoan,
 }
 
 impl Progress {
@@ -61,7 +67,13 @@ impl Progress {
             upload_key: None,
             summary_path: None,
             start_time: Instant::now(),
+            loan: node.0.components.storage.create_loan(),
         }
+    }
+
+    /// Returns what the upload has borrowed of the reserve.
+    pub fn take_loan(&mut self) -> SpaceLoan {
+        std::mem::replace(&mut self.loan, self.node.0.components.storage.create_loan())
     }
 
     fn create_spill(&self) -> TemporarySpill {
@@ -297,13 +309,11 @@ impl Node {
         self.require_replicas(async {
             let first = read_first_batch(&mut body).await?;
             if is_encoded(&first.bytes) {
-                return write_body(
-                    self,
-                    EncodedWriter::new(progress, rules, body_size),
-                    first,
-                    body,
-                )
-                .await;
+                let writer = EncodedWriter::new(progress, rules, body_size);
+                return match (write_body(self, writer, first, body).await, body_size) {
+                    (Err(error), Some(size)) => Err(self.suggest_plain_upload(error, size).await),
+                    (result, _) => result,
+                };
             }
             if first.is_complete_body {
                 let writer = CanonicalWriter::new(progress, rules.create_ingest());

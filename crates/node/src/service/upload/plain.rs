@@ -3,6 +3,7 @@
 use std::{io, sync::Arc};
 
 use mergemesh_codec::{Base, EncodeOptions, FRAME_LENGTH, StreamEncoder};
+use mergemesh_store::is_disk_full;
 use mergemesh_tensor::{ChunkSource, Ingest, IngestError, Layout};
 use mergemesh_types::CHUNK_SIZE;
 use parking_lot::Mutex;
@@ -19,6 +20,7 @@ pub(super) struct PlainWriter {
     rules: DeltaRules,
     /// Until the first batch has selected one of the writers.
     progress: Option<Progress>,
+    /// Beside `encoding`, it validates an upload that may not fit.
     canonical: Option<CanonicalWriter>,
     encoding: Option<EncodingWriter>,
 }
@@ -108,16 +110,20 @@ impl PlainWriter {
             return Ok(());
         };
         // This client cannot know the encoded size, so the canonical one stands in for it.
-        let upload =
-            GrowingUpload::create(progress, self.rules.clone(), &layout, Some(layout.get_size()))?;
+        let (node, size) = (progress.node.clone(), layout.get_size());
+        if node.0.components.disk.reserve.read_shortfall(size) > 0
+            && node.0.components.storage.can_fit_write(size)
+        {
+            let writer = CanonicalWriter::new(Progress::new(&node), self.rules.create_ingest());
+            self.canonical.insert(writer).is_discarding = true;
+        }
+        let upload = GrowingUpload::create(progress, self.rules.clone(), &layout, Some(size))?;
         let encoder = StreamEncoder::new(layout, &options, upload)?;
         self.encoding = Some(EncodingWriter { ingest, encoder });
         Ok(())
     }
-}
 
-impl BatchWriter for PlainWriter {
-    fn write_batch(&mut self, batch: &[u8], should_spread: bool) -> Result<(), IngestError> {
+    fn encode_batch(&mut self, batch: &[u8]) -> Result<(), IngestError> {
         if let Some(progress) = self.progress.take() {
             self.select_writer(progress, batch)?;
         }
@@ -127,6 +133,27 @@ impl BatchWriter for PlainWriter {
             let upload = encoder.get_output();
             result.inspect_err(|error| upload.report_base_error(error))?;
             upload.report_chunks();
+        }
+        Ok(())
+    }
+}
+
+impl EncodingWriter {
+    fn finish(self) -> Result<UploadedFile, IngestError> {
+        self.ingest.finish()?;
+        self.encoder.finish(None)?.finish().map(|(uploaded, _)| uploaded)
+    }
+}
+
+fn lacks_space(error: &IngestError) -> bool {
+    matches!(error, IngestError::Io(error) if is_disk_full(error))
+}
+
+impl BatchWriter for PlainWriter {
+    fn write_batch(&mut self, batch: &[u8], should_spread: bool) -> Result<(), IngestError> {
+        match self.encode_batch(batch) {
+            Err(error) if lacks_space(&error) && self.canonical.is_some() => self.encoding = None,
+            result => result?,
         }
         self.canonical.iter_mut().try_for_each(|writer| writer.write_batch(batch, should_spread))
     }
@@ -140,11 +167,11 @@ impl BatchWriter for PlainWriter {
     }
 
     fn finish(self) -> Result<UploadedFile, IngestError> {
-        let Some(EncodingWriter { ingest, encoder }) = self.encoding else {
-            return self.canonical.expect("the first batch has selected a writer").finish();
-        };
-        ingest.finish()?;
-        let upload = encoder.finish(None)?;
-        upload.finish().map(|(uploaded, _)| uploaded)
+        match self.encoding.map(EncodingWriter::finish) {
+            Some(Err(error)) if lacks_space(&error) && self.canonical.is_some() => {}
+            Some(result) => return result,
+            None => {}
+        }
+        self.canonical.expect("the first batch has selected a writer").finish()
     }
 }

@@ -107,6 +107,9 @@ impl Node {
             let condition = StateCondition::PayloadHeldOrRetracted { pool_id, payload_hash };
             if self.0.driver.wait_with_deadline(condition, deadline).await {
                 missing = found.into_iter().map(|(entry, ..)| entry).collect();
+            } else if self.read_state().core.lacks_space_for_blob(&PayloadId(payload_hash)) {
+                let message = format!("this node has no room for the payload of contribution {id}");
+                return Err(ApiError::new(ErrorCode::DiskFull, message));
             } else if !replaced.is_empty()
                 && self.read_state().core.is_blob_gone(&PayloadId(payload_hash))
             {

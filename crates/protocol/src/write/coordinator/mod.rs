@@ -308,6 +308,18 @@ impl Coordinator {
     }
 }
 
+/// Plans `request` without starting it, and returns whether it is a duplicate.
+pub(crate) fn check_write(
+    view: WriteView,
+    unix_ms: u64,
+    request: &WriteRequest,
+) -> Result<bool, WriteError> {
+    if !view.is_caught_up {
+        return Err(WriteError::CatchingUp);
+    }
+    Ok(Planner::new(view.records, unix_ms).plan_write(request)?.is_duplicate)
+}
+
 /// Returns the refusal of an upload that has lasted `upload_time`, if it has no quorum.
 pub(crate) fn check_upload(
     peers: &Peers,

@@ -106,9 +106,9 @@ impl Write {
             self.plan.guard = plan.guard;
             return Ok(false);
         }
-        // A slot or a channel must not name a blob that no replica has leased.
+        // A slot, a channel or a pin must not name a blob that no replica has leased.
         if (plan.slots.changed_count > 0 && !plan.is_duplicate
-            || matches!(self.request, WriteRequest::Promote(_)))
+            || matches!(self.request, WriteRequest::Promote(_) | WriteRequest::Pin { .. }))
             && !plan.recalled.is_subset(&self.plan.recalled)
         {
             return Err(SlotError::PayloadsChanged.into());

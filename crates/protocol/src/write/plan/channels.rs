@@ -117,6 +117,7 @@ impl Planner<'_> {
                 |channel| check_move(pool, channel, request),
             )?;
             self.check_retractions(pool, request)?;
+            self.lease_pinned_payloads(&mut plan, pool_id, version, &request.contributions)?;
             let write_id = request.compute_write_id().unwrap_or_default();
             let promotion =
                 pool.channels.create_promotion(*pool_id, name, &requester.team, write_id, *version);

@@ -95,7 +95,11 @@ impl Planner<'_> {
         if batch.is_none() && !(request.contributions.is_empty() && set.count_tags() == 0) {
             return Err(PoolError::ForkConflict { name: request.definition.name.clone() }.into());
         }
-        plan.blobs.push(LeasedBlob { blob: request.definition.base, must_reverify: false });
+        plan.blobs.push(LeasedBlob {
+            blob: request.definition.base,
+            must_reverify: false,
+            is_awaited: true,
+        });
         plan.lease_retained_blobs(
             pool.get_files().map(|(_, files)| (files.bundle, BlobOwner::Files)).into_iter(),
         )?;

@@ -6,6 +6,7 @@ mod channels;
 mod contributions;
 mod files;
 mod fork;
+mod pinned_payloads;
 mod pins;
 mod policy;
 mod pools;
@@ -129,8 +130,11 @@ impl<'a> Planner<'a> {
                 .plan_slots(*pool_id, |planner| {
                     planner.plan_rollback(contributions, heads, *request_id)
                 })?,
-            WriteRequest::Pin { pin, is_digest_explicit, .. } => {
-                self.plan_pin(pin, *is_digest_explicit)?
+            WriteRequest::Pin { pin, is_digest_explicit, contributions, .. } => {
+                let mut plan = self.plan_pin(pin, *is_digest_explicit)?;
+                let version = pin.get_version();
+                self.lease_pinned_payloads(&mut plan, &pin.pool_id, &version, contributions)?;
+                plan
             }
             WriteRequest::Promote(request) => self.plan_promotion(request)?,
             WriteRequest::RetractTeam(request) => {
@@ -152,12 +156,11 @@ impl<'a> Planner<'a> {
                 })?,
         };
         self.check_policy(request, &mut plan)?;
-        plan.blobs.extend(
-            request
-                .list_uploaded_blobs()
-                .into_iter()
-                .map(|blob| LeasedBlob { blob, must_reverify: true }),
-        );
+        plan.blobs.extend(request.list_uploaded_blobs().into_iter().map(|blob| LeasedBlob {
+            blob,
+            must_reverify: true,
+            is_awaited: true,
+        }));
         plan.guard = self.create_guard(request, &plan);
         Ok(plan)
     }

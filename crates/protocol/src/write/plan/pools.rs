@@ -63,7 +63,8 @@ impl Planner<'_> {
         let mut records = self.list_same_name_deletions(&definition.name, pool_id);
         records.extend(pool.lifecycle.get_deciding_record().into_iter().chain([creation]).cloned());
         // Every merge verifies the base.
-        let blobs = vec![LeasedBlob { blob: definition.base, must_reverify: false }];
+        let blobs =
+            vec![LeasedBlob { blob: definition.base, must_reverify: false, is_awaited: true }];
         Ok((
             Plan { blobs, base: Some(definition.base), records, ..Plan::default() },
             &pool.contributions,

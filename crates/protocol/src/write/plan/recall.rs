@@ -18,6 +18,8 @@ use crate::{
 #[derive(Clone, Default)]
 pub(in crate::write) struct RecalledBlobs {
     owners: Vec<(PayloadId, BlobOwner)>,
+    /// The blobs that the replicas keep, without fetching them.
+    retained_ids: Vec<PayloadId>,
     pub total_size: u64,
 }
 
@@ -27,19 +29,31 @@ impl Plan {
         blobs: impl Iterator<Item = (BlobRef, BlobOwner)>,
     ) -> Result<(), PoolError> {
         for (blob, owner) in blobs {
-            self.blobs.push(LeasedBlob { blob, must_reverify: false });
+            self.blobs.push(LeasedBlob { blob, must_reverify: false, is_awaited: true });
             self.recalled.owners.push((blob.get_payload_id(), owner));
             self.recalled.total_size = self.recalled.total_size.saturating_add(blob.size);
         }
         let (blob_count, limit) = (self.blobs.len(), MAX_RECALLED_BLOBS);
         (blob_count <= limit).then_some(()).ok_or(PoolError::TooManyBlobs { blob_count, limit })
     }
+
+    /// Protects `blobs` from eviction on each replica, as far as a `Prepare` has room for them.
+    pub(super) fn retain_blobs(&mut self, blobs: impl Iterator<Item = BlobRef>) {
+        for blob in blobs.take((MAX_RECALLED_BLOBS / 2).saturating_sub(self.blobs.len())) {
+            self.blobs.push(LeasedBlob { blob, must_reverify: false, is_awaited: false });
+            self.recalled.retained_ids.push(blob.get_payload_id());
+        }
+    }
 }
 
 impl RecalledBlobs {
     pub fn is_subset(&self, other: &Self) -> bool {
-        let payload_ids: BTreeSet<_> =
-            other.owners.iter().map(|(payload_id, _)| payload_id).collect();
+        let payload_ids: BTreeSet<_> = other
+            .owners
+            .iter()
+            .map(|(payload_id, _)| payload_id)
+            .chain(&other.retained_ids)
+            .collect();
         self.owners.iter().all(|(payload_id, _)| payload_ids.contains(payload_id))
     }
 

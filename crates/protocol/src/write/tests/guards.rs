@@ -38,7 +38,12 @@ fn create_pin(pool_id: Hash) -> WriteRequest {
     let PinnedVersion { set_digest, model, manifest } = create_version(10);
     let (name, team) = ("paper".into(), "t".into());
     let pin = Pin { pool_id, name, set_digest, revision: 0, model, manifest, team };
-    WriteRequest::Pin { pin, is_digest_explicit: true, requester: create_requester() }
+    WriteRequest::Pin {
+        pin,
+        is_digest_explicit: true,
+        requester: create_requester(),
+        contributions: Default::default(),
+    }
 }
 
 fn create_slot_push(pool_id: Hash) -> WriteRequest {

@@ -1,0 +1,198 @@
+//! After its start, a node copies the retained blobs that its peers hold and it lacks. Otherwise
+//! replacing every node would lose all deleted pools and earlier versions.
+//!
+//! The records name every blob that was ever removed, so only the peers know which still exist. A
+//! copy continues the peer's period. The node is not ready until each copy is durable.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use mergemesh_crdt::BlobUse;
+use mergemesh_types::{PayloadId, StoredBlob};
+
+use super::{
+    Collector, RetentionAge,
+    hold::{BlobUsers, CollectorView},
+    tuning::{PEER_CATCH_UP_TIMEOUT, RETENTION_PAGE_LENGTH, RETENTION_REQUEST_TIMEOUT},
+};
+use crate::{LinkId, Message, context::Context, peers::Links};
+
+type Entry = (StoredBlob, RetentionAge);
+
+pub(super) enum Backfill {
+    Listing {
+        start_time: Option<Duration>,
+        /// `None` once the peer has sent its last page.
+        requests: BTreeMap<LinkId, Option<PageRequest>>,
+        entries: BTreeMap<PayloadId, Entry>,
+    },
+    Fetching {
+        /// They all keep their hold until the end, since a deleted pool's manifest may arrive after
+        /// the payloads whose period it prolongs.
+        selected_ids: BTreeSet<PayloadId>,
+        pending_ids: BTreeSet<PayloadId>,
+    },
+    Complete,
+}
+
+#[derive(Default)]
+pub(super) struct PageRequest {
+    cursor: Option<PayloadId>,
+    retry_time: Duration,
+}
+
+impl Default for Backfill {
+    fn default() -> Self {
+        Self::Listing { start_time: None, requests: BTreeMap::new(), entries: BTreeMap::new() }
+    }
+}
+
+impl Backfill {
+    pub fn contains_blob(&self, payload_id: &PayloadId) -> bool {
+        matches!(self, Self::Fetching { selected_ids, .. } if selected_ids.contains(payload_id))
+    }
+}
+
+fn is_restorable(view: &CollectorView<impl BlobUsers>, payload_id: &PayloadId) -> bool {
+    matches!(view.pools.get_blob_use(payload_id), BlobUse::Retained { .. })
+}
+
+fn is_durable(view: &CollectorView<impl BlobUsers>, payload_id: &PayloadId) -> bool {
+    view.blobs.is_held(payload_id) && !view.blobs.is_unsynced(payload_id)
+}
+
+impl Collector {
+    pub fn is_backfill_complete(&self) -> bool {
+        matches!(self.backfill, Backfill::Complete)
+    }
+
+    /// Answers a peer's `RetentionRequest`, unless this node does not know yet what it retains.
+    pub fn create_retention_page(
+        &mut self,
+        view: &CollectorView<impl BlobUsers>,
+        cursor: Option<PayloadId>,
+    ) -> Option<Message> {
+        if !self.is_caught_up {
+            return None;
+        } else if cursor.is_none() {
+            // The blobs of the latest removals are not in the index yet.
+            let held_ids = self.iter_candidates().filter(|id| view.blobs.is_held(id));
+            Vec::from_iter(held_ids).into_iter().for_each(|id| _ = self.update_retention(view, id));
+        }
+        let entries = (self.retention.iter_ages(view.now, cursor))
+            .filter_map(|age| Some((view.blobs.get_file(&age.payload_id)?.blob, age)));
+        let entries = entries.take(RETENTION_PAGE_LENGTH).collect();
+        Some(Message::RetentionPage { cursor, entries })
+    }
+
+    pub fn handle_retention_page(
+        &mut self,
+        view: &CollectorView<impl BlobUsers>,
+        link: LinkId,
+        cursor: Option<PayloadId>,
+        page: Vec<Entry>,
+    ) {
+        let Backfill::Listing { requests, entries, .. } = &mut self.backfill else { return };
+        let Some(request) = requests.get_mut(&link) else { return };
+        if request.as_ref().is_none_or(|request| request.cursor != cursor) {
+            return;
+        }
+        let last = page.last().filter(|_| page.len() == RETENTION_PAGE_LENGTH);
+        *request =
+            last.map(|(_, age)| PageRequest { cursor: Some(age.payload_id), ..Default::default() });
+        for (blob, age) in page {
+            let id = blob.get_payload_id();
+            if id == age.payload_id && !is_durable(view, &id) {
+                let entry = entries.entry(id).or_insert((blob, age));
+                *entry = std::cmp::min_by_key(*entry, (blob, age), |(_, age)| age.age);
+            }
+        }
+    }
+
+    /// Asks the peers what they retain, and selects what to fetch once they have all answered. The
+    /// node must hold the blobs that its records need, including the manifests.
+    pub fn advance_listing(
+        &mut self,
+        context: &mut Context,
+        view: &CollectorView<impl BlobUsers>,
+        links: &Links,
+    ) {
+        let Backfill::Listing { start_time, requests, entries } = &mut self.backfill else {
+            return;
+        };
+        let now = context.now;
+        let awaits_catch_ups = now < *start_time.get_or_insert(now) + PEER_CATCH_UP_TIMEOUT;
+        let mut is_waiting = self.pins.has_any_readable_manifest(view.blobs);
+        for (&link, state) in links.iter().filter(|(_, state)| !state.is_quiet(now)) {
+            if !state.is_peer_caught_up() {
+                is_waiting |= awaits_catch_ups;
+            } else if let Some(request) = requests.entry(link).or_insert(Some(Default::default())) {
+                is_waiting = true;
+                if now >= request.retry_time {
+                    request.retry_time = now + RETENTION_REQUEST_TIMEOUT;
+                    let message = Message::RetentionRequest { cursor: request.cursor };
+                    links.send_message(context, link, message);
+                }
+            }
+        }
+        if !is_waiting {
+            let entries = std::mem::take(entries).into_values().collect();
+            self.start_fetching(view, entries);
+        }
+    }
+
+    /// Selects the entries that the size limit would evict last, as far as they fit within it.
+    fn start_fetching(&mut self, view: &CollectorView<impl BlobUsers>, mut entries: Vec<Entry>) {
+        entries.sort_by_cached_key(|(_, age)| match view.pools.get_blob_use(&age.payload_id) {
+            BlobUse::Retained { is_pinned, is_base, .. } => {
+                (Reverse((is_pinned, is_base)), age.age)
+            }
+            _ => Default::default(),
+        });
+        let mut free_size = self.config.max_size.saturating_sub(self.retention.get_unpinned_size());
+        let mut selected_ids = BTreeSet::new();
+        for (blob, age) in entries {
+            let id = age.payload_id;
+            let is_counted = !self.is_pinned(view.pools, &id) && !view.blobs.is_held(&id);
+            let size = if is_counted { blob.size } else { 0 };
+            if is_restorable(view, &id) && size <= free_size {
+                free_size -= size;
+                selected_ids.insert(id);
+                self.prefetch.add_payload(blob.get_payload());
+                if self.retention.get_blob(&id).is_none() {
+                    self.retention.restore_age(view.now, age);
+                }
+            }
+        }
+        self.backfill = Backfill::Fetching { pending_ids: selected_ids.clone(), selected_ids };
+        self.prune_backfill(view, |_| false);
+    }
+
+    /// Stops waiting for the blobs that are durable or no longer retained, or whose transfer `has_failed`.
+    pub fn prune_backfill(
+        &mut self,
+        view: &CollectorView<impl BlobUsers>,
+        has_failed: impl Fn(&PayloadId) -> bool,
+    ) {
+        let Backfill::Fetching { selected_ids, pending_ids } = &mut self.backfill else { return };
+        pending_ids.retain(|id| {
+            let is_transferred = view.users.get_transferred_blob(id).is_some();
+            if is_transferred && has_failed(id) {
+                selected_ids.remove(id);
+                return false;
+            }
+            self.prefetch.is_queued(id) && !view.blobs.is_held(id)
+                || (is_transferred || view.blobs.is_unsynced(id))
+                    && view.pools.get_blob_use(id) != BlobUse::Unused
+        });
+        if pending_ids.is_empty() {
+            let selected_ids = std::mem::take(selected_ids);
+            selected_ids.into_iter().for_each(|id| _ = self.update_retention(view, id));
+            self.retention.clear_restored_ages();
+            self.backfill = Backfill::Complete;
+        }
+    }
+}

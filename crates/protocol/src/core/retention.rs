@@ -1,0 +1,92 @@
+//! Routes the fetches of retained blobs, and tells a driver what a file may evict.
+
+use mergemesh_crdt::BlobUse;
+use mergemesh_types::{BlobFile, Hash, PayloadId};
+
+use super::Core;
+use crate::{EvictionScope, LinkId, WriteError, WriteRequest, write::check_write};
+
+impl Core {
+    /// Returns whether the node is still copying blobs that it lacked at its catch-up.
+    pub(super) fn is_recovering(&self) -> bool {
+        self.blobs.is_recovering() || !self.collector.is_backfill_complete()
+    }
+
+    /// The blobs that the records need go before the retained ones.
+    fn may_prefetch(&self) -> bool {
+        self.has_published_initial_pools() && !self.blobs.is_recovering()
+    }
+
+    pub(super) fn handle_retention_request(&mut self, link: LinkId, cursor: Option<PayloadId>) {
+        if let Some(page) = self.collector.create_retention_page(collector_view!(self), cursor) {
+            self.peers.get_links().send_message(&mut self.context, link, page);
+        }
+    }
+
+    pub(super) fn advance_backfill(&mut self) {
+        if !self.collector.is_backfill_complete() && self.may_prefetch() {
+            let view = collector_view!(self);
+            self.collector.advance_listing(&mut self.context, view, self.peers.get_links());
+        }
+    }
+
+    pub(super) fn advance_prefetches(&mut self) {
+        if !self.may_prefetch() {
+            return;
+        }
+        for payload in self.collector.poll_prefetches(collector_view!(self)) {
+            self.transfers.fetch_blob(&self.context, transfer_view!(self), payload);
+        }
+        let has_failed = |id: &PayloadId| self.transfers.has_fetch_failed(id);
+        self.collector.prune_backfill(collector_view!(self), has_failed);
+    }
+
+    /// Returns what the creation of a transfer's `file` may evict.
+    pub fn get_eviction_scope(&self, file: BlobFile) -> EvictionScope {
+        // The size of a growing file is not known yet.
+        if file.blob.is_growing() {
+            return EvictionScope::Nothing;
+        }
+        let payload_id = self.resolve_file(file).get_payload_id();
+        let payload_ids = self.transfers.iter_dependents(&payload_id).chain([payload_id]);
+        let scopes =
+            payload_ids.map(|id| self.collector.get_eviction_scope(collector_view!(self), &id));
+        scopes.max().unwrap_or(EvictionScope::Nothing)
+    }
+
+    /// Fails if this node's records refuse `request`, and otherwise returns whether it is a duplicate.
+    /// A driver calls it before it evicts for an upload.
+    pub fn check_write(&self, request: &WriteRequest) -> Result<bool, WriteError> {
+        check_write(write_view!(self), self.context.unix_ms, request)
+    }
+
+    /// Returns whether the transfer of the blob has found the disk full.
+    pub fn lacks_space_for_blob(&self, payload_id: &PayloadId) -> bool {
+        self.transfers.lacks_space_for_blob(payload_id)
+    }
+
+    /// Returns the replaced payloads of the pool's pinned versions that this node lacks: those that
+    /// it still expects, and those that no node supplies.
+    pub(super) fn partition_missing_pinned_payloads(
+        &self,
+        pool_id: &Hash,
+    ) -> (Vec<PayloadId>, Vec<PayloadId>) {
+        let (view, transferred_ids) = (collector_view!(self), self.transfers.iter_payload_ids());
+        let missing = self.collector.list_missing_pinned_payloads(view, pool_id, transferred_ids);
+        missing.into_iter().partition(|payload_id| !self.transfers.is_absent(payload_id))
+    }
+
+    /// Returns how many files of deleted pools this node is fetching.
+    pub fn count_missing_deleted_files(&self) -> usize {
+        let is_deleted = |id: &PayloadId| {
+            matches!(
+                self.get_pools().get_blob_use(id),
+                BlobUse::Kept | BlobUse::Retained { is_deleted: true, .. }
+            )
+        };
+        self.transfers
+            .iter_payload_ids()
+            .filter(|id| is_deleted(id) && !self.transfers.is_absent(id))
+            .count()
+    }
+}

@@ -1,0 +1,62 @@
+//! Only a write that is planned or saved may evict retained payloads.
+
+use mergemesh_types::{BlobFile, Hash, PayloadId};
+
+use super::pinned_payloads::iter_manifests;
+use crate::{Check, driver::Process, world::World};
+
+impl World {
+    /// Returns whether a planned or saved write needs the blob on the node.
+    fn is_needed_by_write(&self, node: usize, process: &Process, hash: Hash) -> bool {
+        let (observation, ledger) = (&process.observation, &process.observation.ledger);
+        let mut served = observation.served_channels.values();
+        let is_needed_by_pool = |pool_id: Hash| {
+            let mut replaced = ledger.iter_replaced(pool_id);
+            let may_be_live = ledger.get_lifecycle(&pool_id).has_unknown_record;
+            ledger.iter_blobs(pool_id).any(|other| other == hash)
+                || replaced.any(|tag| {
+                    tag.payload_hash == hash && (may_be_live || self.is_pinned(ledger, tag))
+                })
+        };
+        observation.leased_blobs.contains(&hash)
+            || observation.unreadable_blobs.contains(&hash)
+            // A node's `Prepare` to itself is no event.
+            || process.core.is_likely_replica(&PayloadId(hash))
+                && process.core.count_writes() > 0
+            || served.any(|served| served.version.has_blob(&hash))
+            || ledger.iter_unpurged_pools().any(is_needed_by_pool)
+            || self.is_predecessor(node, process, hash)
+    }
+
+    /// Returns whether the node publishes the payload, or may do so instead of a missing successor.
+    fn is_predecessor(&self, node: usize, process: &Process, hash: Hash) -> bool {
+        let ledger = &process.observation.ledger;
+        let mut tags =
+            ledger.iter_pools().filter_map(|(pool_id, _)| ledger.find_saved(pool_id, hash));
+        tags.any(|tag| {
+            let served = process.get_latest(&tag.pool_id).map_or(&[][..], |it| &it.contributions);
+            served.iter().any(|entry| entry.payload_hash == hash)
+                || (self.iter_successors(ledger, tag))
+                    .any(|successor| !self.is_blob_present(node, successor.payload_hash))
+        })
+    }
+
+    /// Checks the state machine's permission to evict for `file`.
+    pub fn check_space_request(&mut self, node: usize, file: BlobFile, is_for_manifest: bool) {
+        let Some(process) = &self.hosts[node].process else { return };
+        let ledger = &process.observation.ledger;
+        let hash = process.core.resolve_file(file).blob.get_payload().hash;
+        let is_allowed = if is_for_manifest {
+            ledger.iter_pools().any(|(id, _)| iter_manifests(ledger, id).any(|it| it == hash))
+        } else {
+            let mut files = self.hosts.iter().flat_map(|host| host.disk.files.values());
+            self.is_needed_by_write(node, process, hash)
+                || files.any(|file| file.get_base_hash() == Some(hash))
+        };
+        if !is_allowed {
+            let message =
+                format!("node{node} evicts for blob {hash:?}, which no planned write has");
+            self.report_violation(Check::SafeEviction, message);
+        }
+    }
+}
