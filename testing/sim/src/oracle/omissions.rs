@@ -353,6 +353,7 @@ impl World {
             || self.now < process.observation.last_impairment + recovery_time
             || base_hash.as_ref().is_some_and(is_missing)
             || is_repairing
+            || process.observation.has_late_record(self.now)
             // A shared merge fails if the served model, which it patches, is corrupt.
             || self.scenario.sharing.is_some()
                 && process.pools.get(&pool_id).is_some_and(|pool| pool.is_model_corrupt);

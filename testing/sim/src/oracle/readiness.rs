@@ -12,11 +12,18 @@ use crate::{Check, world::World};
 const MAX_FULL_DISK_MERGES: u32 = 3;
 /// A node may stop a pool for a removal that its disk has not answered for this long.
 const MIN_STALL_TIME: Duration = Duration::from_millis(1750);
+/// A removal that is this late blocks its pool's merges.
+const MIN_LATE_TIME: Duration = Duration::from_secs(1);
 
 impl Observation {
     pub fn record_queued_records(&mut self, records: &[Record], now: Duration) {
         let new = records.iter().filter(|record| !self.ledger.has_record(record));
         self.queued_records.extend(new.map(|record| (*record.get_id(), (now, record.clone()))));
+    }
+
+    /// Returns whether the disk is so late with a record that the node may start no merge.
+    pub(super) fn has_late_record(&self, now: Duration) -> bool {
+        self.queued_records.values().any(|(time, _)| now >= *time + MIN_LATE_TIME)
     }
 
     pub(super) fn record_storage_failure(&mut self, records: &[Record]) {
