@@ -30,6 +30,11 @@ A node took "my neighbors have not supplied this in time" for "it is gone". It t
 The publisher's existing holds keep the predecessor: `Hold::Publisher` during its transfer, and `Hold::Version` afterwards. A contribution that was deactivated after its
 replacement is skipped like a retracted one. Treating it as the slot's deactivation would remove the contribution before it.
 
+## Tests
+
+`testing/sim/tests/missing_payloads.rs` loses payloads far more often than the ordinary seeds, of which the first 150 pass with an emptied slot.
+Its runs fail with `NoSlotGap` if an unavailable winner empties its slot, and they fail if a timeout alone counts as a loss.
+
 ## Costs
 
 - A node without 2 peers, or with a holder that does not deliver, publishes nothing new for a pool whose published payload it has lost, and raises no alarm.

@@ -143,6 +143,8 @@ pub enum Defect {
     KeepReplaced,
     /// Leaves a replaced contribution out before its successor is held.
     DropReplacedEarly,
+    /// Leaves a replaced contribution out once its successor is unavailable.
+    EmptyUnavailableSlot,
     MergeStaged,
     /// Merges a slot's previous contribution again after its successor was published.
     RestorePredecessor,

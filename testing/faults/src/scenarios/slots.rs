@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use mergemesh_harness::{
+    load::wait_until,
     slots::{GuardedAction, GuardedRequest, PushTarget},
     versions::Selector,
 };
@@ -15,6 +16,7 @@ use super::{
     replicas::keep_only_survivor,
 };
 use crate::{
+    api::Reply,
     context::{Context, sleep_seconds},
     requests::PROGRESS_TIMEOUT,
 };
@@ -149,7 +151,7 @@ pub async fn withhold_replacement(context: &Context) -> Result<()> {
 }
 
 /// The payload of a replacement stays unreachable, as after the loss of its entry node's region.
-/// The slot becomes empty, and each of the two documented repairs fills it.
+/// The slot keeps its old contribution. An activation makes that live, and a repeated push replaces it.
 pub async fn repair_lost_replacement(context: &Context) -> Result<()> {
     let nodes = context.shuffle_nodes();
     let intact = &nodes[3..];
@@ -159,8 +161,19 @@ pub async fn repair_lost_replacement(context: &Context) -> Result<()> {
     let repeated_push = GuardedRequest::new(push.action.clone(), body);
     let save = async || context.save_guarded(push, nodes[0]).await.map(drop);
     let firewall = separate_payload_from_record(context, &nodes, save).await?;
-    context.wait_for_state(&old, "replaced", intact).await?;
     context.wait_for_state(&new, "pending", intact).await?;
+    let pool_path = context.get_client().fleet.format_pool_path("");
+    let has_alarm =
+        |reply: &Reply| reply.body["problems"].as_array().is_some_and(|it| !it.is_empty());
+    context.wait_for_replies(intact, &pool_path, has_alarm).await?;
+    // Each node then publishes a version that it has selected after the alarm.
+    context.publish_push(intact).await?;
+    for &node in &nodes[2..] {
+        let version = wait_until(PROGRESS_TIMEOUT, || context.read_served_version(node)).await?;
+        context.require(version.members.contains(&old.get_contribution_id().into()), || {
+            format!("node {node} lacks the predecessor of an unavailable contribution")
+        });
+    }
 
     context.save_action(GuardedAction::Activate(old), intact[0]).await?;
     context.wait_for_state(&old, "live", intact).await?;

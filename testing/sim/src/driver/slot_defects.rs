@@ -51,6 +51,20 @@ impl World {
             Defect::DropReplacedEarly => {
                 set.retain(|entry| slots.get_weight(entry.contribution_id).is_some())
             }
+            Defect::EmptyUnavailableSlot => {
+                let problems = process.core.list_pool_problems(&pool_id);
+                let unavailable_ids: Vec<_> = (problems.iter())
+                    .filter_map(|problem| {
+                        ledger.find_saved(pool_id, problem.get_unavailable_id()?.0)
+                    })
+                    .map(|tag| Some(tag.get_contribution_id()))
+                    .collect();
+                set.retain(|entry| {
+                    let mut heads = slots.iter_own_heads(entry.contribution_id);
+                    slots.get_weight(entry.contribution_id).is_some()
+                        || !heads.any(|head| unavailable_ids.contains(&head.get_selected_id()))
+                })
+            }
             Defect::ReviveRetracted => set.extend(latest.contributions.iter().filter(|entry| {
                 slots.iter_selecting_heads(entry.contribution_id).next().is_some()
                     && ledger
