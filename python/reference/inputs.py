@@ -73,6 +73,21 @@ def find_tie_groups(base: Payload) -> tuple[tuple[str, ...], ...]:
     return tuple(tuple(names) for names in groups.values() if len(names) > 1)
 
 
+def find_shared_biases(base: Payload) -> tuple[tuple[str, ...], ...]:
+    """Return the groups that spec version 3 adds."""
+    groups = []
+    for name, tensor in base.items():
+        head = name.removesuffix(".decoder.bias")
+        if head == name or head.endswith(".decoder") or base.get(f"{head}.bias") != tensor:
+            continue
+        is_constant = (
+            tensor.data == tensor.data[: ELEMENT_SIZES[tensor.dtype]] * tensor.element_count
+        )
+        if tensor.dtype in FLOAT_DTYPES and tensor.element_count > 1 and is_constant:
+            groups.append((f"{head}.bias", name))
+    return tuple(groups)
+
+
 def create_recipe(
     base: Payload,
     strategy: str,
@@ -104,13 +119,18 @@ def create_recipe(
         if rounding == "stochastic":
             raise ValueError("rounding must be nearest in spec version 1")
         return recipe
+    names = sort_names(base)
+    bias_groups = () if spec_version == 2 else find_shared_biases(base)
+    tie_groups = sorted(
+        find_tie_groups(base) + bias_groups, key=lambda group: names.index(group[0])
+    )
     return replace(
         recipe,
-        spec_version=SPEC_VERSION,
+        spec_version=spec_version or (3 if bias_groups else SPEC_VERSION),
         rounding=rounding or "stochastic",
         statistics=STATISTICS,
-        tie_groups=find_tie_groups(base),
-        names=tuple(sort_names(base)),
+        tie_groups=tuple(tie_groups),
+        names=tuple(names),
     )
 
 

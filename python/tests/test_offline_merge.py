@@ -93,6 +93,23 @@ def test_merge_with_weights_finds_the_tie_groups_of_the_reference(tmp_path, spec
     assert_merge_matches(tmp_path, arguments, manifest, model)
 
 
+@pytest.mark.parametrize(("spec_version", "expected_version"), [(2, 2), (3, 3), (None, 3)])
+def test_merge_groups_a_constant_shared_bias_like_the_reference(
+    tmp_path, spec_version, expected_version
+):
+    dataset = build_tied_dataset("BF16")
+    names = ["cls.bias", "cls.decoder.bias", "cls.decoder.decoder.bias"]
+    base = dataset.base | dict.fromkeys(names, dataset.base["norm.0"])
+    deltas = [item.delta for item in dataset.contributions]
+    contributions = [Contribution(d | dict.fromkeys(names, d["norm.0"])) for d in deltas]
+    parameters = Parameters("dare_ties", 30, spec_version=spec_version)
+    recipe = parameters.create_recipe(base)
+    assert recipe.spec_version == expected_version
+    model = merge_model(recipe, base, contributions)
+    arguments = write_inputs(tmp_path, "bias", base, contributions) + parameters.format_flags()
+    assert_merge_matches(tmp_path, arguments, create_manifest(recipe, contributions, model), model)
+
+
 def test_merge_with_revisions_matches_reference(tmp_path):
     dataset = build_edge_dataset("mixed", "moderate")
     first, second, *_ = dataset.contributions

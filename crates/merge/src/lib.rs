@@ -36,5 +36,5 @@ pub use payload::{
     VisitElements, select_sample_indexes,
 };
 pub use plan::{MAX_CONTRIBUTION_COUNT, compute_model_size};
-pub use recipe::{Recipe, RecipeOptions, SPEC_VERSION};
+pub use recipe::{Recipe, RecipeOptions, SPEC_VERSION, STATISTIC_SUFFIXES};
 pub use tie_groups::TieGroups;

@@ -2,7 +2,7 @@
 
 use std::{fmt, str::FromStr};
 
-use crate::{SPEC_VERSION, recipe::MAX_RECIPE_SIZE};
+use crate::recipe::{MAX_RECIPE_SIZE, SHARED_BIAS_VERSION};
 
 /// An invalid recipe. The API's error code is `invalid_parameter`.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -13,7 +13,7 @@ pub enum RecipeError {
     MissingStrategy,
     #[error("density is required for strategy {0}: the fraction of elements to keep, such as 0.5")]
     MissingDensity(Strategy),
-    #[error("merge spec version {0} is unknown; this build implements 1 to {SPEC_VERSION}")]
+    #[error("merge spec version {0} is unknown; this build implements 1 to {SHARED_BIAS_VERSION}")]
     UnknownSpecVersion(u32),
     #[error("the recipe's {0} bytes are not a canonical recipe encoding")]
     MalformedBytes(usize),

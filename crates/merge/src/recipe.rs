@@ -5,13 +5,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Density, MaskMode, RecipeError, Rounding, Strategy, TieGroups};
 
-/// The newest version of `docs/merge-spec.md`, and the default.
+/// The default version of `docs/merge-spec.md`.
 pub const SPEC_VERSION: u32 = 2;
+/// The newest version, and the default for a base with a constant shared bias.
+pub(crate) const SHARED_BIAS_VERSION: u32 = 3;
 /// Leaves room for the rest of a pool's record, which has at most 64 KiB.
 pub(crate) const MAX_RECIPE_SIZE: usize = 60 << 10;
 
 /// The buffers of PyTorch's BatchNorm and InstanceNorm.
-const STATISTIC_SUFFIXES: [&str; 2] = ["running_mean", "running_var"];
+pub const STATISTIC_SUFFIXES: [&str; 2] = ["running_mean", "running_var"];
 const MAGIC: &[u8] = b"mergemesh recipe";
 const MAX_LAMBDA: f64 = (1 << 20) as f64;
 
@@ -265,7 +267,7 @@ fn parse_lambda(text: &str) -> Result<f64, RecipeError> {
 }
 
 fn check_spec_version(version: u32) -> Result<(), RecipeError> {
-    (1..=SPEC_VERSION)
+    (1..=SHARED_BIAS_VERSION)
         .contains(&version)
         .then_some(())
         .ok_or(RecipeError::UnknownSpecVersion(version))

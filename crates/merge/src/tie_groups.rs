@@ -8,6 +8,8 @@ use std::{collections::BTreeMap, io};
 use mergemesh_tensor::{ChunkSource, IngestError, Layout, Tensor, chunk::visit_ranges};
 use serde::{Deserialize, Serialize};
 
+use crate::{SPEC_VERSION, recipe::SHARED_BIAS_VERSION};
+
 /// Tensors that differ almost always do so within this many bytes, so most are never read whole.
 const PREFIX_SIZE: u64 = 4096;
 
@@ -38,8 +40,6 @@ impl TieGroups {
     pub fn find_in_base(base: &dyn ChunkSource) -> Result<Self, IngestError> {
         let layout = Layout::read(base)?;
         let tensors = layout.get_tensors();
-        let is_eligible =
-            |tensor: &Tensor| tensor.dtype.to_float().is_some() && tensor.count_elements() > 1;
         let candidates =
             (0..tensors.len()).filter(|&index| is_eligible(&tensors[index])).collect::<Vec<_>>();
         let mut candidates = group_equal_tensors(base, tensors, &candidates, PREFIX_SIZE)?
@@ -54,6 +54,24 @@ impl TieGroups {
             .collect();
         groups.sort_unstable();
         Ok(Self(groups))
+    }
+
+    /// Returns the groups of `base` and the spec version that they belong to. Unless `spec_version`
+    /// is given, that is the lowest one from 2 on that keeps every known tie.
+    pub fn find_for_version(
+        base: &dyn ChunkSource,
+        spec_version: Option<u32>,
+    ) -> Result<(Self, u32), IngestError> {
+        let Self(mut groups) = Self::find_in_base(base)?;
+        let bias_groups = match spec_version {
+            Some(..SHARED_BIAS_VERSION) => Vec::new(),
+            _ => find_shared_biases(base)?,
+        };
+        let default_version =
+            if bias_groups.is_empty() { SPEC_VERSION } else { SHARED_BIAS_VERSION };
+        groups.extend(bias_groups);
+        groups.sort_unstable();
+        Ok((Self(groups), spec_version.unwrap_or(default_version)))
     }
 
     pub fn get_groups(&self) -> &[Vec<u32>] {
@@ -76,6 +94,31 @@ impl TieGroups {
         }
         groups.try_into().ok()
     }
+}
+
+/// Returns the constant biases that a masked language model's head shares with its decoder. A head
+/// that was not pretrained has zeros in both.
+fn find_shared_biases(base: &dyn ChunkSource) -> Result<Vec<Vec<u32>>, IngestError> {
+    let layout = Layout::read(base)?;
+    let (tensors, mut groups) = (layout.get_tensors(), Vec::<Vec<u32>>::new());
+    for (index, tensor) in tensors.iter().enumerate() {
+        // A head that is itself called `decoder` would put a tensor in two groups.
+        let head = tensor.name.strip_suffix(".decoder.bias").filter(|h| !h.ends_with(".decoder"));
+        if let Some(other_index) = head.and_then(|h| layout.find_tensor_index(&format!("{h}.bias")))
+            && [tensor, &tensors[other_index]].into_iter().all(is_eligible)
+        {
+            let candidates = [index.min(other_index), index.max(other_index)];
+            let equal_groups = group_equal_tensors(base, tensors, &candidates, u64::MAX)?;
+            if equal_groups.iter().any(|(_, is_constant)| *is_constant) {
+                groups.push(candidates.map(|index| index as u32).into());
+            }
+        }
+    }
+    Ok(groups)
+}
+
+fn is_eligible(tensor: &Tensor) -> bool {
+    tensor.dtype.to_float().is_some() && tensor.count_elements() > 1
 }
 
 /// Returns the groups of at least two ascending `candidates` that agree in dtype, shape and their

@@ -101,7 +101,7 @@ fn merges_offline_to_the_bytes_of_a_node() {
     for (flags, expected_text) in [
         ("--weights 1", "1 weights for 2"),
         ("--weights 1,0", "weight"),
-        ("--spec-version 3", "version 3 is unknown"),
+        ("--spec-version 4", "version 4 is unknown"),
     ] {
         let arguments = format!("merge --base base --output rejected {recipe} {flags} a b");
         assert_command_fails(&mut cluster.build_command(&arguments), expected_text);

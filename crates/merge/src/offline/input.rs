@@ -62,9 +62,13 @@ impl Input {
         Ok((Self { paths: paths.clone(), payload_hash, layout }, index))
     }
 
-    pub fn find_tie_groups(&self) -> Result<TieGroups, OfflineError> {
+    pub fn find_tie_groups(
+        &self,
+        spec_version: Option<u32>,
+    ) -> Result<(TieGroups, u32), OfflineError> {
         let find_groups = || {
-            TieGroups::find_in_base(&CheckpointReader::reopen(&self.paths.0, self.layout.clone())?)
+            let reader = CheckpointReader::reopen(&self.paths.0, self.layout.clone())?;
+            TieGroups::find_for_version(&reader, spec_version)
         };
         find_groups().map_err(|cause| OfflineError::Input { paths: self.paths.clone(), cause })
     }

@@ -74,7 +74,9 @@ pub fn merge_files(
     options.validate()?;
     let output = Output::create(output_path, base, deltas)?;
     let (base, indexer, base_index) = scan_base(base, thread_count)?;
-    let recipe = Recipe::new(base.payload_hash, options, base.find_tie_groups()?)?;
+    let (tie_groups, version) = base.find_tie_groups(options.spec_version)?;
+    let options = RecipeOptions { spec_version: Some(version), ..options.clone() };
+    let recipe = Recipe::new(base.payload_hash, &options, tie_groups)?;
     let (engine, inputs) = scan_deltas(&recipe, &base, indexer, base_index, deltas)?;
 
     let (mut distinct_deltas, mut skipped_deltas) = (BTreeMap::new(), Vec::new());

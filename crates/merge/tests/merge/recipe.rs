@@ -102,7 +102,7 @@ fn round_trips_a_manifest_through_json() {
     let mut expected = json!({"spec_version": 1, "base_payload_hash": "07".repeat(32),
         "strategy": "ties", "density": 0.07, "lambda": 1.0, "normalize": true, "mask": "auto"});
     assert_eq!(serde_json::to_value(recipe).unwrap(), expected);
-    for (spec_version, message) in [(3, "version 3 is unknown"), (2, "has rounding, statistics")] {
+    for (spec_version, message) in [(4, "version 4 is unknown"), (2, "has rounding, statistics")] {
         expected["spec_version"] = spec_version.into();
         let error = serde_json::from_value::<Recipe>(expected.clone()).unwrap_err();
         assert!(error.to_string().contains(message), "{error}");

@@ -38,8 +38,11 @@ impl Node {
             }
             None => {
                 let (disk, file) = (self.0.components.disk.clone(), upload.file);
-                let find_groups = move || TieGroups::find_in_base(&disk.blobs.open_reader(file)?);
-                let tie_groups = run_and_wait(find_groups).await.map_err(convert_ingest_error)?;
+                let find_groups =
+                    move || TieGroups::find_for_version(&disk.blobs.open_reader(file)?, None);
+                let (tie_groups, version) =
+                    run_and_wait(find_groups).await.map_err(convert_ingest_error)?;
+                let options = RecipeOptions { spec_version: Some(version), ..options };
                 Recipe::new(base.hash, &options, tie_groups).map_err(convert_error)?
             }
         };
