@@ -3,7 +3,7 @@
 use std::{path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt, future::select_all, stream};
+use futures::{Stream, StreamExt, TryStreamExt, future::select_all, stream};
 use mergemesh_api::{ErrorResponse, quote_text};
 use reqwest::{
     Body, Certificate, Method, RequestBuilder, Response, StatusCode,
@@ -20,7 +20,7 @@ use tokio::{
 use tokio_util::io::ReaderStream;
 use url::{Host, Url};
 
-use crate::{ClientConfig, ClientError, ProgressCallback};
+use crate::{ClientConfig, ClientError, ProgressCallback, file_watch::FileWatch};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The interval of health checks while a response is awaited.
@@ -227,17 +227,21 @@ impl Endpoint {
         request: RequestBuilder,
         path: &Path,
     ) -> Result<Response, ClientError> {
-        let (file, size) =
-            open_file(path).await.map_err(|error| ClientError::ReadFile(path.into(), error))?;
-        let mut position = 0;
+        let create_error = |error| ClientError::ReadFile(path.into(), error);
+        let (file, size) = open_file(path).await.map_err(create_error)?;
+        let watch = Arc::new(FileWatch::new(&file).await.map_err(create_error)?);
+        let (mut position, body_watch) = (0, watch.clone());
         let body =
-            ReaderStream::with_capacity(file.take(size), UPLOAD_BUFFER_SIZE).map_ok(move |bytes| {
+            ReaderStream::with_capacity(file.take(size), UPLOAD_BUFFER_SIZE).map(move |bytes| {
+                let bytes = bytes?;
+                body_watch.check_version()?;
                 position += bytes.len() as u64;
-                BodyPiece { bytes, position, estimated_size: size }
+                Ok(BodyPiece { bytes, position, estimated_size: size })
             });
         let request =
             request.header(CONTENT_TYPE, "application/octet-stream").header(CONTENT_LENGTH, size);
-        self.send_stream(request, body, size).await
+        let result = self.send_stream(request, body, size).await;
+        result.map_err(|error| watch.get_error().map_or(error, create_error))
     }
 
     /// Like `send_request`, with a `body` that is a payload of `payload_size` bytes.

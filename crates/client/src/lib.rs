@@ -10,6 +10,7 @@ mod download;
 mod endpoint;
 mod error;
 mod failover;
+mod file_watch;
 mod freshness;
 mod governance;
 mod operations;
