@@ -12,6 +12,7 @@ import json
 import logging
 import multiprocessing
 import os
+import resource
 import shutil
 import subprocess
 import sys
@@ -32,9 +33,13 @@ DEFAULT_BINARY = Path(__file__).parent.parent / "target/debug/mergemesh"
 TASKS: dict[str, Any] = {
     "causal": modeling_auto.MODEL_FOR_CAUSAL_LM_MAPPING_NAMES,
     "multimodal": modeling_auto.MODEL_FOR_IMAGE_TEXT_TO_TEXT_MAPPING_NAMES,
+    "seq2seq": modeling_auto.MODEL_FOR_SEQ_TO_SEQ_CAUSAL_LM_MAPPING_NAMES,
+    "masked": modeling_auto.MODEL_FOR_MASKED_LM_MAPPING_NAMES,
     "encoder": modeling_auto.MODEL_MAPPING_NAMES,
 }
 MAX_PARAMETER_COUNT = 40_000_000
+# Another class of a model may have a submodel that the small config leaves at its full size.
+MAX_PROCESS_MEMORY = 4 << 30
 INPUT_IDS = torch.arange(3, 19)[None]
 # Each size applies to the config keys that end in one of its suffixes. The first match counts.
 SIZES = [
@@ -124,8 +129,10 @@ def save_base(model_class: Any, directory: Path) -> Any:
 
 @torch.no_grad()
 def perturb_parameters(model: Any, scale: float) -> Any:
-    for parameter in model.parameters():
-        if parameter.requires_grad:
+    # Marian computes these parameters at loading.
+    unsaved_names = getattr(model, "_keys_to_ignore_on_save", None) or []
+    for name, parameter in model.named_parameters():
+        if parameter.requires_grad and name not in unsaved_names:
             parameter.add_(torch.randn_like(parameter) * scale)
     return model
 
@@ -166,14 +173,81 @@ def train_checkpoint(model: Any, directory: Path) -> Any:
 
 def train_from_loaded_base(model: Any, directory: Path) -> Any:
     """Replace the base by its state dict, as `create_pool` with a state dict does."""
-    save_state_dict(model, directory / "base/loaded")
-    (directory / "base/loaded").replace(directory / "base/model.safetensors")
+    store_every_copy(model, directory)
     return train_checkpoint(model, directory)
 
 
 def train_without_config(model: Any, directory: Path) -> Any:
     (directory / "base/config.json").unlink()
     return train_adapter(model, directory)
+
+
+def store_every_copy(model: Any, directory: Path) -> None:
+    save_state_dict(model, directory / "base/loaded")
+    (directory / "base/loaded").replace(directory / "base/model.safetensors")
+
+
+def train_headless(model: Any, directory: Path) -> Any:
+    """Save only the model without its head, as training with `AutoModel` does."""
+    if model.base_model is model:
+        with torch.device("meta"):
+            body = transformers.AutoModel.from_config(copy.deepcopy(model.config))
+        if body.num_parameters() > MAX_PARAMETER_COUNT:
+            raise ValueError(f"the headless class has {body.num_parameters()} parameters")
+        body = transformers.AutoModel.from_pretrained(directory / "base")
+        model.load_state_dict(perturb_parameters(body, 0.003).state_dict(), strict=False)
+    else:
+        body = perturb_parameters(model.base_model, 0.003)
+    body.save_pretrained(directory / "input")
+    return model
+
+
+def train_untied_headless(model: Any, directory: Path) -> Any:
+    """Give the base its own head first, as flan-t5 has."""
+    head = model.get_output_embeddings()
+    head.weight = torch.nn.Parameter(torch.randn_like(head.weight) * 0.02)
+    store_every_copy(model, directory)
+    path = directory / "base/config.json"
+    options = json.loads(path.read_text()) | {"tie_word_embeddings": False}
+    for name in ["base", "output"]:
+        (directory / name / "config.json").write_text(json.dumps(options))
+    return train_headless(type(model).from_pretrained(directory / "base"), directory)
+
+
+def train_partial(model: Any, directory: Path, is_embedding_trained: bool) -> Any:
+    """Save only the trained parameters, each shared one once, for a base with every copy."""
+    store_every_copy(model, directory)
+    for index, parameter in enumerate(model.parameters()):
+        parameter.requires_grad_(index % 2 == 0 or parameter.ndim == 2)
+    model.get_input_embeddings().requires_grad_(is_embedding_trained)
+    parameters = perturb_parameters(model, 0.003).named_parameters()
+    tensors = {name: value.data.contiguous() for name, value in parameters if value.requires_grad}
+    (directory / "input").mkdir()
+    save_file(tensors, directory / "input/state_dict.safetensors")
+    return model
+
+
+def train_from_short_config(model: Any, directory: Path) -> Any:
+    """Remove each key that the base's config needs not have, as an earlier release's file lacks."""
+    path = directory / "base/config.json"
+    options = json.loads(path.read_text())
+
+    def load_options() -> Any:
+        with contextlib.suppress(Exception):
+            return model.config_class.from_dict(copy.deepcopy(options)).to_dict()
+
+    def remove_keys(entries: dict[str, Any]) -> None:
+        for key in [key for key in entries if key != "model_type"]:
+            value = entries.pop(key)
+            if load_options() != expected_options:
+                entries[key] = value
+                if isinstance(value, dict):
+                    remove_keys(value)
+
+    expected_options = load_options()
+    remove_keys(options)
+    path.write_text(json.dumps(options))
+    return train_checkpoint(type(model).from_pretrained(directory / "base"), directory)
 
 
 # Each function saves an input in `directory / "input"`, and returns the trained model.
@@ -185,6 +259,11 @@ KINDS: dict[str, Callable[[Any, Path], Any]] = {
     "checkpoint": train_checkpoint,
     "loaded_base": train_from_loaded_base,
     "no_config": train_without_config,
+    "headless": train_headless,
+    "untied_headless": train_untied_headless,
+    "partial": lambda model, directory: train_partial(model, directory, True),
+    "frozen_embedding": lambda model, directory: train_partial(model, directory, False),
+    "resaved_config": train_from_short_config,
 }
 
 
@@ -240,10 +319,13 @@ def check_kind(model_class: Any, kind: str, root: Path, options: Any) -> tuple[s
     reference = check_binary(options.reference) if options.reference else (outcome, detail)
     if reference[0] == "correct" and reference != (outcome, detail):
         return "changed", f"the reference is correct, and the binary gives: {outcome}: {detail}"
+    if reference[0] != outcome:
+        return outcome, f"the reference is {reference[0]}; {detail}"
     return outcome, "" if outcome == "correct" else detail
 
 
 def check_architecture(class_name: str, options: Any) -> dict[str, tuple[str, str]]:
+    resource.setrlimit(resource.RLIMIT_DATA, (MAX_PROCESS_MEMORY, MAX_PROCESS_MEMORY))
     warnings.filterwarnings("ignore")
     transformers.logging.set_verbosity(logging.CRITICAL)
     transformers.logging.disable_progress_bar()
@@ -278,7 +360,8 @@ def parse_options() -> argparse.Namespace:
 
 def run_sweep() -> int:
     options = parse_options()
-    os.environ["HF_HUB_OFFLINE"] = "1"
+    # The buffers of idle threads would count toward the memory limit of each worker.
+    os.environ |= {"HF_HUB_OFFLINE": "1", "OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
     classes = TASKS[options.task]
     names = [classes[model_type] for model_type in options.model_types or classes]
     class_names = sorted({name if isinstance(name, str) else name[0] for name in names})
@@ -289,7 +372,7 @@ def run_sweep() -> int:
         for class_name, future in zip(class_names, futures, strict=True):
             for kind, (outcome, cause) in future.result().items():
                 counts[kind][outcome] += 1
-                if outcome in ["wrong", "changed", "refused"] or (cause and options.verbose):
+                if cause and (outcome not in ["skipped", "not built"] or options.verbose):
                     print(f"{class_name} {kind}: {outcome}: {cause[:300]!r}", flush=True)
     for kind, count in counts.items():
         print(f"{kind}: {dict(sorted(count.items()))}")

@@ -80,14 +80,14 @@ def edit_json(path, **changes):
     path.write_text(json.dumps(json.loads(path.read_text()) | changes))
 
 
-def run_merge(directory, *flags, expected_status=0):
+def run_merge(directory, *flags, expected_status=0, strategy="average"):
     if not (directory / "output").exists():
         shutil.copytree(directory / "base", directory / "output")
     return run_command(
         "merge",
         f"--base={directory / 'base'}",
         f"--output={directory / 'output/model.safetensors'}",
-        *("--strategy=average", "--checkpoint", *flags, directory / "input"),
+        *(f"--strategy={strategy}", "--checkpoint", *flags, directory / "input"),
         expected_status=expected_status,
     )
 
@@ -190,29 +190,6 @@ def test_merges_trainable_tokens(layout, indexes, tmp_path):
         (tmp_path / "base/loaded").replace(tmp_path / "base/model.safetensors")
     options = {"target_modules": ["q_proj"], "trainable_token_indices": indexes}
     check_merge(tmp_path, save_adapter(tmp_path, model, **options))
-
-
-def test_reports_the_layers_that_an_adapter_lacks_and_refuses_a_missing_module(tmp_path):
-    model = transformers.LlamaForCausalLM(transformers.LlamaConfig(**TEXT))
-    model.save_pretrained(tmp_path / "base")
-    save_adapter(tmp_path, model, target_modules=["q_proj", "v_proj"])
-    path = tmp_path / "input/adapter_model.safetensors"
-
-    def remove_factors(module):
-        save_file({k: v for k, v in load_file(path).items() if module not in k}, path)
-
-    remove_factors("layers.0.self_attn.v_proj")
-    base_model = transformers.LlamaForCausalLM.from_pretrained(tmp_path / "base")
-    with pytest.warns(UserWarning, match="missing adapter keys"):
-        loaded_model = peft.PeftModel.from_pretrained(base_model, tmp_path / "input")
-    [missing_tensors] = run_merge(tmp_path)["missing_tensors"].values()
-    assert missing_tensors == ["model.layers.0.self_attn.v_proj.weight"]
-    merged_model = type(base_model).from_pretrained(tmp_path / "output")
-    expected = loaded_model.merge_and_unload().state_dict()
-    torch.testing.assert_close(merged_model.state_dict(), expected)
-
-    remove_factors("v_proj")
-    assert "v_proj.weight" in get_refusal(tmp_path)
 
 
 @pytest.mark.parametrize("is_tied", [False, True])

@@ -10,9 +10,11 @@ use crate::{
     CheckpointError,
     directory::{FilePaths, MODULES_NAME},
     error::{Result, describe_unreadable},
+    model_types::{self, LoadedConfig},
 };
 
 pub const CONFIG_NAME: &str = "config.json";
+const TYING_KEY: &str = "tie_word_embeddings";
 const MAX_LISTED_KEYS: usize = 6;
 /// Longer values, such as a chat template or a vocabulary, are not quoted in a message.
 const MAX_QUOTED_LENGTH: usize = 40;
@@ -62,6 +64,13 @@ const SETTING_FRAGMENTS: [&str; 30] = [
     "version",
     "vocab_size",
 ];
+/// These keys contain such a fragment, and yet change the forward pass.
+const ARCHITECTURE_KEYS: [&str; 4] = [
+    "drop_vision_last_layer",
+    "model_version",
+    "normalize_router_prob_before_dropping",
+    "token_dropout",
+];
 
 /// The values of keys that some releases of `transformers` and `tokenizers` save, and others omit.
 static DEFAULT_VALUES: LazyLock<Value> = LazyLock::new(|| {
@@ -108,13 +117,13 @@ impl fmt::Display for FileDifference {
 }
 
 /// Parses JSON as Python writes it, with `Infinity` and `NaN`.
-fn parse_json(content: &[u8]) -> Option<Value> {
+pub(crate) fn parse_json(content: &[u8]) -> Option<Value> {
     let text = str::from_utf8(content).ok()?.trim_start_matches('\u{feff}');
     serde_json::from_str(&text.replace("Infinity", "1e308").replace("NaN", "-0.0")).ok()
 }
 
 /// Gives one form to `1`, `1.0` and the `{"__float__": ...}` of `transformers` 5.
-fn normalize_numbers(value: &Value) -> Value {
+pub(crate) fn normalize_numbers(value: &Value) -> Value {
     let tagged_float = value["__float__"].as_str().and_then(|text| text.parse::<f64>().ok());
     match (value, value.as_f64().or(tagged_float)) {
         (_, Some(number)) if number == f64::from(number as i32) => json!(number as i32),
@@ -125,7 +134,7 @@ fn normalize_numbers(value: &Value) -> Value {
 }
 
 /// Gives one name to the keys of rotary embeddings, which `transformers` 5 has moved.
-fn normalize_key(key: &str) -> String {
+pub(crate) fn normalize_key(key: &str) -> String {
     key.replace("rope_scaling.", "rope_parameters.")
         .replace("rope_parameters.full_attention.", "rope_parameters.")
         .replace("rope_parameters.type", "rope_parameters.rope_type")
@@ -133,14 +142,21 @@ fn normalize_key(key: &str) -> String {
         .replace("rope_parameters.partial_rotary_factor", "partial_rotary_factor")
 }
 
+pub(crate) fn is_metadata_key(name: &str) -> bool {
+    name.starts_with('_') || METADATA_KEYS.contains(&name)
+}
+
 /// Adds the values in `value` by dotted key, down to `depth` levels.
-fn flatten_value(key: String, value: &Value, depth: u8, values: &mut BTreeMap<String, Value>) {
+pub(crate) fn flatten_value(
+    key: String,
+    value: &Value,
+    depth: u8,
+    values: &mut BTreeMap<String, Value>,
+) {
     match normalize_numbers(value) {
-        Value::Null => {}
-        Value::String(text) if text == "default" && key.contains("rope") => {}
         Value::Object(entries) if depth > 0 => {
             for (name, value) in &entries {
-                if !name.starts_with('_') && !METADATA_KEYS.contains(&&**name) {
+                if !is_metadata_key(name) {
                     let key = if key.is_empty() { name.clone() } else { format!("{key}.{name}") };
                     flatten_value(key, value, depth - 1, values);
                 }
@@ -179,19 +195,27 @@ fn is_config(name: &str) -> bool {
     name.rsplit('/').next() == Some(CONFIG_NAME)
 }
 
-fn list_values(name: &str, content: &[u8]) -> Option<BTreeMap<String, Value>> {
+fn is_setting(key: &str) -> bool {
+    SETTING_FRAGMENTS.iter().any(|fragment| key.contains(fragment))
+        && !ARCHITECTURE_KEYS.iter().any(|suffix| key.ends_with(suffix))
+}
+
+fn load_file(name: &str, content: &[u8]) -> Option<LoadedConfig> {
     let mut value = parse_json(content).filter(|_| name.ends_with(".json"))?;
-    if name == MODULES_NAME {
+    if is_config(name) {
+        return Some(LoadedConfig::new(&value));
+    } else if name == MODULES_NAME {
         // The classes have moved between packages.
         let get_class = |module: &Value| Some(json!(module["type"].as_str()?.rsplit('.').next()));
         value = json!({"modules": value.as_array()?.iter().map(get_class).collect::<Vec<_>>()});
     } else if name.ends_with("tokenizer.json") {
         normalize_tokenizer(&mut value);
     }
-    // In other files, nested keys are mostly the tokens of a vocabulary.
-    let (depth, mut values) = (if is_config(name) { u8::MAX } else { 1 }, BTreeMap::new());
-    flatten_value(String::new(), &value, depth, &mut values);
-    Some(values)
+    // Nested keys are mostly the tokens of a vocabulary.
+    let mut values = BTreeMap::new();
+    flatten_value(String::new(), &value, 1, &mut values);
+    values.retain(|_, value| !value.is_null());
+    Some(LoadedConfig { values, assignments: Vec::new() })
 }
 
 fn describe_change(key: &str, values: [Option<&Value>; 2]) -> String {
@@ -202,22 +226,31 @@ fn describe_change(key: &str, values: [Option<&Value>; 2]) -> String {
     }
 }
 
+/// Returns whether `key` selects a scaling of positions, in a submodel that both `configs` describe.
+fn is_rope_scaling(key: &str, configs: [&BTreeMap<String, Value>; 2]) -> bool {
+    key.strip_suffix("rope_parameters.rope_type").is_some_and(|prefix| {
+        configs.iter().all(|values| values.keys().any(|other| other.starts_with(prefix)))
+    })
+}
+
 fn compare_file(name: &str, base_content: &[u8], content: &[u8]) -> Option<(String, bool)> {
-    let (Some(base), Some(input)) = (list_values(name, base_content), list_values(name, content))
+    let (Some(base), Some(input)) = (load_file(name, base_content), load_file(name, content))
     else {
         return Some(("the content differs".into(), false));
     };
+    let (base, LoadedConfig { values: input, assignments }) = (base.values, input);
     let mut changes = Vec::new();
     for key in input.keys().chain(base.keys().filter(|key| !input.contains_key(*key))) {
         let values = [base.get(key), input.get(key)];
         let resolve_value =
             |file: &BTreeMap<_, Value>| file.get(key).cloned().or_else(|| find_default(file, key));
-        if resolve_value(&base) != resolve_value(&input) {
-            // Releases differ in the defaults that they save, but none scales positions by default.
+        let is_assigned = |(name, value): &(String, Value)| name == key && values[1] == Some(value);
+        if resolve_value(&base) != resolve_value(&input) && !assignments.iter().any(is_assigned) {
+            // The default of such a key is not known, except that positions are not scaled.
             let is_set_in_both = !values.contains(&None);
             let is_architecture = (is_config(name) || name == MODULES_NAME)
-                && !SETTING_FRAGMENTS.iter().any(|fragment| key.contains(fragment))
-                && (is_set_in_both || key.ends_with("rope_parameters.rope_type"));
+                && !is_setting(key)
+                && (is_set_in_both || is_rope_scaling(key, [&base, &input]));
             changes.push((!is_architecture, !is_set_in_both, describe_change(key, values)));
         }
     }
@@ -233,6 +266,11 @@ fn compare_file(name: &str, base_content: &[u8], content: &[u8]) -> Option<(Stri
 /// Returns the value of `key` in a model's `config` or in its `text_config`, or else null.
 pub(crate) fn find_text_setting<'a>(config: &'a Value, key: &str) -> &'a Value {
     if config[key].is_null() { &config["text_config"][key] } else { &config[key] }
+}
+
+/// Returns whether the model joins an encoder and a decoder, and leaves the tying to its decoder.
+pub(crate) fn is_joined_config(config: &Value) -> bool {
+    config["model_type"].as_str().is_some_and(|name| name.ends_with("encoder-decoder"))
 }
 
 pub(crate) fn is_diffusers_config(config: &Value) -> bool {
@@ -260,12 +298,12 @@ impl ModelFiles {
     /// Returns whether `config.json`, if there is one, ties the embeddings and the head.
     pub(crate) fn get_tying(&self) -> Option<bool> {
         let config = self.parse_config()?;
-        // A model that joins an encoder and a decoder leaves the tying to its decoder.
-        let is_joined =
-            config["model_type"].as_str().is_some_and(|name| name.ends_with("encoder-decoder"));
-        let config = if is_joined { &config["decoder"] } else { &config };
-        // `transformers` 4 omits the key if it is true.
-        Some(find_text_setting(config, "tie_word_embeddings").as_bool().unwrap_or(true))
+        let config = if is_joined_config(&config) { &config["decoder"] } else { &config };
+        let find_default = |config| model_types::find_default(config, TYING_KEY)?.as_bool();
+        let defaults = [config, &config["text_config"]].map(find_default);
+        // `transformers` 4 omits the key if it is true and the type has no other default.
+        let default = defaults.into_iter().flatten().reduce(|left, right| left || right);
+        Some(find_text_setting(config, TYING_KEY).as_bool().or(default).unwrap_or(true))
     }
 
     /// Lists the files that differ from `base`'s. A base without files gives nothing to compare.

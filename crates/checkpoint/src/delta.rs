@@ -20,6 +20,7 @@ use crate::{
     adapter::{DoraFactors, Product},
     conversion::Update,
     error::Result,
+    rounding::{find_origin, is_roundable},
     tensors::{FloatTensor, Part, find_overlaps},
 };
 
@@ -36,6 +37,8 @@ struct Term {
 struct Change {
     base: FloatTensor,
     replacement: Option<FloatTensor>,
+    /// The dtype that the base is rounded to before it is subtracted from `replacement`.
+    rounding_dtype: Option<FloatDtype>,
     terms: Vec<Part<Term>>,
     /// Whether the tensor is exactly its only term, and can be encoded as that term's factors.
     is_low_rank: bool,
@@ -90,7 +93,12 @@ fn find_exact_rows(update: &Update) -> Option<Range<u64>> {
 
 impl Change {
     /// `cache_indexes` numbers the distinct factors of a delta.
-    fn new(update: Update, cache_indexes: &mut BTreeMap<[u64; 4], usize>) -> Self {
+    fn new(
+        update: Update,
+        start_dtype: Option<FloatDtype>,
+        cache_indexes: &mut BTreeMap<[u64; 4], usize>,
+    ) -> Self {
+        let rounding_dtype = start_dtype.filter(|&dtype| is_roundable(&update, dtype));
         let exact_rows = find_exact_rows(&update);
         let create_term = |Part { range, source: product, offset }: Part<Product>| {
             let [row_count, column_count] = product.update.get_matrix_shape();
@@ -106,6 +114,7 @@ impl Change {
         Self {
             base: update.base,
             replacement: update.replacement,
+            rounding_dtype,
             terms,
             is_low_rank: exact_rows.is_some(),
         }
@@ -121,6 +130,32 @@ impl Change {
                 let (factors, magnitudes) = (term.load_factors(cache)?, magnitude.read_all()?);
                 term.dora = Some(DoraFactors::compute(&part, &factors, &magnitudes, weights)?);
             }
+        }
+        Ok(())
+    }
+
+    /// Returns what is subtracted from each of `values`, which replace the elements in `range`.
+    fn read_origins(&self, range: Range<u64>, values: &[f32]) -> io::Result<Vec<f32>> {
+        let mut origins = self.base.read_values(range)?;
+        if let Some(dtype) = self.rounding_dtype {
+            for (origin, &value) in origins.iter_mut().zip(values) {
+                *origin = find_origin(value, *origin, dtype);
+            }
+        }
+        Ok(origins)
+    }
+
+    fn subtract_rounded_base(
+        &self,
+        replacement: &FloatTensor,
+        start: u64,
+        output: &mut [u8],
+    ) -> io::Result<()> {
+        let range = start..start + output.len() as u64 / 4;
+        let values = replacement.read_values(range.clone())?;
+        let pairs = values.iter().zip(self.read_origins(range, &values)?);
+        for (element, (value, origin)) in output.as_chunks_mut().0.iter_mut().zip(pairs) {
+            *element = if origin.is_finite() { value - origin + 0.0 } else { 0.0 }.to_le_bytes();
         }
         Ok(())
     }
@@ -145,9 +180,8 @@ impl Change {
         if self.replacement.is_none() && term.dora.is_none() {
             return Ok(());
         }
-        let base_values = self.base.read_values(range.clone())?;
-        let values =
-            self.replacement.as_ref().map(|tensor| tensor.read_values(range)).transpose()?;
+        let values = self.replacement.as_ref().map(|t| t.read_values(range.clone())).transpose()?;
+        let base_values = self.read_origins(range, values.as_deref().unwrap_or_default())?;
         let pairs = values.as_ref().unwrap_or(&base_values).iter().zip(&base_values);
         let elements = output
             .as_chunks_mut()
@@ -179,6 +213,9 @@ impl Change {
         output: &mut [u8],
     ) -> io::Result<()> {
         match &self.replacement {
+            Some(replacement) if self.rounding_dtype.is_some() => {
+                self.subtract_rounded_base(replacement, start, output)?
+            }
             Some(replacement) => subtract_tensors(replacement, &self.base, start, output)?,
             None if self.is_low_rank => {}
             None => output.fill(0),
@@ -195,7 +232,7 @@ impl Change {
 }
 
 impl Delta {
-    pub(crate) fn new(mut updates: Vec<Update>) -> Result<Self> {
+    pub(crate) fn new(mut updates: Vec<Update>, start_dtype: Option<FloatDtype>) -> Result<Self> {
         let create_spec = |Update { base, .. }: &Update| TensorSpec {
             name: base.get_tensor().name.clone(),
             dtype: Dtype::F32,
@@ -205,8 +242,10 @@ impl Delta {
         updates
             .sort_by_cached_key(|update| layout.find_tensor_index(&update.base.get_tensor().name));
         let (mut cache_indexes, factors) = (BTreeMap::new(), FactorCache::default());
-        let mut changes: Vec<_> =
-            updates.into_iter().map(|update| Change::new(update, &mut cache_indexes)).collect();
+        let mut changes: Vec<_> = updates
+            .into_iter()
+            .map(|update| Change::new(update, start_dtype, &mut cache_indexes))
+            .collect();
         changes.par_iter_mut().try_for_each(|change| change.compute_norms(&factors))?;
         if changes.iter().all(Change::is_untrained_dora) {
             return Err(PayloadError::ZeroDelta.into());

@@ -31,6 +31,15 @@ pub(crate) fn split_tensor_name(name: &str) -> Option<(&str, &str)> {
     is_valid_directory(directory).then_some((file_name, tensor_name))
 }
 
+/// Returns the name of a module's tensor in the state dict of a `SentenceTransformer`, which has
+/// `2.linear.weight` for `2_Dense/model.safetensors:linear.weight`.
+pub(crate) fn format_state_dict_name(name: &str) -> Option<String> {
+    let (file_name, tensor_name) = split_tensor_name(name)?;
+    let (number, class) = file_name.split_once('/')?.0.split_once('_')?;
+    let is_direct_module = file_name == format!("{number}_{class}/{MODEL_FILE_NAME}");
+    Some(format!("{}.{tensor_name}", number.parse::<u32>().ok().filter(|_| is_direct_module)?))
+}
+
 /// Returns the module files of a base or a model with `layout`, ordered by name.
 pub fn list_module_files(layout: &Layout) -> Result<Vec<ModuleFile>, PayloadError> {
     let mut files = BTreeMap::<&str, Vec<_>>::new();

@@ -1,5 +1,7 @@
 //! What the name of a tensor says about it.
 
+use mergemesh_merge::STATISTIC_SUFFIXES;
+
 use crate::module_file::split_tensor_name;
 
 /// `torch.compile`, FSDP, activation checkpointing and PEFT insert these at any depth.
@@ -32,6 +34,10 @@ pub(crate) fn has_suffix(name: &str, suffix: &str) -> bool {
 
 pub(crate) fn is_buffer(name: &str) -> bool {
     BUFFER_SUFFIXES.iter().any(|suffix| has_suffix(name, suffix))
+}
+
+pub(crate) fn is_running_statistic(name: &str) -> bool {
+    STATISTIC_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
 }
 
 /// Parameters that only pretraining or augmentation uses, which the files of some models omit.
@@ -97,10 +103,24 @@ pub(crate) fn remove_wrapper_segments(name: &str) -> String {
     segments.collect::<Vec<_>>().join(".")
 }
 
-/// Removes what wrappers add to `names`, and renames the LayerNorm parameters of early BERT files.
+/// Gives an attention layer of early diffusers files the name that it has after loading.
+fn rename_legacy_attention(name: String) -> String {
+    const RENAMINGS: [(&str, &str); 4] =
+        [("query", "to_q"), ("key", "to_k"), ("value", "to_v"), ("proj_attn", "to_out.0")];
+    let mut segments: Vec<_> = name.split('.').collect();
+    if let [.., "attentions", _, layer, _] = &mut segments[..]
+        && let Some((_, new_layer)) = RENAMINGS.iter().find(|(old_layer, _)| old_layer == layer)
+    {
+        *layer = new_layer;
+        return segments.join(".");
+    }
+    name
+}
+
+/// Removes what wrappers add to `names`, and renames the tensors of early BERT and diffusers files.
 pub(crate) fn normalize_names<'a>(names: impl Iterator<Item = &'a str>) -> Vec<String> {
     let normalize_name = |name: &str| {
-        remove_wrapper_segments(name)
+        rename_legacy_attention(remove_wrapper_segments(name))
             .replace("LayerNorm.gamma", "LayerNorm.weight")
             .replace("LayerNorm.beta", "LayerNorm.bias")
     };

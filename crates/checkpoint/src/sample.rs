@@ -1,10 +1,10 @@
 //! Tells a checkpoint from a delta by a few values. Fine-tuning moves weights by a small fraction
 //! of their size, so a checkpoint is close to the base and a delta is close to zero.
 
-use std::{cmp::Reverse, io, ops::Range};
+use std::{cmp::Reverse, io, ops::Range, sync::Arc};
 
 use mergemesh_api::{BaseSample, TensorSample};
-use mergemesh_tensor::{ChunkSource, Layout, Tensor, chunk::visit_ranges};
+use mergemesh_tensor::{CheckpointReader, ChunkSource, Layout, Tensor, chunk::visit_ranges};
 
 use crate::{CheckpointError, Source, error::Result, names::is_buffer, tensors::FloatTensor};
 
@@ -33,20 +33,27 @@ fn select_tensors<T>(mut items: Vec<T>, get_tensor: impl Fn(&T) -> &Tensor) -> V
     items.into_iter().step_by(step).collect()
 }
 
+fn read_sample(source: &dyn ChunkSource, tensor: &Tensor) -> io::Result<Vec<f32>> {
+    let dtype = tensor.dtype.to_float().expect("only float tensors are selected");
+    let get_offset = |index: u64| tensor.range.start + index * dtype.get_size() as u64;
+    let (range, mut bytes) = (select_range(tensor), Vec::new());
+    let byte_range = get_offset(range.start)..get_offset(range.end);
+    visit_ranges(source, [((), byte_range)], &mut Vec::new(), |_, _, part| {
+        bytes.extend_from_slice(part);
+        io::Result::Ok(())
+    })?;
+    let mut values = Vec::new();
+    dtype.decode_elements(&bytes, &mut values);
+    Ok(values)
+}
+
 /// Returns the values that [`check_delta`] needs, so that a delta's push needs no copy of the base.
 pub fn sample_base(base: &dyn ChunkSource, layout: &Layout) -> io::Result<BaseSample> {
-    let (mut tensors, mut buffer) = (Vec::new(), Vec::new());
+    let mut tensors = Vec::new();
     for tensor in select_tensors(layout.get_tensors().iter().collect(), |tensor| tensor) {
-        let dtype = tensor.dtype.to_float().expect("only float tensors are selected");
-        let get_offset = |index: u64| tensor.range.start + index * dtype.get_size() as u64;
-        let (range, mut values) = (select_range(tensor), Vec::new());
-        let byte_range = get_offset(range.start)..get_offset(range.end);
-        visit_ranges(base, [((), byte_range)], &mut buffer, |_, _, bytes| {
-            dtype.decode_elements(bytes, &mut values);
-            io::Result::Ok(())
-        })?;
+        let (start, values) = (select_range(tensor).start, read_sample(base, tensor)?);
         if is_informative(&values) {
-            tensors.push(TensorSample { name: tensor.name.clone(), start: range.start, values });
+            tensors.push(TensorSample { name: tensor.name.clone(), start, values });
         }
     }
     Ok(BaseSample { tensors })
@@ -62,28 +69,68 @@ fn compute_squared_distance(values: &[f32], others: impl IntoIterator<Item = f32
 }
 
 /// Returns the names of the suspect tensors if they are the majority.
-fn find_majority(verdicts: Vec<(&str, bool)>) -> Option<Vec<String>> {
+pub(crate) fn find_majority(verdicts: Vec<(&str, bool)>) -> Option<Vec<String>> {
     let suspects = verdicts.iter().filter(|(_, is_suspect)| *is_suspect);
     let names: Vec<_> = suspects.map(|(name, _)| (*name).to_owned()).collect();
     (2 * names.len() > verdicts.len()).then_some(names)
 }
 
-/// Fails if `delta` looks like a full checkpoint of the base that `sample` describes.
+/// Returns the elements of the tensor at `index` that `sample` has of the base's, if it has them.
+pub(crate) fn read_sampled_values(
+    reader: &Arc<CheckpointReader>,
+    index: usize,
+    sample: &TensorSample,
+) -> io::Result<Option<Vec<f32>>> {
+    let range = sample.start..sample.start.saturating_add(sample.values.len() as u64);
+    let tensor = FloatTensor::new(reader, index);
+    let tensor = tensor.filter(|tensor| range.end <= tensor.get_tensor().count_elements());
+    tensor.map(|tensor| tensor.read_values(range)).transpose()
+}
+
+/// Returns whether `values` are fine-tuned `base_values`, or `None` if they are too uniform to tell.
+fn is_near_base(values: &[f32], base_values: &[f32]) -> Option<bool> {
+    let mean = base_values.iter().sum::<f32>() / base_values.len() as f32;
+    let [spread, magnitude] =
+        [mean, 0.0].map(|center| compute_squared_distance(base_values, std::iter::repeat(center)));
+    // The weights of a norm have a small spread, or none before training.
+    let max_distance = (spread / 4.0).max(magnitude / 256.0);
+    let is_known = is_informative(base_values) || is_informative(values) && magnitude.is_normal();
+    is_known.then(|| compute_squared_distance(base_values, values.iter().copied()) < max_distance)
+}
+
+fn check_verdicts(verdicts: Vec<(&str, bool)>) -> Result<()> {
+    find_majority(verdicts).map_or(Ok(()), |names| Err(CheckpointError::NotADelta(names)))
+}
+
+/// Fails if `delta` looks like a full checkpoint of the base that `sample` describes. It spares an
+/// upload that [`check_delta_values`] would refuse.
 pub fn check_delta(delta: &Source, sample: &BaseSample) -> Result<()> {
     let mut verdicts = Vec::new();
-    for TensorSample { name, start, values: base_values } in &sample.tensors {
-        let range = *start..start.saturating_add(base_values.len() as u64);
-        let index = delta.reader.get_layout().find_tensor_index(name);
-        let tensor = index.and_then(|index| FloatTensor::new(&delta.reader, index));
-        let Some(tensor) = tensor.filter(|t| range.end <= t.get_tensor().count_elements()) else {
-            continue;
-        };
-        let mean = base_values.iter().sum::<f32>() / base_values.len() as f32;
-        let spread = compute_squared_distance(base_values, std::iter::repeat(mean));
-        let distance = compute_squared_distance(base_values, tensor.read_values(range)?);
-        verdicts.push((&**name, distance < spread / 4.0));
+    for tensor in &sample.tensors {
+        if let Some(index) = delta.reader.get_layout().find_tensor_index(&tensor.name)
+            && let Some(values) = read_sampled_values(&delta.reader, index, tensor)?
+        {
+            verdicts.extend(is_near_base(&values, &tensor.values).map(|v| (&*tensor.name, v)));
+        }
     }
-    find_majority(verdicts).map_or(Ok(()), |names| Err(CheckpointError::NotADelta(names)))
+    check_verdicts(verdicts)
+}
+
+/// Fails if the tensors that `delta` has, however few, look like a checkpoint of `base`.
+pub fn check_delta_values(
+    (delta, delta_layout): (&dyn ChunkSource, &Layout),
+    (base, base_layout): (&dyn ChunkSource, &Layout),
+) -> Result<()> {
+    let pairs = (delta_layout.get_tensors().iter())
+        .filter_map(|tensor| Some((base_layout.find_tensor(&tensor.name)?, tensor)))
+        .filter(|(other, tensor)| other.shape == tensor.shape && tensor.dtype.to_float().is_some())
+        .collect();
+    let mut verdicts = Vec::new();
+    for (base_tensor, tensor) in select_tensors(pairs, |(base_tensor, _)| base_tensor) {
+        let (values, base_values) = (read_sample(delta, tensor)?, read_sample(base, base_tensor)?);
+        verdicts.extend(is_near_base(&values, &base_values).map(|v| (&*tensor.name, v)));
+    }
+    check_verdicts(verdicts)
 }
 
 /// Fails if the (base, checkpoint) `pairs` do not look like one model before and after fine-tuning.

@@ -1,7 +1,7 @@
 //! Finds the files of a checkpoint from the path that a user gives.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{self, Read, Write},
     path::{Path, PathBuf},
     sync::Arc,
@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 use crate::{
     ModelFiles,
     adapter::{DIFFUSERS_ADAPTER_NAME, is_adapter_tensor, list_sidecar_files},
+    config::{CONFIG_NAME, parse_json},
     directory::{FilePaths, list_file_names, list_model_files, list_module_directories},
     error::{Result, describe_invalid, describe_unreadable, list_names},
     module_file::format_tensor_prefix,
@@ -24,11 +25,20 @@ use crate::{
 const WEIGHTS_NAME: &str = "model.safetensors";
 const INDEX_NAME: &str = "model.safetensors.index.json";
 const INDEX_SUFFIX: &str = ".index.json";
-const ADAPTER_WEIGHTS_NAME: &str = "adapter_model.safetensors";
+pub(crate) const ADAPTER_WEIGHTS_NAME: &str = "adapter_model.safetensors";
 const ADAPTER_CONFIG_NAME: &str = "adapter_config.json";
 /// A directory's file with one of these names is its model, whatever else it holds.
-const CONVENTIONAL_NAMES: [&str; 5] =
-    [WEIGHTS_NAME, INDEX_NAME, ADAPTER_WEIGHTS_NAME, DIFFUSERS_FILE_NAME, DIFFUSERS_ADAPTER_NAME];
+const CONVENTIONAL_NAMES: [&str; 6] = [
+    WEIGHTS_NAME,
+    INDEX_NAME,
+    ADAPTER_WEIGHTS_NAME,
+    DIFFUSERS_FILE_NAME,
+    "diffusion_pytorch_model.safetensors.index.json",
+    DIFFUSERS_ADAPTER_NAME,
+];
+/// The loaders read a pickle whose name starts with one of these, and no safetensors file of another name.
+const PICKLE_STEMS: [&str; 4] =
+    ["pytorch_model", "adapter_model", "diffusion_pytorch_model", "pytorch_lora_weights"];
 const MAX_JSON_SIZE: u64 = 256 << 20;
 
 /// An opened safetensors file, shard index, model directory or adapter directory.
@@ -63,6 +73,12 @@ fn has_weights(directory: &Path) -> Result<bool> {
     Ok(names.iter().any(|name| name.ends_with(".safetensors") || name.starts_with("pytorch_model")))
 }
 
+/// Returns the name of the file that a config tells `transformers` to load, if it has one.
+fn read_weights_name(directory: &Path) -> Option<String> {
+    let config = parse_json(&fs::read(directory.join(CONFIG_NAME)).ok()?)?;
+    config["transformers_weights"].as_str().map(str::to_owned)
+}
+
 /// Returns the weights file or the shard index of a model directory.
 fn find_weights(directory: &Path) -> Result<PathBuf> {
     let names = list_file_names(directory)?;
@@ -72,19 +88,31 @@ fn find_weights(directory: &Path) -> Result<PathBuf> {
     let mut candidates = select_names(&|name| CONVENTIONAL_NAMES.contains(&name));
     // Saving one file over a sharded model deletes the shards, and may leave their index.
     if candidates.len() > 1 && !names.iter().any(|name| is_numbered_shard(name)) {
-        candidates.retain(|name| *name != INDEX_NAME);
+        candidates.retain(|name| !name.ends_with(INDEX_SUFFIX));
     }
-    for suffix in [".safetensors.index.json", ".safetensors"] {
-        if candidates.is_empty() {
-            candidates = select_names(&|name| name.ends_with(suffix));
-        }
+    if let Some(name) = read_weights_name(directory) {
+        candidates = select_names(&|other| other == name);
     }
     let pickles = select_names(&|name| [".bin", ".pt", ".pth"].iter().any(|s| name.ends_with(s)));
+    let has_stem = |name: &str| PICKLE_STEMS.iter().any(|stem| name.starts_with(stem));
+    let has_pickled_model = pickles.iter().any(|name| has_stem(name));
+    // Only a variant such as `model.fp16.safetensors` has the weights of a pickled model.
+    let may_be_model = |name: &str| {
+        !has_pickled_model
+            || has_stem(name)
+            || name.starts_with("model.")
+            || is_numbered_shard(name)
+    };
+    for suffix in [".safetensors.index.json", ".safetensors"] {
+        if candidates.is_empty() {
+            candidates = select_names(&|name| name.ends_with(suffix) && may_be_model(name));
+        }
+    }
     let cause = match candidates[..] {
         [name] => return Ok(directory.join(name)),
         [] if pickles.is_empty() => "the directory has no safetensors file".to_owned(),
         [] => format!(
-            "the directory has no safetensors file, and pickles such as {} are not read; \
+            "the directory has no model as safetensors, and pickles such as {} are not read; \
              save the model with save_pretrained or safetensors.torch.save_file",
             list_names(&pickles)
         ),

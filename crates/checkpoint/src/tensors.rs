@@ -25,6 +25,12 @@ pub(crate) fn iter_blocks(range: Range<u64>) -> impl Iterator<Item = Range<u64>>
     starts.map(move |start| start..range.end.min(start + BLOCK_ELEMENT_COUNT))
 }
 
+pub(crate) fn round_value(value: f32, dtype: FloatDtype) -> f32 {
+    let mut bytes = [0; 4];
+    dtype.encode_element(value, &mut bytes[..dtype.get_size()]);
+    dtype.decode_element(&bytes)
+}
+
 /// A range of a tensor's elements, which come from consecutive elements of `source`.
 #[derive(Clone)]
 pub(crate) struct Part<T> {
@@ -203,21 +209,21 @@ impl FloatTensor {
         Ok(values.iter().all(|value| *value == values[0]))
     }
 
+    /// Returns the dtype that the input has rounded its values to.
+    pub fn get_saved_dtype(&self) -> FloatDtype {
+        match self.storage {
+            Storage::Assembled { input_dtype, .. } => input_dtype,
+            _ => self.dtype,
+        }
+    }
+
     /// Returns whether this tensor is `original`, rounded to the dtype in which it was saved. It
     /// stops at the first block that differs.
     pub fn is_copy_of(&self, original: &Self) -> io::Result<bool> {
         if self.get_tensor().shape != original.get_tensor().shape {
             return Ok(false);
         }
-        let saved_dtype = match self.storage {
-            Storage::Assembled { input_dtype, .. } => input_dtype,
-            _ => self.dtype,
-        };
-        let round_value = |value: f32| {
-            let mut bytes = [0; 4];
-            saved_dtype.encode_element(value, &mut bytes[..saved_dtype.get_size()]);
-            saved_dtype.decode_element(&bytes)
-        };
+        let saved_dtype = self.get_saved_dtype();
         let [mut buffer, mut original_buffer] = <[AlignedBuffer; 2]>::default();
         for block in iter_blocks(0..self.get_tensor().count_elements()) {
             let bytes = self.read_into(&block, &mut buffer)?;
@@ -232,7 +238,7 @@ impl FloatTensor {
                 });
             if !values.zip(originals).all(|(value, original)| {
                 value == original
-                    || value == round_value(original)
+                    || value == round_value(original, saved_dtype)
                     || value.is_nan() && original.is_nan()
             }) {
                 return Ok(false);

@@ -375,7 +375,7 @@ fn refuses_an_adapter_that_lacks_a_selected_module() {
         ("m.h.0.q.lora_B.weight", &[2, 1], &[3.0, 5.0]),
     ];
     for (options, missing_name) in [
-        (json!({"target_modules": ["q"]}), None),
+        (json!({"target_modules": ["q"]}), Some("m.h.1.q.weight")),
         (json!({"target_modules": ["q", "v"]}), Some("m.h.0.v.weight")),
         (json!({"target_modules": ["0.q", "1.q"]}), Some("m.h.1.q.weight")),
         (json!({"target_modules": r".*\.0\.[qv]"}), Some("m.h.0.v.weight")),

@@ -8,7 +8,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use mergemesh_checkpoint::{
-    CheckpointError, Source, check_delta, check_delta_content, read_json_file, sample_base,
+    CheckpointError, Conversion, Source, check_delta_content, check_delta_values, check_named_base,
+    read_json_file, sample_base,
 };
 use mergemesh_merge::{
     CheckpointPaths, DeltaFile, Manifest, OfflineError, OfflineMerge, Recipe, RecipeOptions,
@@ -33,7 +34,8 @@ pub struct MergeArguments {
     base: PathBuf,
     #[command(flatten)]
     recipe: RecipeArguments,
-    /// The merge spec version. 1 gives the bytes of a pool that has it [default: 2]
+    /// The merge spec version. An earlier one gives the bytes of a pool that has it [default: that
+    /// of a new pool]
     #[arg(long, value_name = "N")]
     spec_version: Option<u32>,
     /// One weight for each DELTA, in their order [default: 1 for each]
@@ -107,10 +109,20 @@ pub fn run_merge(arguments: MergeArguments, output: Output) -> Result<()> {
         "contributions" => manifest.contributions.len(),
         "output" => output_path.display(),
     );
-    let skipped_deltas: Vec<_> = (skipped_deltas.iter())
+    let is_skipped = |input: &MergeInput| skipped_deltas.contains(&input.delta_paths);
+    // An input with two conversions is used if either is.
+    let is_unused = |input: &&MergeInput| {
+        inputs.iter().filter(|other| std::ptr::eq(other.path, input.path)).all(is_skipped)
+    };
+    let mut skipped_inputs: Vec<_> = (skipped_deltas.iter())
         .filter_map(|paths| inputs.iter().find(|input| input.delta_paths == *paths))
-        .map(|input| input.path.display().to_string())
+        .filter(is_unused)
         .collect();
+    skipped_inputs.dedup_by(|left, right| {
+        std::ptr::eq(left.path, right.path) && left.delta_paths != right.delta_paths
+    });
+    let skipped_deltas: Vec<_> =
+        skipped_inputs.iter().map(|input| input.path.display().to_string()).collect();
     for path in &skipped_deltas {
         rows.extend(
             format_fields!("skipped" => format!("{path} (duplicate, or not in the lockfile)")),
@@ -178,7 +190,20 @@ fn prepare_inputs<'a>(
 ) -> Result<Vec<MergeInput<'a>>> {
     let sample = sample_base(&**base.get_reader(), base.get_reader().get_layout())?;
     let base_files = base.read_model_files()?;
-    let prepare_input = |path: &'a PathBuf| -> Result<_> {
+    let (reader, is_checked) = (base.get_reader(), !arguments.force && !has_lockfile);
+    let convert_source = |source: &Source| -> Result<Vec<PayloadFile>> {
+        let mut conversion = Conversion::new(reader, &base_files, source)?;
+        if is_checked {
+            check_named_base(source, &sample)?;
+        }
+        let mut files = vec![arguments.convert_source(&conversion, has_lockfile)?];
+        // A lockfile may name the contribution that an earlier release made of this input.
+        if has_lockfile && conversion.disable_base_rounding()? {
+            files.push(arguments.convert_source(&conversion, has_lockfile)?);
+        }
+        Ok(files)
+    };
+    let prepare_input = |path: &'a PathBuf| -> Result<Vec<_>> {
         let source = Source::open(path)?;
         if arguments.needs_conversion(&source) {
             check_output_differs(&source, output_path)?;
@@ -186,25 +211,27 @@ fn prepare_inputs<'a>(
             let is_delta = |error: &anyhow::Error| {
                 matches!(error.downcast_ref(), Some(CheckpointError::NotACheckpoint(_)))
             };
-            match arguments.convert_source(&source, base.get_reader(), &base_files, has_lockfile) {
-                Ok(file) => {
-                    let delta_paths = CheckpointPaths(vec![file.path.clone()]);
-                    return Ok(MergeInput { path, delta_paths, generated_file: Some(file) });
-                }
+            let create_input = |file: PayloadFile| MergeInput {
+                path,
+                delta_paths: CheckpointPaths(vec![file.path.clone()]),
+                generated_file: Some(file),
+            };
+            match convert_source(&source) {
+                Ok(files) => return Ok(files.into_iter().map(create_input).collect()),
                 Err(error) if has_lockfile && is_delta(&error) => {}
                 Err(error) => return Err(error.context(format!("cannot convert {path:?}"))),
             }
-        } else if !arguments.force && !has_lockfile {
-            check_delta(&source, &sample)
-                .and_then(|()| {
-                    check_delta_content(&**source.get_reader(), base.get_reader().get_layout())
-                })
+        } else if is_checked {
+            let delta = source.get_reader();
+            check_delta_values((&**delta, delta.get_layout()), (&**reader, reader.get_layout()))
+                .and_then(|()| check_delta_content(&**delta, reader.get_layout()))
                 .with_context(|| format!("{path:?}"))?;
         }
         let (delta_paths, generated_file) = list_merge_paths(&source, output_path)?;
-        Ok(MergeInput { path, delta_paths, generated_file })
+        Ok(vec![MergeInput { path, delta_paths, generated_file }])
     };
-    paths.iter().map(prepare_input).collect()
+    let inputs = paths.iter().map(prepare_input).collect::<Result<Vec<_>>>()?;
+    Ok(inputs.into_iter().flatten().collect())
 }
 
 /// Says who pushed the input that a lockfile lacks.

@@ -5,15 +5,13 @@ use std::{
     fs::{self, File},
     os::fd::AsRawFd,
     path::PathBuf,
-    sync::Arc,
 };
 
 use anyhow::{Context, Result};
 use clap::Args;
 use mergemesh_checkpoint::{
-    CheckpointError, Conversion, ConversionReport, Delta, ModelFiles, Source, check_delta_content,
+    CheckpointError, Conversion, ConversionReport, Delta, Source, check_delta_content,
 };
-use mergemesh_tensor::CheckpointReader;
 
 #[derive(Args, Clone, Copy)]
 pub struct InputArguments {
@@ -21,8 +19,8 @@ pub struct InputArguments {
     #[arg(long)]
     pub checkpoint: bool,
     /// Accept a delta that looks like a checkpoint, a checkpoint that is far from the base or was
-    /// trained from a merge, an
-    /// incomplete adapter, and an input with another architecture or with embeddings that the base ties and it does not
+    /// trained from a merge, an adapter that is incomplete or names another base, and an input with
+    /// another architecture or with other tied tensors than the base
     #[arg(long)]
     pub force: bool,
 }
@@ -96,16 +94,13 @@ impl InputArguments {
         self.checkpoint || source.is_adapter()
     }
 
-    /// Returns the delta between `base` and the checkpoint or adapter `source`. If `is_locked`, a
-    /// lockfile's hashes decide whether it is the expected one.
+    /// Returns the delta of a checkpoint or an adapter. If `is_locked`, a lockfile's hashes decide
+    /// whether it is the expected one.
     pub fn create_delta(
         self,
-        source: &Source,
-        base: &Arc<CheckpointReader>,
-        base_files: &ModelFiles,
+        conversion: &Conversion,
         is_locked: bool,
     ) -> Result<(Delta, ConversionReport), CheckpointError> {
-        let conversion = Conversion::new(base, base_files, source)?;
         if !self.force {
             conversion.check_plausibility()?;
         }
@@ -114,20 +109,14 @@ impl InputArguments {
         }
         let (delta, report) = conversion.create_delta()?;
         if !is_locked {
-            check_delta_content(&delta, base.get_layout())?;
+            check_delta_content(&delta, conversion.get_base_layout())?;
         }
         Ok((delta, report))
     }
 
     /// Like [`Self::create_delta`], and writes the delta to a file.
-    pub fn convert_source(
-        self,
-        source: &Source,
-        base: &Arc<CheckpointReader>,
-        base_files: &ModelFiles,
-        is_locked: bool,
-    ) -> Result<PayloadFile> {
-        let (delta, report) = self.create_delta(source, base, base_files, is_locked)?;
+    pub fn convert_source(self, conversion: &Conversion, is_locked: bool) -> Result<PayloadFile> {
+        let (delta, report) = self.create_delta(conversion, is_locked)?;
         PayloadFile::generate(|file| Ok(delta.write_file(file).map(|()| Some(report))?))
     }
 }

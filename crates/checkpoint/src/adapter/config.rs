@@ -15,7 +15,9 @@ use crate::{
     CheckpointError, Source,
     config::is_diffusers_config,
     error::{Result, describe_invalid},
+    model_types::has_head,
     read_json_file,
+    source::ADAPTER_WEIGHTS_NAME,
 };
 
 /// Options that select modules, or that affect only initialization, training or loading.
@@ -138,6 +140,8 @@ pub(crate) struct AdapterConfig {
     pub fan_in_fan_out: bool,
     /// False if the adapted model is known to have no language modeling head.
     pub has_lm_head: bool,
+    /// Whether the adapted model is known to have an encoder and a decoder.
+    pub has_decoder: bool,
 }
 
 fn is_enabled(value: &Value) -> bool {
@@ -151,17 +155,11 @@ fn is_enabled(value: &Value) -> bool {
 
 /// PEFT saves the task or, without one, the adapted model's class.
 fn has_lm_head(options: &BTreeMap<String, Value>) -> bool {
-    const CLASS_FRAGMENTS: [&str; 3] = ["LM", "Generation", "PreTraining"];
     let task = options.get("task_type").and_then(Value::as_str);
     let class = options.get("auto_mapping").and_then(|value| value["base_model_class"].as_str());
     match (task, class) {
         (Some(task), _) => task.ends_with("_LM"),
-        // Names such as `XLMRobertaModel` have a fragment, but no head.
-        (_, Some(class)) if class.ends_with("Model") => class.contains("Head"),
-        (_, Some(class)) => {
-            let task = class.rsplit("For").next().unwrap_or(class);
-            CLASS_FRAGMENTS.iter().any(|fragment| task.contains(fragment))
-        }
+        (_, Some(class)) => has_head(class),
         (None, None) => true,
     }
 }
@@ -196,24 +194,51 @@ impl AdapterConfig {
     pub fn read(source: &Source, model_config: &Value) -> Result<Self> {
         let config_path = source.adapter_config_path.as_deref().expect("the source is an adapter");
         let weights_path = &source.list_shard_paths()[0];
-        let has_config_file =
-            config_path.exists() && !weights_path.ends_with(DIFFUSERS_ADAPTER_NAME);
-        if has_config_file {
+        let read_config_file = || {
             let text = read_json_file::<Box<RawValue>>(config_path)?.get().to_owned();
-            return Self::parse(&Options { path: config_path, text }, "");
+            Self::parse(&Options { path: config_path, text }, "")
+        };
+        // PEFT reads only the config file, and diffusers only the metadata of the weights.
+        let layout = source.reader.get_layout();
+        let is_from_peft = weights_path.ends_with(ADAPTER_WEIGHTS_NAME)
+            || layout.get_tensors().iter().any(|t| t.name.starts_with("base_model.model."));
+        let is_from_diffusers = !is_from_peft
+            && (weights_path.ends_with(DIFFUSERS_ADAPTER_NAME)
+                || is_diffusers_config(model_config));
+        if config_path.exists() && is_from_peft {
+            return read_config_file();
         }
-        let component = find_component(source.reader.get_layout())?;
+        let component = if config_path.exists() && !is_from_diffusers {
+            find_component(layout).unwrap_or_default()
+        } else {
+            find_component(layout)?
+        };
         if let Some(text) = read_options(weights_path, component)? {
             return Self::parse(&Options { path: weights_path, text }, component);
-        } else if !weights_path.ends_with(DIFFUSERS_ADAPTER_NAME)
-            && !is_diffusers_config(model_config)
-        {
+        } else if config_path.exists() && !weights_path.ends_with(DIFFUSERS_ADAPTER_NAME) {
+            return read_config_file();
+        } else if !is_from_diffusers {
             let cause = format!("the input is a PEFT adapter, but {config_path:?} is missing");
             return Err(describe_unsupported(cause));
+        } else if config_path.exists() && !read_config_file()?.has_unit_scale() {
+            return Err(CheckpointError::UnsupportedAdapter(format!(
+                "diffusers loads {weights_path:?} with scale 1, but {config_path:?} has another \
+                 scale. Rename the weights to {ADAPTER_WEIGHTS_NAME} if that config is theirs, \
+                 and otherwise remove it"
+            )));
         }
         let text = r#"{"peft_type": "LORA", "r": 1, "lora_alpha": 1}"#.to_owned();
         let config = Self::parse(&Options { path: weights_path, text }, component)?;
         Ok(Self { settings: None, uses_dora: None, ..config })
+    }
+
+    fn has_unit_scale(&self) -> bool {
+        self.settings.as_ref().is_none_or(|(ranks, alphas)| {
+            alphas.default == ranks.default as f64
+                && ranks.overrides.is_empty()
+                && alphas.overrides.is_empty()
+                && !self.uses_rslora
+        })
     }
 
     fn parse(text: &Options, component: &str) -> Result<Self> {
@@ -225,6 +250,8 @@ impl AdapterConfig {
         }
         let options: LoraOptions = text.parse()?;
         let has_lm_head = has_lm_head(&options.other_options);
+        let has_decoder =
+            options.other_options.get("task_type").is_some_and(|task| task == "SEQ_2_SEQ_LM");
         let mut unknown_options = Vec::from_iter(options.other_options);
         unknown_options.retain(|(name, value)| {
             is_enabled(value) && !name.starts_with('_') && !IGNORED_OPTIONS.contains(&&**name)
@@ -245,6 +272,7 @@ impl AdapterConfig {
         }
         Ok(Self {
             has_lm_head,
+            has_decoder,
             settings: Some((
                 ModuleSetting::new(options.r, options.rank_pattern)?,
                 ModuleSetting::new(options.lora_alpha, options.alpha_pattern)?,

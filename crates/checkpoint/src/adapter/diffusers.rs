@@ -20,23 +20,23 @@ pub(crate) const DIFFUSERS_ADAPTER_NAME: &str = "pytorch_lora_weights.safetensor
 /// A pipeline's adapter has the name of a component before each tensor's name and each option.
 const COMPONENT_STEMS: [&str; 3] = ["unet", "transformer", "text_encoder"];
 
-#[derive(Default, Deserialize)]
-struct Metadata {
-    lora_adapter_metadata: Option<String>,
-}
-
 #[derive(Deserialize)]
 struct Header {
     #[serde(rename = "__metadata__")]
-    metadata: Option<Metadata>,
+    metadata: Option<BTreeMap<String, String>>,
 }
 
-/// Returns the text of the LoRA config in the metadata of the safetensors file at `path`.
-fn read_config_text(path: &Path) -> io::Result<Option<String>> {
-    let (mut file, mut size) = (BufReader::new(File::open(path)?), [0; 8]);
-    file.read_exact(&mut size)?;
-    let header: Header = serde_json::from_reader(file.take(u64::from_le_bytes(size)))?;
-    Ok(header.metadata.unwrap_or_default().lora_adapter_metadata)
+/// Returns the metadata of the safetensors file at `path`.
+pub(super) fn read_metadata(path: &Path) -> Result<BTreeMap<String, String>> {
+    let read_header = || -> io::Result<Header> {
+        let (mut file, mut size) = (BufReader::new(File::open(path)?), [0; 8]);
+        file.read_exact(&mut size)?;
+        Ok(serde_json::from_reader(file.take(u64::from_le_bytes(size)))?)
+    };
+    Ok(read_header()
+        .map_err(|cause| describe_unreadable(path, cause))?
+        .metadata
+        .unwrap_or_default())
 }
 
 /// Returns the prefix, with its dot, of the pipeline component that the adapter updates.
@@ -60,8 +60,7 @@ pub(super) fn find_component(layout: &Layout) -> Result<&str> {
 
 /// Returns the options of `component`, as JSON, in the metadata of the file at `path`, if it has any.
 pub(super) fn read_options(path: &Path, component: &str) -> Result<Option<String>> {
-    let text = read_config_text(path).map_err(|cause| describe_unreadable(path, cause))?;
-    let Some(text) = text else { return Ok(None) };
+    let Some(text) = read_metadata(path)?.remove("lora_adapter_metadata") else { return Ok(None) };
     let options: BTreeMap<String, &RawValue> = serde_json::from_str(&text)
         .map_err(|cause| describe_invalid(path, format!("lora_adapter_metadata: {cause}")))?;
     let select_option = |(name, value): (String, _)| {

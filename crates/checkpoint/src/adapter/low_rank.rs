@@ -9,7 +9,7 @@ use std::{
 use mergemesh_codec::Factors;
 use mergemesh_tensor::{Layout, Tensor};
 
-use crate::tensors::FloatTensor;
+use crate::{names::split_layer_index, tensors::FloatTensor};
 
 /// How the factors of a module give the elements of its parameter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,21 +39,32 @@ pub(crate) struct Product {
     pub matrix_index: u64,
 }
 
-/// Returns whether the layers beside `target` store (input, output), as GPT-2's `Conv1D` does. The
+/// Returns whether the layer with `weight` stores (input, output), as GPT-2's `Conv1D` does. The
 /// length of a non-square layer's bias reveals that.
+fn find_transposition(base: &Layout, weight: &Tensor) -> Option<bool> {
+    let bias = base.find_tensor(&format!("{}.bias", weight.name.strip_suffix(".weight")?))?;
+    match (&weight.shape[..], &bias.shape[..]) {
+        ([rows, columns], [length]) if rows != columns => Some(length == columns),
+        _ => None,
+    }
+}
+
+/// Returns whether a numbered layer of `base` evidently has a `Linear` module.
+pub(crate) fn has_linear_layer(base: &Layout) -> bool {
+    let mut tensors = base.get_tensors().iter().filter(|t| split_layer_index(&t.name).is_some());
+    tensors.any(|tensor| find_transposition(base, tensor) == Some(false))
+}
+
+/// Returns whether the layers beside `target` store (input, output), if they agree.
 pub(crate) fn infer_transposition(base: &Layout, target: &Tensor) -> Option<bool> {
     let get_parent = |name: &str| name.rsplitn(3, '.').nth(2).map(str::len);
     let parent = &target.name[..get_parent(&target.name)? + 1];
-    let mut findings = base.get_tensors().iter().filter_map(|tensor| {
-        let is_sibling = tensor.name.starts_with(parent)
-            && get_parent(&tensor.name).is_some_and(|length| length + 1 == parent.len());
-        let module = tensor.name.strip_suffix(".weight").filter(|_| is_sibling)?;
-        let bias = base.find_tensor(&format!("{module}.bias"))?;
-        match (&tensor.shape[..], &bias.shape[..]) {
-            ([rows, columns], [length]) if rows != columns => Some(length == columns),
-            _ => None,
-        }
-    });
+    let is_sibling = |tensor: &&Tensor| {
+        tensor.name.starts_with(parent)
+            && get_parent(&tensor.name).is_some_and(|length| length + 1 == parent.len())
+    };
+    let siblings = base.get_tensors().iter().filter(is_sibling);
+    let mut findings = siblings.filter_map(|tensor| find_transposition(base, tensor));
     let first = findings.next()?;
     findings.all(|finding| finding == first).then_some(first)
 }

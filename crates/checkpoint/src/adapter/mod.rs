@@ -4,16 +4,17 @@ mod config;
 mod diffusers;
 mod dora;
 mod low_rank;
+mod named_base;
 mod sidecar;
 mod targets;
 
+pub use self::named_base::check_named_base;
 pub(crate) use self::{
     config::AdapterConfig,
     diffusers::DIFFUSERS_ADAPTER_NAME,
     dora::DoraFactors,
-    low_rank::{LowRankUpdate, Product, ProductLayout, infer_transposition},
+    low_rank::{LowRankUpdate, Product, ProductLayout, has_linear_layer, infer_transposition},
     sidecar::list_sidecar_files,
-    targets::AdapterTargets,
 };
 
 /// What a tensor of an adapter is to its module.

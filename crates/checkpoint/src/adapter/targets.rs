@@ -8,7 +8,7 @@ use serde::Deserialize;
 use crate::{
     CheckpointError,
     error::Result,
-    names::{WRAPPER_SEGMENTS, has_suffix},
+    names::{WRAPPER_SEGMENTS, has_suffix, is_tieable},
 };
 
 /// Compiles a regex that must match a whole module name. Wrappers such as `torch.compile` are
@@ -50,6 +50,7 @@ pub(crate) struct TargetOptions {
     exclude_modules: Option<OneOrMany<String>>,
     target_parameters: Option<OneOrMany<String>>,
     modules_to_save: Option<OneOrMany<String>>,
+    ensure_weight_tying: Option<bool>,
     layers_to_transform: Option<OneOrMany<i64>>,
     layers_pattern: Option<OneOrMany<String>>,
 }
@@ -85,6 +86,10 @@ impl Selector {
 
 pub(crate) struct AdapterTargets {
     targets: Selector,
+    /// False if PEFT selects the modules by their class or by the model's type.
+    has_named_targets: bool,
+    /// Whether PEFT also adapts the modules that are tied to a selected one.
+    ensures_tying: bool,
     exclusions: Selector,
     parameters: Vec<String>,
     saved_modules: Vec<String>,
@@ -97,7 +102,14 @@ impl AdapterTargets {
     pub fn new(options: TargetOptions) -> Result<Self> {
         let layer_lists = list_items(options.layers_pattern).join("|");
         let layer_lists = if layer_lists.is_empty() { ".*" } else { &layer_lists };
+        let has_named_targets = match &options.target_modules {
+            Some(OneOrMany::One(pattern)) => !pattern.eq_ignore_ascii_case("all-linear"),
+            Some(OneOrMany::Many(names)) => names != &["all-linear"],
+            None => options.target_parameters.is_some(),
+        };
         Ok(Self {
+            has_named_targets,
+            ensures_tying: options.ensure_weight_tying == Some(true),
             targets: Selector::new(options.target_modules)?,
             exclusions: Selector::new(options.exclude_modules)?,
             parameters: remove_wrappers(list_items(options.target_parameters)),
@@ -108,7 +120,10 @@ impl AdapterTargets {
     }
 
     fn is_in_selected_layer(&self, module: &str) -> Result<bool> {
-        if self.layer_indexes.is_empty() || matches!(self.targets, Selector::Pattern(_)) {
+        // The indexes restrict neither a regex nor a module's full name.
+        let is_restricted = matches!(&self.targets, Selector::Suffixes(names)
+            if !names.iter().any(|name| name == module));
+        if self.layer_indexes.is_empty() || !is_restricted {
             return Ok(true);
         }
         for (position, _) in module.match_indices('.') {
@@ -127,6 +142,14 @@ impl AdapterTargets {
         let is_selected =
             self.exclusions.find_entry(module)?.is_none() && self.is_in_selected_layer(module)?;
         Ok(self.targets.find_entry(module)?.filter(|_| is_selected))
+    }
+
+    /// Returns whether PEFT loads the LoRA factors that a file has for `module`.
+    pub fn is_loaded(&self, module: &str) -> Result<bool> {
+        Ok(self.find_target_entry(module)?.is_some()
+            || self.ensures_tying && is_tieable(&format!("{module}.weight"))
+            || !self.list_parameters(module).is_empty()
+            || !self.has_named_targets && self.exclusions.find_entry(module)?.is_none())
     }
 
     /// Returns the names within `module` of the parameters that `target_parameters` may select.

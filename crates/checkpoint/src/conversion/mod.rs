@@ -1,6 +1,8 @@
 //! Decides which tensors of a checkpoint or an adapter update each tensor of the base.
 
 mod completeness;
+mod omitted;
+mod sharing;
 mod ties;
 mod unmatched;
 mod update;
@@ -10,12 +12,12 @@ use std::{
     sync::Arc,
 };
 
-use mergemesh_tensor::{CheckpointReader, Tensor};
+use mergemesh_tensor::{CheckpointReader, Layout, Tensor};
 use serde::Serialize;
 use serde_json::Value;
 
-use self::completeness::MissingTensor;
 pub(crate) use self::update::Update;
+use self::{completeness::MissingTensor, sharing::TieEvidence};
 use crate::{
     CheckpointError, Delta, FileDifference, ModelFiles, Source,
     adapter::AdapterConfig,
@@ -23,7 +25,10 @@ use crate::{
     content::check_quantization,
     error::Result,
     mapping::{Content, Mapper, Operand, list_operands},
+    names::is_running_statistic,
+    rounding::find_start_dtype,
     sample::check_checkpoint,
+    tensors::FloatTensor,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -48,8 +53,9 @@ pub struct Conversion<'a> {
     /// The base's `config.json`, or else the input's.
     model_config: Value,
     operands: Vec<Operand>,
-    /// Whether the base's config says that its embeddings and its head are separate.
-    is_base_untied: bool,
+    ties: TieEvidence,
+    /// The indexes of an omitted tensor of the base, and of an updated one that may be tied to it.
+    undecided_tie: Option<[usize; 2]>,
     /// The base's matrices whose update an adapter repeats under a tied name.
     repeated_indexes: BTreeSet<usize>,
     file_differences: Vec<FileDifference>,
@@ -57,6 +63,9 @@ pub struct Conversion<'a> {
     updates: BTreeMap<usize, Update>,
     ignored_tensors: Vec<String>,
     missing_tensors: Vec<MissingTensor>,
+    /// The pool's base, if `base` is a merged version of it.
+    original_base: Option<Arc<CheckpointReader>>,
+    rounds_base: bool,
 }
 
 impl<'a> Conversion<'a> {
@@ -84,16 +93,23 @@ impl<'a> Conversion<'a> {
                 adapter_config.as_ref(),
             )?,
             adapter_config,
+            ties: TieEvidence::new(&model_config, base_files, &files, source.is_adapter()),
+            undecided_tie: None,
             model_config,
-            is_base_untied: base_files.get_tying() == Some(false),
             repeated_indexes: BTreeSet::new(),
             file_differences,
             updates: BTreeMap::new(),
             ignored_tensors: Vec::new(),
             missing_tensors: Vec::new(),
+            original_base: None,
+            rounds_base: true,
         };
-        conversion.add_updates(files.get_tying())?;
+        conversion.add_updates()?;
         Ok(conversion)
+    }
+
+    pub fn get_base_layout(&self) -> &Layout {
+        self.base.get_layout()
     }
 
     fn create_mapper(&self) -> Mapper<'_> {
@@ -115,7 +131,7 @@ impl<'a> Conversion<'a> {
         &self.get_input(self.operands[index].list_tensors()[0]).name
     }
 
-    fn add_updates(&mut self, is_input_tied: Option<bool>) -> Result<()> {
+    fn add_updates(&mut self) -> Result<()> {
         let mut mapping = self.create_mapper().find_mapping()?;
         for (index, operand) in self.operands.iter().enumerate() {
             if let Content::Values(tensor_index) = operand.content {
@@ -139,10 +155,7 @@ impl<'a> Conversion<'a> {
         }
         let placed_indexes: BTreeSet<_> = self.updates.keys().copied().collect();
         self.resolve_unmatched(&mapping)?;
-        self.extend_to_tied_tensors(is_input_tied)?;
-        if let Some(is_tied) = is_input_tied.filter(|_| !self.source.is_adapter()) {
-            self.extend_to_shared_tensors(is_tied)?;
-        }
+        self.extend_to_tied_tensors()?;
         for target in &mut mapping.targets {
             let index = target.parameter.runs[0].tensor;
             target.is_matched |=
@@ -157,6 +170,7 @@ impl<'a> Conversion<'a> {
     pub fn check_compatibility(&self) -> Result<()> {
         check_architecture(&self.file_differences)?;
         self.adapter_config.as_ref().map_or(Ok(()), AdapterConfig::check_unknown_options)?;
+        self.check_undecided_tie()?;
         self.check_ties()?;
         self.check_completeness()
     }
@@ -172,8 +186,44 @@ impl<'a> Conversion<'a> {
         )
     }
 
-    /// Finds the tensors that differ from the base's. No element of the delta is computed yet.
-    pub fn create_delta(&self) -> Result<(Delta, ConversionReport)> {
+    /// Returns whether the input has running statistics, which need [`Self::set_original_base`]
+    /// if the conversion's base is a merged version.
+    pub fn has_running_statistics(&self) -> bool {
+        self.updates.values().any(|update| is_running_statistic(&update.base.get_tensor().name))
+    }
+
+    /// Makes running statistics relative to the pool's base. A merge adds their average to that
+    /// base, so a difference from a merged version could make a variance negative.
+    pub fn set_original_base(&mut self, original_base: Arc<CheckpointReader>) {
+        self.original_base = Some(original_base);
+    }
+
+    /// Subtracts the base unrounded from any checkpoint, as earlier releases did. Returns whether
+    /// that changes the delta.
+    pub fn disable_base_rounding(&mut self) -> Result<bool> {
+        self.rounds_base = false;
+        Ok(find_start_dtype(&self.list_changes()?)?.is_some())
+    }
+
+    /// Returns the original base's tensor, if that is subtracted instead of `tensor`.
+    fn find_original_tensor(&self, tensor: &Tensor) -> Result<Option<FloatTensor>> {
+        let Some(reader) =
+            self.original_base.as_ref().filter(|_| is_running_statistic(&tensor.name))
+        else {
+            return Ok(None);
+        };
+        let index = reader.get_layout().find_tensor_index(&tensor.name);
+        match index.and_then(|index| FloatTensor::new(reader, index)) {
+            Some(original) if original.get_tensor().shape == tensor.shape => Ok(Some(original)),
+            _ => Err(CheckpointError::Mismatch(format!(
+                "the parent is not a version of this base, which lacks its tensor {:?}",
+                tensor.name
+            ))),
+        }
+    }
+
+    /// Returns the updates of the tensors that differ from the base's.
+    fn list_changes(&self) -> Result<Vec<Update>> {
         let mut changes = Vec::new();
         for mut update in self.updates.values().cloned() {
             if let Some(replacement) = &update.replacement
@@ -182,9 +232,16 @@ impl<'a> Conversion<'a> {
                 update.replacement = None;
             }
             if update.replacement.is_some() || !update.products.is_empty() {
-                changes.push(update);
+                let original = self.find_original_tensor(update.base.get_tensor())?;
+                changes.push(Update { base: original.unwrap_or(update.base), ..update });
             }
         }
+        Ok(changes)
+    }
+
+    /// No element of the delta is computed yet.
+    pub fn create_delta(&self) -> Result<(Delta, ConversionReport)> {
+        let changes = self.list_changes()?;
         if changes.is_empty() {
             let message = "no tensor of the input differs from the base's, so the delta is empty";
             return Err(CheckpointError::Mismatch(message.to_owned()));
@@ -196,6 +253,7 @@ impl<'a> Conversion<'a> {
             ignored_tensors: self.ignored_tensors.clone(),
             file_differences: self.file_differences.clone(),
         };
-        Ok((Delta::new(changes)?, report))
+        let start_dtype = if self.rounds_base { find_start_dtype(&changes)? } else { None };
+        Ok((Delta::new(changes, start_dtype)?, report))
     }
 }

@@ -7,7 +7,7 @@ use crate::{
     CheckpointError,
     error::{Result, list_names},
     mapping::{Content, Mapping, Operand},
-    names::{is_buffer, is_head, is_tieable, is_training_parameter},
+    names::{has_suffix, is_buffer, is_head, is_tieable, is_training_parameter},
     tensors::FloatTensor,
 };
 
@@ -26,8 +26,9 @@ impl Conversion<'_> {
     fn is_dispensable(&self, index: usize) -> Result<bool> {
         let name = &self.get_input(index).name;
         let Some(tensor) = FloatTensor::new(&self.source.reader, index) else {
-            // `check_quantization` has refused integer matrices. A counter or a seed is not trained.
-            return Ok(!name.ends_with("weight"));
+            // `check_quantization` has refused integer matrices. A counter or a seed is not trained,
+            // but an `alpha` scales the factors of its module.
+            return Ok(!name.ends_with("weight") && !has_suffix(name, "alpha"));
         };
         // `transformers` fills a bias that the files omit with zeros.
         let is_zero_bias =
@@ -48,7 +49,10 @@ impl Conversion<'_> {
         }
         // Of two tied tensors, the checkpoint may have kept the one that the base dropped.
         let mut absent = self.list_tieable(&tensor.shape);
-        absent.retain(|(index, _)| !self.updates.contains_key(index));
+        absent.retain(|(index, base)| {
+            let has_same_role = is_head(&base.get_tensor().name) == is_head(&tensor.name);
+            !self.updates.contains_key(index) && (has_same_role || !self.ties.is_tying_disabled())
+        });
         match &absent[..] {
             [(base_index, base)]
                 if extra.is_some() && is_tieable(&tensor.name) && !self.source.is_adapter() =>

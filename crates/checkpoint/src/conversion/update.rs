@@ -7,7 +7,7 @@ use crate::{
     CheckpointError,
     adapter::{LowRankUpdate, Product},
     error::{Result, describe_collision},
-    mapping::{Content, Placement},
+    mapping::{Content, Operand, Placement},
     tensors::{FloatTensor, Part},
 };
 
@@ -60,6 +60,14 @@ impl Conversion<'_> {
         FloatTensor::new(&self.source.reader, index).expect("only float tensors are placed")
     }
 
+    /// Returns the name that an adapter's config has for the module of `operand`. It has the prefix
+    /// of a DDP wrapper that is inside the PEFT model.
+    pub(super) fn format_module_name(&self, operand: &Operand) -> String {
+        let name = &self.get_input(operand.list_tensors()[0]).name;
+        let prefix = if name.contains("base_model.model.module.") { "module." } else { "" };
+        format!("{prefix}{}", operand.get_module())
+    }
+
     fn create_low_rank(&self, placement: &Placement) -> Result<LowRankUpdate> {
         let operand = &self.operands[placement.operand];
         let (Content::Factors { a, b, magnitude, .. }, Some(config)) =
@@ -68,13 +76,8 @@ impl Conversion<'_> {
             unreachable!("the operand has an adapter's factors")
         };
         let factors = [a, b].map(|index| self.open_input(index));
-        // The config's patterns see the prefix of a DDP wrapper that is inside the PEFT model.
-        let is_in_ddp = factors[0].get_tensor().name.contains("base_model.model.module.");
-        let segments = [
-            is_in_ddp.then_some("module"),
-            Some(operand.get_module()),
-            placement.parameter_name.as_deref(),
-        ];
+        let module = self.format_module_name(operand);
+        let segments = [Some(&*module), placement.parameter_name.as_deref()];
         let name = segments.into_iter().flatten().collect::<Vec<_>>().join(".");
         let scale = config.compute_scale(
             &name,

@@ -88,7 +88,7 @@ fn select_model_rules(
 }
 
 /// Returns the `model_type` of `config`, followed by those of the configs inside it.
-fn list_model_types(config: &Value) -> Vec<&str> {
+pub(crate) fn list_model_types(config: &Value) -> Vec<&str> {
     let children = config.as_object().into_iter().flat_map(|entries| entries.values());
     config["model_type"].as_str().into_iter().chain(children.flat_map(list_model_types)).collect()
 }

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::{
     CheckpointError,
     error::{Result, list_names},
+    module_file::format_state_dict_name,
     names::split_layer_index,
 };
 
@@ -118,6 +119,9 @@ pub(super) fn match_names<'a>(
     names: BTreeSet<&'a str>,
 ) -> Result<NameMatches<'a>> {
     let (mut indexes, mut prefixes) = (BTreeMap::new(), None);
+    let module_indexes: BTreeMap<_, _> = (base_names.iter().enumerate())
+        .filter_map(|(index, name)| Some((format_state_dict_name(name)?, index)))
+        .collect();
     for range in [0..preferred_count, preferred_count..base_names.len()] {
         let candidates = &base_names[range.clone()];
         let base_indexes: BTreeMap<&str, usize> =
@@ -132,7 +136,8 @@ pub(super) fn match_names<'a>(
                 name.strip_prefix(removed_prefix).map(|rest| format!("{added_prefix}{rest}"));
             let index = renamed
                 .and_then(|renamed| base_indexes.get(&*renamed))
-                .or_else(|| base_indexes.get(name));
+                .or_else(|| base_indexes.get(name))
+                .or_else(|| module_indexes.get(name));
             match index {
                 _ if indexes.contains_key(name) => {}
                 Some(&index) => drop(indexes.insert(name, index)),

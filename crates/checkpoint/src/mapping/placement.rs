@@ -2,14 +2,15 @@
 
 use std::ops::Range;
 
-use mergemesh_tensor::PayloadError;
+use mergemesh_tensor::{PayloadError, Tensor};
 
 use super::{Content, Mapper, Mapping};
 use crate::{
     CheckpointError,
-    adapter::{ProductLayout, infer_transposition},
+    adapter::{ProductLayout, has_linear_layer, infer_transposition},
     error::Result,
     loading::{Parameter, Run},
+    model_types::is_conv1d_weight,
     names::{has_vocabulary_rows, is_buffer},
 };
 
@@ -123,6 +124,23 @@ impl Mapper<'_> {
         ))
     }
 
+    /// Returns whether the square `weight` belongs to a `Conv1D` layer, and not to a `Linear` one.
+    fn is_conv1d_layer(&self, weight: &Tensor) -> Result<bool> {
+        let finding = infer_transposition(self.base, weight)
+            .or_else(|| is_conv1d_weight(self.model_config, &weight.name));
+        // PEFT overwrites `fan_in_fan_out` for each layer, so the file has the last layer's.
+        let is_configured = self.adapter_config.is_some_and(|config| config.fan_in_fan_out);
+        if finding.is_none() && is_configured && has_linear_layer(self.base) {
+            return Err(CheckpointError::Mismatch(format!(
+                "{:?} is square, and in a model with Linear and Conv1D layers its LoRA factors fit \
+                 both orientations. Create the pool from a directory whose config.json has a \
+                 known model_type, or push the merged model with --checkpoint",
+                weight.name
+            )));
+        }
+        Ok(finding.unwrap_or(is_configured))
+    }
+
     /// Returns whether the parameter is the transpose of the product of the factor `a` and its `B`.
     fn infer_orientation(&self, a: usize, pair: &Pair) -> Result<bool> {
         let shape = &pair.input.shape;
@@ -131,12 +149,8 @@ impl Mapper<'_> {
         match (fits_shape(shape, pair.target), fits_transposed) {
             (false, false) => Err(self.describe_misfit(pair)),
             (true, true) if self.tensors[a].name.ends_with("lora_embedding_A") => Ok(true),
-            (true, true) => Ok(pair.target.get_stored_index().is_some_and(|index| {
-                // PEFT overwrites `fan_in_fan_out` for each layer, so the file has the last layer's.
-                let is_configured = self.adapter_config.is_some_and(|config| config.fan_in_fan_out);
-                infer_transposition(self.base, &self.base.get_tensors()[index])
-                    .unwrap_or(is_configured)
-            })),
+            (true, true) => (pair.target.get_stored_index())
+                .map_or(Ok(false), |index| self.is_conv1d_layer(&self.base.get_tensors()[index])),
             _ => Ok(fits_transposed),
         }
     }

@@ -4,7 +4,10 @@ use std::{io, path::Path, sync::Arc};
 
 use anyhow::{Result, ensure};
 use mergemesh_api::{ApiError, ErrorCode, PoolAddress, PushParameters, PushResponse, Revision};
-use mergemesh_checkpoint::{CheckpointError, ConversionReport, ModelFiles, Source, check_delta};
+use mergemesh_checkpoint::{
+    CheckpointError, Conversion, ConversionReport, ModelFiles, Source, check_delta,
+    check_named_base, sample_base,
+};
 use mergemesh_client::{BaseReference, Client, Upload};
 use mergemesh_codec::{Base, Codec, EncodeOptions, PayloadSource};
 use mergemesh_tensor::{CheckpointReader, ChunkSource, Dtype};
@@ -49,7 +52,7 @@ struct Pusher<'a> {
     client: &'a Client,
     pool: &'a PoolAddress,
     input: PushInput<'a>,
-    source: Source,
+    source: Arc<Source>,
     reference: BaseReference,
     /// The copy of the base that the push has used.
     base: Option<Arc<BaseCopy>>,
@@ -62,6 +65,19 @@ impl Pusher<'_> {
         let directory = find_cache_directory().filter(|_| self.is_cache_trusted)?;
         let path = self.reference.get_cache_path(&directory.join(BASE_DIRECTORY));
         BaseCopy::open(&path, self.reference.hash, false).ok()
+    }
+
+    /// Returns a copy of the base, and downloads it into `cache_directory` if there is none.
+    async fn open_base(&mut self, cache_directory: &Path) -> Result<Arc<BaseCopy>> {
+        let copy = match self.base.clone().or_else(|| self.open_cached_base()) {
+            Some(copy) => copy,
+            None => {
+                let directory = cache_directory.join(BASE_DIRECTORY);
+                let path = self.client.fetch_base(&self.reference, &directory).await?;
+                BaseCopy::open(&path, self.reference.hash, true)?
+            }
+        };
+        Ok(self.base.insert(copy).clone())
     }
 
     fn create_upload(&self, source: Arc<dyn PayloadSource>, base: Arc<Base>) -> Upload {
@@ -103,9 +119,23 @@ impl Pusher<'_> {
         let base_files = ModelFiles::read(
             &client.fetch_files(self.pool, &paths, &directory.join(FILE_DIRECTORY)).await?,
         )?;
-        if let Some(parent) = &self.input.parent {
-            let (delta, report) =
-                arguments.create_delta(&self.source, &parent.model, &base_files, false)?;
+        if self.source.is_adapter() && !arguments.force {
+            let sample = match &self.input.parent {
+                Some(parent) => sample_base(&*parent.model, parent.model.get_layout())?,
+                None => client.get_base_sample(self.pool).await?,
+            };
+            check_named_base(&self.source, &sample)?;
+        }
+        let source = self.source.clone();
+        let create_delta = |base: &Arc<CheckpointReader>| {
+            arguments.create_delta(&Conversion::new(base, &base_files, &source)?, false)
+        };
+        if let Some(parent) = self.input.parent.as_ref().map(|parent| parent.model.clone()) {
+            let mut conversion = Conversion::new(&parent, &base_files, &source)?;
+            if conversion.has_running_statistics() {
+                conversion.set_original_base(self.open_base(&directory).await?.reader.clone());
+            }
+            let (delta, report) = arguments.create_delta(&conversion, false)?;
             let layout = client.fetch_base_layout(&self.reference).await?;
             let base = Base::without_elements(self.reference.hash, Arc::new(layout));
             return Ok((self.create_upload(Arc::new(delta), base), report));
@@ -114,7 +144,7 @@ impl Pusher<'_> {
             // Factors need only the base's names and shapes. Saved modules need its values.
             let layout = client.fetch_base_layout(&self.reference).await?;
             let reader = Arc::new(CheckpointReader::for_layout(layout.clone()));
-            match arguments.create_delta(&self.source, &reader, &base_files, false) {
+            match create_delta(&reader) {
                 Err(CheckpointError::Io(error)) if error.kind() == io::ErrorKind::Unsupported => {}
                 result => {
                     let base = Base::without_elements(self.reference.hash, Arc::new(layout));
@@ -123,17 +153,8 @@ impl Pusher<'_> {
                 }
             }
         }
-        let copy = match self.base.clone().or_else(|| self.open_cached_base()) {
-            Some(copy) => copy,
-            None => {
-                let directory = directory.join(BASE_DIRECTORY);
-                let path = client.fetch_base(&self.reference, &directory).await?;
-                BaseCopy::open(&path, self.reference.hash, true)?
-            }
-        };
-        self.base = Some(copy.clone());
-        let (delta, report) =
-            arguments.create_delta(&self.source, &copy.reader, &base_files, false)?;
+        let copy = self.open_base(&directory).await?;
+        let (delta, report) = create_delta(&copy.reader)?;
         Ok((self.create_upload(Arc::new(delta), copy.create_base()), report))
     }
 
@@ -162,6 +183,8 @@ impl Pusher<'_> {
                 .map_err(CheckpointError::from)?;
         }
         let InputArguments { checkpoint, force, .. } = self.input.arguments;
+        // The result of a conversion is a delta, whatever its values are.
+        parameters.force = force || report.is_some();
         let (response, uploaded_size) = match checkpoint && !force && self.input.parent.is_none() {
             true => {
                 push_unless_inherited(client, pool, parameters, upload, self.input.path).await?
@@ -179,7 +202,8 @@ pub async fn push_input(
     mut parameters: PushParameters,
     input: PushInput<'_>,
 ) -> Result<PushedInput> {
-    let (source, reference) = (Source::open(input.path)?, client.get_base_reference(pool).await?);
+    let (source, reference) =
+        (Arc::new(Source::open(input.path)?), client.get_base_reference(pool).await?);
     let open_base = |path| BaseCopy::open(path, reference.hash, false);
     let base = input.base_path.map(open_base).transpose()?;
     let mut pusher =

@@ -415,7 +415,7 @@ fn a_delta_that_equals_its_base_never_replaces_that_base() {
     create_pool(&cluster, "self", &base);
     let encoded = encode_delta(&base, Some(&base));
     assert!(Container::read(&encoded).unwrap().get_base_hash().is_some());
-    push_body(&cluster, 0, "POST /v1/pools/self/contributions", encoded);
+    push_body(&cluster, 0, "POST /v1/pools/self/contributions?force=true", encoded);
     wait_for_model(&cluster, "self", &compute_offline_hash(&cluster, &base, &base));
     for path in list_stored_files(&cluster, 0, &base) {
         assert!(fs::read(path).unwrap().starts_with(&base));

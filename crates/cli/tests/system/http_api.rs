@@ -224,6 +224,7 @@ fn describes_itself_in_metrics_and_openapi() {
             "slot",
             "replaces",
             "stage",
+            "force",
             "head",
             "request_id",
             "duplicate_of",

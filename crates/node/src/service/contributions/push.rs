@@ -54,7 +54,10 @@ impl Node {
         let ((payload, norm), upload) = match duplicate {
             Some(result) => (result?, None),
             None => {
-                let upload = self.receive_delta(rules, body_size, body).await?;
+                let upload = self.receive_delta(rules.clone(), body_size, body).await?;
+                if !parameters.force {
+                    self.check_plausibility(upload.file, rules).await?;
+                }
                 ((upload.file.blob.get_payload(), upload.norm), Some(upload))
             }
         };

@@ -1,0 +1,57 @@
+//! Refuses a checkpoint that is pushed as a delta, which would double the merged weights.
+
+use std::{io, sync::Arc};
+
+use mergemesh_api::{ApiError, ErrorCode};
+use mergemesh_checkpoint::{CheckpointError, check_delta_values};
+use mergemesh_codec::{CanonicalSource, Container, Decoder};
+use mergemesh_tensor::{ChunkSource, IngestError, Layout};
+use mergemesh_types::BlobFile;
+
+use crate::{Node, service::upload::DeltaRules, threads::run_and_wait};
+
+impl Node {
+    /// Returns the canonical bytes of the uploaded `file`. It blocks.
+    fn open_upload(&self, file: BlobFile) -> Result<Arc<dyn ChunkSource>, IngestError> {
+        let (disk, storage) = (&self.0.components.disk, &self.0.components.storage);
+        let reader = Arc::new(disk.blobs.open_lazy_reader(file)?);
+        if file.blob.is_canonical() {
+            return Ok(reader);
+        }
+        let container = Container::read(&*reader)?;
+        let base = file.blob.get_base_id().map(|id| storage.open_base(&id)).transpose()?;
+        let decoder = Decoder::new(reader, container, base.map(|(_, base)| base))?;
+        Ok(Arc::new(CanonicalSource(Arc::new(decoder))))
+    }
+
+    /// It blocks.
+    fn compare_with_base(&self, file: BlobFile, rules: &DeltaRules) -> Result<(), CheckpointError> {
+        let (_, base) = self.0.components.storage.open_base_source(&rules.base.get_payload_id())?;
+        let delta = self.open_upload(file).map_err(io::Error::other)?;
+        let layout = Layout::read(&*delta).map_err(io::Error::other)?;
+        check_delta_values((&*delta, &layout), (&*base, &rules.base_layout))
+    }
+
+    /// Fails if a sample of the uploaded `file` is close to the base's values.
+    pub(super) async fn check_plausibility(
+        &self,
+        file: BlobFile,
+        rules: DeltaRules,
+    ) -> Result<(), ApiError> {
+        let node = self.clone();
+        let check_upload = move || match node.compare_with_base(file, &rules) {
+            Ok(()) => Ok(()),
+            Err(error @ CheckpointError::NotADelta(_)) => {
+                let message = format!("{error} (force=true over HTTP)");
+                Err(ApiError::new(ErrorCode::InvalidPayload, message))
+            }
+            Err(error) => {
+                // This starts the repair if the base is the cause.
+                node.0.components.storage.verify_held_file(&rules.base.get_payload_id());
+                let message = format!("this node cannot compare the delta with the base: {error}");
+                Err(ApiError::new(ErrorCode::CatchingUp, message))
+            }
+        };
+        run_and_wait(check_upload).await
+    }
+}

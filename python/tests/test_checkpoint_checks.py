@@ -1,0 +1,218 @@
+"""Which file is the checkpoint, whether it is a delta, and what is subtracted from it."""
+
+import contextlib
+import json
+import socket
+import threading
+
+import pytest
+import torch
+from safetensors.torch import load_file, save, save_file
+
+import mergemesh
+from product import TIMEOUT_SECONDS, create_client, run_command
+from test_input_forms import get_refusal, run_merge
+
+DIFFUSERS_STEM = "diffusion_pytorch_model"
+
+
+@pytest.fixture(autouse=True)
+def _set_seed():
+    torch.manual_seed(0)
+
+
+@pytest.fixture
+def client(cluster):
+    return create_client(cluster.nodes[0])
+
+
+def save_tensors(path, tensors):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    save_file(tensors, path)
+
+
+def save_scalar(path, value):
+    save_tensors(path, {"weight": torch.full([1], value)})
+
+
+def test_refuses_a_stale_diffusers_file_beside_shards(tmp_path):
+    save_scalar(tmp_path / "base/model.safetensors", 1.0)
+    shard_names = [f"{DIFFUSERS_STEM}-0000{number}-of-00002.safetensors" for number in (1, 2)]
+    save_scalar(tmp_path / f"input/{DIFFUSERS_STEM}.safetensors", 1.25)
+    save_scalar(tmp_path / "input" / shard_names[0], 1.5)
+    save_tensors(tmp_path / "input" / shard_names[1], {"step": torch.tensor(1)})
+    index = {"weight_map": dict(zip(["weight", "step"], shard_names, strict=True))}
+    (tmp_path / f"input/{DIFFUSERS_STEM}.safetensors.index.json").write_text(json.dumps(index))
+    assert "several models" in get_refusal(tmp_path)
+
+
+@pytest.mark.parametrize("stem", ["pytorch_model", DIFFUSERS_STEM, "adapter_model"])
+def test_takes_no_side_file_for_a_pickled_model(stem, tmp_path):
+    save_scalar(tmp_path / "base/model.safetensors", 1.0)
+    save_scalar(tmp_path / "input/head.safetensors", 1.25)
+    torch.save({"weight": torch.full([1], 1.5)}, tmp_path / f"input/{stem}.bin")
+    assert "pickles" in get_refusal(tmp_path)
+    save_scalar(tmp_path / "input/model.fp16.safetensors", 1.5)
+    run_merge(tmp_path)
+    assert load_file(tmp_path / "output/model.safetensors")["weight"] == 1.5
+
+
+def test_reads_the_file_that_the_config_names(tmp_path):
+    save_scalar(tmp_path / "base/model.safetensors", 1.0)
+    save_scalar(tmp_path / "input/model.safetensors", 1.25)
+    save_scalar(tmp_path / "input/ema.safetensors", 1.5)
+    (tmp_path / "input/config.json").write_text('{"transformers_weights": "ema.safetensors"}')
+    run_merge(tmp_path)
+    assert load_file(tmp_path / "output/model.safetensors")["weight"] == 1.5
+
+
+def test_matches_the_attention_names_of_early_diffusers_files(tmp_path):
+    layers = {"query": "to_q", "key": "to_k", "value": "to_v", "proj_attn": "to_out.0"}
+    base = {f"mid_block.attentions.0.{name}.weight": torch.randn(4, 4) for name in layers}
+    trained = {name: value + 0.01 for name, value in base.items()}
+    names = [f"mid_block.attentions.0.{name}.weight" for name in layers.values()]
+    save_tensors(tmp_path / "base/model.safetensors", base)
+    tensors = dict(zip(names, trained.values(), strict=True))
+    save_tensors(tmp_path / "input/model.safetensors", tensors)
+    run_merge(tmp_path)
+    torch.testing.assert_close(load_file(tmp_path / "output/model.safetensors"), trained)
+
+
+def test_gives_the_state_dict_of_a_sentence_transformer_the_id_of_its_checkpoint(client, tmp_path):
+    for name, value in [("base", 1.0), ("input", 1.5)]:
+        encoder, dense = ({key: torch.full([2], value)} for key in ["layer.0.w", "linear.weight"])
+        save_tensors(tmp_path / name / "model.safetensors", encoder)
+        save_tensors(tmp_path / name / "2_Dense/model.safetensors", dense)
+        (tmp_path / name / "modules.json").write_text('[{"path": ""}, {"path": "2_Dense"}]')
+    client.create_pool("dense-state", tmp_path / "base", strategy="average")
+    client.push("dense-state", tmp_path / "input", checkpoint=True)
+    tensors = dict.fromkeys(["0.model.layer.0.w", "2.linear.weight"], torch.full([2], 1.5))
+    assert client.push("dense-state", tensors, checkpoint=True).duplicate
+
+
+@pytest.mark.parametrize("norm_spread", [0.0, 0.1])
+def test_refuses_trained_norms_as_a_delta(norm_spread, client, tmp_path):
+    base = {f"layers.{index}.weight": torch.randn(32, 32) for index in range(20)}
+    base["norm.weight"], pool = 1 + norm_spread * torch.randn(32), f"norms-{norm_spread}"
+    update = 0.01 * torch.randn(32)
+    save_tensors(tmp_path / "base.safetensors", base)
+    save_tensors(tmp_path / "norms.safetensors", {"norm.weight": base["norm.weight"] + update})
+    flags = [f"--base={tmp_path / 'base.safetensors'}", f"--output={tmp_path / 'merged'}"]
+    arguments = [*flags, "--strategy=average", tmp_path / "norms.safetensors"]
+    assert (
+        "full checkpoint" in run_command("merge", *arguments, expected_status=1)["error"]["message"]
+    )
+
+    client.create_pool(pool, base, strategy="average")
+    with pytest.raises(mergemesh.InvalidInputError, match="full checkpoint"):
+        client.push(pool, tmp_path / "norms.safetensors")
+    client.push(pool, tmp_path / "norms.safetensors", force=True)
+    client.push(pool, {"norm.weight": update})
+
+
+@pytest.mark.parametrize("element_count", [64, 1 << 20])
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_refuses_a_checkpoint_as_the_body_of_a_push(element_count, dtype, cluster, client):
+    base, update = torch.randn(element_count).to(dtype), 0.01 * torch.randn(element_count)
+    pool = f"http-checkpoint-{element_count}-{dtype.itemsize}"
+    client.create_pool(pool, {"weight": base}, strategy="average")
+
+    def push_tensor(tensor, **query):
+        path, body = f"/v1/pools/{pool}/contributions", save({"weight": tensor.to(dtype)})
+        return cluster.nodes[0].http.post(path, content=body, params=query)
+
+    response = push_tensor(base + update)
+    assert response.json()["error"]["code"] == "invalid_payload"
+    assert push_tensor(update).status_code == 201
+    assert push_tensor(base + update, force="true").status_code == 201
+
+
+def test_creates_no_pool_from_a_file_that_changes_during_the_upload(cluster, tmp_path):
+    node, path = cluster.nodes[0], tmp_path / "model.safetensors"
+    # The file exceeds the sockets' buffers, so the client has not read its end when it changes.
+    saves = [save({"weight": torch.full([16 << 20], value)}) for value in (1.0, 2.0)]
+    path.write_bytes(saves[0])
+
+    def forward_bytes(source, target):
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                if data.startswith(b"PUT"):
+                    with path.open("r+b") as file:
+                        file.write(saves[1])
+                target.sendall(data)
+            target.shutdown(socket.SHUT_WR)
+
+    def forward_connections(listener, stack):
+        host, port = node.url.removeprefix("http://").rstrip("/").rsplit(":", 1)
+        with contextlib.suppress(OSError):
+            while True:
+                first = stack.enter_context(listener.accept()[0])
+                second = stack.enter_context(
+                    socket.create_connection((host, port), TIMEOUT_SECONDS)
+                )
+                for pair in [(first, second), (second, first)]:
+                    threading.Thread(target=forward_bytes, args=pair, daemon=True).start()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener, contextlib.ExitStack() as stack:
+        threading.Thread(target=forward_connections, args=(listener, stack), daemon=True).start()
+        flags = [
+            f"--url=http://127.0.0.1:{listener.getsockname()[1]}",
+            f"--token={node.admin_token}",
+        ]
+        arguments = ["changing", f"--base={path}", "--strategy=average", *flags]
+        result = run_command("pool", "create", *arguments, expected_status=1)
+        listener.shutdown(socket.SHUT_RDWR)
+    assert "changed while it was read" in result["error"]["message"]
+    assert node.http.get("/v1/pools/changing").status_code == 404
+
+
+@pytest.mark.parametrize(
+    ("base_dtype", "dtype"),
+    [(torch.float32, torch.bfloat16), (torch.float32, torch.half), (torch.half, torch.bfloat16)],
+)
+@pytest.mark.parametrize("is_saved_in_f32", [False, True])
+def test_counts_no_rounding_error_of_the_base_as_an_update(
+    base_dtype, dtype, is_saved_in_f32, tmp_path
+):
+    base = torch.randn(64, 32).to(base_dtype)
+    # The checkpoint lacks the padding rows, and has one trained element.
+    trained = base[:60].to(dtype).to(torch.float32 if is_saved_in_f32 else dtype)
+    trained[0, 0] *= 1 + 2**-6
+    save_tensors(tmp_path / "base/model.safetensors", {"wte.weight": base})
+    save_tensors(tmp_path / "input/model.safetensors", {"wte.weight": trained})
+    run_merge(tmp_path)
+    merged = load_file(tmp_path / "output/model.safetensors")["wte.weight"]
+    assert (merged != base).nonzero().tolist() == [[0, 0]]
+
+
+@pytest.mark.parametrize("start_dtype", [torch.float32, torch.bfloat16])
+def test_reproduces_a_lockfile_of_the_unrounded_difference(start_dtype, tmp_path):
+    base = torch.randn(4096)
+    trained = (base.to(start_dtype).float() + 0.004 * torch.randn(4096)).bfloat16()
+    save_tensors(tmp_path / "base/model.safetensors", {"weight": base})
+    save_tensors(tmp_path / "input/model.safetensors", {"weight": trained})
+    save_tensors(tmp_path / "delta.safetensors", {"weight": trained.float() - base})
+    flags = [f"--base={tmp_path / 'base'}", f"--output={tmp_path / 'merged'}", "--strategy=average"]
+    unrounded_manifest = run_command("merge", *flags, tmp_path / "delta.safetensors")
+    manifest = run_merge(tmp_path)
+    assert (manifest == unrounded_manifest) == (start_dtype == torch.float32)
+    for expected in [unrounded_manifest, manifest]:
+        (tmp_path / "lock.json").write_text(json.dumps(expected))
+        assert run_merge(tmp_path, f"--lockfile={tmp_path / 'lock.json'}") == expected
+
+
+def test_averages_the_running_statistics_of_a_second_round(cluster, client, tmp_path):
+    def push_checkpoint(weight, variance, *flags):
+        tensors = {"weight": torch.tensor([weight]), "bn.running_var": torch.tensor([variance])}
+        save_tensors(tmp_path / "input/model.safetensors", tensors)
+        arguments = ["statistics", tmp_path / "input", "--checkpoint", "--wait=node", *flags]
+        cluster.nodes[0].run_command("push", *arguments)
+
+    base = {"weight": torch.ones(1), "bn.running_var": torch.ones(1)}
+    client.create_pool("statistics", base, strategy="task_arithmetic")
+    push_checkpoint(2.0, 10.0)
+    client.pull("statistics", tmp_path / "parent")
+    push_checkpoint(2.5, 1.5, f"--parent={tmp_path / 'parent'}")
+    push_checkpoint(2.25, 0.5, f"--parent={tmp_path / 'parent'}")
+    merged = load_file(client.pull("statistics", tmp_path / "merged.safetensors").path)
+    assert (merged["weight"], merged["bn.running_var"]) == (2.75, 4.0)
