@@ -19,7 +19,9 @@ def find_faults(is_control):
             cluster.send_request(node, "GET", f"/v1/payloads/{payload_hash}").status for node in cluster.nodes
         }
         list_deleted = lambda: cluster.run_checked([0], "pool", "list", "--deleted")["pools"]
-        assert wait_until(lambda: get_statuses(purged_hash) == {404}, 60), "the purge has not freed the observed payload"
+        assert wait_until(lambda: get_statuses(purged_hash) == {404}, 60), (
+            "the purge has not freed the observed payload"
+        )
         if is_control:
             return [f"{pool} is listed" for pool in list_deleted()]
         if not wait_until(lambda: get_statuses(spared_hash) == {200}, 30):

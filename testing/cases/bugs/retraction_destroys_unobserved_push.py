@@ -34,7 +34,9 @@ def find_faults(is_control):
         result = cluster.run_checked([0], "activate", "sum", contribution_id, "--resubmit", "--wait", token=token)
         cluster.wait_for_markers(cluster.nodes, [1, 3])
         entry = cluster.list_contributions(0, "sum")[contribution_id]
-        return [] if result["slot"] == "run" and not entry["conflict"] else [f"got {result}, and the listing has {entry}"]
+        return (
+            [] if result["slot"] == "run" and not entry["conflict"] else [f"got {result}, and the listing has {entry}"]
+        )
 
 
 run_case(__doc__, find_faults)
