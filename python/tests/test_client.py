@@ -257,12 +257,12 @@ def test_a_node_that_cannot_fetch_a_new_model_serves_the_old_one(tmp_path):
             assert lagging.http.get("/v1/pools/chat").json()["pending_count"] == 2
             plan = lagging.http.get("/v1/pools/chat/rollback?version=production").json()
             assert plan["error"]["code"] == "refused"
-            # A write resolves the channel to its new version, whichever one this node serves.
+            # Without peers, this node cannot know which version the channel has for a write.
             stale_plan = {"set_digest": old.set_digest, "heads": []}
             response = lagging.http.post(
                 "/v1/pools/chat/rollback?version=production", json=stale_plan
             )
-            assert response.json()["error"]["message"].endswith(f"not {new['set_digest']}")
+            assert response.json()["error"]["code"] == "refused"
         finally:
             for node in cluster.nodes:
                 os.kill(node.process_id, signal.SIGCONT)

@@ -6,11 +6,11 @@ use std::collections::BTreeSet;
 use anyhow::{Context as _, Result, ensure};
 use bytes::Bytes;
 use reqwest::Method;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::Setup;
 use crate::{
-    api::{Entropy, Reply, encode_random_tensors, get_reply},
+    api::{Entropy, Reply, encode_random_tensors, get_reply, send_request},
     context::{Context, sleep_seconds},
 };
 
@@ -196,6 +196,15 @@ pub async fn restart_during_promotion(context: &Context) -> Result<()> {
     let firewall = context.block_chunks(VICTIM)?;
     let (_, new_digest) = publish_push(context, "run", &PEERS).await?;
     save_action(context, "channels/production").await?;
+    // A write resolves the channel to its new version, whichever one this node serves.
+    let (fleet, rollback_path) =
+        (&context.get_client().fleet, format!("{POOL_PATH}/rollback?version=production"));
+    let stale_plan = Bytes::from(json!({"set_digest": old_digest, "heads": []}).to_string());
+    let reply = send_request(fleet, VICTIM, Method::POST, &rollback_path, stale_plan).await?;
+    let message = reply.body["error"]["message"].as_str().unwrap_or_default();
+    context.require(message.ends_with(&format!("not {new_digest}")), || {
+        format!("a rollback to the channel gives {reply:?}, although its version is {new_digest}")
+    });
     restart_victim(context, &[]).await?;
     let model = context.send_read(VICTIM, &format!("{POOL_PATH}/model?version=production")).await?;
     let set_digest = model.headers().get("X-Set-Digest");
